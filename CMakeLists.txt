@@ -1,0 +1,39 @@
+cmake_minimum_required(VERSION 3.25)
+project(kintsugi VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+set(KINTSUGI_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_link_options(-fuse-ld=mold)
+if(KINTSUGI_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${KINTSUGI_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${KINTSUGI_SANITIZERS})
+endif()
+
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# A directory may depend only on directories that precede it in this list.
+foreach(directory common io rpc types catalog sql pgwire storage consensus metadata replication
+                  repair coordinator worker cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
+    add_subdirectory(src/${directory})
+  endif()
+endforeach()
+
+file(GLOB test_projects CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+foreach(test_project ${test_projects})
+  cmake_path(GET test_project PARENT_PATH test_directory)
+  add_subdirectory(${test_directory})
+endforeach()

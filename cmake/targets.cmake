@@ -1,0 +1,34 @@
+# Defines the library kintsugi_<name> from every .cc and .proto file below the current directory,
+# and the test program <name>_test from tests/unit/<name>/*.cc. Other arguments are the library's
+# dependencies.
+function(kintsugi_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  foreach(proto ${protos})
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "\\.proto$" "" stem ${stem})
+    add_custom_command(
+      OUTPUT ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h
+      COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory} ${proto}
+      DEPENDS ${protos})
+    list(APPEND sources ${generated_directory}/${stem}.pb.cc)
+  endforeach()
+  add_library(kintsugi_${name} STATIC ${sources})
+  target_include_directories(kintsugi_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(kintsugi_${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(kintsugi_${name} PUBLIC ${ARGN})
+  if(protos)
+    target_link_libraries(kintsugi_${name} PUBLIC protobuf::libprotobuf)
+  endif()
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE kintsugi_${name} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()
