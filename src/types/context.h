@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "types/value.h"
+
+namespace kintsugi::types {
+
+// Timestamps count microseconds since 2000-01-01 00:00:00 UTC, as in PostgreSQL.
+inline constexpr int64_t kEpochUnixMicroseconds = 946'684'800'000'000;
+constexpr int64_t ConvertUnixToTimestamp(int64_t unix_microseconds) {
+  return unix_microseconds - kEpochUnixMicroseconds;
+}
+
+// A time zone, cheap to copy. The default is UTC.
+class TimeZone {
+ public:
+  TimeZone() = default;
+  explicit TimeZone(int offset_seconds) : offset_seconds_(offset_seconds) {}
+  explicit TimeZone(absl::TimeZone rules) : rules_(rules), has_rules_(true) {}
+
+  // Seconds east of UTC at the instant `timestamp`.
+  int GetOffsetAtInstant(int64_t timestamp) const;
+  // Seconds east of UTC for a local time. Gaps and overlaps are resolved as in PostgreSQL.
+  int GetOffsetAtLocalTime(int64_t local_timestamp) const;
+  std::string GetAbbreviation(int64_t timestamp) const;
+
+ private:
+  absl::TimeZone rules_;
+  int offset_seconds_ = 0;
+  bool has_rules_ = false;
+};
+
+// Interprets a value of the TimeZone setting: a zone name in any letter case, a number of hours, or
+// a POSIX offset such as "GMT+2". "" is UTC. Fails with 22023. Fast enough to call per statement.
+// If not null, `canonical_name` receives what SHOW TimeZone prints, which is also a valid `name`.
+Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name = nullptr);
+
+// Functions that need the coordinator's state, called by name: those of RenderHostCall, and the
+// conversions "regclassin" (text to OID) and "regclassout" (OID to text), and likewise for
+// regnamespace, regrole and regproc.
+class HostFunctions {
+ public:
+  virtual ~HostFunctions() = default;
+  virtual Result<Value> Call(std::string_view name, std::span<const ValueView> arguments) = 0;
+};
+
+// Everything besides its arguments that a function's result depends on.
+struct EvaluationContext {
+  int64_t transaction_timestamp = 0;  // now()
+  int64_t statement_timestamp = 0;    // statement_timestamp() and clock_timestamp()
+  TimeZone time_zone;
+  // Set it to the statement's seed; random() and gen_random_uuid() advance it. Executions of one
+  // statement on different shards need different seeds, or they generate the same UUIDs.
+  uint64_t random_state = 0;
+  int extra_float_digits = 1;
+  HostFunctions* host_functions = nullptr;  // If null, calls to them fail with 0A000.
+
+  // A failing SQLite function stores PostgreSQL's error here before it returns SQLITE_ERROR. Reset
+  // it before each statement, and prefer it to SQLite's message after a failure.
+  Status error;
+};
+
+}  // namespace kintsugi::types
