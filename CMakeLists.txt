@@ -24,6 +24,8 @@ enable_testing()
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
+# Globbing makes CMake run again when a directory is added.
+file(GLOB library_projects CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 # A directory may depend only on directories that precede it in this list.
 foreach(directory common io rpc types catalog sql pgwire storage consensus metadata replication
                   repair coordinator worker cli)

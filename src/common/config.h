@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace kintsugi {
+
+enum class NodeRole { kCoordinator, kWorker };
+enum class RepairMode { kOnline, kBlockWrites };
+enum class ReadProof { kConfirmation, kLease };
+enum class IoBackend { kEpoll, kIoUring };
+
+// Written as "name=host:port".
+struct CoordinatorAddress {
+  std::string name;
+  std::string address;  // The coordinator's node port, not its SQL port.
+};
+
+// Every setting of a node. A field's name is its TOML key. Each field has a row in the table in
+// config.cc, which holds its description and valid range. Addresses are "host:port".
+struct NodeConfig {
+  NodeRole role = NodeRole::kWorker;  // Set by the command, not by a key.
+
+  std::string name;
+  std::string rack = "default";
+  std::string data_directory;
+
+  std::string listen_address = "127.0.0.1:7440";
+  std::string advertise_address;  // ValidateConfig() defaults it to listen_address.
+  std::string sql_listen_address = "127.0.0.1:5440";
+  std::string metrics_listen_address;
+  // All coordinators, in the same order on every node.
+  std::vector<CoordinatorAddress> coordinators;
+
+  std::string cluster_secret;
+  std::string admin_user = "kintsugi";
+  std::string admin_password;
+  std::string database_name = "kintsugi";
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  std::string tls_ca_file;
+  bool node_tls = false;
+  bool sql_require_tls = false;
+
+  int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
+  int64_t background_thread_count = 4;
+  IoBackend io_backend = IoBackend::kEpoll;
+  int64_t max_connections = 4096;
+  int64_t default_shard_count = 32;
+  int64_t cache_size_bytes = int64_t{256} << 20;
+  int64_t max_open_shard_count = 1024;
+  int64_t log_retention_bytes = int64_t{1} << 30;
+  int64_t scrub_bytes_per_second = int64_t{4} << 20;
+  int64_t min_free_disk_bytes = int64_t{256} << 20;
+
+  int64_t failure_timeout_ms = 300;
+  ReadProof read_proof = ReadProof::kConfirmation;
+  int64_t session_lease_ms = 3000;
+  int64_t request_timeout_ms = 30000;
+  int64_t idle_transaction_timeout_ms = 60000;
+  int64_t shutdown_timeout_ms = 10000;
+
+  RepairMode repair_mode = RepairMode::kOnline;
+  int64_t repair_bytes_per_second = 0;  // Per node; 0 is unlimited.
+  int64_t repair_concurrency = 4;       // Per worker, as source and as target.
+  int64_t repair_grace_ms = 2000;
+  int64_t copyset_width = 20;
+
+  std::string log_level = "info";
+};
+
+// Parses `value` into the field `key`. All errors of this header name the key.
+Status SetConfigValue(NodeConfig& config, std::string_view key, std::string_view value);
+// Applies the keys of a TOML document. `source_name` appears in errors.
+Status ApplyConfigToml(NodeConfig& config, std::string_view toml, std::string_view source_name);
+// Checks required keys and rules between keys, and fills in derived defaults.
+Status ValidateConfig(NodeConfig& config);
+// Returns a TOML document of the keys that differ from their defaults.
+std::string FormatConfigToml(const NodeConfig& config);
+
+struct SettingDescription {
+  std::string key;
+  std::string default_value;  // As a TOML literal.
+  std::string description;
+};
+std::vector<SettingDescription> DescribeSettings();
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+// Parses "host:port" or "[IPv6 address]:port".
+Result<HostAndPort> ParseAddress(std::string_view address);
+
+}  // namespace kintsugi

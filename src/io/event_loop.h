@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "common/function.h"
+#include "common/metrics.h"
+#include "common/status.h"
+#include "io/connection.h"
+
+namespace kintsugi {
+
+constexpr int64_t kMicrosecondsPerMillisecond = 1000;
+constexpr int64_t kMicrosecondsPerSecond = 1000 * 1000;
+
+// Each lane has its own threads, so one lane never delays another. Jobs of one lane may run
+// concurrently and finish in any order.
+enum class Lane {
+  kLogSync,  // Log writes and syncs on the commit path, and nothing else.
+  kGeneral,  // Work that a client waits for: queries, index builds, checkpoints.
+  kBulk,     // Repair copies, scrubbing and deletion, at a lower CPU priority.
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // The bound "host:port", with the chosen port if 0 was requested.
+  virtual std::string GetAddress() const = 0;
+};
+
+// One thread's time, randomness, sockets and background work. An iteration delivers socket input,
+// runs posted callbacks and due timers, runs deferred callbacks, and then flushes socket output.
+//
+// Only Post() and metrics() may be called from other threads. No method runs a callback before it
+// returns. The loop outlives its timers, listeners and connections. Callbacks that are outstanding
+// when the loop stops are destroyed without running; see Lifetime for shorter-lived objects.
+class EventLoop {
+ public:
+  using TimerId = uint64_t;  // Never 0, and never reused.
+  using AcceptHandler = Function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~EventLoop() = default;
+
+  // Reads the clock on every call (about 25 ns), so it is safe for leases. Always positive.
+  virtual int64_t GetMonotonicTimeUs() = 0;
+  // Microseconds since the Unix epoch. May jump in either direction.
+  virtual int64_t GetWallTimeUs() = 0;
+  // Fast, and not for secrets.
+  virtual uint64_t GetRandom() = 0;
+  virtual void FillSecureRandom(std::span<char> bytes) = 0;
+
+  // Runs `callback` on this loop in a later iteration, in the order of the calls. Thread-safe.
+  virtual void Post(Callback callback) = 0;
+  // Runs `callback` after this iteration's input and before its output is flushed, in the order of
+  // the calls. What a deferred callback defers runs in the same iteration: use Post() to yield.
+  virtual void Defer(Callback callback) = 0;
+  // Runs `work` on a thread of `lane`, and then `done` on this loop. Both are destroyed on this
+  // loop. `work` cannot be cancelled, so it must own, or share ownership of, all that it touches.
+  virtual void RunInBackground(Lane lane, Callback work, Callback done) = 0;
+
+  // Addresses are "host:port".
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                   AcceptHandler on_accept) = 0;
+  // Returns at once. Output is queued until the connection is established, and a failure to connect
+  // is reported to on_close. There is no connect timeout.
+  virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  // Moves an accepted connection, on which Start() has not been called, to `target`, another loop
+  // of the same node. `on_accept` runs on `target`.
+  virtual void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
+                                  AcceptHandler on_accept) = 0;
+
+  // The node's registry: all loops of a node return the same one.
+  virtual MetricRegistry& metrics() = 0;
+
+  // The primitives below Timer. Cancelling a timer that is not pending has no effect.
+  virtual TimerId AddTimer(int64_t delay_us, Callback callback) = 0;
+  virtual void CancelTimer(TimerId id) = 0;
+  virtual bool IsTimerPending(TimerId id) const = 0;
+};
+
+// A one-shot timer that is cancelled on destruction. Its callback may restart or destroy it.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop) : loop_(&loop) {}
+  Timer(Timer&& other) noexcept : loop_(other.loop_), id_(std::exchange(other.id_, 0)) {}
+  Timer& operator=(Timer&& other) noexcept {
+    Cancel();
+    loop_ = other.loop_;
+    id_ = std::exchange(other.id_, 0);
+    return *this;
+  }
+  ~Timer() { Cancel(); }
+
+  // Replaces any pending callback.
+  void Start(int64_t delay_us, Callback callback) {
+    Cancel();
+    id_ = loop_->AddTimer(delay_us, std::move(callback));
+  }
+  void Cancel() {
+    if (id_ != 0) loop_->CancelTimer(std::exchange(id_, 0));
+  }
+  // False once the callback has begun.
+  bool is_pending() const { return id_ != 0 && loop_->IsTimerPending(id_); }
+
+ private:
+  EventLoop* loop_;
+  EventLoop::TimerId id_ = 0;
+};
+
+}  // namespace kintsugi

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace kintsugi {
+
+// All calls in this header block and are thread-safe. Errors name the path, and have SQLSTATE
+// 58P01 (no such file), 53100 (disk full) or 58030 (anything else).
+
+enum class CacheAdvice {
+  kWillNeed,        // Start reading the range into the page cache.
+  kStartWriteback,  // Start writing the range's dirty pages. Promises no durability.
+  kDontNeed,        // Drop the range's clean pages from the page cache.
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is less than requested only at the end of the file.
+  virtual Result<size_t> Read(uint64_t offset, std::span<char> buffer) = 0;
+  // Writes all of `data`. After an error, any part of it may have been written.
+  virtual Status Write(uint64_t offset, std::string_view data) = 0;
+  // Makes the content and size durable, but not the directory entry.
+  virtual Status Sync() = 0;
+  virtual Result<uint64_t> GetSize() = 0;
+  // Shrinks the file, or extends it with zeros.
+  virtual Status Truncate(uint64_t size_bytes) = 0;
+  // Reserves disk space, and extends the file with zeros to at least `size_bytes`.
+  virtual Status Allocate(uint64_t size_bytes) = 0;
+  // A `size_bytes` of 0 means up to the end of the file.
+  virtual void Advise(uint64_t /*offset*/, uint64_t /*size_bytes*/, CacheAdvice /*advice*/) {}
+};
+
+// Released on destruction, and when the process dies.
+class DirectoryLock {
+ public:
+  virtual ~DirectoryLock() = default;
+};
+
+enum class OpenMode {
+  kReadOnly,
+  kReadWrite,
+  kCreate,    // kReadWrite, creating the file if it is missing.
+  kTruncate,  // kCreate, discarding any content.
+};
+
+struct DiskSpace {
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;
+};
+
+// Creating, renaming and removing a file are durable only after SyncDirectory() on its directory.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) = 0;
+  virtual Result<bool> Exists(const std::string& path) = 0;
+  // Atomically replaces `to`.
+  virtual Status Rename(const std::string& from, const std::string& to) = 0;
+  // Removes a file or an empty directory. Succeeds if `path` is missing.
+  virtual Status Remove(const std::string& path) = 0;
+  // Durably creates the directory and its parents. Succeeds if it exists.
+  virtual Status CreateDirectories(const std::string& path) = 0;
+  // Returns the entries' names, sorted.
+  virtual Result<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
+  virtual Status SyncDirectory(const std::string& path) = 0;
+  virtual Result<DiskSpace> GetDiskSpace(const std::string& path) = 0;
+  // Fails at once if the directory is locked. Creates no file.
+  virtual Result<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) = 0;
+
+  Result<std::string> ReadFile(const std::string& path);
+  // Durably replaces the file through `path` + ".tmp": a crash leaves the old or the new content.
+  Status WriteFileAtomically(const std::string& path, std::string_view content);
+};
+
+// The operating system's file system.
+FileSystem& GetPosixFileSystem();
+
+}  // namespace kintsugi

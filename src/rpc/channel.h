@@ -1,0 +1,109 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/config.h"
+#include "common/function.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::rpc {
+
+// What a connection to a node's port is for.
+enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kForward };
+
+// Limit on a message plus its payload. A peer that exceeds it is disconnected.
+constexpr size_t kMaxFrameSizeBytes = size_t{1} << 30;
+
+// How this node identifies itself. Cheap to copy.
+struct Credentials {
+  // Loads the TLS files if config.node_tls is set.
+  static Result<Credentials> FromConfig(const NodeConfig& config);
+
+  std::string node_name;
+  std::string cluster_secret;
+  std::shared_ptr<const TlsContext> tls;  // Null for plain text.
+};
+
+// Ordered protobuf messages between two nodes that have proved to each other that they know the
+// cluster secret. A channel never reconnects. It is used on one event loop, and may be destroyed at
+// any time, in its own handlers too; no handler runs after that.
+class Channel {
+ public:
+  struct Handlers {
+    // `message` is the serialized protobuf. Both views are valid until the handler returns.
+    Function<void(std::string_view message, std::string_view payload)> on_message;
+    // Connecting, the handshake (5 s timeout) or the stream failed. Runs at most once, and last.
+    Function<void(Status reason)> on_close;
+    // Optional. Runs after a flush that leaves no pending output.
+    Callback on_drained;
+    // Optional. Runs when the handshake of an outgoing channel succeeds.
+    Callback on_open;
+  };
+
+  // Returns at once; messages are queued until the handshake succeeds. The handshake fails unless
+  // the node at `address` is named `peer_name`.
+  static std::unique_ptr<Channel> Connect(EventLoop& loop, const Credentials& credentials,
+                                          const std::string& address, const std::string& peer_name,
+                                          Service service, Handlers handlers);
+
+  virtual ~Channel() = default;
+
+  // Sets the handlers of an accepted channel. Called once, in the accept handler.
+  virtual void Start(Handlers handlers) = 0;
+  // Serializes into the output buffer, which is flushed at the end of the iteration. `payload` is
+  // raw bytes that travel beside the message. Discarded if the channel has closed.
+  virtual void Send(const google::protobuf::MessageLite& message,
+                    std::string_view payload = {}) = 0;
+  // Send() for a message that is already serialized.
+  virtual void SendSerialized(std::string_view message, std::string_view payload = {}) = 0;
+  // The owner bounds this, and waits for on_drained.
+  virtual size_t GetPendingOutputSize() const = 0;
+  // While paused, on_message does not run and the peer sees backpressure.
+  virtual void PauseReading() = 0;
+  virtual void ResumeReading() = 0;
+
+  // Whether the handshake has succeeded. If it never did, the peer received no message.
+  virtual bool was_opened() const = 0;
+  // Monotonic time at which bytes last arrived, even part of a message; 0 before that.
+  virtual int64_t last_receive_time_us() const = 0;
+  virtual const std::string& peer_name() const = 0;
+  virtual Service service() const = 0;
+};
+
+// Parses what on_message received. Returns false if it is malformed.
+inline bool ParseMessage(std::string_view bytes, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+// A node's port. It authenticates connections, and hands each to the handler of its service.
+class ChannelServer {
+ public:
+  using AcceptHandler = Function<void(std::unique_ptr<Channel>)>;
+
+  ChannelServer(EventLoop& loop, Credentials credentials);
+  ~ChannelServer();
+
+  // A channel for a service without a handler is closed.
+  void SetHandler(Service service, AcceptHandler on_accept);
+  Status Listen(const std::string& address);
+  // The bound address. Requires a successful Listen().
+  std::string GetAddress() const { return listener_->GetAddress(); }
+
+ private:
+  void AcceptConnection(std::unique_ptr<Connection> connection);
+
+  EventLoop& loop_;
+  Credentials credentials_;
+  std::map<Service, AcceptHandler> handlers_;
+  std::map<uint64_t, std::unique_ptr<Channel>> unauthenticated_channels_;  // In accept order.
+  uint64_t accept_count_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace kintsugi::rpc
