@@ -1,0 +1,1 @@
+kintsugi_library(catalog kintsugi_common)

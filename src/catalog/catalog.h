@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/catalog.pb.h"
+#include "common/ids.h"
+
+namespace kintsugi::catalog {
+
+using ObjectId = uint32_t;
+using ColumnId = uint32_t;
+using RoleId = uint32_t;
+
+// The one-shard group of all plain tables. It exists from the start and is never dropped.
+inline constexpr ColocationId kPlainColocationId = 1;
+inline constexpr RoleId kPublicRoleId = 0;
+inline constexpr RoleId kBootstrapRoleId = 10;
+inline constexpr ObjectId kFirstObjectId = 16384;
+inline constexpr ColumnId kMaxColumnId = 1600;
+inline constexpr std::string_view kSchemaName = "public";
+
+// Names in SQLite. They depend on ids alone, so a rename moves no data.
+std::string GetPhysicalTableName(TableId id);
+std::string GetPhysicalColumnName(ColumnId id);
+std::string GetPhysicalIndexName(ObjectId id);
+
+// These return nullptr if there is no match.
+const Column* FindColumn(const Table& table, ColumnId id);
+const Column* FindColumn(const Table& table, std::string_view name);
+const Index* FindIndex(const Table& table, ObjectId id);
+const Index* FindPrimaryKey(const Table& table);
+const Constraint* FindConstraint(const Table& table, ObjectId id);
+const Constraint* FindConstraint(const Table& table, std::string_view name);
+
+// The catalog of a new cluster: version 1, the plain tables' group and one superuser.
+CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view password_verifier);
+
+struct TableIndex {
+  const Table* table = nullptr;
+  const Index* index = nullptr;
+};
+
+struct TableConstraint {
+  const Table* table = nullptr;
+  const Constraint* constraint = nullptr;
+};
+
+// One immutable version of the schema, indexed for look-up. Thread-safe. Returned pointers are
+// null if there is no match, and valid as long as the Catalog.
+class Catalog {
+ public:
+  explicit Catalog(CatalogData data);
+  Catalog(const Catalog&) = delete;
+  Catalog& operator=(const Catalog&) = delete;
+
+  const CatalogData& data() const { return data_; }
+  uint64_t version() const { return data_.version(); }
+
+  const Table* FindTable(TableId id) const;
+  const Table* FindTable(std::string_view name) const;
+  TableIndex FindIndex(ObjectId id) const;
+  TableIndex FindIndex(std::string_view name) const;
+  TableConstraint FindConstraint(ObjectId id) const;
+  const Sequence* FindSequence(ObjectId id) const;
+  const Sequence* FindSequence(std::string_view name) const;
+  const Role* FindRole(RoleId id) const;
+  const Role* FindRole(std::string_view name) const;
+  const ColocationGroup* FindGroup(ColocationId id) const;
+
+  // In id order. Group 0 holds the reference tables.
+  std::span<const Table* const> GetGroupTables(ColocationId id) const;
+  // The reference tables that foreign keys of the group's tables reference, in id order.
+  std::span<const TableId> GetReferencedReferenceTables(ColocationId id) const;
+  // The foreign keys that reference a table, in id order.
+  std::span<const TableConstraint> GetReferencingConstraints(TableId id) const;
+
+  bool IsSuperuser(RoleId role_id) const;
+  // Whether `role_id` is `other_role_id`, a direct or indirect member of it, or a superuser.
+  bool HasPrivilegesOfRole(RoleId role_id, RoleId other_role_id) const;
+  // Whether the role has every bit of `privileges`, a mask of Privilege, on an object.
+  bool HasPrivileges(RoleId role_id, const AccessControl& access, uint32_t privileges) const;
+
+ private:
+  void IndexTable(const Table& table);
+
+  const CatalogData data_;
+  // Tables, indexes and sequences share one name space.
+  std::unordered_map<std::string_view, ObjectId> relation_ids_;
+  std::unordered_map<std::string_view, const Role*> roles_by_name_;
+  std::unordered_map<TableId, const Table*> tables_;
+  std::unordered_map<ObjectId, TableIndex> indexes_;
+  std::unordered_map<ObjectId, TableConstraint> constraints_;
+  std::unordered_map<ColocationId, std::vector<const Table*>> group_tables_;
+  std::unordered_map<ColocationId, std::vector<TableId>> referenced_reference_tables_;
+  std::unordered_map<TableId, std::vector<TableConstraint>> referencing_constraints_;
+};
+
+using CatalogPtr = std::shared_ptr<const Catalog>;
+
+// Whether `role_id` is `group_role_id` or a direct or indirect member of it.
+bool IsMemberOfRole(const CatalogData& data, RoleId role_id, RoleId group_role_id);
+
+}  // namespace kintsugi::catalog
