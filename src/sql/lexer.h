@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+namespace kintsugi::sql {
+
+struct Token {
+  enum class Kind {
+    kEnd,
+    kWord,  // A keyword or an unquoted identifier.
+    kQuotedIdentifier,
+    kNumber,
+    kString,         // '...' with no prefix.
+    kSpecialString,  // E'...' or a dollar-quoted string.
+    kParameter,
+    kSymbol,  // One character of punctuation or of an operator.
+  };
+  Kind kind = Kind::kEnd;
+  std::string_view text;
+  size_t offset = 0;
+
+  bool IsSymbol(char symbol) const { return kind == Kind::kSymbol && text[0] == symbol; }
+  // `keyword` is in lower case.
+  bool IsKeyword(std::string_view keyword) const;
+};
+
+// Splits a query at PostgreSQL's token boundaries without allocating, for the checks that run
+// before or instead of the parser. It accepts any input and leaves errors to the parser.
+class Lexer {
+ public:
+  explicit Lexer(std::string_view query) : query_(query) {}
+
+  Token ReadToken();
+
+ private:
+  char Peek(size_t distance = 0) const {
+    return offset_ + distance < query_.size() ? query_[offset_ + distance] : '\0';
+  }
+  void SkipWhitespaceAndComments();
+  void SkipLineComment();
+  void SkipQuoted(char quote, bool has_backslash_escapes);
+  bool SkipStringContinuation();
+  void SkipDigits();
+  Token::Kind SkipNumber();
+  Token::Kind SkipDollarToken();
+  Token::Kind SkipToken();
+
+  std::string_view query_;
+  size_t offset_ = 0;
+};
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "types/type.h"
+#include "types/value.h"
+
+// The compiler's output. A plan is immutable data, valid for the catalog version that it was
+// compiled against and for any session. Running it needs no knowledge of SQL.
+namespace kintsugi::sql {
+
+// A value that the executor supplies when it runs a step.
+struct ValueSource {
+  enum class Kind {
+    kParameter,  // Client parameter number `index` (0-based).
+    kConstant,   // `constant`.
+    // Column `column` of the first row of the earlier step `index`, or NULL if it has no row.
+    kStepResult,
+  };
+  Kind kind = Kind::kConstant;
+  size_t index = 0;
+  size_t column = 0;
+  types::Value constant;
+};
+
+// Rows that a step reads. Input i (0-based) is `kintsugi_rows(-(i + 1))` in its SQL.
+struct RowSource {
+  enum class Kind {
+    kStepResult,      // The rows of the earlier step `index`.
+    kSystemRelation,  // The current rows of the SystemRelation whose id is `index`.
+    kValues,          // `values`, row after row, each of `column_count` values.
+    kCopyRows,        // The current batch of a COPY FROM.
+  };
+  Kind kind = Kind::kStepResult;
+  size_t index = 0;
+  size_t column_count = 0;
+  std::vector<ValueSource> values;
+};
+
+// A distribution key, or an array of them. NULL is a key like any other: it has one fixed hash.
+struct KeySource {
+  ValueSource value;
+  bool is_array = false;  // A NULL or empty array counts as one NULL key.
+};
+
+enum class Route {
+  // Runs `sql` on the coordinator's local connection. Never a write. Only this route calls
+  // host functions.
+  kCoordinator,
+  // Runs `sql` once on each shard of `colocation_id` that owns one of `keys`.
+  kKeys,
+  // Runs `sql` on every shard of `colocation_id`.
+  kAllShards,
+  // Runs `sql` on the one shard of the plain tables, whose group is `colocation_id`.
+  kPlainShard,
+  // Splits inputs[0] by the hash of its column `key_column`, keeping the order, and runs `sql` on
+  // each shard of `colocation_id` that gets rows. The keys of a shard's rows are its listed keys.
+  kPartitionedInput,
+  // Runs `sql` in the reference writer, where each reference table is the real table t<table_id>.
+  kReferenceWrite,
+  // No SQL. Appends the next value of `sequence_id` to each row of inputs[0], and records the last
+  // for currval and lastval. Without inputs, returns one row with one value.
+  kNextSequenceValue,
+  // No SQL. Calls `routine_id` once per row of inputs[0], in order. The arguments are the row's
+  // last `argument_count` columns. For each row that the call returns, the
+  // step returns the input row followed by that row.
+  kRoutine,
+};
+
+// A step's result is the rows that its SQL returns, concatenated over its shards in any order. A
+// step of kCoordinator or kPlainShard, or with one key, keeps the order of its rows.
+struct Step {
+  Route route = Route::kCoordinator;
+  std::string sql;
+  std::vector<ValueSource> parameters;  // parameters[i] is ?<i + 1>.
+  std::vector<RowSource> inputs;
+  size_t column_count = 0;
+
+  ColocationId colocation_id = 0;
+  types::Type key_type;  // The distribution column's type. Every key has its representation.
+  std::vector<KeySource> keys;
+  size_t key_column = 0;
+
+  uint32_t sequence_id = 0;
+  uint32_t routine_id = 0;  // SystemFunction::routine_id.
+  size_t argument_count = 0;
+
+  // The table that the step writes, or 0 for a read.
+  TableId written_table_id = 0;
+  // A read that takes write locks until the transaction ends: FOR UPDATE and its variants.
+  bool locks_rows = false;
+  bool fails_if_locked = false;  // NOWAIT: a lock conflict is 55P03.
+  // A write or locking read that touches only rows of its listed keys, so that workers lock those
+  // keys and not the shard.
+  bool touches_only_keys = false;
+  // The reference tables that `sql` names. Foreign key triggers may read others.
+  std::vector<TableId> reference_table_ids;
+
+  bool IsWrite() const { return written_table_id != 0; }
+};
+
+struct ResultColumn {
+  std::string name;
+  types::Type type;
+  // The origin of a plain column reference, or zeros.
+  TableId table_id = 0;
+  uint32_t column_id = 0;
+};
+
+// What a statement does to a table, for locks and privileges.
+struct TableAccess {
+  TableId table_id = 0;
+  bool needs_select = false;
+  bool needs_insert = false;
+  bool needs_update = false;
+  bool needs_delete = false;
+};
+
+enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
+
+struct Plan {
+  Command command = Command::kSelect;
+  std::vector<types::Type> parameter_types;
+  // Whether the client gets rows (RowDescription and not NoData). They are the rows of the last
+  // step, cut to result_columns.size() columns: the step may return more.
+  bool returns_rows = false;
+  std::vector<ResultColumn> result_columns;
+  std::vector<TableAccess> tables;  // Sorted by table_id.
+  // Run in order, as one atomic statement. Never empty.
+  std::vector<Step> steps;
+  // The write step whose changed rows, summed over its shards, are the count in the command tag.
+  // Without it the count is the number of rows returned.
+  std::optional<size_t> counted_step;
+};
+
+}  // namespace kintsugi::sql
