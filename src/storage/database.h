@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "rpc/data.pb.h"
+#include "storage/execution.h"
+
+namespace kintsugi::storage {
+
+class Connection;
+class PagePool;
+class StatementRun;
+
+// A read-only statement whose rows are fetched in parts. It must not outlive its Database. Other
+// statements may run between fetches, unless they change the schema or the tables that it reads.
+class Cursor {
+ public:
+  Cursor(Connection* connection, rpc::Statement statement, const ExecuteOptions& options);
+  ~Cursor();
+
+  // Returns rows until they hold `max_bytes` or number `max_row_count`. Do not call it again after
+  // a failure or a result without `has_more_rows`.
+  ExecuteResult Fetch(uint64_t max_bytes, uint64_t max_row_count = UINT64_MAX);
+
+ private:
+  Connection* connection_;
+  rpc::Statement statement_;
+  ExecuteOptions options_;
+  std::unique_ptr<StatementRun> run_;
+};
+
+// One SQLite connection with the functions of src/types and a cache of prepared statements. It may
+// move between threads, but only one may use it and its cursors at a time.
+//
+// The table-valued functions kintsugi_rows(N), with columns c1..c64, and kintsugi_wide_rows(N),
+// with c1..c1600, return reference table N if N > 0 and the statement's input number -N if N < 0.
+// Rows come in `rowid` order, which is the row id or the 1-based position. The hidden column
+// `is_retiring` is 0 or 1. Equality on `rowid`, or on a column with the BINARY collation, uses an
+// index. Query plans do not depend on the content.
+class Database {
+ public:
+  // Opens a private, initially empty database in autocommit mode. Its tables and sorts overflow
+  // into `pool`, or stay in memory if `pool` is null.
+  static Result<std::unique_ptr<Database>> OpenLocal(std::shared_ptr<PagePool> pool = nullptr);
+
+  explicit Database(std::unique_ptr<Connection> connection);
+  ~Database();
+
+  // Runs one SQL statement to its end. Use the methods below to control transactions.
+  ExecuteResult Execute(const rpc::Statement& statement, const ExecuteOptions& options = {});
+
+  // Errors are reported by the first Fetch.
+  std::unique_ptr<Cursor> OpenCursor(rpc::Statement statement, const ExecuteOptions& options = {});
+
+  // Runs statements without parameters, separated by semicolons, all or none of them, uncached.
+  // This is the way to change the schema.
+  ExecuteResult ExecuteScript(std::string_view sql, const ExecuteOptions& options = {});
+
+  // Savepoints form a stack, and these act on its top. Any error is a storage fault.
+  Status PushSavepoint();
+  // Undoes the changes since the savepoint, and pops it.
+  Status RollBackSavepoint();
+  // Keeps the changes since the savepoint, and pops it.
+  Status ReleaseSavepoint();
+
+  Connection& connection() { return *connection_; }
+
+ private:
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace kintsugi::storage

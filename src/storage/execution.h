@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "common/status.h"
+#include "rpc/data.pb.h"
+#include "storage/reference_snapshot.h"
+#include "types/context.h"
+
+namespace kintsugi::storage {
+
+using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
+
+// Everything that the options point to must outlive the call or the cursor.
+struct ExecuteOptions {
+  // The reference tables. If both are null they are empty.
+  const ReferenceSnapshot* reference_snapshot = nullptr;
+  // Replaces the snapshot with ExecuteResult::reference_rows of an earlier execution on equal data.
+  const ReferenceRows* recorded_reference_rows = nullptr;
+  // Fills in ExecuteResult::reference_rows.
+  bool records_reference_rows = false;
+
+  // Fails with 25006, before it starts, a statement that could write.
+  bool is_read_only = false;
+  // Limit on SQLite instructions (roughly 50 per microsecond), checked every 1,000. Each row that
+  // is changed or returned also counts as 50. Zero means no limit. A cursor gets it for each Fetch.
+  uint64_t work_budget = 0;
+  // Limit on the size of ExecuteResult::rows. Ignored by cursors.
+  uint64_t max_result_bytes = std::numeric_limits<uint64_t>::max();
+  // May be set from any thread.
+  const std::atomic<bool>* is_cancelled = nullptr;
+
+  // Mixed into the random seed. Pass the shard id, so that shards generate different UUIDs.
+  uint64_t random_salt = 0;
+  types::HostFunctions* host_functions = nullptr;
+  int extra_float_digits = 1;
+};
+
+enum class ExecuteOutcome : uint8_t {
+  kOk,
+  // The statement failed on this data, as it would on any placement. A unique violation is 23505
+  // with SQLite's message in Error::detail.
+  kUserError,
+  kBudgetExceeded,  // 54000: work_budget.
+  kResultTooLarge,  // 54000: max_result_bytes.
+  kCancelled,       // 57014.
+  // An I/O error (58030), a full disk (53100), a bad checksum (XX001) or memory exhaustion (53200).
+  // A ShardFile's connection must not be used again until ShardFile::Close.
+  kStorageFault,
+};
+
+struct ExecuteResult {
+  bool ok() const { return outcome == ExecuteOutcome::kOk; }
+
+  // With any other outcome than kOk, `status` holds the error and the statement changed nothing.
+  ExecuteOutcome outcome = ExecuteOutcome::kOk;
+  Status status;
+  // The failure also undid everything since the last commit, savepoints included. This happens when
+  // a write is cancelled, exceeds its budget or meets a storage fault.
+  bool is_transaction_rolled_back = false;
+
+  std::string rows;  // Row codec.
+  uint32_t column_count = 0;
+  uint64_t row_count = 0;
+  // Cursors only: another Fetch may return more rows.
+  bool has_more_rows = false;
+
+  // Rows that the statement itself inserted, updated or deleted; those of triggers do not count.
+  uint64_t changed_row_count = 0;
+  // Covers the old and new values of all changed rows, those of triggers too, but neither their
+  // rowids nor their order. Zero if no row changed.
+  uint64_t effect_digest = 0;
+  // Ordered by table and row id.
+  ReferenceRows reference_rows;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+
+namespace kintsugi {
+class File;
+class FileSystem;
+}  // namespace kintsugi
+
+namespace kintsugi::storage {
+
+inline constexpr size_t kPageSize = 4096;
+
+class PagePool;
+
+// An immutable page that is held in memory or in its pool's spill file. Thread-safe.
+class PooledPage {
+ public:
+  PooledPage(PagePool* pool, std::unique_ptr<char[]> bytes);
+  PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum);
+  PooledPage(const PooledPage&) = delete;
+  PooledPage& operator=(const PooledPage&) = delete;
+  ~PooledPage();
+
+  // Copies kPageSize bytes to `output`.
+  Status Read(char* output) const;
+
+ private:
+  PagePool* pool_;
+  std::unique_ptr<char[]> bytes_;
+  uint64_t slot_ = 0;
+  uint64_t checksum_ = 0;
+};
+
+using PageHandle = std::shared_ptr<const PooledPage>;
+
+// Holds pages that need no durability: those waiting for a checkpoint, and SQLite's journals, sorts
+// and temporary tables. One per node, thread-safe. It must outlive its pages.
+class PagePool {
+ public:
+  // Pages beyond `memory_limit_bytes` go to the file `spill_path`, which is created on first use
+  // and unlinked at once. With a null `file_system` all pages stay in memory.
+  PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes);
+  ~PagePool();
+
+  // Copies kPageSize bytes. A page that `is_bulk` may use only half of the memory limit, so that
+  // one large statement does not push the pages of all others to disk.
+  Result<PageHandle> Store(const char* bytes, bool is_bulk);
+
+  uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
+
+ private:
+  friend class PooledPage;
+
+  Result<uint64_t> AllocateSlot();
+  void FreeSlot(uint64_t slot);
+
+  FileSystem* const file_system_;
+  const std::string spill_path_;
+  const uint64_t memory_page_limit_;
+  std::atomic<uint64_t> memory_page_count_ = 0;
+
+  std::mutex mutex_;
+  // Open while any slot is allocated.
+  std::unique_ptr<File> spill_file_;
+  uint64_t slot_count_ = 0;
+  std::vector<uint64_t> free_slots_;
+};
+
+}  // namespace kintsugi::storage

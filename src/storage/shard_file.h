@@ -1,0 +1,143 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "storage/database.h"
+#include "storage/page_pool.h"
+#include "storage/shard_snapshot.h"
+
+namespace kintsugi::storage {
+
+class CacheBudget;
+class PageStore;
+
+// The directory of a worker's shard files, and the memory that they share. Thread-safe.
+class ShardDirectory {
+ public:
+  struct Options {
+    // Divided evenly among the open main connections.
+    uint64_t cache_bytes = 256 << 20;
+    // For committed pages that wait for a checkpoint, and for journals. The excess spills to disk.
+    uint64_t pool_bytes = 128 << 20;
+  };
+
+  // Blocking. Creates the directory if needed, and deletes temporary files.
+  static Result<std::shared_ptr<ShardDirectory>> Open(FileSystem* file_system, std::string path,
+                                                      const Options& options);
+  ShardDirectory(FileSystem* file_system, std::string path, const Options& options);
+  ~ShardDirectory();
+
+  // The shards that had a file at Open, in increasing order.
+  const std::vector<ShardId>& initial_shard_ids() const { return initial_shard_ids_; }
+
+  // Blocking.
+  Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
+
+  // Checkpoint sooner when this nears Options::pool_bytes.
+  uint64_t GetPoolMemoryBytes() const { return pool_->GetMemoryBytes(); }
+
+ private:
+  friend class ShardFile;
+
+  FileSystem* const file_system_;
+  const std::string path_;
+  const std::shared_ptr<PagePool> pool_;
+  const std::unique_ptr<CacheBudget> cache_budget_;
+  std::vector<ShardId> initial_shard_ids_;
+  std::atomic<uint64_t> image_count_ = 0;
+};
+
+// One placement's data. Keep one object per shard, in a shared_ptr that background jobs hold too;
+// while closed it is about 200 bytes and has no descriptor. A shard without a file is empty, with
+// an empty state, and its first checkpoint creates the file.
+//
+// Commit is a memory copy that never waits for the disk or for a checkpoint. After a crash the
+// shard reopens at the commit of its last checkpoint. Every error is a storage fault.
+//
+// The "main" methods and database() belong to one thread at a time. The others are thread-safe, and
+// may run beside the main methods.
+class ShardFile {
+ public:
+  ShardFile(std::shared_ptr<ShardDirectory> directory, ShardId shard_id);
+  ~ShardFile();
+
+  // Main methods.
+
+  // Opens the main connection at the last commit, unless it is open. Reads a few pages.
+  Status Open();
+  // Discards uncommitted changes and frees the connection. Commits stay in memory, and the one
+  // descriptor stays open, until a checkpoint has written them.
+  void Close();
+  bool is_open() const { return database_ != nullptr; }
+
+  // The rest require is_open().
+
+  // Always inside a transaction, also after a result with `is_transaction_rolled_back`.
+  Database& database() { return *database_; }
+  // The argument of the last Commit.
+  const std::string& state() const { return *state_; }
+  // Commits all changes together with `state`. Requires that there is no savepoint or cursor.
+  Status Commit(std::string state);
+  // Returns to the last commit, and drops all savepoints.
+  Status Rollback();
+  // Estimates the size of the pages that were changed since the last commit. Commit takes about
+  // 0.3 us per KiB.
+  uint64_t GetUncommittedBytes() const;
+
+  // Thread-safe methods.
+
+  // Returns the last commit, in time proportional to GetUncheckpointedBytes(). Requires is_open().
+  // Use it for background reads, as the frozen image of a repair, and to verify and scrub.
+  std::shared_ptr<const ShardSnapshot> CreateSnapshot();
+
+  // The size of the committed pages that are not durable. Zero means that all commits are.
+  uint64_t GetUncheckpointedBytes() const;
+  // The size as of the last commit. Asks the file system if the shard was never opened.
+  uint64_t GetSizeBytes() const;
+
+  // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
+  // After a full disk (53100) it may be called again; after other errors it keeps failing.
+  Status Checkpoint();
+
+  // Blocking. These require !is_open() until they return, wait for a running checkpoint, drop the
+  // commits that are not durable, and are atomic and durable.
+
+  // Replaces the shard's content and state.
+  Status Install(std::unique_ptr<ImageWriter> image);
+  // Makes the shard empty.
+  Status Delete();
+  // Like Delete, but keeps the file for inspection, in place of the shard's last such file.
+  Status Quarantine();
+
+ private:
+  std::string GetPathPrefix() const;
+  Status OpenConnection(const std::shared_ptr<PageStore>& store);
+  std::shared_ptr<PageStore> GetStore() const;
+  void DropStore();
+  // Requires mutex_.
+  void DropStoreIfUnused();
+
+  const std::shared_ptr<ShardDirectory> directory_;
+  const ShardId shard_id_;
+  std::unique_ptr<Database> database_;
+
+  // Serializes the blocking methods.
+  std::mutex file_mutex_;
+  // Guards the fields below.
+  mutable std::mutex mutex_;
+  std::shared_ptr<PageStore> store_;
+  // A store without commits to write may live on in its snapshots, and must then be reused.
+  std::weak_ptr<PageStore> idle_store_;
+  std::shared_ptr<const std::string> state_;
+  bool has_connection_ = false;
+  mutable int64_t closed_size_bytes_ = -1;
+};
+
+}  // namespace kintsugi::storage

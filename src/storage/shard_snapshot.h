@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "storage/database.h"
+#include "storage/page_pool.h"
+
+namespace kintsugi::storage {
+
+class PageSnapshot;
+
+// A shard as of one commit. It delays neither commits nor checkpoints, which copy a page for it
+// before they overwrite that page, and it stays readable after the file is closed, replaced or
+// deleted. Thread-safe. Every error is a storage fault, except 57014.
+class ShardSnapshot {
+ public:
+  ShardSnapshot(std::shared_ptr<PageSnapshot> pages, std::shared_ptr<PagePool> pool,
+                std::shared_ptr<const std::string> state);
+
+  // The argument of that Commit.
+  const std::string& state() const { return *state_; }
+  // The size of the image, a multiple of kPageSize.
+  uint64_t GetSizeBytes() const;
+
+  // Opens a read-only connection, in about 100 us. It keeps the snapshot's pages alive.
+  Result<std::unique_ptr<Database>> OpenReader() const;
+
+  // Blocking. Returns up to `max_bytes` of the image from `offset`, both multiples of kPageSize,
+  // after verifying every page's checksum. A scrub is a pass of such reads, and may take a new
+  // snapshot for each.
+  Result<std::string> ReadImage(uint64_t offset, uint64_t max_bytes) const;
+
+  // Blocking. Hashes the schema and the rows of all tables, but not the state, rowids or layout.
+  Result<uint64_t> ComputeContentDigest(const std::atomic<bool>* is_cancelled = nullptr) const;
+
+ private:
+  std::shared_ptr<PageSnapshot> pages_;
+  std::shared_ptr<PagePool> pool_;
+  std::shared_ptr<const std::string> state_;
+};
+
+// Receives a snapshot's image into a temporary file, which is deleted with this object unless it
+// was installed. All methods block; only one thread may use it at a time.
+class ImageWriter {
+ public:
+  ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file);
+  ~ImageWriter();
+
+  // Appends whole pages after verifying their checksums (XX001). Syncs every few MiB and drops the
+  // written range from the operating system's cache.
+  Status Append(std::string_view pages);
+  uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  friend class ShardFile;
+
+  // Verifies that the image is complete, and makes it durable.
+  Status Finish();
+
+  FileSystem* file_system_;
+  std::string path_;
+  std::unique_ptr<File> file_;
+  uint64_t size_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;
+  uint64_t expected_size_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage
