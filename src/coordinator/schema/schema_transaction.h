@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "io/task.h"
+#include "rpc/data.pb.h"
+#include "sql/ddl/statement.h"
+#include "sql/parser.h"
+#include "sql/plan.h"
+#include "types/context.h"
+
+namespace kintsugi::storage {
+class ReferenceSnapshot;
+}  // namespace kintsugi::storage
+
+namespace kintsugi::coordinator {
+
+class SchemaService;
+
+struct DdlContext {
+  catalog::RoleId role_id = 0;
+  catalog::RoleId session_role_id = 0;
+  types::EvaluationContext evaluation;
+  rpc::StatementContext statement;  // The same timestamps and time zone.
+  bool is_in_transaction_block = false;
+};
+
+struct DdlResult {
+  std::string command_tag;
+  std::vector<Error> notices;
+};
+
+struct ReferenceWriteResult {
+  std::string rows;  // Row codec.
+  uint64_t row_count = 0;
+  uint64_t changed_row_count = 0;
+};
+
+// The part of one session's transaction that commits through the metadata: schema changes,
+// distribution calls and reference writes. They stay private until Commit, which publishes all or
+// none. A session keeps one object for all its transactions, and has one call in flight at most.
+//
+// Destroying a Task and then the object is safe at any point: its locks are released and a
+// half-finished commit is resolved by SchemaService.
+class SchemaTransaction {
+ public:
+  // An immutable copy of the private state.
+  struct State;
+  using Savepoint = std::shared_ptr<const State>;
+
+  struct Admission {
+    // The catalog has changed: compile the statement again, and repeat the admission.
+    bool needs_recompilation = false;
+    // Run these first, in the same transaction, discarding their results. They are the
+    // transaction's earlier TRUNCATEs as DELETEs, which can commit together with shard writes.
+    std::vector<sql::Plan> preceding_plans;
+  };
+
+  explicit SchemaTransaction(SchemaService& service);
+  ~SchemaTransaction();
+
+  // Whether there is anything to commit or to roll back.
+  bool is_active() const { return state_ != nullptr; }
+  // The catalog and the reference rows that this transaction's statements must use, or null for the
+  // published ones. A private catalog's version is unique on this loop and is never a published
+  // version, so plan caches may key on it.
+  catalog::CatalogPtr GetPrivateCatalog() const;
+  std::shared_ptr<const storage::ReferenceSnapshot> GetPrivateReferences() const;
+
+  // Requires sql::IsDdlStatement. Violations by existing rows are reported by Commit.
+  Task<Result<DdlResult>> ExecuteDdl(sql::ParsedStatement statement, DdlContext context);
+  Task<Result<DdlResult>> DistributeTable(sql::DistributionRequest request, DdlContext context);
+
+  // Before every plan runs, and before it takes its table locks, call NeedsAdmission (a few
+  // comparisons), and if it returns true, AdmitPlan. That clears Table.is_unwritten, takes the
+  // locks of a reference write, and refuses with 0A000 what cannot be atomic with the private
+  // state. `catalog` is the one that `plan` was compiled against.
+  bool NeedsAdmission(const sql::Plan& plan, const catalog::Catalog& catalog);
+  Task<Result<Admission>> AdmitPlan(const sql::Plan* plan, uint64_t catalog_version);
+
+  // Runs a step of Route::kReferenceWrite of an admitted plan. A failure changes nothing.
+  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
+                                                         rpc::Statement statement);
+
+  Savepoint CreateSavepoint() const { return state_; }
+  void RollBackTo(Savepoint savepoint);
+
+  // Every transaction ends with Commit or Reset. An active transaction has no shard writes. Before
+  // Commit, release the transaction's table locks and shard locks, since Commit waits for them.
+  Task<Status> Commit();
+  // Rolls back. It is cheap, and is all that a transaction that is not active needs.
+  void Reset();
+
+  // Makes the call in flight, if any, fail with `reason` as soon as it safely can: a cancel request
+  // or a timeout. It may still succeed.
+  void Interrupt(Status reason);
+
+ private:
+  class Implementation;
+
+  Implementation& GetImplementation();
+
+  SchemaService& service_;
+  Savepoint state_;
+  bool has_shard_writes_ = false;
+  std::unique_ptr<Implementation> implementation_;  // Created on first use.
+};
+
+}  // namespace kintsugi::coordinator

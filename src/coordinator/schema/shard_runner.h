@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "io/task.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// How schema changes reach shards, on one SQL loop. These requests take no table lock. Each carries
+// the schema and reference versions of the loop's current metadata, and is sent again after a
+// failover, BUSY or STALE_SCHEMA. Results are the statement's rows in the row codec. Any number of
+// requests may be in flight, and destroying a Task abandons its request.
+class ShardRunner {
+ public:
+  // A transaction of whole-shard WRITEs. Destroying it before Commit aborts it.
+  class Transaction {
+   public:
+    virtual ~Transaction() = default;
+    // Calls for different shards may be in flight together.
+    virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+    // Fails with 08007 if the outcome is unknown.
+    virtual Task<Status> Commit() = 0;
+  };
+
+  virtual ~ShardRunner() = default;
+
+  // A READ.
+  virtual Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) = 0;
+  // A WRITE with no transaction and no key hashes, which runs after every open transaction of the
+  // shard has ended.
+  virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+  virtual std::unique_ptr<Transaction> BeginTransaction() = 0;
+};
+
+}  // namespace kintsugi::coordinator
