@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/execution/statement_host.h"
+#include "io/task.h"
+#include "sql/plan.h"
+#include "types/value.h"
+
+namespace kintsugi::coordinator {
+
+// The SQLSTATE of an internal outcome that no client may see: the plan's catalog is out of date.
+// The statement had no effect, sent no row and left its transaction usable. Compile it against
+// LoopContext::snapshot(), which is already newer, and execute it again.
+inline constexpr std::string_view kCatalogChanged = "KS001";
+
+// The session's settings that affect execution. Zero means no timeout.
+struct ExecutionSettings {
+  std::string time_zone;  // Empty means UTC.
+  int extra_float_digits = 1;
+  int64_t statement_timeout_ms = 0;
+  int64_t lock_timeout_ms = 0;
+};
+
+// Runs one session's plans and transaction, one task at a time. Arguments stay valid until the task
+// ends. A task may be destroyed at any time, and the Executor after it: an open transaction is then
+// rolled back, and a commit that has begun completes in the background.
+//
+// The session tracks PostgreSQL's failed-transaction state: after an error inside a transaction it
+// calls only Rollback() or RollbackToSavepoint(). It also checks privileges and READ ONLY.
+class Executor {
+ public:
+  Executor(LoopContext& context, StatementHost& host);
+  ~Executor();
+
+  // Change them only between statements.
+  ExecutionSettings& settings();
+
+  // Runs `plan`, compiled against the catalog whose version is `catalog_version`, and returns the
+  // count for the command tag. Outside a transaction the statement commits by itself, which for a
+  // single-shard write takes one round trip instead of two. May fail with kCatalogChanged.
+  Task<Result<uint64_t>> Execute(const sql::Plan& plan, uint64_t catalog_version,
+                                 std::span<const types::Value> parameters, RowSink& sink);
+
+  // COPY FROM, for a plan of sql::CompileCopyFrom that stays valid until the copy ends. Only
+  // BeginCopy() may fail with kCatalogChanged, so call it before CopyInResponse. Rows are spooled,
+  // and no shard is locked, until FinishCopy(), which returns the row count. Any error ends the
+  // copy.
+  Task<Status> BeginCopy(const sql::Plan& plan, uint64_t catalog_version);
+  // Batches of 64 KiB to 1 MiB are best.
+  Task<Status> AppendCopyRows(RowBatchView batch);
+  Task<Result<uint64_t>> FinishCopy();
+  // Has no effect if no copy is in progress.
+  void AbortCopy();
+
+  // Costs no message. Requires !is_in_transaction().
+  void Begin();
+  // Ends the transaction whatever the result, which is 08007 if the outcome is unknown.
+  Task<Status> Commit();
+  // Returns at once; workers release the locks shortly afterwards. No effect outside a transaction.
+  void Rollback();
+  // Savepoints form a stack. The session maps names to the returned 0-based indexes.
+  size_t CreateSavepoint();
+  // Destroys the savepoint `index` and all later ones.
+  void ReleaseSavepoint(size_t index);
+  // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
+  Task<Status> RollbackToSavepoint(size_t index);
+  bool is_in_transaction() const;
+  // Whether the open transaction has written or locked a shard.
+  bool has_shard_writes() const;
+  // The value of now() in the open transaction or running statement, as a timestamptz.
+  int64_t transaction_timestamp() const;
+
+  // Ends the running statement, copy or commit with `reason`, such as 57014, within a second even
+  // if a worker is frozen. A write whose outcome cannot be learnt by then gets 08007. No effect
+  // when idle.
+  void Cancel(Status reason);
+  // For the host's own waits inside a statement. Reset at the start of each statement.
+  Cancellation& cancellation();
+
+  // nextval, currval, lastval and setval. The caller checks privileges.
+  Task<Result<int64_t>> DrawSequenceValue(catalog::ObjectId sequence_id);
+  Result<int64_t> GetCurrentSequenceValue(catalog::ObjectId sequence_id) const;
+  Result<int64_t> GetLastSequenceValue() const;
+  Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
+  // DISCARD SEQUENCES.
+  void DiscardSequenceValues();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace kintsugi::coordinator

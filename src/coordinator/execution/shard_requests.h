@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "common/function.h"
+#include "common/ids.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/loop_context.h"
+#include "io/task.h"
+#include "rpc/data.pb.h"
+
+// Requests to shards without a plan, for schema changes, reference writes and administration. They
+// take no table lock. The caller sets `operation`, `statement`, and optionally `key_hashes` and
+// `lock_timeout_ms`. The other fields come from the loop's current snapshot, so wait until it holds
+// any change that the request depends on. A statement without a context gets the current time.
+//
+// Requests are retried across failover, a WRITE exactly once. They fail with the statement's error,
+// with the cancellation's reason, with 40001 if the shard has no reachable leader for
+// request_timeout_ms, or with 08007 if a WRITE's outcome is then unknown.
+namespace kintsugi::coordinator {
+
+// A READ's response holds all its rows, and is limited to 64 MiB (54000). An error stops the
+// fan-out.
+using ResponseHandler = Function<Status(ShardId shard_id, rpc::Response& response)>;
+
+// Runs a READ, a VERIFY, or a WRITE that commits by itself, on request.shard_id().
+Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
+                                      Cancellation* cancellation = nullptr);
+
+// Runs `request` on each of `shard_ids`, a bounded number at a time. WRITEs commit separately.
+// Returns the first error, after which some shards may not have been called. `on_response` may be
+// null.
+Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
+                        ResponseHandler on_response, Cancellation* cancellation = nullptr);
+
+// Runs the WRITE `request` on all of `shard_ids` in one transaction, and commits it.
+Task<Status> WriteShardsAtomically(LoopContext& context, std::vector<ShardId> shard_ids,
+                                   rpc::Request request, Cancellation* cancellation = nullptr);
+
+}  // namespace kintsugi::coordinator
