@@ -11,6 +11,7 @@
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/execution/statement_host.h"
+#include "coordinator/schema/schema_transaction.h"
 #include "io/task.h"
 #include "sql/plan.h"
 #include "types/value.h"
@@ -19,7 +20,7 @@ namespace kintsugi::coordinator {
 
 // The SQLSTATE of an internal outcome that no client may see: the plan's catalog is out of date.
 // The statement had no effect, sent no row and left its transaction usable. Compile it against
-// LoopContext::snapshot(), which is already newer, and execute it again.
+// Executor::GetCatalog(), which is already newer, and execute it again.
 inline constexpr std::string_view kCatalogChanged = "KS001";
 
 // The session's settings that affect execution. Zero means no timeout.
@@ -44,11 +45,25 @@ class Executor {
   // Change them only between statements.
   ExecutionSettings& settings();
 
+  // The catalog to compile against: the open transaction's private one, or else the loop's.
+  // Requires that LoopContext::WaitUntilServing() has succeeded once.
+  catalog::CatalogPtr GetCatalog() const;
+  // GetCatalog()->version(), without touching a reference count.
+  uint64_t GetCatalogVersion() const;
+
   // Runs `plan`, compiled against the catalog whose version is `catalog_version`, and returns the
   // count for the command tag. Outside a transaction the statement commits by itself, which for a
   // single-shard write takes one round trip instead of two. May fail with kCatalogChanged.
   Task<Result<uint64_t>> Execute(const sql::Plan& plan, uint64_t catalog_version,
                                  std::span<const types::Value> parameters, RowSink& sink);
+
+  // Runs a statement for which sql::IsDdlStatement holds. Outside a transaction it commits by
+  // itself.
+  Task<Result<DdlResult>> ExecuteDdl(sql::ParsedStatement statement, catalog::RoleId role_id,
+                                     catalog::RoleId session_role_id);
+  // For StatementHost::CallRoutine. The change commits with the calling statement or transaction.
+  Task<Result<DdlResult>> DistributeTable(sql::DistributionRequest request, catalog::RoleId role_id,
+                                          catalog::RoleId session_role_id);
 
   // COPY FROM, for a plan of sql::CompileCopyFrom that stays valid until the copy ends. Only
   // BeginCopy() may fail with kCatalogChanged, so call it before CopyInResponse. Rows are spooled,

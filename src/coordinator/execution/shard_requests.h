@@ -10,7 +10,7 @@
 #include "io/task.h"
 #include "rpc/data.pb.h"
 
-// Requests to shards without a plan, for schema changes, reference writes and administration. They
+// Requests to shards without a plan, for administration. They
 // take no table lock. The caller sets `operation`, `statement`, and optionally `key_hashes` and
 // `lock_timeout_ms`. The other fields come from the loop's current snapshot, so wait until it holds
 // any change that the request depends on. A statement without a context gets the current time.
@@ -33,9 +33,5 @@ Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request
 // null.
 Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
                         ResponseHandler on_response, Cancellation* cancellation = nullptr);
-
-// Runs the WRITE `request` on all of `shard_ids` in one transaction, and commits it.
-Task<Status> WriteShardsAtomically(LoopContext& context, std::vector<ShardId> shard_ids,
-                                   rpc::Request request, Cancellation* cancellation = nullptr);
 
 }  // namespace kintsugi::coordinator
