@@ -1,0 +1,1 @@
+kintsugi_library(consensus kintsugi_io)

@@ -1,0 +1,55 @@
+#include "consensus/log.h"
+
+#include "common/check.h"
+
+namespace kintsugi::consensus {
+
+void PersistentState::ApplyWrite(PersistentState write) {
+  term = write.term;
+  voted_for = write.voted_for;
+  if (write.image.data != nullptr) {
+    image = std::move(write.image);
+    entries.clear();
+  }
+  if (write.entries.empty()) return;
+  Index first_index = write.entries.front().index();
+  KINTSUGI_CHECK(first_index > image.position.index);
+  size_t kept_count = first_index - image.position.index - 1;
+  KINTSUGI_CHECK(kept_count <= entries.size());
+  entries.resize(kept_count);
+  for (Entry& entry : write.entries) entries.push_back(std::move(entry));
+}
+
+const Entry& Log::GetEntry(Index index) const {
+  KINTSUGI_CHECK(index > base_.index && index <= last().index);
+  return entries_[index - base_.index - 1];
+}
+
+void Log::Append(Entry entry) {
+  KINTSUGI_CHECK(entry.index() == last().index + 1);
+  entries_.push_back(std::move(entry));
+}
+
+void Log::TruncateFrom(Index index) {
+  KINTSUGI_CHECK(index > base_.index && index <= last().index);
+  entries_.resize(index - base_.index - 1);
+}
+
+void Log::Reset(LogPosition base) {
+  base_ = base;
+  entries_.clear();
+}
+
+void Log::DropPrefix(Index index, size_t retained_bytes) {
+  size_t size_bytes = 0;
+  for (; index > base_.index; --index) {
+    size_bytes += sizeof(Entry) + GetEntry(index).data().size();
+    if (size_bytes > retained_bytes) break;
+  }
+  while (base_.index < index) {
+    base_ = {entries_.front().term(), entries_.front().index()};
+    entries_.pop_front();
+  }
+}
+
+}  // namespace kintsugi::consensus

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "consensus/raft.pb.h"
+
+namespace kintsugi::consensus {
+
+using Term = uint64_t;
+using Index = uint64_t;
+using PeerId = uint32_t;
+
+// Identifies a log by its last entry. A greater position is more up to date.
+struct LogPosition {
+  Term term = 0;
+  Index index = 0;
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// The serialized state machine after the entry at `position`.
+struct StateImage {
+  LogPosition position;
+  std::shared_ptr<const std::string> data;  // Null if there is no image.
+};
+
+// What a node keeps on disk. As a write, it replaces everything if it has an image, and otherwise
+// the term, the vote and the entries from its first entry's index on.
+struct PersistentState {
+  Term term = 0;
+  PeerId voted_for = 0;
+  StateImage image;
+  std::vector<Entry> entries;  // Consecutive.
+
+  void ApplyWrite(PersistentState write);
+};
+
+// The entries after a compacted prefix, in memory.
+class Log {
+ public:
+  // The position of the last compacted entry.
+  LogPosition base() const { return base_; }
+  LogPosition last() const {
+    return entries_.empty() ? base_ : LogPosition{entries_.back().term(), entries_.back().index()};
+  }
+
+  // Requires base().index < index <= last().index.
+  const Entry& GetEntry(Index index) const;
+  // Requires base().index <= index <= last().index.
+  Term GetTerm(Index index) const {
+    return index == base_.index ? base_.term : GetEntry(index).term();
+  }
+
+  void Append(Entry entry);
+  void TruncateFrom(Index index);
+  void Reset(LogPosition base);
+  // Drops entries up to `index`, but keeps the newest `retained_bytes` of them.
+  void DropPrefix(Index index, size_t retained_bytes);
+
+ private:
+  LogPosition base_;
+  std::deque<Entry> entries_;
+};
+
+}  // namespace kintsugi::consensus

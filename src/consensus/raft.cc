@@ -1,0 +1,158 @@
+#include "consensus/raft.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace kintsugi::consensus {
+namespace {
+
+// A stalled disk must not grow the queue. Dropping a message is always safe.
+constexpr size_t kMaxHeldMessages = 4096;
+
+}  // namespace
+
+Raft::Raft(RaftOptions options, PersistentState state, Time now)
+    : options_(std::move(options)),
+      random_(options_.random_seed),
+      now_(now),
+      term_(state.term),
+      voted_for_(state.voted_for),
+      image_(std::move(state.image)),
+      commit_index_(image_.position.index),
+      applied_index_(image_.position.index),
+      must_restore_image_(image_.data != nullptr),
+      recovery_nonce_(random_()),
+      election_deadline_(now) {
+  log_.Reset(image_.position);
+  for (Entry& entry : state.entries) log_.Append(std::move(entry));
+  durable_index_ = written_index_ = last_index();
+  FinishRecoveryIfComplete();
+}
+
+void Raft::Tick(Time now) {
+  now_ = now;
+  if (role_ == Role::kLeader) return TickLeader();
+  if (now_ < election_deadline_) return;
+  if (role_ == Role::kRecovering) return RequestRecovery();
+  Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
+}
+
+void Raft::Receive(const Message& message, Time now) {
+  now_ = now;
+  const std::vector<PeerId>& ids = options_.member_ids;
+  if (message.to() != options_.id || message.from() == options_.id ||
+      std::find(ids.begin(), ids.end(), message.from()) == ids.end()) {
+    return;
+  }
+  if (message.has_recovery_request()) return HandleRecoveryRequest(message);
+  if (message.has_recovery_response()) return HandleRecoveryResponse(message);
+  if (role_ == Role::kRecovering) return;
+  if (message.has_vote_request()) return HandleVoteRequest(message);
+  if (message.has_vote_response()) return HandleVoteResponse(message);
+
+  bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
+  if (message.term() < term_) {
+    // The reply's term makes a deposed leader step down.
+    if (is_from_leader) outbox_.push_back(MakeAppendResponse(message.from(), false, 0, 0));
+    return;
+  }
+  if (is_from_leader) {
+    KINTSUGI_CHECK(role_ != Role::kLeader || message.term() > term_);
+    BecomeFollower(message.term(), message.from());
+  } else if (message.term() > term_) {
+    BecomeFollower(message.term(), 0);
+  }
+  if (message.has_append_request()) return HandleAppendRequest(message);
+  if (message.has_snapshot_chunk()) return HandleSnapshotChunk(message);
+  if (message.has_campaign_request() && leader_id_ == message.from()) {
+    return Campaign(/*is_pre_vote=*/false, /*is_transfer=*/true);
+  }
+  if (role_ != Role::kLeader) return;
+  if (message.has_append_response()) return HandleAppendResponse(message);
+  if (message.has_snapshot_response()) return HandleSnapshotResponse(message);
+}
+
+bool Raft::CanPropose() const {
+  return role_ == Role::kLeader && transfer_target_id_ == 0 &&
+         last_index() - commit_index_ < options_.max_uncommitted_entries;
+}
+
+Index Raft::Propose(std::string data) {
+  KINTSUGI_CHECK(CanPropose());
+  AppendEntry(std::move(data));
+  return last_index();
+}
+
+void Raft::Compact(Index index, std::shared_ptr<const std::string> data) {
+  if (index <= image_.position.index) return;
+  KINTSUGI_CHECK(index <= applied_index_);
+  image_ = {{log_.GetTerm(index), index}, std::move(data)};
+  is_image_unwritten_ = true;
+  log_.DropPrefix(index, options_.retained_log_bytes);
+}
+
+bool Raft::HasUnwrittenChanges() const {
+  return is_vote_unwritten_ || is_image_unwritten_ || written_index_ < last_index();
+}
+
+std::optional<PersistentState> Raft::TakeWrite() {
+  if (started_write_count_ > durable_write_count_ || !HasUnwrittenChanges()) return std::nullopt;
+  PersistentState write{.term = term_, .voted_for = voted_for_};
+  if (is_image_unwritten_) {
+    write.image = image_;
+    written_index_ = image_.position.index;
+  }
+  while (written_index_ < last_index()) write.entries.push_back(log_.GetEntry(++written_index_));
+  is_vote_unwritten_ = is_image_unwritten_ = false;
+  ++started_write_count_;
+  return write;
+}
+
+void Raft::OnWriteDurable() {
+  KINTSUGI_CHECK(++durable_write_count_ == started_write_count_);
+  durable_index_ = written_index_;
+  while (!held_messages_.empty() && held_messages_.front().write_number <= durable_write_count_) {
+    // A reply of an earlier term may describe entries that were replaced before they were written.
+    if (held_messages_.front().message.term() == term_) {
+      outbox_.push_back(std::move(held_messages_.front().message));
+    }
+    held_messages_.pop_front();
+  }
+  if (role_ == Role::kLeader) AdvanceCommitIndex();
+}
+
+std::vector<Message> Raft::TakeMessages() {
+  for (auto& [peer_id, progress] : progress_) SendEntries(peer_id, progress);
+  return std::exchange(outbox_, {});
+}
+
+std::optional<StateImage> Raft::TakeImageToRestore() {
+  if (!std::exchange(must_restore_image_, false)) return std::nullopt;
+  return image_;
+}
+
+const Entry* Raft::TakeCommittedEntry() {
+  if (must_restore_image_ || applied_index_ == commit_index_) return nullptr;
+  return &log_.GetEntry(++applied_index_);
+}
+
+Message Raft::MakeMessage(PeerId to) const {
+  Message message;
+  message.set_from(options_.id);
+  message.set_to(to);
+  message.set_term(term_);
+  return message;
+}
+
+void Raft::SendWhenDurable(Message message) {
+  uint64_t write_number = started_write_count_ + (HasUnwrittenChanges() ? 1 : 0);
+  if (write_number == durable_write_count_) {
+    outbox_.push_back(std::move(message));
+  } else if (held_messages_.size() < kMaxHeldMessages) {
+    held_messages_.push_back({write_number, std::move(message)});
+  }
+}
+
+}  // namespace kintsugi::consensus

@@ -1,0 +1,1 @@
+kintsugi_library(metadata kintsugi_catalog kintsugi_consensus kintsugi_rpc kintsugi_storage)

@@ -1,0 +1,154 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/function.h"
+#include "common/status.h"
+#include "io/event_loop.h"
+#include "io/future.h"
+#include "io/task.h"
+#include "metadata/snapshot.h"
+
+namespace kintsugi::metadata {
+
+class Client;
+class Service;
+struct SharedState;
+
+// Outcomes of CommitSchemaChange that no SQL client may see. Nothing was applied.
+inline constexpr std::string_view kCatalogVersionConflict = "KS002";
+inline constexpr std::string_view kLockLost = "KS003";
+
+// A granted lock set. It is released on destruction, and when the coordinator's session ends.
+class LockHandle {
+ public:
+  LockHandle() = default;
+  LockHandle(Client& client, LockId id) : client_(&client), id_(id) {}
+  LockHandle(LockHandle&& other) noexcept
+      : client_(other.client_), id_(std::exchange(other.id_, 0)) {}
+  LockHandle& operator=(LockHandle&& other) noexcept {
+    std::swap(client_, other.client_);
+    std::swap(id_, other.id_);
+    return *this;
+  }
+  ~LockHandle() { Release(); }
+
+  LockId id() const { return id_; }  // 0 if empty.
+  // Does not wait. Harmless if a SchemaChange has released the lock already.
+  void Release();
+
+ private:
+  Client* client_ = nullptr;
+  LockId id_ = 0;
+};
+
+// first_value, first_value + increment, ...: at least one value.
+struct SequenceBlock {
+  int64_t first_value = 0;
+  int64_t increment = 1;
+  uint64_t value_count = 0;
+  uint64_t reset_count = 0;  // See SequenceCounter.
+};
+
+// The metadata as one SQL loop uses it. All calls are made on that loop. A task may be destroyed at
+// any time; a command that it has submitted may still be applied.
+//
+// Commands are forwarded to the primary and applied exactly once, in the order in which this loop
+// submitted them, across elections. They fail with their own error, with 40001 if they were not
+// applied and never will be, or with 08007 if no majority answered within request_timeout_ms. When
+// a command's task ends, snapshot() includes the command.
+class Client {
+ public:
+  Client(Service& service, SharedState& shared_state, EventLoop& loop, size_t loop_index);
+
+  EventLoop& loop() { return loop_; }
+  NodeId node_id() const;
+
+  // Never null. It changes only between callbacks of the loop, just before the listeners run, so
+  // copy the pointer to keep using a snapshot across a suspension.
+  const SnapshotPtr& snapshot() const { return snapshot_; }
+  // `listener` runs after each change of snapshot() or session_id(), and when the lease is renewed.
+  void AddListener(Callback listener) { listeners_.push_back(std::move(listener)); }
+  // Ends at the next such change, or after `timeout_us`.
+  Task<> WaitForChange(int64_t timeout_us);
+
+  // 0 while this coordinator has no session. A new id means that all earlier locks are gone.
+  SessionId session_id() const { return session_id_; }
+  // On the monotonic clock. Before that time, snapshot() includes every schema change and reference
+  // write that any coordinator has acknowledged. Without a lease, no statement may start.
+  int64_t lease_expiry_us() const { return lease_expiry_us_; }
+  bool HasLease() { return loop_.GetMonotonicTimeUs() < lease_expiry_us_; }
+  // Fails after `timeout_us` with 40001 and a message that says what the coordinator waits for.
+  Task<Status> WaitForLease(int64_t timeout_us);
+
+  Task<Result<CommandResult>> Propose(Command command);
+  // Ends when every SQL loop of every coordinator with a live session has applied `index`. Fails
+  // with 08007 after request_timeout_ms.
+  Task<Status> WaitUntilAppliedEverywhere(LogIndex index);
+  // Both of the above. Fails with kCatalogVersionConflict, kLockLost, 53000 if a new group finds no
+  // worker, 40001 or 08007.
+  Task<Status> CommitSchemaChange(SchemaChange change);
+
+  // Takes all the locks or none, first come first served; snapshot() then includes everything
+  // before the grant. LOCK_EXCLUSIVE also waits until every SQL loop of every live coordinator has
+  // acknowledged it. While that takes long, it releases and requests the lock again, with growing
+  // deadlines, so that traffic does not queue behind a slow transaction. Fails with 55P03 after
+  // `timeout_us`, unless that is 0, and with 40001 if the session ends. To cancel, destroy the
+  // task.
+  Task<Result<LockHandle>> AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
+                                        int64_t timeout_us);
+  // Says that no statement of this loop uses the tables of an element of
+  // snapshot()->exclusive_locks any more. Idempotent.
+  void AcknowledgeLock(LockId lock_id);
+
+  // Reserves up to `value_count` values. Fails with 2200H at the sequence's limit, and with 42P01
+  // if it was dropped.
+  Task<Result<SequenceBlock>> ReserveSequenceValues(catalog::ObjectId sequence_id,
+                                                    uint64_t value_count);
+  // setval. Ends when every live coordinator has applied it. Fails with 22003 if out of bounds.
+  Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
+
+  // Call it for each ResponseBatch, before using the responses; it costs an uncontended mutex.
+  // `incarnation` is the worker's in snapshot() when the connection was opened; reconnect when that
+  // changes.
+  void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position);
+
+  // Lets this coordinator, if it is restarting, go on without hearing from `node_id`.
+  void WaiveCoordinator(NodeId node_id);
+
+ private:
+  friend class LockHandle;
+  friend class Service;
+
+  void Refresh();
+  Future<Result<CommandResult>> Submit(Command command);
+  Task<Result<LockHandle>> WaitForGrant(LockMode mode, std::vector<TableId> table_ids,
+                                        int64_t deadline_us);
+  bool IsAcknowledgedEverywhere(const Lock& lock) const;
+
+  Service& service_;
+  SharedState& shared_state_;
+  EventLoop& loop_;
+  const size_t loop_index_;
+
+  SnapshotPtr snapshot_;
+  SessionId session_id_ = 0;
+  int64_t lease_expiry_us_ = 0;
+  std::string unavailability_reason_;
+  LogIndex everywhere_applied_index_ = 0;
+  std::vector<LockId> undrained_lock_ids_;  // On any coordinator, as of the index above.
+  std::vector<LockId> acknowledged_lock_ids_;
+
+  std::vector<Callback> listeners_;
+  std::vector<Promise<>> change_waiters_;
+  uint64_t request_count_ = 0;
+  std::map<uint64_t, Promise<Result<CommandResult>>> pending_results_;
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+#include "common/function.h"
+#include "io/event_loop.h"
+#include "io/file_system.h"
+#include "metadata/client.h"
+
+namespace kintsugi::metadata {
+
+class Replica;
+
+// A coordinator's control loop: its Raft member, its session, and the primary's duties while it
+// leads. It owns the node port (NodeConfig::listen_address) and data_directory/metadata.log.
+class Service {
+ public:
+  // `admin_password_verifier` is the SCRAM verifier of config.admin_password, which only a new
+  // cluster stores. The references outlive the service.
+  Service(const NodeConfig& config, EventLoop& control_loop, std::vector<EventLoop*> sql_loops,
+          FileSystem& file_system, std::string admin_password_verifier);
+  ~Service();
+
+  // Reads the log and listens. Call it before any loop runs.
+  Status Start();
+  // Hands over the primary's role and ends the session, so that the other coordinators wait for
+  // nothing. Call it on the control loop once SQL has stopped; `done` runs there within 2 s.
+  void Shutdown(Callback done);
+
+  // The client of sql_loops[loop_index]. Valid from construction on.
+  Client& GetClient(size_t loop_index) { return *clients_[loop_index]; }
+
+ private:
+  friend class Client;
+
+  // Runs on the control loop.
+  void NotifyClients();
+
+  const NodeConfig& config_;
+  EventLoop& control_loop_;
+  std::unique_ptr<SharedState> shared_state_;
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::unique_ptr<Replica> replica_;
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,250 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/config.h"
+#include "common/ids.h"
+#include "metadata/command.pb.h"
+#include "metadata/id_table.h"
+#include "rpc/control.pb.h"
+#include "storage/reference_snapshot.h"
+
+namespace kintsugi::metadata {
+
+// Rises with every session of any coordinator, and stays below 2^24 for practical purposes.
+using SessionId = uint32_t;
+using LockId = uint64_t;
+// Position in the Raft log.
+using LogIndex = uint64_t;
+
+// The shard of the plain tables. Its epoch and leader are 0 until workers have registered.
+inline constexpr ShardId kPlainShardId = 1;
+// Coordinators have the ids 1, 2, ... in the order of NodeConfig::coordinators.
+inline constexpr NodeId kFirstWorkerId = 32;
+
+struct Node {
+  NodeId id = 0;
+  NodeRole role = NodeRole::kWorker;
+  std::string name;
+  std::string rack;
+  std::string address;  // Of the node port.
+  // A coordinator's incarnation is its latest session id.
+  Incarnation incarnation = 0;
+  // A coordinator has a session. A worker sends heartbeats to the primary.
+  bool is_up = false;
+  bool is_stopping = false;
+  Membership membership = MEMBER;
+  uint64_t disk_id = 0;
+  uint64_t process_id = 0;
+  uint64_t durable_position = 0;  // The highest that Raft has stored.
+};
+
+// An active placement, with its worker's incarnation when it was last confirmed.
+struct Placement {
+  NodeId node_id = 0;
+  Incarnation incarnation = 0;
+};
+
+// See rpc::ShardConfig.
+struct Shard {
+  int GetActiveCount() const { return (leader.node_id != 0) + (follower.node_id != 0); }
+  bool IsActiveOn(NodeId node_id) const {
+    return node_id != 0 && (node_id == leader.node_id || node_id == follower.node_id);
+  }
+
+  ShardId id = 0;
+  ColocationId colocation_id = 0;
+  Epoch epoch = 0;
+  Epoch leader_epoch = 0;
+  Placement leader;
+  Placement follower;  // node_id is 0 if the leader is the only active placement.
+  // Former placements, newest first, padded with zeros. Without the repair target.
+  std::array<NodeId, 3> former_node_ids{};
+  RepairId repair_id = 0;  // The repair that has not ended, if any.
+  NodeId evicted_node_id = 0;
+  bool is_swap_requested = false;
+  bool is_distrusted = false;  // The shard serves nothing until an operator accepts the loss.
+};
+
+// A co-location group. Its shards have consecutive ids and split the hash space evenly.
+struct Group {
+  ShardId GetShardId(uint64_t distribution_hash) const {
+    return first_shard_id +
+           static_cast<ShardId>(static_cast<__uint128_t>(distribution_hash) * shard_count >> 64);
+  }
+  std::vector<ShardId> ListShardIds() const;
+
+  ColocationId id = 0;
+  ShardId first_shard_id = 0;
+  uint32_t shard_count = 0;
+  uint64_t schema_version = 0;
+  // Element N raises the version to N + 1. Never null.
+  std::shared_ptr<const std::vector<std::shared_ptr<const rpc::SchemaChange>>> schema_history;
+};
+
+// A repair or move, which is also the record of its locks.
+struct Repair {
+  // In order. The locks of the copy are held from kCopying on, and the cutover lock from
+  // kCutoverLocked on.
+  enum class Stage : uint8_t {
+    kQueued,
+    kAwaitingCopyLock,
+    kCopying,
+    kAwaitingCutoverLock,
+    kCutoverLocked,
+    kCutoverGranted,
+    kDone,
+    kAbandoned
+  };
+
+  bool has_ended() const { return stage >= Stage::kDone; }
+  bool holds_locks() const { return stage >= Stage::kCopying && !has_ended(); }
+
+  RepairId id = 0;
+  ShardId shard_id = 0;
+  ColocationId colocation_id = 0;
+  NodeId source_node_id = 0;
+  Placement target;
+  NodeId replaced_node_id = 0;  // Set in a move.
+  Stage stage = Stage::kQueued;
+  bool blocks_writes = false;
+  bool is_manual = false;
+  LogIndex stage_index = 0;  // Of the entry that set `stage`.
+  // Wall times, or 0.
+  int64_t started_at_us = 0;
+  int64_t cutover_at_us = 0;
+  int64_t ended_at_us = 0;
+  uint64_t bytes_copied = 0;  // Final. See Snapshot::GetRepairStatus.
+  uint64_t cutover_wait_us = 0;
+  std::string end_reason;
+};
+
+// One request for a whole set of table locks.
+struct Lock {
+  LockId id = 0;
+  SessionId session_id = 0;
+  LockMode mode = LOCK_SCHEMA;
+  std::vector<TableId> table_ids;  // Sorted.
+  LogIndex request_index = 0;
+  LogIndex grant_index = 0;  // 0 while it waits.
+  int64_t acquired_at_us = 0;
+};
+
+struct Session {
+  SessionId id = 0;
+  NodeId node_id = 0;
+  uint64_t nonce = 0;
+  LogIndex renewal_index = 0;
+  int64_t renewal_sent_at_us = 0;
+  uint64_t last_sequence = 0;
+};
+
+struct SequenceCounter {
+  catalog::ObjectId id = 0;
+  int64_t last_value = 0;  // The last reserved value, or the next one if !is_called.
+  bool is_called = false;
+  // Raised by setval and RESTART. Values reserved under an older count should be dropped.
+  uint64_t reset_count = 0;
+};
+
+// A row of kintsugi.repairs.
+struct RepairStatus {
+  rpc::RepairPhase phase = rpc::QUEUED;
+  uint64_t bytes_copied = 0;
+  uint64_t bytes_total = 0;
+};
+
+// A row of kintsugi.locks.
+struct LockDescription {
+  // "table parcels", or "shard 7 table parcels" for one shard of a table.
+  std::string resource;
+  // schema, exclusive, repair, shared, cutover or block_writes.
+  std::string_view mode;
+  NodeId owner_node_id = 0;
+  bool is_granted = false;
+  int64_t acquired_at_us = 0;  // Since the Unix epoch; 0 unless granted.
+  RepairId repair_id = 0;
+};
+
+// What the primary has heard from workers. It bypasses Raft, and lags by up to a second.
+struct Observations {
+  struct ShardSize {
+    ShardId shard_id = 0;
+    uint64_t size_bytes = 0;
+  };
+  struct RepairProgress {
+    RepairId repair_id = 0;
+    RepairStatus status;
+  };
+  struct FreeDisk {
+    NodeId node_id = 0;
+    uint64_t free_bytes = 0;
+  };
+
+  IdTable<ShardSize, 512> shard_sizes;
+  IdTable<RepairProgress> repairs;
+  IdTable<FreeDisk> free_disk;
+};
+
+// The cluster's metadata as of one Raft index. A published snapshot is immutable and thread-safe;
+// share it by pointer and never copy it. Successive snapshots share what has not changed.
+struct Snapshot {
+  // O(1). These return null if there is no match.
+  const Node* FindNode(NodeId id) const { return nodes.Find(id); }
+  const Shard* FindShard(ShardId id) const { return shards.Find(id); }
+  const Group* FindGroup(ColocationId id) const { return groups.Find(id); }
+  // O(node count). Ignores removed workers.
+  const Node* FindNode(std::string_view name) const;
+  // Returns "" for an unknown id.
+  std::string_view GetNodeName(NodeId id) const;
+  const Session* FindSession(SessionId id) const;
+  const Lock* FindLock(LockId id) const;
+
+  // Whether a granted lock of `mode` includes the table.
+  bool IsTableLocked(TableId table_id, LockMode mode) const;
+  // repair_mode = 'block_writes': a write to such a table waits for a newer snapshot.
+  bool AreWritesBlocked(TableId table_id) const;
+
+  // For the system views.
+  uint64_t GetShardSize(ShardId id) const;
+  std::vector<NodeId> ListInactiveNodeIds(const Shard& shard) const;  // With the repair target.
+  RepairStatus GetRepairStatus(const Repair& repair) const;
+  std::vector<LockDescription> DescribeLocks() const;
+
+  LogIndex index = 0;
+  NodeId primary_node_id = 0;
+  // Never null. Until the cluster is bootstrapped, an empty catalog of version 0.
+  catalog::CatalogPtr catalog;
+  std::shared_ptr<const storage::ReferenceSnapshot> references;  // Never null.
+  uint64_t reference_version = 0;
+
+  IdTable<Node, 32> nodes;  // Views should skip workers whose membership is REMOVED.
+  IdTable<Group, 32> groups;
+  IdTable<Shard> shards;
+  IdTable<Repair, 64> repairs;  // With the most recently ended ones.
+  IdTable<SequenceCounter> sequences;
+  std::vector<Session> sessions;
+  std::vector<std::shared_ptr<const Lock>> locks;  // Granted and waiting, in request order.
+  // The granted locks of mode LOCK_EXCLUSIVE; usually empty. No new statement may start on their
+  // tables, and each SQL loop calls Client::AcknowledgeLock once its running ones have ended.
+  std::vector<std::shared_ptr<const Lock>> exclusive_locks;
+  std::vector<TableId> write_blocked_table_ids;  // Sorted.
+  RepairSettings repair_settings;
+  bool is_rebalancing = false;
+
+  Observations observations;
+};
+
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+// The values of kintsugi.repairs.phase.
+std::string_view GetPhaseName(rpc::RepairPhase phase);
+
+}  // namespace kintsugi::metadata
