@@ -12,7 +12,8 @@ namespace kintsugi {
 // Immutable TLS settings, shared between threads.
 class TlsContext {
  public:
-  // Loads PEM files. If `ca_file` is not empty, the peer must present a certificate that it signed.
+  // Loads PEM files. A client may leave the first two empty. If `ca_file` is not empty, the peer
+  // must present a certificate that it signed.
   static Result<std::shared_ptr<const TlsContext>> Load(const std::string& certificate_file,
                                                         const std::string& key_file,
                                                         const std::string& ca_file);

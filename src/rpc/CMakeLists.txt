@@ -1,1 +1,1 @@
-kintsugi_library(rpc kintsugi_io OpenSSL::Crypto)
+kintsugi_library(rpc kintsugi_io)

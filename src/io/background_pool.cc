@@ -1,0 +1,59 @@
+#include "io/background_pool.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+namespace kintsugi {
+namespace {
+
+constexpr std::array<const char*, 3> kThreadNames = {"log-sync", "background", "bulk"};
+constexpr int kBulkNiceIncrement = 10;
+
+}  // namespace
+
+BackgroundPool::~BackgroundPool() {
+  for (Queue& queue : queues_) {
+    {
+      std::lock_guard lock(queue.mutex);
+      queue.is_stopping = true;
+    }
+    queue.has_work.notify_all();
+    for (std::thread& thread : queue.threads) thread.join();
+  }
+}
+
+void BackgroundPool::Submit(Lane lane, Callback job) {
+  Queue& queue = queues_[static_cast<size_t>(lane)];
+  {
+    std::lock_guard lock(queue.mutex);
+    queue.jobs.push_back(std::move(job));
+    if (queue.jobs.size() > queue.idle_thread_count && queue.threads.size() < max_thread_count_) {
+      queue.threads.emplace_back([&queue, lane] { RunJobs(queue, lane); });
+      return;
+    }
+  }
+  queue.has_work.notify_one();
+}
+
+void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
+  pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
+  if (lane == Lane::kBulk) {
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBulkNiceIncrement);
+  }
+  std::unique_lock lock(queue.mutex);
+  while (true) {
+    ++queue.idle_thread_count;
+    queue.has_work.wait(lock, [&] { return queue.is_stopping || !queue.jobs.empty(); });
+    --queue.idle_thread_count;
+    if (queue.jobs.empty()) return;
+    Callback job = std::move(queue.jobs.front());
+    queue.jobs.pop_front();
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+  }
+}
+
+}  // namespace kintsugi

@@ -1,0 +1,178 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+
+#include "io/file_descriptor.h"
+#include "io/file_system.h"
+
+namespace kintsugi {
+namespace {
+
+Status MakeFileError(std::string_view operation, const std::string& path, int error = errno) {
+  std::string_view code = sqlstate::kIoError;
+  if (error == ENOENT) code = sqlstate::kUndefinedFile;
+  if (error == ENOSPC || error == EDQUOT) code = sqlstate::kDiskFull;
+  return MakeError(code, "could not {} \"{}\": {}", operation, path,
+                   std::generic_category().message(error));
+}
+
+Result<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, 0600));
+  if (!descriptor.is_open()) return MakeFileError("open", path);
+  return descriptor;
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(std::string path, FileDescriptor descriptor)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+
+  Result<size_t> Read(uint64_t offset, std::span<char> buffer) override {
+    size_t total = 0;
+    while (total < buffer.size()) {
+      const ssize_t size = TEMP_FAILURE_RETRY(
+          pread(descriptor_.get(), buffer.data() + total, buffer.size() - total, offset + total));
+      if (size < 0) return MakeFileError("read", path_);
+      if (size == 0) break;
+      total += size;
+    }
+    return total;
+  }
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    while (!data.empty()) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));
+      if (size < 0) return MakeFileError("write", path_);
+      data.remove_prefix(size);
+      offset += size;
+    }
+    return {};
+  }
+
+  Status Sync() override {
+    return fdatasync(descriptor_.get()) == 0 ? Status() : MakeFileError("sync", path_);
+  }
+
+  Result<uint64_t> GetSize() override {
+    struct stat attributes {};
+    if (fstat(descriptor_.get(), &attributes) != 0) return MakeFileError("stat", path_);
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  Status Truncate(uint64_t size_bytes) override {
+    const int result = TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), size_bytes));
+    return result == 0 ? Status() : MakeFileError("truncate", path_);
+  }
+
+  Status Allocate(uint64_t size_bytes) override {
+    if (size_bytes == 0) return {};
+    int error = EINTR;
+    while (error == EINTR) error = posix_fallocate(descriptor_.get(), 0, size_bytes);
+    return error == 0 ? Status() : MakeFileError("allocate", path_, error);
+  }
+
+  void Advise(uint64_t offset, uint64_t size_bytes, CacheAdvice advice) override {
+    if (advice == CacheAdvice::kStartWriteback) {
+      // Without a WAIT flag this does not consume a writeback error, so Sync() still reports it.
+      sync_file_range(descriptor_.get(), offset, size_bytes, SYNC_FILE_RANGE_WRITE);
+    } else {
+      posix_fadvise(descriptor_.get(), offset, size_bytes,
+                    advice == CacheAdvice::kWillNeed ? POSIX_FADV_WILLNEED : POSIX_FADV_DONTNEED);
+    }
+  }
+
+ private:
+  std::string path_;
+  FileDescriptor descriptor_;
+};
+
+class PosixDirectoryLock final : public DirectoryLock {
+ public:
+  explicit PosixDirectoryLock(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
+    int flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
+    if (mode == OpenMode::kCreate) flags |= O_CREAT;
+    if (mode == OpenMode::kTruncate) flags |= O_CREAT | O_TRUNC;
+    ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, flags));
+    return std::make_unique<PosixFile>(path, std::move(descriptor));
+  }
+
+  Result<bool> Exists(const std::string& path) override {
+    if (access(path.c_str(), F_OK) == 0) return true;
+    if (errno == ENOENT) return false;
+    return MakeFileError("access", path);
+  }
+
+  Status Rename(const std::string& from, const std::string& to) override {
+    return rename(from.c_str(), to.c_str()) == 0 ? Status() : MakeFileError("rename", from);
+  }
+
+  Status Remove(const std::string& path) override {
+    return remove(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeFileError("remove", path);
+  }
+
+  Status CreateDirectories(const std::string& path) override {
+    ASSIGN_OR_RETURN(bool exists, Exists(path));
+    if (exists) return {};
+    std::string parent = std::filesystem::path(path).parent_path();
+    if (parent.empty()) parent = ".";
+    RETURN_IF_ERROR(CreateDirectories(parent));
+    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return MakeFileError("create", path);
+    return SyncDirectory(parent);
+  }
+
+  Result<std::vector<std::string>> ListDirectory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return MakeFileError("list", path, error.value());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  Status SyncDirectory(const std::string& path) override {
+    ASSIGN_OR_RETURN(FileDescriptor directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY));
+    return fsync(directory.get()) == 0 ? Status() : MakeFileError("sync", path);
+  }
+
+  Result<DiskSpace> GetDiskSpace(const std::string& path) override {
+    struct statvfs space {};
+    if (statvfs(path.c_str(), &space) != 0) return MakeFileError("get the disk space of", path);
+    return DiskSpace{space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize};
+  }
+
+  Result<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override {
+    ASSIGN_OR_RETURN(FileDescriptor directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY));
+    if (flock(directory.get(), LOCK_EX | LOCK_NB) == 0) {
+      return std::make_unique<PosixDirectoryLock>(std::move(directory));
+    }
+    if (errno != EWOULDBLOCK) return MakeFileError("lock", path);
+    return MakeError(sqlstate::kIoError, "directory \"{}\" is in use by another process", path);
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace kintsugi

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+#include "io/socket_address.h"
+#include "io/tls_session.h"
+
+namespace kintsugi {
+
+class StreamSocket;
+
+// The kernel interface through which an event loop waits, receives and sends.
+class SocketDriver {
+ public:
+  virtual ~SocketDriver() = default;
+
+  virtual std::shared_ptr<StreamSocket> CreateSocket(std::string peer_address) = 0;
+  // Waits for events, indefinitely if `timeout_us` is negative.
+  virtual void Wait(int64_t timeout_us) = 0;
+  // Handles the events of the last Wait(), including those of the loop's Poller.
+  virtual void Dispatch() = 0;
+
+  void ScheduleFlush(std::shared_ptr<StreamSocket> socket) { dirty_.push_back(std::move(socket)); }
+  bool has_scheduled_flush() const { return !dirty_.empty(); }
+  void FlushSockets();
+
+ private:
+  std::vector<std::shared_ptr<StreamSocket>> dirty_;
+  std::vector<std::shared_ptr<StreamSocket>> flushing_;
+};
+
+// The buffers, TLS and handlers of a TCP connection; a subclass moves the bytes. It is shared, so
+// that it outlives a Connection that is destroyed in its own handler. Callers of methods that run
+// handlers hold a reference.
+class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
+ public:
+  StreamSocket(EventLoop& loop, SocketDriver& driver, std::string peer_address)
+      : loop_(loop), driver_(driver), peer_address_(std::move(peer_address)) {}
+  virtual ~StreamSocket() = default;
+
+  // One of these supplies the descriptor.
+  void Adopt(FileDescriptor descriptor);
+  void Connect(const Result<SocketAddress>& address);
+  // Takes the descriptor back from an adopted socket that was not started.
+  FileDescriptor ReleaseDescriptor();
+
+  // See Connection.
+  void Start(Connection::Handlers handlers);
+  std::string& GetOutputBuffer() {
+    if (!is_flush_scheduled_) ScheduleFlush();
+    return output_;
+  }
+  size_t GetPendingOutputSize() const { return output_.size() + GetUnsentBytes().size(); }
+  void PauseReading() { is_paused_ = true; }
+  void ResumeReading();
+  void StartTls(const TlsContext& context, TlsRole role);
+  const std::string& peer_address() const { return peer_address_; }
+  // Called when the Connection is destroyed.
+  void Abandon();
+
+  // Starts sending the pending output.
+  void Flush();
+
+ protected:
+  // Brings the kernel's subscriptions in line with wants_input() and is_connecting().
+  virtual void UpdateInterest() = 0;
+  // Starts sending GetUnsentBytes(), which stays valid until HandleSent() is called.
+  virtual void Send() = 0;
+  // Ends all kernel activity on the descriptor, which is about to be closed.
+  virtual void Detach() = 0;
+  // Whether the kernel may still be reading GetUnsentBytes().
+  virtual bool IsSendInFlight() const { return false; }
+
+  void HandleConnectResult();
+  void HandleReceived(std::string_view bytes);
+  void HandleEndOfInput();
+  void HandleSent(size_t size);
+  void HandleError(std::string_view operation, int error);
+
+  std::string_view GetUnsentBytes() const { return std::string_view(sending_).substr(sent_size_); }
+  int descriptor() const { return descriptor_.get(); }
+  bool is_connecting() const { return state_ == State::kConnecting; }
+  bool is_open() const { return state_ == State::kOpen; }
+  bool wants_input() const { return is_open() && is_started_ && !is_paused_ && !has_input_ended_; }
+
+ private:
+  enum class State { kResolving, kConnecting, kOpen, kClosed };
+
+  void ScheduleFlush();
+  void ScheduleDelivery();
+  void DeliverBufferedInput();
+  size_t CallDataHandler(std::string_view input);
+  bool DecryptInput(std::string_view ciphertext);
+  void PrepareOutput();
+  void Close(Status reason);
+  void CloseDescriptor();
+  void ReportClose();
+
+  EventLoop& loop_;
+  SocketDriver& driver_;
+  std::string peer_address_;
+  FileDescriptor descriptor_;
+  State state_ = State::kResolving;
+  Connection::Handlers handlers_;
+  Status close_reason_;
+
+  std::string input_;    // Received and not consumed.
+  std::string output_;   // Appended by the owner.
+  std::string sending_;  // As it goes on the wire; its first sent_size_ bytes have been sent.
+  size_t sent_size_ = 0;
+  std::unique_ptr<TlsSession> tls_;
+  std::string output_before_tls_;
+  bool is_input_encrypted_ = false;  // input_ was received before StartTls(), and is ciphertext.
+
+  bool is_started_ = false;
+  bool is_paused_ = false;
+  bool is_abandoned_ = false;
+  bool is_in_handler_ = false;
+  bool is_sending_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_delivery_scheduled_ = false;
+  bool has_input_ended_ = false;
+};
+
+}  // namespace kintsugi

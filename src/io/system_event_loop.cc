@@ -1,0 +1,262 @@
+#include "io/system_event_loop.h"
+
+#include <openssl/rand.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <chrono>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "io/background_pool.h"
+#include "io/epoll_driver.h"
+#include "io/tcp_listener.h"
+#include "io/timer_queue.h"
+#include "io/uring_driver.h"
+
+namespace kintsugi {
+namespace {
+
+constexpr size_t kDefaultBackgroundThreadCount = 4;
+constexpr int64_t kMaxTimerDelayUs = INT64_MAX / 2;
+
+int64_t ReadClockUs(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kMicrosecondsPerSecond + time.tv_nsec / 1000;
+}
+
+class SocketConnection final : public Connection {
+ public:
+  explicit SocketConnection(std::shared_ptr<StreamSocket> socket) : socket_(std::move(socket)) {}
+  ~SocketConnection() override { socket_->Abandon(); }
+
+  void Start(Handlers handlers) override { socket_->Start(std::move(handlers)); }
+  std::string& GetOutputBuffer() override { return socket_->GetOutputBuffer(); }
+  size_t GetPendingOutputSize() const override { return socket_->GetPendingOutputSize(); }
+  void PauseReading() override { socket_->PauseReading(); }
+  void ResumeReading() override { socket_->ResumeReading(); }
+  void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) override {
+    socket_->StartTls(*context, role);
+  }
+  std::string GetPeerAddress() const override { return socket_->peer_address(); }
+
+  StreamSocket& socket() { return *socket_; }
+
+ private:
+  std::shared_ptr<StreamSocket> socket_;
+};
+
+class LinuxEventLoop final : public SystemEventLoop {
+ public:
+  explicit LinuxEventLoop(Options options)
+      : pool_(options.background_pool
+                  ? std::move(options.background_pool)
+                  : std::make_shared<BackgroundPool>(kDefaultBackgroundThreadCount)),
+        metrics_(options.metrics ? std::move(options.metrics) : std::make_shared<MetricRegistry>()),
+        iteration_count_(metrics_->AddCounter("kintsugi_event_loop_iterations_total",
+                                              "Iterations of all event loops.")),
+        stall_count_(metrics_->AddCounter("kintsugi_event_loop_stalls_total",
+                                          "Event loop iterations that took over 50 ms.")),
+        wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+    KINTSUGI_CHECK(wake_event_.is_open());
+    // Edge-triggered: every write wakes the loop, and the counter never has to be read.
+    poller_.Add(wake_event_.get(), EPOLLIN | EPOLLET, nullptr);
+    std::random_device device;
+    random_.seed(uint64_t{device()} << 32 | device());
+  }
+
+  ~LinuxEventLoop() override {
+    while (running_job_count_ > 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
+    // A callback's destructor may add more callbacks.
+    while (!posted_.empty() || !deferred_.empty() || timers_.GetNextDeadlineUs()) {
+      std::exchange(posted_, {});
+      std::exchange(deferred_, {});
+      timers_.Clear();
+    }
+  }
+
+  Status CreateDriver(IoBackend backend) {
+    if (backend == IoBackend::kIoUring) {
+      ASSIGN_OR_RETURN(driver_, CreateUringDriver(*this, poller_));
+    } else {
+      driver_ = CreateEpollDriver(*this, poller_);
+    }
+    return {};
+  }
+
+  int64_t GetMonotonicTimeUs() override { return ReadClockUs(CLOCK_BOOTTIME); }
+  int64_t GetWallTimeUs() override { return ReadClockUs(CLOCK_REALTIME); }
+  uint64_t GetRandom() override { return random_(); }
+  void FillSecureRandom(std::span<char> bytes) override {
+    KINTSUGI_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+  }
+
+  void Post(Callback callback) override {
+    std::unique_lock lock(post_mutex_);
+    posted_.push_back(std::move(callback));
+    const bool must_wake = std::exchange(is_sleeping_, false);
+    lock.unlock();
+    if (must_wake) eventfd_write(wake_event_.get(), 1);
+  }
+
+  void Defer(Callback callback) override { deferred_.push_back(std::move(callback)); }
+
+  void RunInBackground(Lane lane, Callback work, Callback done) override {
+    ++running_job_count_;
+    pool_->Submit(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      Post([work = std::move(work), done = std::move(done)]() mutable {
+        work = nullptr;
+        if (done) done();
+      });
+      --running_job_count_;
+    });
+  }
+
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                           AcceptHandler on_accept) override {
+    return ListenOnTcp(
+        *this, poller_, address,
+        [this, on_accept = std::move(on_accept)](FileDescriptor socket, std::string peer) mutable {
+          on_accept(AdoptSocket(std::move(socket), std::move(peer)));
+        });
+  }
+
+  std::unique_ptr<Connection> Connect(const std::string& address) override {
+    std::shared_ptr<StreamSocket> socket = driver_->CreateSocket(address);
+    auto resolved =
+        std::make_shared<Result<SocketAddress>>(ResolveAddress(address, /*allow_lookup=*/false));
+    if (resolved->ok()) {
+      socket->Connect(*resolved);
+    } else {
+      RunInBackground(
+          Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
+          [=] { socket->Connect(*resolved); });
+    }
+    return std::make_unique<SocketConnection>(std::move(socket));
+  }
+
+  void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
+                          AcceptHandler on_accept) override {
+    StreamSocket& socket = static_cast<SocketConnection&>(*connection).socket();
+    target.Post([&loop = static_cast<LinuxEventLoop&>(target), peer = socket.peer_address(),
+                 descriptor = socket.ReleaseDescriptor(),
+                 on_accept = std::move(on_accept)]() mutable {
+      on_accept(loop.AdoptSocket(std::move(descriptor), std::move(peer)));
+    });
+  }
+
+  MetricRegistry& metrics() override { return *metrics_; }
+
+  TimerId AddTimer(int64_t delay_us, Callback callback) override {
+    return timers_.Add(GetMonotonicTimeUs() + std::clamp<int64_t>(delay_us, 0, kMaxTimerDelayUs),
+                       std::move(callback));
+  }
+  void CancelTimer(TimerId id) override { timers_.Cancel(id); }
+  bool IsTimerPending(TimerId id) const override { return timers_.Contains(id); }
+
+  void Run() override {
+    while (!std::exchange(is_stop_requested_, false)) RunIteration();
+  }
+
+  void Stop() override {
+    Post([this] { is_stop_requested_ = true; });
+  }
+
+  bool RunUntil(Function<bool()> condition, int64_t timeout_us) override {
+    Timer timeout(*this);
+    timeout.Start(timeout_us, [] {});
+    while (!condition()) {
+      if (!timeout.is_pending()) return false;
+      RunIteration();
+    }
+    return true;
+  }
+
+ private:
+  static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
+
+  std::unique_ptr<Connection> AdoptSocket(FileDescriptor descriptor, std::string peer_address) {
+    std::shared_ptr<StreamSocket> socket = driver_->CreateSocket(std::move(peer_address));
+    socket->Adopt(std::move(descriptor));
+    return std::make_unique<SocketConnection>(std::move(socket));
+  }
+
+  // Returns how long the loop may sleep, or -1 for no limit.
+  int64_t PrepareToSleep() {
+    if (!deferred_.empty() || driver_->has_scheduled_flush()) return 0;
+    int64_t timeout_us = -1;
+    if (std::optional<int64_t> deadline_us = timers_.GetNextDeadlineUs()) {
+      timeout_us = std::max<int64_t>(*deadline_us - GetMonotonicTimeUs(), 0);
+    }
+    std::lock_guard lock(post_mutex_);
+    if (!posted_.empty()) timeout_us = 0;
+    is_sleeping_ = timeout_us != 0;
+    return timeout_us;
+  }
+
+  void RunBatch() {
+    for (Callback& callback : batch_) std::exchange(callback, nullptr)();
+    batch_.clear();
+  }
+
+  void RunIteration() {
+    driver_->Wait(PrepareToSleep());
+    // Timers run against the time at which input was collected. A timeout that expires during a
+    // slow iteration therefore waits for the input that arrived meanwhile.
+    const int64_t start_us = GetMonotonicTimeUs();
+    {
+      std::lock_guard lock(post_mutex_);
+      is_sleeping_ = false;
+      batch_.swap(posted_);
+    }
+    driver_->Dispatch();
+    RunBatch();
+    timers_.RunDue(start_us);
+    while (!deferred_.empty()) {
+      batch_.swap(deferred_);
+      RunBatch();
+    }
+    driver_->FlushSockets();
+    iteration_count_.Add();
+    if (GetMonotonicTimeUs() - start_us > kStallThresholdUs) stall_count_.Add();
+  }
+
+  std::shared_ptr<BackgroundPool> pool_;
+  std::shared_ptr<MetricRegistry> metrics_;
+  Metric& iteration_count_;
+  Metric& stall_count_;
+  Poller poller_;
+  FileDescriptor wake_event_;
+  TimerQueue timers_;
+  std::vector<Callback> deferred_;
+  std::vector<Callback> batch_;
+  std::mt19937_64 random_;
+  bool is_stop_requested_ = false;
+  std::atomic<int64_t> running_job_count_ = 0;
+
+  std::mutex post_mutex_;
+  std::vector<Callback> posted_;
+  bool is_sleeping_ = false;  // Only a Post() that finds this set makes a system call.
+
+  std::unique_ptr<SocketDriver> driver_;
+};
+
+}  // namespace
+
+std::unique_ptr<SystemEventLoop> SystemEventLoop::Create() {
+  Result<std::unique_ptr<SystemEventLoop>> loop = Create(Options());
+  KINTSUGI_CHECK(loop.ok());
+  return *std::move(loop);
+}
+
+Result<std::unique_ptr<SystemEventLoop>> SystemEventLoop::Create(Options options) {
+  const IoBackend backend = options.backend;
+  auto loop = std::make_unique<LinuxEventLoop>(std::move(options));
+  RETURN_IF_ERROR(loop->CreateDriver(backend));
+  return loop;
+}
+
+}  // namespace kintsugi

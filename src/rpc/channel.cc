@@ -1,0 +1,326 @@
+// A frame is the message's size and the payload's size, each 4 bytes little-endian, followed by the
+// message and the payload. handshake.proto specifies the first frames.
+#include "rpc/channel.h"
+
+#include <absl/base/internal/endian.h>
+
+#include <array>
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "io/tls.h"
+#include "rpc/handshake.pb.h"
+
+namespace kintsugi::rpc {
+namespace {
+
+constexpr uint32_t kWireVersion = 1;
+constexpr size_t kHeaderSizeBytes = 8;
+constexpr size_t kNonceSizeBytes = 32;
+constexpr size_t kMaxHandshakeFrameSizeBytes = 4096;
+constexpr size_t kMaxUnauthenticatedChannelCount = 8192;
+constexpr int64_t kHandshakeTimeoutUs = 5 * kMicrosecondsPerSecond;
+
+void AppendHeader(std::string& output, size_t message_size, size_t payload_size) {
+  KINTSUGI_CHECK(message_size + payload_size <= UINT32_MAX);
+  std::array<char, kHeaderSizeBytes> header;
+  absl::little_endian::Store32(header.data(), message_size);
+  absl::little_endian::Store32(header.data() + 4, payload_size);
+  output.append(header.data(), header.size());
+}
+
+void AppendFrame(std::string& output, std::string_view message, std::string_view payload) {
+  AppendHeader(output, message.size(), payload.size());
+  output.append(message).append(payload);
+}
+
+class FramedChannel final : public Channel {
+ public:
+  // Runs once, when an accepted channel's handshake ends. It may destroy the channel.
+  using HandshakeHandler = Function<void(const Status&)>;
+
+  FramedChannel(EventLoop& loop, Credentials credentials, std::unique_ptr<Connection> connection)
+      : loop_(loop),
+        credentials_(std::move(credentials)),
+        connection_(std::move(connection)),
+        handshake_timer_(loop) {}
+  ~FramedChannel() override { shared_->is_destroyed = true; }
+
+  void StartClient(std::string peer_name, Service service, Handlers handlers) {
+    peer_name_ = std::move(peer_name);
+    service_ = service;
+    shared_->handlers = std::move(handlers);
+    state_ = State::kAwaitingChallenge;
+    StartConnection(TlsRole::kClient);
+  }
+
+  void StartServer(HandshakeHandler on_handshake) {
+    on_handshake_ = std::move(on_handshake);
+    state_ = State::kAwaitingHello;
+    StartConnection(TlsRole::kServer);
+    handshake::Challenge challenge;
+    challenge.set_wire_version(kWireVersion);
+    challenge.set_nonce(GenerateNonce());
+    transcript_ = challenge.SerializeAsString();
+    AppendFrame(connection_->GetOutputBuffer(), transcript_, {});
+  }
+
+  void Start(Handlers handlers) override { shared_->handlers = std::move(handlers); }
+
+  void Send(const google::protobuf::MessageLite& message, std::string_view payload) override {
+    if (state_ == State::kClosed) return;
+    std::string& output = GetOutputBuffer();
+    const size_t message_size = message.ByteSizeLong();
+    AppendHeader(output, message_size, payload.size());
+    const size_t offset = output.size();
+    output.resize(offset + message_size);
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + offset));
+    output.append(payload);
+  }
+
+  void SendSerialized(std::string_view message, std::string_view payload) override {
+    if (state_ != State::kClosed) AppendFrame(GetOutputBuffer(), message, payload);
+  }
+
+  size_t GetPendingOutputSize() const override {
+    return state_ == State::kOpen ? connection_->GetPendingOutputSize() : queued_output_.size();
+  }
+
+  void PauseReading() override {
+    is_paused_ = true;
+    if (state_ == State::kOpen) connection_->PauseReading();
+  }
+
+  void ResumeReading() override {
+    is_paused_ = false;
+    if (state_ == State::kOpen) connection_->ResumeReading();
+  }
+
+  bool was_opened() const override { return was_opened_; }
+  int64_t last_receive_time_us() const override { return last_receive_time_us_; }
+  const std::string& peer_name() const override { return peer_name_; }
+  Service service() const override { return service_; }
+
+ private:
+  enum class State { kAwaitingChallenge, kAwaitingHello, kAwaitingWelcome, kOpen, kClosed };
+
+  // The connection's handlers hold this, so it survives a handler that destroys the channel.
+  struct Shared {
+    Handlers handlers;
+    bool is_destroyed = false;
+  };
+
+  std::string& GetOutputBuffer() {
+    return state_ == State::kOpen ? connection_->GetOutputBuffer() : queued_output_;
+  }
+
+  std::string GenerateNonce() {
+    std::string nonce(kNonceSizeBytes, '\0');
+    loop_.FillSecureRandom(nonce);
+    return nonce;
+  }
+
+  std::string ComputeProof(const char* side) const {
+    return ComputeHmacSha256(credentials_.cluster_secret, side + transcript_);
+  }
+
+  void StartConnection(TlsRole role) {
+    if (credentials_.tls) connection_->StartTls(credentials_.tls, role);
+    connection_->Start({
+        .on_data = [this, shared = shared_](auto input) { return ConsumeFrames(*shared, input); },
+        .on_close = [this](Status reason) { Close(reason); },
+        .on_drained =
+            [this, shared = shared_] {
+              if (state_ == State::kOpen && shared->handlers.on_drained) {
+                shared->handlers.on_drained();
+              }
+            },
+    });
+    handshake_timer_.Start(kHandshakeTimeoutUs,
+                           [this] { Close(MakeFailure("the handshake timed out")); });
+  }
+
+  Status MakeFailure(std::string_view reason) const {
+    return MakeError(sqlstate::kConnectionFailure, "channel with {} failed: {}",
+                     connection_->GetPeerAddress(), reason);
+  }
+
+  size_t ConsumeFrames(Shared& shared, std::string_view input) {
+    last_receive_time_us_ = loop_.GetMonotonicTimeUs();
+    size_t offset = 0;
+    while (input.size() - offset >= kHeaderSizeBytes) {
+      const bool is_open = state_ == State::kOpen;
+      if (state_ == State::kClosed || (is_open && is_paused_)) break;
+      const size_t message_size = absl::little_endian::Load32(input.data() + offset);
+      const size_t frame_size =
+          message_size + absl::little_endian::Load32(input.data() + offset + 4);
+      if (frame_size > (is_open ? kMaxFrameSizeBytes : kMaxHandshakeFrameSizeBytes)) {
+        Close(MakeFailure(fmt::format("a frame of {} bytes exceeds the limit", frame_size)));
+        break;
+      }
+      if (input.size() - offset - kHeaderSizeBytes < frame_size) break;
+      const std::string_view frame = input.substr(offset + kHeaderSizeBytes, frame_size);
+      offset += kHeaderSizeBytes + frame_size;
+      if (is_open) {
+        shared.handlers.on_message(frame.substr(0, message_size), frame.substr(message_size));
+      } else {
+        AdvanceHandshake(frame.substr(0, message_size), frame.substr(message_size));
+      }
+      if (shared.is_destroyed) break;
+    }
+    return offset;
+  }
+
+  void AdvanceHandshake(std::string_view message, std::string_view proof) {
+    Status status;
+    if (state_ == State::kAwaitingChallenge) {
+      status = HandleChallenge(message);
+      if (status.ok()) return;
+    } else {
+      status = state_ == State::kAwaitingHello ? HandleHello(message, proof)
+                                               : HandleWelcome(message, proof);
+    }
+    status.ok() ? Open() : Close(status);
+  }
+
+  Status HandleChallenge(std::string_view message) {
+    handshake::Challenge challenge;
+    if (!ParseMessage(message, challenge)) return MakeFailure("malformed challenge");
+    if (challenge.wire_version() != kWireVersion) {
+      return MakeFailure(fmt::format("the peer's wire version is {}, expected {}",
+                                     challenge.wire_version(), kWireVersion));
+    }
+    handshake::Hello hello;
+    hello.set_client_name(credentials_.node_name);
+    hello.set_server_name(peer_name_);
+    hello.set_service(static_cast<uint32_t>(service_));
+    hello.set_nonce(GenerateNonce());
+    const std::string serialized = hello.SerializeAsString();
+    transcript_ = std::string(message) + serialized;
+    AppendFrame(connection_->GetOutputBuffer(), serialized, ComputeProof("client"));
+    state_ = State::kAwaitingWelcome;
+    return {};
+  }
+
+  Status HandleHello(std::string_view message, std::string_view proof) {
+    transcript_.append(message);
+    handshake::Hello hello;
+    handshake::Welcome welcome;
+    if (!AreSecretsEqual(proof, ComputeProof("client")) || !ParseMessage(message, hello)) {
+      welcome.set_refusal("the nodes' cluster_secret differs");
+    } else if (hello.server_name() != credentials_.node_name) {
+      welcome.set_refusal(fmt::format("the node is \"{}\", expected \"{}\"", credentials_.node_name,
+                                      hello.server_name()));
+    }
+    const bool is_accepted = welcome.refusal().empty();
+    AppendFrame(connection_->GetOutputBuffer(), welcome.SerializeAsString(),
+                is_accepted ? ComputeProof("server") : "");
+    if (!is_accepted) {
+      LOG_WARNING("node connection refused", "address", connection_->GetPeerAddress(), "reason",
+                  welcome.refusal());
+      return MakeFailure(welcome.refusal());
+    }
+    peer_name_ = hello.client_name();
+    service_ = static_cast<Service>(hello.service());
+    return {};
+  }
+
+  Status HandleWelcome(std::string_view message, std::string_view proof) {
+    handshake::Welcome welcome;
+    if (!ParseMessage(message, welcome)) return MakeFailure("malformed welcome");
+    if (!welcome.refusal().empty()) {
+      LOG_WARNING("node refused the connection", "peer", peer_name_, "reason", welcome.refusal());
+      return MakeFailure(welcome.refusal());
+    }
+    if (!AreSecretsEqual(proof, ComputeProof("server"))) {
+      return MakeFailure("the peer does not know cluster_secret");
+    }
+    return {};
+  }
+
+  void Open() {
+    state_ = State::kOpen;
+    was_opened_ = true;
+    handshake_timer_.Cancel();
+    transcript_ = {};
+    if (!queued_output_.empty()) connection_->Write(std::exchange(queued_output_, {}));
+    if (is_paused_) connection_->PauseReading();
+    if (on_handshake_) return std::exchange(on_handshake_, nullptr)(Status());
+    if (shared_->handlers.on_open) shared_->handlers.on_open();
+  }
+
+  void Close(const Status& reason) {
+    state_ = State::kClosed;
+    handshake_timer_.Cancel();
+    connection_.reset();
+    queued_output_ = {};
+    if (on_handshake_) return std::exchange(on_handshake_, nullptr)(reason);
+    if (auto on_close = std::exchange(shared_->handlers.on_close, nullptr)) on_close(reason);
+  }
+
+  EventLoop& loop_;
+  Credentials credentials_;
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::unique_ptr<Connection> connection_;  // Null once closed.
+  State state_ = State::kClosed;
+  Timer handshake_timer_;
+  HandshakeHandler on_handshake_;
+  std::string transcript_;
+  std::string queued_output_;
+  std::string peer_name_;
+  Service service_ = Service::kData;
+  int64_t last_receive_time_us_ = 0;
+  bool was_opened_ = false;
+  bool is_paused_ = false;
+};
+
+}  // namespace
+
+Result<Credentials> Credentials::FromConfig(const NodeConfig& config) {
+  Credentials credentials{config.name, config.cluster_secret, nullptr};
+  if (config.node_tls) {
+    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(config.tls_certificate_file,
+                                                       config.tls_key_file, config.tls_ca_file));
+  }
+  return credentials;
+}
+
+std::unique_ptr<Channel> Channel::Connect(EventLoop& loop, const Credentials& credentials,
+                                          const std::string& address, const std::string& peer_name,
+                                          Service service, Handlers handlers) {
+  auto channel = std::make_unique<FramedChannel>(loop, credentials, loop.Connect(address));
+  channel->StartClient(peer_name, service, std::move(handlers));
+  return channel;
+}
+
+ChannelServer::ChannelServer(EventLoop& loop, Credentials credentials)
+    : loop_(loop), credentials_(std::move(credentials)) {}
+
+ChannelServer::~ChannelServer() = default;
+
+void ChannelServer::SetHandler(Service service, AcceptHandler on_accept) {
+  handlers_[service] = std::move(on_accept);
+}
+
+Status ChannelServer::Listen(const std::string& address) {
+  auto on_accept = [this](auto connection) { AcceptConnection(std::move(connection)); };
+  ASSIGN_OR_RETURN(listener_, loop_.Listen(address, on_accept));
+  return {};
+}
+
+void ChannelServer::AcceptConnection(std::unique_ptr<Connection> connection) {
+  if (unauthenticated_channels_.size() >= kMaxUnauthenticatedChannelCount) {
+    unauthenticated_channels_.erase(unauthenticated_channels_.begin());
+  }
+  const uint64_t id = ++accept_count_;
+  auto channel = std::make_unique<FramedChannel>(loop_, credentials_, std::move(connection));
+  channel->StartServer([this, id](const Status& status) {
+    std::unique_ptr<Channel> accepted = std::move(unauthenticated_channels_.extract(id).mapped());
+    if (!status.ok()) return;
+    auto handler = handlers_.find(accepted->service());
+    if (handler != handlers_.end()) handler->second(std::move(accepted));
+  });
+  unauthenticated_channels_[id] = std::move(channel);
+}
+
+}  // namespace kintsugi::rpc

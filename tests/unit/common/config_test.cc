@@ -1,0 +1,60 @@
+#include "common/config.h"
+
+#include <gmock/gmock.h>
+
+namespace kintsugi {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kWorkerToml = R"(
+name = "worker-1"
+data_directory = "/data/\"quoted\""
+coordinators = ["a=host-a:1", "b=[::1]:2"]
+cluster_secret = "0123456789abcdef"
+repair_mode = "block_writes"
+failure_timeout_ms = 1_500
+)";
+
+NodeConfig ParseWorkerConfig() {
+  NodeConfig config;
+  EXPECT_TRUE(ApplyConfigToml(config, kWorkerToml, "file").ok());
+  return config;
+}
+
+TEST(ConfigTest, FormattedConfigParsesToTheSameValues) {
+  NodeConfig config;
+  ASSERT_TRUE(ApplyConfigToml(config, FormatConfigToml(ParseWorkerConfig()), "file").ok());
+  ASSERT_TRUE(ValidateConfig(config).ok());
+  EXPECT_EQ(config.data_directory, "/data/\"quoted\"");
+  EXPECT_EQ(config.coordinators.at(1).address, "[::1]:2");
+  EXPECT_EQ(config.repair_mode, RepairMode::kBlockWrites);
+  EXPECT_EQ(config.failure_timeout_ms, 1500);
+  EXPECT_EQ(config.advertise_address, config.listen_address);
+}
+
+TEST(ConfigTest, EveryDefaultIsAValidValue) {
+  for (const SettingDescription& setting : DescribeSettings()) {
+    NodeConfig config;
+    const Status status = ApplyConfigToml(config, setting.key + "=" + setting.default_value, "");
+    EXPECT_EQ(status.ToString(), "OK");
+    EXPECT_EQ(FormatConfigToml(config), "");
+  }
+}
+
+TEST(ConfigTest, ErrorsNameTheKey) {
+  for (const std::string line :
+       {"failure_timeout_ms = 0", "failure_timeout_ms = 1.5", "repair_mode = 'fast'", "colour = 1",
+        "node_tls = 'maybe'", "listen_address = 'host'", "listen_address = 'host:70000'",
+        "coordinators = ['a=h:1', 'a=h:2']", "rack = unquoted", "cluster_secret = 'short'",
+        "log_level = 'loud'", "name = 'a'", "advertise_address = '0.0.0.0:1'"}) {
+    NodeConfig config = ParseWorkerConfig();
+    Status status = ApplyConfigToml(config, line, "file");
+    if (status.ok()) status = ValidateConfig(config);
+    EXPECT_THAT(status.ToString(), HasSubstr(fmt::format("{:?}", line.substr(0, line.find(' ')))))
+        << line;
+  }
+}
+
+}  // namespace
+}  // namespace kintsugi

@@ -1,0 +1,50 @@
+#include "io/file_system.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/io/temporary_directory.h"
+
+namespace kintsugi {
+namespace {
+
+class FileSystemTest : public testing::Test {
+ protected:
+  std::string GetPath(const std::string& name) const { return directory_.path() + "/" + name; }
+
+  FileSystem& file_system_ = GetPosixFileSystem();
+  TemporaryDirectory directory_;
+};
+
+TEST_F(FileSystemTest, ReadsZerosInHolesAndStopsAtTheEnd) {
+  std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
+  ASSERT_TRUE(file->Write(2, "abc").ok());
+  ASSERT_TRUE(file->Allocate(6).ok());
+  ASSERT_TRUE(file->Allocate(1).ok());
+  std::string buffer(10, 'x');
+  EXPECT_EQ(*file->Read(0, buffer), 6);
+  EXPECT_EQ(buffer, std::string("\0\0abc\0xxxx", 10));
+}
+
+TEST_F(FileSystemTest, ReplacesAFileWithoutLeavingATemporaryOne) {
+  ASSERT_TRUE(file_system_.CreateDirectories(GetPath("a/b/")).ok());
+  ASSERT_TRUE(file_system_.WriteFileAtomically(GetPath("a/b/file"), "old content").ok());
+  ASSERT_TRUE(file_system_.WriteFileAtomically(GetPath("a/b/file"), "new").ok());
+  EXPECT_EQ(*file_system_.ReadFile(GetPath("a/b/file")), "new");
+  EXPECT_EQ(*file_system_.ListDirectory(GetPath("a/b")), std::vector<std::string>{"file"});
+}
+
+TEST_F(FileSystemTest, DistinguishesAMissingFile) {
+  EXPECT_TRUE(file_system_.ReadFile(GetPath("none")).status().HasCode(sqlstate::kUndefinedFile));
+  EXPECT_TRUE(file_system_.Remove(GetPath("none")).ok());
+}
+
+TEST_F(FileSystemTest, DirectoryLockIsExclusiveUntilReleased) {
+  auto lock = file_system_.LockDirectory(directory_.path());
+  ASSERT_TRUE(lock.ok());
+  EXPECT_FALSE(file_system_.LockDirectory(directory_.path()).ok());
+  lock->reset();
+  EXPECT_TRUE(file_system_.LockDirectory(directory_.path()).ok());
+}
+
+}  // namespace
+}  // namespace kintsugi

@@ -1,0 +1,111 @@
+#include "rpc/channel.h"
+
+#include <gmock/gmock.h>
+
+#include "io/system_event_loop.h"
+#include "rpc/handshake.pb.h"
+#include "unit/io/test_certificate.h"
+
+namespace kintsugi::rpc {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ChannelTest : public testing::Test {
+ protected:
+  void Connect(const std::string& peer_name = "server") {
+    server_ = std::make_unique<ChannelServer>(*loop_, server_credentials_);
+    server_->SetHandler(Service::kPeer, [this](std::unique_ptr<Channel> channel) {
+      accepted_ = std::move(channel);
+      accepted_->Start({.on_message = [this](std::string_view message, std::string_view payload) {
+        if (after_message_) after_message_();
+        received_.push_back(fmt::format("{}|{}", message, payload));
+      }});
+    });
+    ASSERT_TRUE(server_->Listen("127.0.0.1:0").ok());
+    client_ = Channel::Connect(*loop_, client_credentials_, server_->GetAddress(), peer_name,
+                               Service::kPeer,
+                               {.on_close = [this](Status reason) { close_reason_ = reason; }});
+    client_->SendSerialized("first", "payload");
+    client_->SendSerialized("second");
+  }
+
+  bool RunUntil(Function<bool()> condition) {
+    return loop_->RunUntil(std::move(condition), 20 * kMicrosecondsPerSecond);
+  }
+
+  void ExpectRefusal(const std::string& reason) {
+    ASSERT_TRUE(RunUntil([&] { return !close_reason_.ok(); }));
+    EXPECT_THAT(close_reason_.ToString(), HasSubstr(reason));
+    EXPECT_FALSE(client_->was_opened());
+    EXPECT_EQ(accepted_, nullptr);
+  }
+
+  std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
+  Credentials server_credentials_{"server", "secret"};
+  Credentials client_credentials_{"client", "secret"};
+  std::unique_ptr<ChannelServer> server_;
+  std::unique_ptr<Channel> client_;
+  std::unique_ptr<Channel> accepted_;
+  std::vector<std::string> received_;
+  Callback after_message_;
+  Status close_reason_;
+};
+
+TEST_F(ChannelTest, DeliversMessagesQueuedBeforeTheHandshake) {
+  Connect();
+  handshake::Welcome message;
+  message.set_refusal("text");
+  client_->Send(message, "tail");
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 3; }));
+  EXPECT_THAT(received_,
+              ElementsAre("first|payload", "second|", message.SerializeAsString() + "|tail"));
+  EXPECT_EQ(accepted_->peer_name(), "client");
+}
+
+TEST_F(ChannelTest, WorksOverTls) {
+  server_credentials_.tls = client_credentials_.tls = TestCertificate().Load();
+  Connect();
+  EXPECT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+}
+
+TEST_F(ChannelTest, RefusesAnotherSecret) {
+  client_credentials_.cluster_secret = "other";
+  Connect();
+  ExpectRefusal("cluster_secret");
+}
+
+TEST_F(ChannelTest, RefusesAnotherNodeName) {
+  Connect("other");
+  ExpectRefusal("expected \"other\"");
+}
+
+TEST_F(ChannelTest, PauseStopsDeliveryBetweenMessages) {
+  after_message_ = [&] { accepted_->PauseReading(); };
+  Connect();
+  ASSERT_TRUE(RunUntil([&] { return !received_.empty(); }));
+  EXPECT_FALSE(loop_->RunUntil([&] { return received_.size() > 1; }, 20000));
+  accepted_->ResumeReading();
+  EXPECT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+}
+
+TEST_F(ChannelTest, DestructionInAHandlerStopsDelivery) {
+  after_message_ = [&] { accepted_.reset(); };
+  Connect();
+  ASSERT_TRUE(RunUntil([&] { return !close_reason_.ok(); }));
+  EXPECT_THAT(received_, ElementsAre("first|payload"));
+}
+
+TEST_F(ChannelTest, ClosesAnUnauthenticatedPeerThatAnnouncesALargeFrame) {
+  Connect();
+  bool is_closed = false;
+  std::unique_ptr<Connection> connection = loop_->Connect(server_->GetAddress());
+  connection->Start({.on_data = [](std::string_view input) { return input.size(); },
+                     .on_close = [&](Status) { is_closed = true; }});
+  connection->Write(std::string("\0\0\1\0\0\0\0\0", 8));
+  EXPECT_TRUE(loop_->RunUntil([&] { return is_closed; }, 4 * kMicrosecondsPerSecond));
+}
+
+}  // namespace
+}  // namespace kintsugi::rpc
