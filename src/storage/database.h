@@ -11,7 +11,7 @@
 
 namespace kintsugi::storage {
 
-class Connection;
+class SqliteConnection;
 class PagePool;
 class StatementRun;
 
@@ -19,7 +19,7 @@ class StatementRun;
 // statements may run between fetches, unless they change the schema or the tables that it reads.
 class Cursor {
  public:
-  Cursor(Connection* connection, rpc::Statement statement, const ExecuteOptions& options);
+  Cursor(SqliteConnection* connection, rpc::Statement statement, const ExecuteOptions& options);
   ~Cursor();
 
   // Returns rows until they hold `max_bytes` or number `max_row_count`. Do not call it again after
@@ -27,7 +27,7 @@ class Cursor {
   ExecuteResult Fetch(uint64_t max_bytes, uint64_t max_row_count = UINT64_MAX);
 
  private:
-  Connection* connection_;
+  SqliteConnection* connection_;
   rpc::Statement statement_;
   ExecuteOptions options_;
   std::unique_ptr<StatementRun> run_;
@@ -47,7 +47,7 @@ class Database {
   // into `pool`, or stay in memory if `pool` is null.
   static Result<std::unique_ptr<Database>> OpenLocal(std::shared_ptr<PagePool> pool = nullptr);
 
-  explicit Database(std::unique_ptr<Connection> connection);
+  explicit Database(std::unique_ptr<SqliteConnection> connection);
   ~Database();
 
   // Runs one SQL statement to its end. Use the methods below to control transactions.
@@ -67,10 +67,10 @@ class Database {
   // Keeps the changes since the savepoint, and pops it.
   Status ReleaseSavepoint();
 
-  Connection& connection() { return *connection_; }
+  SqliteConnection& connection() { return *connection_; }
 
  private:
-  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<SqliteConnection> connection_;
 };
 
 }  // namespace kintsugi::storage

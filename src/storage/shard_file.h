@@ -103,7 +103,7 @@ class ShardFile {
   uint64_t GetSizeBytes() const;
 
   // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
-  // After a full disk (53100) it may be called again; after other errors it keeps failing.
+  // After a failure the commits stay in memory, and it may be called again.
   Status Checkpoint();
 
   // Blocking. These require !is_open() until they return, wait for a running checkpoint, drop the

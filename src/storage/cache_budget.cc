@@ -1,0 +1,36 @@
+#include "storage/cache_budget.h"
+
+#include <algorithm>
+
+#include "storage/sqlite_connection.h"
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr uint64_t kMinShareBytes = 16 * kPageSize;
+
+}  // namespace
+
+void CacheBudget::AddConnection(SqliteConnection* connection) {
+  const std::lock_guard lock(mutex_);
+  if (connections_.size() == share_count_) ResizeShares(share_count_ + 1 + share_count_ / 4);
+  connections_.insert(connection);
+  connection->SetCacheLimit(GetShareBytes());
+}
+
+void CacheBudget::RemoveConnection(SqliteConnection* connection) {
+  const std::lock_guard lock(mutex_);
+  connections_.erase(connection);
+  if (connections_.size() < share_count_ / 2) ResizeShares(connections_.size() + 1);
+}
+
+uint64_t CacheBudget::GetShareBytes() const {
+  return std::max(kMinShareBytes, total_bytes_ / share_count_);
+}
+
+void CacheBudget::ResizeShares(uint64_t share_count) {
+  share_count_ = share_count;
+  for (SqliteConnection* connection : connections_) connection->SetCacheLimit(GetShareBytes());
+}
+
+}  // namespace kintsugi::storage

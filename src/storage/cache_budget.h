@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <mutex>
+
+namespace kintsugi::storage {
+
+class SqliteConnection;
+
+// Divides a worker's page cache among its open main connections. Thread-safe.
+class CacheBudget {
+ public:
+  explicit CacheBudget(uint64_t total_bytes) : total_bytes_(total_bytes) {}
+
+  void AddConnection(SqliteConnection* connection);
+  void RemoveConnection(SqliteConnection* connection);
+
+ private:
+  uint64_t GetShareBytes() const;
+  void ResizeShares(uint64_t share_count);
+
+  const uint64_t total_bytes_;
+  std::mutex mutex_;
+  absl::flat_hash_set<SqliteConnection*> connections_;
+  // At least the number of connections. It changes in steps, because each change visits them all.
+  uint64_t share_count_ = 1;
+};
+
+}  // namespace kintsugi::storage

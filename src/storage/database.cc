@@ -1,0 +1,81 @@
+#include "storage/database.h"
+
+#include "storage/sqlite_connection.h"
+#include "storage/statement_run.h"
+
+namespace kintsugi::storage {
+
+Cursor::Cursor(SqliteConnection* connection, rpc::Statement statement,
+               const ExecuteOptions& options)
+    : connection_(connection), statement_(std::move(statement)), options_(options) {
+  options_.max_result_bytes = UINT64_MAX;
+  run_ = std::make_unique<StatementRun>(*connection_, statement_, options_);
+  ++connection_->open_cursor_count;
+}
+
+Cursor::~Cursor() {
+  const SqliteConnection::Use use(*connection_);
+  run_.reset();
+  --connection_->open_cursor_count;
+}
+
+ExecuteResult Cursor::Fetch(uint64_t max_bytes, uint64_t max_row_count) {
+  KINTSUGI_CHECK(run_ != nullptr);
+  const SqliteConnection::Use use(*connection_);
+  ExecuteResult result;
+  // The count is of the cursors that an interrupt of this one would disturb.
+  --connection_->open_cursor_count;
+  run_->FetchRows(max_bytes, max_row_count, &result);
+  ++connection_->open_cursor_count;
+  if (!result.has_more_rows) run_.reset();
+  return result;
+}
+
+Result<std::unique_ptr<Database>> Database::OpenLocal(std::shared_ptr<PagePool> pool) {
+  if (!pool) pool = std::make_shared<PagePool>(nullptr, "", 0);
+  ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(std::move(pool), nullptr, nullptr));
+  return std::make_unique<Database>(std::move(connection));
+}
+
+Database::Database(std::unique_ptr<SqliteConnection> connection)
+    : connection_(std::move(connection)) {}
+
+Database::~Database() = default;
+
+ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOptions& options) {
+  const SqliteConnection::Use use(*connection_);
+  ExecuteResult result;
+  StatementRun(*connection_, statement, options).Execute(&result);
+  return result;
+}
+
+std::unique_ptr<Cursor> Database::OpenCursor(rpc::Statement statement,
+                                             const ExecuteOptions& options) {
+  return std::make_unique<Cursor>(connection_.get(), std::move(statement), options);
+}
+
+ExecuteResult Database::ExecuteScript(std::string_view sql, const ExecuteOptions& options) {
+  const SqliteConnection::Use use(*connection_);
+  ExecuteResult result;
+  StatementRun(*connection_, rpc::Statement::default_instance(), options)
+      .ExecuteScript(sql, &result);
+  return result;
+}
+
+Status Database::PushSavepoint() {
+  const SqliteConnection::Use use(*connection_);
+  return connection_->RunControlStatement("SAVEPOINT s");
+}
+
+Status Database::RollBackSavepoint() {
+  const SqliteConnection::Use use(*connection_);
+  RETURN_IF_ERROR(connection_->RunControlStatement("ROLLBACK TO s"));
+  return connection_->RunControlStatement("RELEASE s");
+}
+
+Status Database::ReleaseSavepoint() {
+  const SqliteConnection::Use use(*connection_);
+  return connection_->RunControlStatement("RELEASE s");
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,85 @@
+#include "storage/page_pool.h"
+
+#include <cstring>
+
+#include "common/probe.h"
+#include "io/file_system.h"
+#include "storage/checksum.h"
+
+namespace kintsugi::storage {
+
+PooledPage::PooledPage(PagePool* pool, std::unique_ptr<char[]> bytes)
+    : pool_(pool), bytes_(std::move(bytes)) {
+  ++pool_->memory_page_count_;
+}
+
+PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum)
+    : pool_(pool), slot_(slot), checksum_(checksum) {}
+
+PooledPage::~PooledPage() {
+  if (bytes_) {
+    --pool_->memory_page_count_;
+  } else {
+    pool_->FreeSlot(slot_);
+  }
+}
+
+Status PooledPage::Read(char* output) const {
+  if (bytes_) {
+    std::memcpy(output, bytes_.get(), kPageSize);
+    return {};
+  }
+  ASSIGN_OR_RETURN(size_t size, pool_->spill_file_->Read(slot_ * kPageSize, {output, kPageSize}));
+  if (ComputeChecksum({output, size}, slot_) != checksum_) {
+    return MakeError(sqlstate::kDataCorrupted, "checksum mismatch in slot {} of {}", slot_,
+                     pool_->spill_path_);
+  }
+  return {};
+}
+
+PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes)
+    : file_system_(file_system),
+      spill_path_(std::move(spill_path)),
+      memory_page_limit_(memory_limit_bytes / kPageSize) {}
+
+PagePool::~PagePool() = default;
+
+Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
+  const uint64_t page_limit = is_bulk ? memory_page_limit_ / 2 : memory_page_limit_;
+  if (file_system_ == nullptr || memory_page_count_ < page_limit) {
+    std::unique_ptr<char[]> copy(new char[kPageSize]);
+    std::memcpy(copy.get(), bytes, kPageSize);
+    return std::make_shared<const PooledPage>(this, std::move(copy));
+  }
+  KINTSUGI_PROBE("storage.page_spilled");
+  ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
+  auto page =
+      std::make_shared<const PooledPage>(this, slot, ComputeChecksum({bytes, kPageSize}, slot));
+  RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes, kPageSize}));
+  return page;
+}
+
+Result<uint64_t> PagePool::AllocateSlot() {
+  const std::lock_guard lock(mutex_);
+  if (!spill_file_) {
+    ASSIGN_OR_RETURN(auto file, file_system_->Open(spill_path_, OpenMode::kTruncate));
+    RETURN_IF_ERROR(file_system_->Remove(spill_path_));
+    spill_file_ = std::move(file);
+  }
+  if (free_slots_.empty()) return slot_count_++;
+  const uint64_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  return slot;
+}
+
+void PagePool::FreeSlot(uint64_t slot) {
+  std::unique_ptr<File> unused_file;  // Closed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  free_slots_.push_back(slot);
+  if (free_slots_.size() < slot_count_) return;
+  unused_file = std::move(spill_file_);
+  free_slots_ = {};
+  slot_count_ = 0;
+}
+
+}  // namespace kintsugi::storage

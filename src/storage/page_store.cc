@@ -1,0 +1,229 @@
+#include "storage/page_store.h"
+
+#include <cstring>
+
+#include "common/probe.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// A transaction with more pages than this is bulk work for the PagePool.
+constexpr size_t kBulkPageCount = 4096;
+
+PageHandle FindInMap(const PageMap& pages, PageNumber page_number) {
+  const auto entry = pages.find(page_number);
+  return entry == pages.end() ? nullptr : entry->second;
+}
+
+// Leaves in `newer_pages` only what it replaced, so that the caller chooses when to free that.
+void MergePages(PageMap& newer_pages, PageMap& pages) {
+  if (pages.empty()) {
+    pages.swap(newer_pages);
+    return;
+  }
+  for (auto& [page_number, page] : newer_pages) pages[page_number].swap(page);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<PageStore>> PageStore::Open(FileSystem* file_system, const ShardPaths& paths,
+                                                   std::shared_ptr<PagePool> pool) {
+  ASSIGN_OR_RETURN(auto file, PageFile::Open(file_system, paths));
+  return std::make_shared<PageStore>(file_system, paths, std::move(pool), std::move(file));
+}
+
+PageStore::PageStore(FileSystem* file_system, ShardPaths paths, std::shared_ptr<PagePool> pool,
+                     std::unique_ptr<PageFile> file)
+    : file_system_(file_system),
+      paths_(std::move(paths)),
+      path_(paths_.GetDatabase()),
+      pool_(std::move(pool)),
+      file_(std::move(file)),
+      page_count_(file_ ? file_->page_count() : 0) {}
+
+Status PageStore::ReadPage(PageNumber page_number, char* output) const {
+  std::unique_lock lock(mutex_);
+  PageHandle page = FindInMap(committed_pages_, page_number);
+  if (!page) page = FindInMap(checkpointing_pages_, page_number);
+  const PageFile* file = file_.get();
+  lock.unlock();
+  if (page) return page->Read(output);
+  // No checkpoint can write this page meanwhile, because the writer would have to commit it first.
+  RETURN_IF_ERROR(file->ReadPages(page_number, {output, kPageSize}));
+  return VerifyPageChecksum(page_number, output, path_);
+}
+
+void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint) {
+  if (pages.empty()) return;
+  const std::lock_guard lock(mutex_);
+  MergePages(pages, committed_pages_);
+  page_count_ = page_count;
+  needs_checkpoint_ |= needs_checkpoint;
+  current_snapshot_.reset();
+}
+
+std::shared_ptr<PageSnapshot> PageStore::CreateSnapshot() {
+  const std::lock_guard lock(mutex_);
+  if (auto snapshot = current_snapshot_.lock()) return snapshot;
+  PageMap overlay = committed_pages_;
+  overlay.insert(checkpointing_pages_.begin(), checkpointing_pages_.end());
+  auto snapshot =
+      std::make_shared<PageSnapshot>(shared_from_this(), std::move(overlay), page_count_);
+  std::erase_if(snapshots_, [](const auto& other) { return other.expired(); });
+  snapshots_.push_back(snapshot);
+  current_snapshot_ = snapshot;
+  return snapshot;
+}
+
+std::vector<std::shared_ptr<PageSnapshot>> PageStore::CollectLiveSnapshots() {
+  std::vector<std::shared_ptr<PageSnapshot>> snapshots;
+  for (const auto& weak_snapshot : snapshots_) {
+    if (auto snapshot = weak_snapshot.lock()) snapshots.push_back(std::move(snapshot));
+  }
+  return snapshots;
+}
+
+Status PageStore::Checkpoint() {
+  PageMap obsolete_pages;
+  std::vector<std::shared_ptr<PageSnapshot>> snapshots;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!needs_checkpoint_ && checkpointing_pages_.empty()) return {};
+    MergePages(committed_pages_, checkpointing_pages_);
+    obsolete_pages.swap(committed_pages_);
+    needs_checkpoint_ = false;
+    // Later snapshots get the checkpointing pages in their overlay.
+    snapshots = CollectLiveSnapshots();
+  }
+  obsolete_pages.clear();
+  for (const auto& snapshot : snapshots) snapshot->PreservePages(checkpointing_pages_);
+  snapshots.clear();
+  RETURN_IF_ERROR(WriteCheckpointingPages());
+  const std::lock_guard lock(mutex_);
+  obsolete_pages.swap(checkpointing_pages_);
+  return {};
+}
+
+Status PageStore::WriteCheckpointingPages() {
+  if (file_) return file_->UpdatePages(checkpointing_pages_);
+  ASSIGN_OR_RETURN(auto file, PageFile::Create(file_system_, paths_, checkpointing_pages_));
+  const std::lock_guard lock(mutex_);
+  file_ = std::move(file);
+  return {};
+}
+
+PageNumber PageStore::GetPageCount() const {
+  const std::lock_guard lock(mutex_);
+  return page_count_;
+}
+
+uint64_t PageStore::GetUncheckpointedPageCount() const {
+  const std::lock_guard lock(mutex_);
+  return (needs_checkpoint_ ? committed_pages_.size() : 0) + checkpointing_pages_.size();
+}
+
+const PageFile* PageStore::GetFile() const {
+  const std::lock_guard lock(mutex_);
+  return file_.get();
+}
+
+PageSnapshot::PageSnapshot(std::shared_ptr<PageStore> store, PageMap overlay, PageNumber page_count)
+    : store_(std::move(store)), page_count_(page_count), overlay_(std::move(overlay)) {}
+
+PageHandle PageSnapshot::FindPage(PageNumber page_number) {
+  const std::lock_guard lock(mutex_);
+  return FindInMap(overlay_, page_number);
+}
+
+Status PageSnapshot::ReadPage(PageNumber page_number, char* output) {
+  const PageHandle page = FindPage(page_number);
+  if (!page) return ReadPages(page_number, {output, kPageSize});
+  RETURN_IF_ERROR(page->Read(output));
+  return VerifyPageChecksum(page_number, output, store_->path());
+}
+
+Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output) {
+  // The file comes first: a page that a checkpoint overwrites meanwhile is in the overlay by then.
+  if (const PageFile* file = store_->GetFile()) {
+    RETURN_IF_ERROR(file->ReadPages(first_page_number, output));
+  }
+  for (size_t offset = 0; offset < output.size(); offset += kPageSize) {
+    const PageNumber page_number = first_page_number + offset / kPageSize;
+    std::unique_lock lock(mutex_);
+    RETURN_IF_ERROR(failure_);
+    const PageHandle page = FindInMap(overlay_, page_number);
+    lock.unlock();
+    if (page) RETURN_IF_ERROR(page->Read(&output[offset]));
+    RETURN_IF_ERROR(VerifyPageChecksum(page_number, &output[offset], store_->path()));
+  }
+  return {};
+}
+
+void PageSnapshot::PreservePages(const PageMap& pages) {
+  for (const auto& [page_number, page] : pages) {
+    if (page_number > page_count_) return;
+    if (FindPage(page_number)) continue;
+    if (Status status = PreservePage(page_number); !status.ok()) {
+      const std::lock_guard lock(mutex_);
+      failure_ = std::move(status);
+      return;
+    }
+  }
+}
+
+Status PageSnapshot::PreservePage(PageNumber page_number) {
+  KINTSUGI_PROBE("storage.page_preserved_for_snapshot");
+  char bytes[kPageSize];
+  RETURN_IF_ERROR(store_->GetFile()->ReadPages(page_number, bytes));
+  ASSIGN_OR_RETURN(PageHandle page, store_->pool().Store(bytes, /*is_bulk=*/true));
+  const std::lock_guard lock(mutex_);
+  overlay_.emplace(page_number, std::move(page));
+  return {};
+}
+
+PageWriter::PageWriter(std::shared_ptr<PageStore> store)
+    : store_(std::move(store)), page_count_(store_->GetPageCount()) {}
+
+Status PageWriter::ReadPage(PageNumber page_number, char* output) {
+  if (const auto entry = pages_.find(page_number); entry != pages_.end()) {
+    return entry->second->Read(output);
+  }
+  if (page_number <= store_->GetPageCount()) return store_->ReadPage(page_number, output);
+  std::memset(output, 0, kPageSize);
+  return {};
+}
+
+Status PageWriter::WritePage(PageNumber page_number, const char* page) {
+  char bytes[kPageSize];
+  std::memcpy(bytes, page, kPageSize);
+  SetPageChecksum(page_number, bytes);
+  ASSIGN_OR_RETURN(PageHandle stored, store_->pool().Store(bytes, pages_.size() > kBulkPageCount));
+  pages_[page_number] = std::move(stored);
+  page_count_ = std::max(page_count_, page_number);
+  return {};
+}
+
+void PageWriter::Truncate(PageNumber page_count) {
+  pages_.erase(pages_.upper_bound(page_count), pages_.end());
+  page_count_ = page_count;
+}
+
+Status PageWriter::Commit(bool needs_checkpoint) {
+  // SQLite never writes its lock-byte page, nor pages that one transaction allocates and frees.
+  static constexpr char kZeroPage[kPageSize] = {};
+  const PageNumber committed_page_count = store_->GetPageCount();
+  KINTSUGI_CHECK(page_count_ >= committed_page_count);
+  for (PageNumber page_number = committed_page_count + 1; page_number <= page_count_;
+       ++page_number) {
+    if (!pages_.contains(page_number)) RETURN_IF_ERROR(WritePage(page_number, kZeroPage));
+  }
+  store_->Commit(std::exchange(pages_, {}), page_count_, needs_checkpoint);
+  return {};
+}
+
+void PageWriter::Rollback() {
+  pages_.clear();
+  page_count_ = store_->GetPageCount();
+}
+
+}  // namespace kintsugi::storage

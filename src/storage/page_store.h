@@ -1,0 +1,120 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "storage/page_file.h"
+
+namespace kintsugi::storage {
+
+// What a SQLite connection sees as its database file.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+  virtual PageNumber GetPageCount() const = 0;
+  // Verifies the checksum. Requires 1 <= page_number <= GetPageCount().
+  virtual Status ReadPage(PageNumber page_number, char* output) = 0;
+};
+
+class PageSnapshot;
+
+// The committed pages of a shard, in three layers: the commits since the last checkpoint began, the
+// pages that a checkpoint is writing, and the file. It replaces SQLite's WAL, whose checkpoints must
+// not overlap a commit. Thread-safe, with one writer and one checkpoint at a time; the mutex is never
+// held during I/O.
+class PageStore : public std::enable_shared_from_this<PageStore> {
+ public:
+  static Result<std::shared_ptr<PageStore>> Open(FileSystem* file_system, const ShardPaths& paths,
+                                                 std::shared_ptr<PagePool> pool);
+  PageStore(FileSystem* file_system, ShardPaths paths, std::shared_ptr<PagePool> pool,
+            std::unique_ptr<PageFile> file);
+
+  // For the writer.
+  Status ReadPage(PageNumber page_number, char* output) const;
+  // Unless `needs_checkpoint`, the commit is not worth writing by itself.
+  void Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint);
+
+  std::shared_ptr<PageSnapshot> CreateSnapshot();
+  Status Checkpoint();
+
+  PageNumber GetPageCount() const;
+  uint64_t GetUncheckpointedPageCount() const;
+  PagePool& pool() const { return *pool_; }
+  const std::string& path() const { return path_; }
+
+ private:
+  friend class PageSnapshot;
+
+  // Requires mutex_.
+  std::vector<std::shared_ptr<PageSnapshot>> CollectLiveSnapshots();
+  const PageFile* GetFile() const;
+  Status WriteCheckpointingPages();
+
+  FileSystem* const file_system_;
+  const ShardPaths paths_;
+  const std::string path_;
+  const std::shared_ptr<PagePool> pool_;
+
+  mutable std::mutex mutex_;
+  std::unique_ptr<PageFile> file_;  // Null until the first checkpoint of a new shard.
+  PageMap committed_pages_;
+  // Changed only by Checkpoint, which therefore reads it without the mutex.
+  PageMap checkpointing_pages_;
+  PageNumber page_count_ = 0;
+  bool needs_checkpoint_ = false;
+  std::vector<std::weak_ptr<PageSnapshot>> snapshots_;
+  std::weak_ptr<PageSnapshot> current_snapshot_;  // Reset by each commit.
+};
+
+// The pages of one commit: the store's file, under an overlay of every page that differs from it.
+// Thread-safe.
+class PageSnapshot : public PageSource {
+ public:
+  PageSnapshot(std::shared_ptr<PageStore> store, PageMap overlay, PageNumber page_count);
+
+  PageNumber GetPageCount() const override { return page_count_; }
+  Status ReadPage(PageNumber page_number, char* output) override;
+  // Reads and verifies consecutive pages.
+  Status ReadPages(PageNumber first_page_number, std::span<char> output);
+
+ private:
+  friend class PageStore;
+
+  // Copies the file's version of `pages` to the overlay. A failure breaks only this snapshot.
+  void PreservePages(const PageMap& pages);
+  Status PreservePage(PageNumber page_number);
+  PageHandle FindPage(PageNumber page_number);
+
+  const std::shared_ptr<PageStore> store_;
+  const PageNumber page_count_;
+  std::mutex mutex_;
+  PageMap overlay_;
+  Status failure_;
+};
+
+// The store's last commit, under the main connection's uncommitted pages.
+class PageWriter : public PageSource {
+ public:
+  explicit PageWriter(std::shared_ptr<PageStore> store);
+
+  PageNumber GetPageCount() const override { return page_count_; }
+  Status ReadPage(PageNumber page_number, char* output) override;
+  Status WritePage(PageNumber page_number, const char* page);
+  void Truncate(PageNumber page_count);
+
+  Status Commit(bool needs_checkpoint);
+  void Rollback();
+  uint64_t GetUncommittedPageCount() const { return pages_.size(); }
+
+ private:
+  const std::shared_ptr<PageStore> store_;
+  PageMap pages_;
+  PageNumber page_count_;
+};
+
+}  // namespace kintsugi::storage

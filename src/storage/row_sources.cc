@@ -1,0 +1,69 @@
+#include "storage/row_sources.h"
+
+#include <algorithm>
+
+#include "types/row.h"
+
+namespace kintsugi::storage {
+
+Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter) {
+  if (source >= 0 && options_.recorded_reference_rows == nullptr) {
+    const ReferenceSnapshot* snapshot = options_.reference_snapshot;
+    const ReferenceTable* table = snapshot == nullptr ? nullptr : snapshot->FindTable(source);
+    return table == nullptr ? TableScan() : TableScan(*table, filter);
+  }
+  auto list = lists_.find(source);
+  if (list == lists_.end()) {
+    std::vector<RowView> rows;
+    if (source >= 0) {
+      rows = ListRecordedRows(source);
+    } else {
+      ASSIGN_OR_RETURN(rows, ListInputRows(source));
+    }
+    list = lists_.try_emplace(source, std::move(rows)).first;
+  }
+  return TableScan(list->second, filter);
+}
+
+Result<std::vector<RowView>> RowSources::ListInputRows(int64_t source) const {
+  if (source < -statement_.inputs_size()) {
+    return MakeError(sqlstate::kInternalError, "kintsugi_rows({}) is used with {} inputs", source,
+                     statement_.inputs_size());
+  }
+  const rpc::RowSet& input = statement_.inputs(-source - 1);
+  // Rows without columns take no bytes, so nothing else bounds their count.
+  constexpr uint64_t kMaxEmptyRowCount = 1 << 24;
+  const auto malformed = [source] {
+    return MakeError(sqlstate::kInternalError, "input {} is malformed", -source);
+  };
+  if (input.row_count() > std::max<uint64_t>(input.rows().size(), kMaxEmptyRowCount)) {
+    return malformed();
+  }
+  std::vector<RowView> rows;
+  rows.reserve(input.row_count());
+  types::RowReader reader(input.rows());
+  for (uint64_t row_id = 1; row_id <= input.row_count(); ++row_id) {
+    const std::string_view start = reader.remaining();
+    if (!reader.SkipValues(input.column_count())) return malformed();
+    rows.push_back({row_id, start.substr(0, start.size() - reader.remaining().size())});
+  }
+  return rows;
+}
+
+std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {
+  std::vector<RowView> rows;
+  for (const rpc::ReferenceRow& row : *options_.recorded_reference_rows) {
+    if (row.table_id() == table_id) rows.push_back({row.row_id(), row.values(), &row});
+  }
+  return rows;
+}
+
+void RowSources::CopyVisitedRows(ReferenceRows* output) const {
+  absl::InlinedVector<const rpc::ReferenceRow*, 4> rows(visited_rows_.begin(), visited_rows_.end());
+  std::sort(rows.begin(), rows.end(), [](const auto* a, const auto* b) {
+    return std::pair(a->table_id(), a->row_id()) < std::pair(b->table_id(), b->row_id());
+  });
+  for (const rpc::ReferenceRow* row : rows) *output->Add() = *row;
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <map>
+
+#include "common/status.h"
+#include "storage/execution.h"
+#include "storage/reference_table.h"
+
+namespace kintsugi::storage {
+
+// The row sets that kintsugi_rows offers to one statement, and the reference rows that it visited.
+//
+// Replay on the visited rows alone gives the same result: every scan runs in row id order and stops
+// at a row that it visited, so a replayed scan meets exactly the same rows.
+class RowSources {
+ public:
+  // Both arguments must outlive this object.
+  RowSources(const rpc::Statement& statement, const ExecuteOptions& options)
+      : statement_(statement), options_(options) {}
+
+  // `source` is the argument of kintsugi_rows. `filter` must outlive the scan.
+  Result<TableScan> StartScan(int64_t source, const RowFilter& filter);
+
+  void RecordVisit(const RowView& row) {
+    if (options_.records_reference_rows && row.reference_row != nullptr) {
+      visited_rows_.insert(row.reference_row);
+    }
+  }
+  void CopyVisitedRows(ReferenceRows* output) const;
+
+ private:
+  Result<std::vector<RowView>> ListInputRows(int64_t source) const;
+  std::vector<RowView> ListRecordedRows(int64_t table_id) const;
+
+  const rpc::Statement& statement_;
+  const ExecuteOptions& options_;
+  std::map<int64_t, RowList> lists_;
+  absl::flat_hash_set<const rpc::ReferenceRow*> visited_rows_;
+};
+
+}  // namespace kintsugi::storage

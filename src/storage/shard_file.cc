@@ -1,0 +1,246 @@
+#include "storage/shard_file.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "io/file_system.h"
+#include "storage/cache_budget.h"
+#include "storage/page_store.h"
+#include "storage/sqlite_connection.h"
+#include "types/row.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// The user version is the version of the shard format.
+constexpr int kFormatVersion = 1;
+constexpr std::string_view kInitialSchema =
+    "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
+    "INSERT INTO kintsugi_state VALUES (x'')";
+
+// Returns the one value that `sql` selects.
+Result<types::Value> SelectValue(Database& database, std::string sql) {
+  rpc::Statement statement;
+  statement.set_sql(std::move(sql));
+  const ExecuteResult result = database.Execute(statement);
+  RETURN_IF_ERROR(result.status);
+  ASSIGN_OR_RETURN(std::vector<types::Value> values, types::DecodeValues(result.rows));
+  if (values.size() != 1) {
+    return MakeError(sqlstate::kDataCorrupted, "{} returned {} values", statement.sql(),
+                     values.size());
+  }
+  return std::move(values[0]);
+}
+
+}  // namespace
+
+ShardDirectory::ShardDirectory(FileSystem* file_system, std::string path, const Options& options)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      pool_(std::make_shared<PagePool>(file_system, path_ + "/spill.tmp", options.pool_bytes)),
+      cache_budget_(std::make_unique<CacheBudget>(options.cache_bytes)) {}
+
+ShardDirectory::~ShardDirectory() = default;
+
+Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_system,
+                                                             std::string path,
+                                                             const Options& options) {
+  RETURN_IF_ERROR(file_system->CreateDirectories(path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system->ListDirectory(path));
+  auto directory = std::make_shared<ShardDirectory>(file_system, path, options);
+  for (const std::string& name : names) {
+    ShardId shard_id = 0;
+    const char* suffix = std::from_chars(name.data(), name.data() + name.size(), shard_id).ptr;
+    if (name.ends_with(".tmp")) {
+      RETURN_IF_ERROR(file_system->Remove(fmt::format("{}/{}", path, name)));
+    } else if (shard_id != 0 && std::string_view(suffix) == ".db") {
+      directory->initial_shard_ids_.push_back(shard_id);
+    }
+  }
+  std::sort(directory->initial_shard_ids_.begin(), directory->initial_shard_ids_.end());
+  // The previous process may have died between a rename and its sync.
+  RETURN_IF_ERROR(file_system->SyncDirectory(path));
+  return directory;
+}
+
+Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter() {
+  std::string path = fmt::format("{}/image-{}.tmp", path_, ++image_count_);
+  ASSIGN_OR_RETURN(auto file, file_system_->Open(path, OpenMode::kTruncate));
+  return std::make_unique<ImageWriter>(file_system_, std::move(path), std::move(file));
+}
+
+ShardFile::ShardFile(std::shared_ptr<ShardDirectory> directory, ShardId shard_id)
+    : directory_(std::move(directory)), shard_id_(shard_id) {}
+
+ShardFile::~ShardFile() { Close(); }
+
+std::string ShardFile::GetPathPrefix() const {
+  return fmt::format("{}/{}", directory_->path_, shard_id_);
+}
+
+Status ShardFile::Open() {
+  if (is_open()) return {};
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<PageStore> store = store_ ? store_ : idle_store_.lock();
+  lock.unlock();
+  if (!store) {
+    ASSIGN_OR_RETURN(store, PageStore::Open(directory_->file_system_, ShardPaths(GetPathPrefix()),
+                                            directory_->pool_));
+  }
+  if (Status status = OpenConnection(store); !status.ok()) {
+    database_.reset();
+    return status;
+  }
+  directory_->cache_budget_->AddConnection(&database_->connection());
+  return {};
+}
+
+Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
+  auto writer = std::make_shared<PageWriter>(store);
+  ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(directory_->pool_, writer, writer.get()));
+  database_ = std::make_unique<Database>(std::move(connection));
+  if (store->GetPageCount() == 0) {
+    RETURN_IF_ERROR(database_->ExecuteScript(kInitialSchema).status);
+    RETURN_IF_ERROR(writer->Commit(/*needs_checkpoint=*/false));
+  }
+  RETURN_IF_ERROR(database_->connection().RunControlStatement("BEGIN"));
+  ASSIGN_OR_RETURN(const types::Value version, SelectValue(*database_, "PRAGMA user_version"));
+  if (version.integer() != kFormatVersion) {
+    return MakeError(sqlstate::kDataCorrupted, "{} has format version {}, expected {}",
+                     store->path(), version.integer(), kFormatVersion);
+  }
+  ASSIGN_OR_RETURN(const types::Value state,
+                   SelectValue(*database_, "SELECT state FROM kintsugi_state"));
+  const std::lock_guard lock(mutex_);
+  state_ = std::make_shared<const std::string>(state.bytes());
+  store_ = store;
+  has_connection_ = true;
+  return {};
+}
+
+void ShardFile::Close() {
+  if (!is_open()) return;
+  directory_->cache_budget_->RemoveConnection(&database_->connection());
+  database_.reset();
+  const std::lock_guard lock(mutex_);
+  has_connection_ = false;
+  state_.reset();
+  DropStoreIfUnused();
+}
+
+void ShardFile::DropStoreIfUnused() {
+  if (!store_ || has_connection_ || store_->GetUncheckpointedPageCount() != 0) return;
+  closed_size_bytes_ = int64_t{store_->GetPageCount()} * kPageSize;
+  idle_store_ = std::exchange(store_, nullptr);
+}
+
+Status ShardFile::Commit(std::string state) {
+  rpc::Statement update;
+  update.set_sql("UPDATE kintsugi_state SET state = ?1");
+  types::AppendValue(types::ValueView::Blob(state), update.mutable_parameters());
+  RETURN_IF_ERROR(database_->Execute(update).status);
+
+  SqliteConnection& connection = database_->connection();
+  const SqliteConnection::Use use(connection);
+  RETURN_IF_ERROR(connection.RunControlStatement("COMMIT"));
+  RETURN_IF_ERROR(connection.RunControlStatement("BEGIN"));
+  connection.written_row_bytes = 0;
+  auto new_state = std::make_shared<const std::string>(std::move(state));
+  // A snapshot must get the pages and the state of the same commit.
+  const std::lock_guard lock(mutex_);
+  if (Status status = connection.vfs().writer()->Commit(/*needs_checkpoint=*/true); !status.ok()) {
+    connection.set_permanent_fault(status);
+    return status;
+  }
+  state_ = std::move(new_state);
+  return {};
+}
+
+Status ShardFile::Rollback() {
+  SqliteConnection& connection = database_->connection();
+  const SqliteConnection::Use use(connection);
+  RETURN_IF_ERROR(connection.RunControlStatement("ROLLBACK"));
+  connection.vfs().writer()->Rollback();
+  connection.written_row_bytes = 0;
+  return connection.RunControlStatement("BEGIN");
+}
+
+// The journal holds the old pages that were changed. New pages are estimated from the rows.
+uint64_t ShardFile::GetUncommittedBytes() const {
+  SqliteConnection& connection = database_->connection();
+  return std::max(connection.vfs().GetJournalBytes() + connection.written_row_bytes,
+                  connection.vfs().writer()->GetUncommittedPageCount() * kPageSize);
+}
+
+std::shared_ptr<const ShardSnapshot> ShardFile::CreateSnapshot() {
+  const std::lock_guard lock(mutex_);
+  KINTSUGI_CHECK(has_connection_);
+  return std::make_shared<const ShardSnapshot>(store_->CreateSnapshot(), directory_->pool_, state_);
+}
+
+std::shared_ptr<PageStore> ShardFile::GetStore() const {
+  const std::lock_guard lock(mutex_);
+  return store_;
+}
+
+uint64_t ShardFile::GetUncheckpointedBytes() const {
+  const std::shared_ptr<PageStore> store = GetStore();
+  return store ? store->GetUncheckpointedPageCount() * kPageSize : 0;
+}
+
+uint64_t ShardFile::GetSizeBytes() const {
+  const std::lock_guard lock(mutex_);
+  if (store_) return uint64_t{store_->GetPageCount()} * kPageSize;
+  if (closed_size_bytes_ < 0) {
+    const auto file = directory_->file_system_->Open(ShardPaths(GetPathPrefix()).GetDatabase(),
+                                                     OpenMode::kReadOnly);
+    const Result<uint64_t> size_bytes = file.ok() ? (*file)->GetSize() : file.status();
+    closed_size_bytes_ = size_bytes.ok() ? *size_bytes : 0;
+  }
+  return closed_size_bytes_;
+}
+
+Status ShardFile::Checkpoint() {
+  const std::lock_guard file_lock(file_mutex_);
+  const std::shared_ptr<PageStore> store = GetStore();
+  if (!store) return {};
+  RETURN_IF_ERROR(store->Checkpoint());
+  const std::lock_guard lock(mutex_);
+  DropStoreIfUnused();
+  return {};
+}
+
+void ShardFile::DropStore() {
+  std::shared_ptr<PageStore> store;  // Freed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  KINTSUGI_CHECK(!has_connection_);
+  store = std::move(store_);
+  idle_store_.reset();
+  closed_size_bytes_ = -1;
+}
+
+Status ShardFile::Install(std::unique_ptr<ImageWriter> image) {
+  RETURN_IF_ERROR(image->Finish());
+  const std::lock_guard file_lock(file_mutex_);
+  Status status =
+      PageFile::Replace(directory_->file_system_, ShardPaths(GetPathPrefix()), image->path_);
+  DropStore();
+  return status;
+}
+
+Status ShardFile::Delete() {
+  const std::lock_guard file_lock(file_mutex_);
+  Status status = PageFile::Remove(directory_->file_system_, ShardPaths(GetPathPrefix()), "");
+  DropStore();
+  return status;
+}
+
+Status ShardFile::Quarantine() {
+  const std::lock_guard file_lock(file_mutex_);
+  const ShardPaths paths(GetPathPrefix());
+  Status status = PageFile::Remove(directory_->file_system_, paths, paths.GetQuarantine());
+  DropStore();
+  return status;
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,118 @@
+#include "storage/shard_snapshot.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "io/file_system.h"
+#include "storage/page_store.h"
+#include "storage/sqlite_connection.h"
+#include "types/row.h"
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr uint64_t kReaderCacheBytes = 8 << 20;
+constexpr uint64_t kFetchBytes = 256 << 10;
+// Bounds the dirty data that a sync of the statement log may have to wait for.
+constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
+
+// Returns the sum of the hashes of the rows of `sql`.
+Result<uint64_t> HashRows(Database& database, const std::string& sql,
+                          const ExecuteOptions& options) {
+  rpc::Statement statement;
+  statement.set_sql(sql);
+  const uint64_t seed = ComputeChecksum(sql, 0);
+  const auto cursor = database.OpenCursor(std::move(statement), options);
+  uint64_t digest = 0;
+  ExecuteResult part;
+  do {
+    part = cursor->Fetch(kFetchBytes);
+    RETURN_IF_ERROR(part.status);
+    for (types::RowReader reader(part.rows); !reader.at_end();) {
+      const std::string_view start = reader.remaining();
+      KINTSUGI_CHECK(reader.SkipValues(part.column_count));
+      digest += ComputeChecksum(start.substr(0, start.size() - reader.remaining().size()), seed);
+    }
+  } while (part.has_more_rows);
+  return digest;
+}
+
+}  // namespace
+
+ShardSnapshot::ShardSnapshot(std::shared_ptr<PageSnapshot> pages, std::shared_ptr<PagePool> pool,
+                             std::shared_ptr<const std::string> state)
+    : pages_(std::move(pages)), pool_(std::move(pool)), state_(std::move(state)) {}
+
+uint64_t ShardSnapshot::GetSizeBytes() const { return uint64_t{pages_->GetPageCount()} * kPageSize; }
+
+Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
+  ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
+  connection->SetCacheLimit(kReaderCacheBytes);
+  return std::make_unique<Database>(std::move(connection));
+}
+
+Result<std::string> ShardSnapshot::ReadImage(uint64_t offset, uint64_t max_bytes) const {
+  if (offset % kPageSize != 0 || max_bytes < kPageSize || offset > GetSizeBytes()) {
+    return MakeError(sqlstate::kInternalError, "cannot read {} bytes at offset {} of {} bytes",
+                     max_bytes, offset, GetSizeBytes());
+  }
+  std::string pages(std::min(max_bytes / kPageSize * kPageSize, GetSizeBytes() - offset), '\0');
+  RETURN_IF_ERROR(pages_->ReadPages(offset / kPageSize + 1, pages));
+  return pages;
+}
+
+Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is_cancelled) const {
+  ASSIGN_OR_RETURN(const auto database, OpenReader());
+  const ExecuteOptions options{.is_cancelled = is_cancelled};
+  ASSIGN_OR_RETURN(uint64_t digest,
+                   HashRows(*database, "SELECT type, name, sql FROM sqlite_schema", options));
+  rpc::Statement list_tables;
+  list_tables.set_sql(
+      "SELECT name FROM sqlite_schema WHERE type = 'table' AND name <> 'kintsugi_state'");
+  const ExecuteResult tables = database->Execute(list_tables, options);
+  RETURN_IF_ERROR(tables.status);
+  types::RowReader reader(tables.rows);
+  for (types::ValueView name; reader.ReadValue(&name);) {
+    const std::string sql =
+        fmt::format("SELECT * FROM \"{}\"",
+                    absl::StrReplaceAll({name.bytes().data(), name.bytes().size()}, {{"\"", "\"\""}}));
+    ASSIGN_OR_RETURN(const uint64_t table_digest, HashRows(*database, sql, options));
+    digest += table_digest;
+  }
+  return digest;
+}
+
+ImageWriter::ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file)
+    : file_system_(file_system), path_(std::move(path)), file_(std::move(file)) {}
+
+// ShardDirectory::Open removes the file if this fails.
+ImageWriter::~ImageWriter() { std::ignore = file_system_->Remove(path_); }
+
+Status ImageWriter::Append(std::string_view pages) {
+  if (pages.size() % kPageSize != 0) {
+    return MakeError(sqlstate::kDataCorrupted, "{} bytes for {} are not whole pages", pages.size(),
+                     path_);
+  }
+  for (size_t offset = 0; offset < pages.size(); offset += kPageSize) {
+    const PageNumber page_number = (size_bytes_ + offset) / kPageSize + 1;
+    RETURN_IF_ERROR(VerifyPageChecksum(page_number, &pages[offset], path_));
+    if (page_number == 1) expected_size_bytes_ = uint64_t{ParsePageCount(pages.data())} * kPageSize;
+  }
+  RETURN_IF_ERROR(file_->Write(size_bytes_, pages));
+  file_->Advise(size_bytes_, pages.size(), CacheAdvice::kStartWriteback);
+  size_bytes_ += pages.size();
+  if (size_bytes_ - synced_bytes_ < kImageSyncIntervalBytes) return {};
+  RETURN_IF_ERROR(file_->Sync());
+  file_->Advise(synced_bytes_, size_bytes_ - synced_bytes_, CacheAdvice::kDontNeed);
+  synced_bytes_ = size_bytes_;
+  return {};
+}
+
+Status ImageWriter::Finish() {
+  if (size_bytes_ == 0 || size_bytes_ != expected_size_bytes_) {
+    return MakeError(sqlstate::kDataCorrupted, "{} has {} bytes, expected {}", path_, size_bytes_,
+                     expected_size_bytes_);
+  }
+  return file_->Sync();
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,199 @@
+#include "storage/sqlite_connection.h"
+
+#include "storage/rows_module.h"
+#include "storage/statement_run.h"
+#include "types/sqlite_functions.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// SQLITE_BloomFilter and SQLITE_BloomPulldown, which drop rows under custom collations.
+constexpr unsigned kDisabledOptimizations = 0x180000;
+
+constexpr const char* kCommonPragmas =
+    "PRAGMA locking_mode=EXCLUSIVE; PRAGMA secure_delete=OFF; PRAGMA foreign_keys=OFF;"
+    "PRAGMA legacy_alter_table=ON; PRAGMA temp_store=FILE;";
+constexpr const char* kWriterPragmas = "PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF;";
+
+SqliteConnection& GetConnection(void* pointer) { return *static_cast<SqliteConnection*>(pointer); }
+
+std::string_view FindUserErrorCode(int code, std::string_view message) {
+  switch (code) {
+    case SQLITE_CONSTRAINT_UNIQUE:
+    case SQLITE_CONSTRAINT_PRIMARYKEY:
+    case SQLITE_CONSTRAINT_ROWID:
+      return sqlstate::kUniqueViolation;
+    case SQLITE_CONSTRAINT_NOTNULL:
+      return sqlstate::kNotNullViolation;
+    case SQLITE_CONSTRAINT_CHECK:
+      return sqlstate::kCheckViolation;
+    case SQLITE_TOOBIG:
+      return sqlstate::kProgramLimitExceeded;
+    case SQLITE_MISMATCH:
+      return sqlstate::kDatatypeMismatch;
+    case SQLITE_READONLY:
+      return sqlstate::kReadOnlySqlTransaction;
+    default:
+      break;
+  }
+  if (message == "integer overflow") return sqlstate::kNumericValueOutOfRange;
+  for (const std::string_view prefix :
+       {"parser stack overflow", "Expression tree is too large", "too many ", "at most "}) {
+    if (message.starts_with(prefix)) return sqlstate::kStatementTooComplex;
+  }
+  return sqlstate::kInternalError;
+}
+
+// Returns an empty code if `code` is not a storage fault.
+std::string_view FindFaultCode(int code) {
+  switch (code & 0xff) {
+    case SQLITE_IOERR:
+    case SQLITE_CANTOPEN:
+      return sqlstate::kIoError;
+    case SQLITE_FULL:
+      return sqlstate::kDiskFull;
+    case SQLITE_NOMEM:
+      return sqlstate::kOutOfMemory;
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      return sqlstate::kDataCorrupted;
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+SqliteConnection::Use::Use(SqliteConnection& connection) : lock_(connection.use_mutex_) {
+  if (connection.pending_cache_limit_bytes_.load(std::memory_order_relaxed) != 0) {
+    connection.ApplyCacheLimit();
+  }
+}
+
+SqliteConnection::SqliteConnection(std::shared_ptr<PagePool> pool,
+                                   std::shared_ptr<PageSource> source, PageWriter* writer)
+    : vfs_(std::move(pool), std::move(source), writer) {}
+
+Result<std::unique_ptr<SqliteConnection>> SqliteConnection::Open(std::shared_ptr<PagePool> pool,
+                                                                 std::shared_ptr<PageSource> source,
+                                                                 PageWriter* writer) {
+  auto connection = std::make_unique<SqliteConnection>(std::move(pool), std::move(source), writer);
+  RETURN_IF_ERROR(connection->Configure());
+  return connection;
+}
+
+Status SqliteConnection::Configure() {
+  sqlite3* opened_handle = nullptr;
+  int code = vfs_.OpenConnection(&opened_handle);
+  handle_.reset(opened_handle);
+  ExecuteOutcome outcome{};
+  if (code != SQLITE_OK) return TranslateError(code, &outcome);
+
+  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), kDisabledOptimizations);
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DML, 0, nullptr);
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DDL, 0, nullptr);
+  sqlite3_limit(handle(), SQLITE_LIMIT_ATTACHED, 0);
+  sqlite3_limit(handle(), SQLITE_LIMIT_WORKER_THREADS, 0);
+  if (vfs_.writer() != nullptr && vfs_.writer()->GetPageCount() == 0) {
+    int reserved_bytes = kPageChecksumSize;
+    sqlite3_file_control(handle(), "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
+  }
+  RETURN_IF_ERROR(types::InstallFunctions(handle(), &context_));
+  code = InstallCallbacks();
+  if (code == SQLITE_OK) code = sqlite3_exec(handle(), kCommonPragmas, nullptr, nullptr, nullptr);
+  if (code == SQLITE_OK && vfs_.writer() != nullptr) {
+    code = sqlite3_exec(handle(), kWriterPragmas, nullptr, nullptr, nullptr);
+  }
+  return code == SQLITE_OK ? Status() : TranslateError(code, &outcome);
+}
+
+int SqliteConnection::InstallCallbacks() {
+  sqlite3_progress_handler(
+      handle(), StatementRun::kInstructionsPerCheck,
+      [](void* connection) {
+        StatementRun* run = GetConnection(connection).current_run();
+        return run != nullptr && run->HandleProgress() ? 1 : 0;
+      },
+      this);
+  vfs_.set_page_read_observer([this] {
+    if (current_run_ != nullptr) current_run_->HandlePageRead();
+  });
+  if (vfs_.writer() != nullptr) {
+    sqlite3_preupdate_hook(
+        handle(),
+        [](void* connection, sqlite3*, int operation, const char*, const char* table, sqlite3_int64,
+           sqlite3_int64) {
+          if (StatementRun* run = GetConnection(connection).current_run()) {
+            run->HandleRowChange(operation, table);
+          }
+        },
+        this);
+  }
+  const int code = sqlite3_create_function(
+      handle(), "kintsugi_defer", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, this,
+      [](sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+        SqliteConnection& connection = GetConnection(sqlite3_user_data(call));
+        Status status = connection.current_run()->DeferStatement(
+            {arguments, static_cast<size_t>(argument_count)});
+        if (status.ok()) return;
+        connection.context().error = std::move(status);
+        sqlite3_result_error(call, "kintsugi_defer failed", -1);
+      },
+      nullptr, nullptr);
+  return code == SQLITE_OK ? InstallRowsModules(this) : code;
+}
+
+void SqliteConnection::SetCacheLimit(uint64_t limit_bytes) {
+  pending_cache_limit_bytes_ = limit_bytes;
+  const std::unique_lock lock(use_mutex_, std::try_to_lock);
+  if (lock.owns_lock()) ApplyCacheLimit();
+}
+
+void SqliteConnection::ApplyCacheLimit() {
+  const uint64_t limit_bytes = pending_cache_limit_bytes_.exchange(0);
+  if (limit_bytes == 0 || !permanent_fault_.ok()) return;
+  const std::string sql = fmt::format("PRAGMA cache_size={}", limit_bytes / kPageSize);
+  const int code = sqlite3_exec(handle(), sql.c_str(), nullptr, nullptr, nullptr);
+  ExecuteOutcome outcome{};
+  if (code != SQLITE_OK) permanent_fault_ = TranslateError(code, &outcome);
+}
+
+Status SqliteConnection::RunControlStatement(std::string_view sql) {
+  RETURN_IF_ERROR(permanent_fault_);
+  StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
+  StatementCache::Lease statement;
+  int code = statement_cache_.Acquire(handle(), sql, &statement);
+  if (code == SQLITE_OK) code = sqlite3_step(statement.get());
+  current_run_ = suspended_run;
+  if (code == SQLITE_DONE) return {};
+  ExecuteOutcome outcome{};
+  Status status = TranslateError(code, &outcome);
+  if (vfs_.has_shard()) permanent_fault_ = status;
+  return status;
+}
+
+Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
+  const std::string_view message =
+      code == SQLITE_MISUSE ? "not a single SQL statement" : sqlite3_errmsg(handle());
+  Status function_error = std::exchange(context_.error, Status());
+  Status fault = vfs_.TakeFault();
+  if (const std::string_view fault_code = FindFaultCode(code); fault.ok() && !fault_code.empty()) {
+    fault = MakeError(fault_code, "SQLite error {}: {}", code, message);
+  }
+  if (!fault.ok()) {
+    *outcome = ExecuteOutcome::kStorageFault;
+    if (vfs_.has_shard()) permanent_fault_ = fault;
+    return fault;
+  }
+  *outcome = ExecuteOutcome::kUserError;
+  if (!function_error.ok()) return function_error;
+  Error error{.sqlstate = std::string(FindUserErrorCode(code, message)),
+              .message = std::string(message)};
+  if (error.sqlstate == sqlstate::kUniqueViolation) {
+    error.detail = std::exchange(error.message, "duplicate key value violates unique constraint");
+  }
+  return error;
+}
+
+}  // namespace kintsugi::storage

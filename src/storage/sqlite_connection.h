@@ -1,0 +1,83 @@
+#pragma once
+
+#include <sqlite3.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string_view>
+
+#include "common/status.h"
+#include "storage/execution.h"
+#include "storage/statement_cache.h"
+#include "storage/vfs.h"
+#include "types/context.h"
+
+namespace kintsugi::storage {
+
+class StatementRun;
+
+// A configured SQLite handle, and the state that its callbacks share. Private to src/storage.
+class SqliteConnection {
+ public:
+  // Marks the connection as in use, so that SetCacheLimit from another thread leaves it alone.
+  class Use {
+   public:
+    explicit Use(SqliteConnection& connection);
+
+   private:
+    std::lock_guard<std::mutex> lock_;
+  };
+
+  // The arguments are those of Vfs.
+  static Result<std::unique_ptr<SqliteConnection>> Open(std::shared_ptr<PagePool> pool,
+                                                        std::shared_ptr<PageSource> source,
+                                                        PageWriter* writer);
+  SqliteConnection(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source,
+                   PageWriter* writer);
+
+  // Thread-safe. Takes effect at once, or at the next Use if the connection is in use.
+  void SetCacheLimit(uint64_t limit_bytes);
+
+  // The rest require a Use.
+
+  // Runs a statement of our own, which has no parameters or rows and cannot be interrupted.
+  Status RunControlStatement(std::string_view sql);
+  // Translates the failure of the last SQLite call. A storage fault of a shard becomes permanent.
+  Status TranslateError(int code, ExecuteOutcome* outcome);
+  const Status& permanent_fault() const { return permanent_fault_; }
+  void set_permanent_fault(Status fault) { permanent_fault_ = std::move(fault); }
+
+  sqlite3* handle() const { return handle_.get(); }
+  Vfs& vfs() { return vfs_; }
+  StatementCache& statement_cache() { return statement_cache_; }
+  types::EvaluationContext& context() { return context_; }
+
+  // The statement that SQLite's callbacks serve, if any.
+  StatementRun* current_run() const { return current_run_; }
+  void set_current_run(StatementRun* run) { current_run_ = run; }
+
+  int open_cursor_count = 0;
+  // The size of the rows that were written since the last commit.
+  uint64_t written_row_bytes = 0;
+
+ private:
+  struct Closer {
+    void operator()(sqlite3* handle) const { KINTSUGI_CHECK(sqlite3_close(handle) == SQLITE_OK); }
+  };
+
+  Status Configure();
+  int InstallCallbacks();
+  void ApplyCacheLimit();
+
+  types::EvaluationContext context_;
+  Vfs vfs_;
+  std::unique_ptr<sqlite3, Closer> handle_;
+  StatementCache statement_cache_;
+  StatementRun* current_run_ = nullptr;
+  Status permanent_fault_;
+  std::mutex use_mutex_;
+  std::atomic<uint64_t> pending_cache_limit_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sqlite3.h>
+
+#include <list>
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace kintsugi::storage {
+
+struct StatementFinalizer {
+  void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+};
+using StatementHandle = std::unique_ptr<sqlite3_stmt, StatementFinalizer>;
+
+// The prepared statements of one connection, by SQL text. Evicts the least recently used.
+class StatementCache {
+ private:
+  struct Entry {
+    std::string sql;
+    StatementHandle handle;
+    bool is_leased = false;
+  };
+
+ public:
+  // The exclusive use of a statement, which is reset when the lease ends.
+  class Lease {
+   public:
+    Lease() = default;
+    Lease(const Lease&) = delete;
+    Lease& operator=(const Lease&) = delete;
+    ~Lease() { Release(); }
+
+    // Null if the text holds no statement.
+    sqlite3_stmt* get() const { return entry_ != nullptr ? entry_->handle.get() : owned_.get(); }
+    void Release();
+
+   private:
+    friend class StatementCache;
+
+    Entry* entry_ = nullptr;
+    StatementHandle owned_;
+  };
+
+  // Both return SQLite's result code. Acquire takes one statement. AcquireUncached takes the first
+  // of `*sql`, and removes it from there.
+  int Acquire(sqlite3* connection, std::string_view sql, Lease* lease);
+  static int AcquireUncached(sqlite3* connection, std::string_view* sql, Lease* lease);
+
+ private:
+  void EvictExcess();
+
+  std::list<Entry> entries_;  // Most recently used first.
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_sql_;
+  size_t sql_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,289 @@
+#include "storage/statement_run.h"
+
+#include "storage/checksum.h"
+#include "types/row.h"
+#include "types/sqlite_functions.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// The work of these steps, in SQLite instructions.
+constexpr int64_t kWorkPerRow = 50;
+constexpr int64_t kWorkPerPageRead = 100;
+
+constexpr uint64_t kMaxDeferredBytes = 256 << 20;
+constexpr uint64_t kDeferredStatementOverheadBytes = 128;
+
+// Unlike HashKeyValue, this tells apart all values that are stored differently.
+uint64_t HashStoredValue(uint64_t hash, types::ValueView value) {
+  const uint64_t seed = hash + static_cast<uint64_t>(value.storage_class());
+  if (value.storage_class() >= types::StorageClass::kText) {
+    return ComputeChecksum(value.bytes(), seed);
+  }
+  const int64_t number = value.integer();
+  return ComputeChecksum({reinterpret_cast<const char*>(&number), sizeof(number)}, seed);
+}
+
+}  // namespace
+
+StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& statement,
+                           const ExecuteOptions& options)
+    : connection_(connection),
+      statement_(statement),
+      options_(options),
+      row_sources_(statement, options),
+      random_state_(statement.context().random_seed()) {
+  if (options.random_salt != 0) {
+    random_state_ = HashStoredValue(random_state_, types::ValueView::Integer(options.random_salt));
+  }
+}
+
+void StatementRun::Execute(ExecuteResult* result) {
+  if (Activate(result) && Prepare(statement_.sql(), statement_.parameters())) {
+    if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
+      ReadRows(UINT64_MAX, UINT64_MAX);
+    } else if (const int64_t old_change_count = sqlite3_total_changes64(connection_.handle());
+               BeginWrite() && ReadRows(UINT64_MAX, UINT64_MAX)) {
+      // A schema statement leaves the count of the last data statement.
+      if (sqlite3_total_changes64(connection_.handle()) != old_change_count) {
+        result->changed_row_count = sqlite3_changes64(connection_.handle());
+      }
+      if (RunDeferredStatements()) EndWrite();
+    }
+  }
+  Deactivate();
+}
+
+void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
+  bool is_ok = Activate(result) && BeginWrite();
+  while (is_ok && !sql.empty()) {
+    const int code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
+    is_ok = code == SQLITE_OK ? StepToEnd() && RunDeferredStatements() : FailWithCode(code);
+  }
+  if (is_ok) EndWrite();
+  Deactivate();
+}
+
+void StatementRun::FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result) {
+  const bool is_first_fetch = !is_started_;
+  if (Activate(result) && (!is_first_fetch || Prepare(statement_.sql(), statement_.parameters()))) {
+    if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
+      ReadRows(max_bytes, max_row_count);
+    } else {
+      Fail(ExecuteOutcome::kUserError,
+           MakeError(sqlstate::kReadOnlySqlTransaction, "a cursor cannot write"));
+    }
+  }
+  Deactivate();
+}
+
+bool StatementRun::Activate(ExecuteResult* result) {
+  result_ = result;
+  // The first check may come after any number of instructions, because SQLite counts across runs.
+  work_ = -kInstructionsPerCheck;
+  was_in_transaction_ = sqlite3_get_autocommit(connection_.handle()) == 0;
+  if (!CheckControlStatus(connection_.permanent_fault())) return false;
+  const rpc::StatementContext& statement_context = statement_.context();
+  if (!std::exchange(is_started_, true) && !statement_context.time_zone().empty()) {
+    Result<types::TimeZone> time_zone = types::FindTimeZone(statement_context.time_zone());
+    if (!time_zone.ok()) return Fail(ExecuteOutcome::kUserError, time_zone.status());
+    time_zone_ = *time_zone;
+  }
+  types::EvaluationContext& context = connection_.context();
+  context.transaction_timestamp = statement_context.transaction_timestamp_us();
+  context.statement_timestamp = statement_context.statement_timestamp_us();
+  context.time_zone = time_zone_;
+  context.random_state = random_state_;
+  context.extra_float_digits = options_.extra_float_digits;
+  context.host_functions = options_.host_functions;
+  context.error = {};
+  connection_.set_current_run(this);
+  return !ChargeWork(0) || FailWithStopReason();
+}
+
+void StatementRun::Deactivate() {
+  connection_.set_current_run(nullptr);
+  random_state_ = connection_.context().random_state;
+  if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
+  if (result_->ok()) {
+    result_->effect_digest = effect_digest_;
+    if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
+    return;
+  }
+  *result_ = {.outcome = result_->outcome, .status = result_->status};
+  if (sqlite3_get_autocommit(connection_.handle()) != 0) {
+    result_->is_transaction_rolled_back = was_in_transaction_;
+    if (connection_.vfs().writer() != nullptr) {
+      connection_.written_row_bytes = 0;
+      CheckControlStatus(connection_.RunControlStatement("BEGIN"));
+    }
+  } else if (has_savepoint_ && CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
+    CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+  }
+  // Closing is all that is left to do with such a connection, and that discards the transaction.
+  if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
+}
+
+bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
+  int code = connection_.statement_cache().Acquire(connection_.handle(), sql, &prepared_);
+  if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
+  if (code != SQLITE_OK) return FailWithCode(code);
+  // Every parameter is bound anew, because the previous run's values are dangling.
+  const int parameter_count = sqlite3_bind_parameter_count(prepared_.get());
+  types::RowReader reader(parameters);
+  for (int index = 1; index <= parameter_count; ++index) {
+    types::ValueView value;
+    if (!reader.ReadValue(&value)) {
+      return Fail(ExecuteOutcome::kUserError,
+                  MakeError(sqlstate::kInternalError, "parameter {} of {} is missing or malformed",
+                            index, parameter_count));
+    }
+    code = types::BindValue(prepared_.get(), index, value);
+    if (code != SQLITE_OK) return FailWithCode(code);
+  }
+  return true;
+}
+
+// SQLite's own statement journal does not cover our limits, virtual tables or deferred statements.
+bool StatementRun::BeginWrite() {
+  if (options_.is_read_only) {
+    return Fail(ExecuteOutcome::kUserError,
+                MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
+  }
+  has_savepoint_ = CheckControlStatus(connection_.RunControlStatement("SAVEPOINT w"));
+  return has_savepoint_;
+}
+
+bool StatementRun::EndWrite() {
+  prepared_.Release();
+  return CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+}
+
+bool StatementRun::ReadRows(uint64_t max_bytes, uint64_t max_row_count) {
+  sqlite3_stmt* prepared = prepared_.get();
+  do {
+    const int code = sqlite3_step(prepared);
+    // Stepping may prepare the statement again, for a changed schema.
+    const int column_count = sqlite3_column_count(prepared);
+    result_->column_count = column_count;
+    if (code == SQLITE_DONE) return true;
+    if (code != SQLITE_ROW) return FailWithCode(code);
+    for (int column = 0; column < column_count; ++column) {
+      types::AppendValue(types::GetColumnValue(prepared, column), &result_->rows);
+    }
+    ++result_->row_count;
+    if (result_->rows.size() > options_.max_result_bytes) {
+      return Fail(ExecuteOutcome::kResultTooLarge,
+                  MakeError(sqlstate::kProgramLimitExceeded, "the result exceeds {} bytes",
+                            options_.max_result_bytes));
+    }
+    if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
+  } while (result_->rows.size() < max_bytes && result_->row_count < max_row_count);
+  result_->has_more_rows = true;
+  return true;
+}
+
+bool StatementRun::StepToEnd() {
+  if (prepared_.get() == nullptr) return true;
+  int code = SQLITE_ROW;
+  while (code == SQLITE_ROW) code = sqlite3_step(prepared_.get());
+  return code == SQLITE_DONE || FailWithCode(code);
+}
+
+Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
+  if (arguments.empty() || !has_savepoint_) {
+    return MakeError(sqlstate::kInternalError, "kintsugi_defer needs SQL text and a write");
+  }
+  DeferredStatement& deferred = deferred_statements_.emplace_back();
+  deferred.sql = types::GetValue(arguments[0]).bytes();
+  for (sqlite3_value* argument : arguments.subspan(1)) {
+    types::AppendValue(types::GetValue(argument), &deferred.parameters);
+  }
+  // The total is never lowered, so that it also ends an endless cascade.
+  deferred_bytes_ +=
+      deferred.sql.size() + deferred.parameters.size() + kDeferredStatementOverheadBytes;
+  if (deferred_bytes_ <= kMaxDeferredBytes) return {};
+  return MakeError(sqlstate::kProgramLimitExceeded,
+                   "the statement's foreign key checks and actions exceed {} bytes",
+                   kMaxDeferredBytes);
+}
+
+bool StatementRun::RunDeferredStatements() {
+  for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
+    if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
+    const DeferredStatement& deferred = deferred_statements_.front();
+    if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) return false;
+    prepared_.Release();
+  }
+  return true;
+}
+
+bool StatementRun::ChargeWork(int64_t instruction_count) {
+  work_ += instruction_count;
+  if (options_.is_cancelled != nullptr && options_.is_cancelled->load(std::memory_order_relaxed)) {
+    stop_reason_ = ExecuteOutcome::kCancelled;
+  } else if (options_.work_budget != 0 && std::cmp_greater(work_, options_.work_budget)) {
+    stop_reason_ = ExecuteOutcome::kBudgetExceeded;
+  }
+  return stop_reason_ != ExecuteOutcome::kOk;
+}
+
+bool StatementRun::HandleProgress() { return ChargeWork(kInstructionsPerCheck); }
+
+// count(*) walks a whole table in one instruction, which only an interrupt can stop. An interrupt
+// would also stop the other cursors of the connection.
+void StatementRun::HandlePageRead() {
+  if (ChargeWork(kWorkPerPageRead) && connection_.open_cursor_count == 0) {
+    sqlite3_interrupt(connection_.handle());
+  }
+}
+
+void StatementRun::HandleRowChange(int operation, std::string_view table_name) {
+  sqlite3* handle = connection_.handle();
+  const int column_count = sqlite3_preupdate_count(handle);
+  uint64_t hash = ComputeChecksum(table_name, operation);
+  const auto hash_row = [&](auto get_value) {
+    for (int column = 0; column < column_count; ++column) {
+      sqlite3_value* stored = nullptr;
+      const bool has_value = get_value(handle, column, &stored) == SQLITE_OK;
+      const types::ValueView value = has_value ? types::GetValue(stored) : types::ValueView();
+      hash = HashStoredValue(hash, value);
+      connection_.written_row_bytes += value.bytes().size() + sizeof(int64_t);
+    }
+  };
+  if (operation != SQLITE_INSERT) hash_row(sqlite3_preupdate_old);
+  if (operation != SQLITE_DELETE) hash_row(sqlite3_preupdate_new);
+  effect_digest_ += hash;
+  work_ += kWorkPerRow;
+}
+
+bool StatementRun::CheckControlStatus(Status status) {
+  return status.ok() || Fail(ExecuteOutcome::kStorageFault, std::move(status));
+}
+
+bool StatementRun::Fail(ExecuteOutcome outcome, Status status) {
+  result_->outcome = outcome;
+  result_->status = std::move(status);
+  return false;
+}
+
+bool StatementRun::FailWithCode(int code) {
+  ExecuteOutcome outcome{};
+  Status status = connection_.TranslateError(code, &outcome);
+  if (outcome == ExecuteOutcome::kUserError && stop_reason_ != ExecuteOutcome::kOk) {
+    return FailWithStopReason();
+  }
+  return Fail(outcome, std::move(status));
+}
+
+bool StatementRun::FailWithStopReason() {
+  if (stop_reason_ == ExecuteOutcome::kCancelled) {
+    return Fail(stop_reason_,
+                MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
+  }
+  return Fail(stop_reason_,
+              MakeError(sqlstate::kProgramLimitExceeded,
+                        "the statement exceeds its budget of {} instructions", options_.work_budget));
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "storage/execution.h"
+#include "storage/row_sources.h"
+#include "storage/sqlite_connection.h"
+
+namespace kintsugi::storage {
+
+// One execution of a statement, from preparing it to its last row. The caller holds a
+// SqliteConnection::Use during each call and during destruction.
+class StatementRun {
+ public:
+  static constexpr int kInstructionsPerCheck = 1000;
+
+  // The arguments must outlive the run.
+  StatementRun(SqliteConnection& connection, const rpc::Statement& statement,
+               const ExecuteOptions& options);
+
+  // Call one of these once, or FetchRows repeatedly.
+  void Execute(ExecuteResult* result);
+  void ExecuteScript(std::string_view sql, ExecuteResult* result);
+  void FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result);
+
+  // For SQLite's callbacks.
+
+  RowSources& row_sources() { return row_sources_; }
+  // Returns true to interrupt the statement.
+  bool HandleProgress();
+  void HandlePageRead();
+  void HandleRowChange(int operation, std::string_view table_name);
+  // Implements kintsugi_defer(sql, parameters...), which runs a statement after the current one.
+  Status DeferStatement(std::span<sqlite3_value*> arguments);
+
+ private:
+  struct DeferredStatement {
+    std::string sql;
+    std::string parameters;
+  };
+
+  // These return false after they have stored the failure in result_.
+  bool Activate(ExecuteResult* result);
+  bool Prepare(std::string_view sql, std::string_view parameters);
+  bool BeginWrite();
+  bool ReadRows(uint64_t max_bytes, uint64_t max_row_count);
+  bool StepToEnd();
+  bool RunDeferredStatements();
+  bool EndWrite();
+  bool CheckControlStatus(Status status);
+  bool Fail(ExecuteOutcome outcome, Status status);
+  bool FailWithCode(int code);
+  bool FailWithStopReason();
+
+  // Undoes a failed statement, and detaches from the connection.
+  void Deactivate();
+  // Returns true if the statement must stop.
+  bool ChargeWork(int64_t instruction_count);
+
+  SqliteConnection& connection_;
+  const rpc::Statement& statement_;
+  const ExecuteOptions& options_;
+  RowSources row_sources_;
+  StatementCache::Lease prepared_;
+  ExecuteResult* result_ = nullptr;
+
+  // Saved between fetches, because other statements use the connection's context.
+  types::TimeZone time_zone_;
+  uint64_t random_state_;
+  bool is_started_ = false;
+
+  bool was_in_transaction_ = false;
+  bool has_savepoint_ = false;
+  int64_t work_ = 0;
+  ExecuteOutcome stop_reason_ = ExecuteOutcome::kOk;
+  uint64_t effect_digest_ = 0;
+  std::list<DeferredStatement> deferred_statements_;
+  uint64_t deferred_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "storage/page_pool.h"
+
+namespace kintsugi::storage {
+
+// The content of one of SQLite's journals, sort runs or temporary databases. The first few MiB are
+// plain memory, and the rest goes through a PagePool.
+class TemporaryFile {
+ public:
+  explicit TemporaryFile(PagePool* pool) : pool_(pool) {}
+
+  // Requires that the range ends at or before size_bytes().
+  Status Read(uint64_t offset, std::span<char> output);
+  Status Write(uint64_t offset, std::string_view bytes);
+  // Only shrinks.
+  void Truncate(uint64_t size_bytes);
+  uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  static constexpr uint64_t kNoBlock = UINT64_MAX;
+
+  // The pointer is valid until the next call.
+  Result<char*> LoadBlock(uint64_t index, bool is_for_writing);
+
+  PagePool* pool_;
+  uint64_t size_bytes_ = 0;
+  std::vector<std::unique_ptr<char[]>> memory_blocks_;
+  // Indexed from the first block beyond the memory limit. Null blocks are zero.
+  std::vector<PageHandle> pooled_blocks_;
+  // A write-back cache of one pooled block.
+  std::unique_ptr<char[]> buffer_;
+  uint64_t buffered_index_ = kNoBlock;
+  bool is_buffer_dirty_ = false;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <sqlite3.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/status.h"
+#include "storage/page_store.h"
+#include "storage/temporary_file.h"
+
+namespace kintsugi::storage {
+
+// The SQLite VFS of one connection. The database file is a PageSource, and all other files are
+// TemporaryFiles: durability and isolation are the PageStore's job, so locks and syncs do nothing.
+class Vfs {
+ public:
+  // `writer` is `source`, or null for a read-only connection. Both are null for a connection to a
+  // private temporary database.
+  Vfs(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source, PageWriter* writer);
+  Vfs(const Vfs&) = delete;
+  Vfs& operator=(const Vfs&) = delete;
+
+  // Returns SQLite's result code. Close the connection, even after a failure, before this object.
+  int OpenConnection(sqlite3** connection);
+
+  // Returns the cause of the last failed file operation, once.
+  Status TakeFault() { return std::exchange(fault_, Status()); }
+  uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
+  bool has_shard() const { return source_ != nullptr; }
+  PageWriter* writer() const { return writer_; }
+
+  // Runs for each database page that misses SQLite's cache.
+  void set_page_read_observer(std::function<void()> observer) {
+    page_read_observer_ = std::move(observer);
+  }
+
+ private:
+  friend struct VfsCallbacks;
+
+  std::shared_ptr<PagePool> pool_;
+  std::shared_ptr<PageSource> source_;
+  PageWriter* writer_;
+  std::string name_;
+  sqlite3_vfs vfs_;
+  const TemporaryFile* journal_ = nullptr;
+  std::function<void()> page_read_observer_;
+  Status fault_;
+};
+
+}  // namespace kintsugi::storage
