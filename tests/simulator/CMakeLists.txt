@@ -1,0 +1,5 @@
+file(GLOB io_sources CONFIGURE_DEPENDS io/*.cc)
+add_library(kintsugi_simulated_io STATIC ${io_sources})
+target_include_directories(kintsugi_simulated_io PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(kintsugi_simulated_io PUBLIC kintsugi_io)
+target_link_libraries(storage_test PRIVATE kintsugi_simulated_io)

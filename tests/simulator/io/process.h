@@ -1,0 +1,124 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "simulator/io/scheduler.h"
+
+namespace kintsugi::simulator {
+
+class Network;
+class Process;
+
+// An event loop whose iterations are events of the Scheduler. Each iteration starts a little after
+// its first callback became ready, so that callbacks are batched as on a real loop.
+class SimulatedEventLoop : public EventLoop {
+ public:
+  explicit SimulatedEventLoop(Process* process) : process_(process) {}
+
+  Process& process() const { return *process_; }
+  // Runs `callback` at the end of the current iteration, or in a new one.
+  void ScheduleFlush(Callback callback);
+
+  int64_t GetMonotonicTimeUs() override;
+  int64_t GetWallTimeUs() override;
+  uint64_t GetRandom() override;
+  void FillSecureRandom(std::span<char> bytes) override;
+  void Post(Callback callback) override;
+  void Defer(Callback callback) override;
+  void RunInBackground(Lane lane, Callback work, Callback done) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                           AcceptHandler on_accept) override;
+  std::unique_ptr<Connection> Connect(const std::string& address) override;
+  void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
+                          AcceptHandler on_accept) override;
+  MetricRegistry& metrics() override;
+  TimerId AddTimer(int64_t delay_us, Callback callback) override;
+  void CancelTimer(TimerId id) override;
+  bool IsTimerPending(TimerId id) const override { return timers_.contains(id); }
+
+ private:
+  friend class Process;
+
+  struct BackgroundJob {
+    Callback work;
+    Callback done;
+  };
+
+  void RequestIteration();
+  void RunIteration();
+  void RunCallbacks(std::vector<Callback>& callbacks);
+  void RunBackgroundJob(uint64_t id, int64_t completion_delay_us);
+  // Returns false if there was nothing to drop.
+  bool DropCallbacks();
+
+  Process* process_;
+  std::vector<Callback> posted_;
+  std::vector<Callback> deferred_;
+  std::vector<Callback> flushes_;
+  // Ids come from one counter. Only DropCallbacks iterates over these.
+  absl::flat_hash_map<TimerId, Callback> timers_;
+  absl::flat_hash_map<uint64_t, BackgroundJob> jobs_;
+  uint64_t last_id_ = 0;
+  bool is_iteration_requested_ = false;
+  bool is_in_iteration_ = false;
+};
+
+// One run of a program on the machine `host`. The objects that use its loops must be destroyed after
+// Kill() and before the process.
+class Process {
+ public:
+  Process(Scheduler* scheduler, Network* network, std::string host, int loop_count);
+  ~Process();
+
+  Scheduler& scheduler() const { return *scheduler_; }
+  Network& network() const { return *network_; }
+  const std::string& host() const { return host_; }
+  SimulatedEventLoop& loop(size_t index = 0) { return *loops_[index]; }
+
+  // No callback runs and no byte is sent any more. May be called from the process's own callbacks.
+  // Peers see their connections reset, unless `is_silent`, as after a power loss.
+  void Kill(bool is_silent);
+  bool is_alive() const { return is_alive_; }
+  // Destroys the outstanding callbacks of a killed process.
+  void DropCallbacks();
+
+  void SetPaused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
+  void ShiftWallClock(int64_t shift_us) { wall_clock_offset_us_ += shift_us; }
+  // Multiplies the duration of background jobs.
+  void set_disk_slowdown(int64_t factor) { disk_slowdown_ = factor; }
+
+  // The process whose code is running, or null. For log lines.
+  static const Process* GetCurrent() { return current_; }
+
+ private:
+  friend class SimulatedEventLoop;
+
+  // Runs `callback` after the delay and after any pause, unless the process dies first.
+  void Schedule(int64_t delay_us, Callback callback);
+  void Run(Callback callback);
+
+  static inline const Process* current_ = nullptr;
+
+  Scheduler* scheduler_;
+  Network* network_;
+  std::string host_;
+  MetricRegistry metrics_;
+  std::vector<std::unique_ptr<SimulatedEventLoop>> loops_;
+  Random random_;
+  int64_t monotonic_clock_offset_us_;
+  int64_t wall_clock_offset_us_;
+  int64_t disk_slowdown_ = 1;
+  bool is_alive_ = true;
+  bool is_paused_ = false;
+  std::vector<Callback> paused_callbacks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,309 @@
+#include "storage/shard_file.h"
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "common/probe.h"
+#include "simulator/io/file_system.h"
+#include "unit/storage/test_support.h"
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr std::string_view kSchema =
+    "CREATE TABLE t(k INTEGER PRIMARY KEY, v INTEGER, padding); CREATE INDEX i ON t(v, k)";
+
+// After round N, the state is N and each of the 100 + 10 N rows has v = N.
+Status CommitRound(ShardFile& shard, int round) {
+  Database& database = shard.database();
+  if (round == 0) RETURN_IF_ERROR(database.ExecuteScript(kSchema).status);
+  RETURN_IF_ERROR(database
+                      .ExecuteScript(fmt::format(
+                          "INSERT OR IGNORE INTO t SELECT i, 0, zeroblob(300) FROM {};"
+                          "UPDATE t SET v = {}",
+                          GenerateSeries(100 + 10 * round), round))
+                      .status);
+  return shard.Commit(std::to_string(round));
+}
+
+bool HoldsRound(Database& database, int round) {
+  return Query(database, "PRAGMA integrity_check") == "ok" &&
+         Query(database, "SELECT count(*), min(v + 0), max(v + 0) FROM t NOT INDEXED") ==
+             fmt::format("{} {} {}", 100 + 10 * round, round, round);
+}
+
+std::unique_ptr<ImageWriter> CopyImage(const ShardSnapshot& snapshot, ShardDirectory& directory) {
+  auto image = Unwrap(directory.CreateImageWriter());
+  while (image->size_bytes() < snapshot.GetSizeBytes()) {
+    EXPECT_TRUE(image->Append(Unwrap(snapshot.ReadImage(image->size_bytes(), 16384))).ok());
+  }
+  return image;
+}
+
+// One process on a simulated disk.
+struct Node {
+  explicit Node(simulator::Disk* disk, uint64_t seed = 1)
+      : file_system(disk, seed),
+        directory(Unwrap(ShardDirectory::Open(&file_system, "/shards",
+                                              {.cache_bytes = 64 << 10, .pool_bytes = 128 << 10}))),
+        shard(directory, 1) {}
+
+  simulator::SimulatedFileSystem file_system;
+  std::shared_ptr<ShardDirectory> directory;
+  ShardFile shard;
+};
+
+class ShardFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(shard_.Open());
+    ASSERT_OK(CommitRound(shard_, 0));
+  }
+
+  simulator::Disk disk_;
+  Node node_{&disk_};
+  ShardFile& shard_ = node_.shard;
+};
+
+TEST_F(ShardFileTest, UnwrittenShardHasNoFile) {
+  ShardFile other(node_.directory, 2);
+  ASSERT_OK(other.Open());
+  EXPECT_EQ(other.state(), "");
+  EXPECT_EQ(other.GetUncheckpointedBytes(), 0);
+  ASSERT_OK(other.Checkpoint());
+  EXPECT_EQ(disk_.FindFile("/shards/2.db"), nullptr);
+}
+
+TEST_F(ShardFileTest, CloseKeepsCommitsAndDropsTheRest) {
+  Query(shard_.database(), "DELETE FROM t");
+  EXPECT_GT(shard_.GetUncommittedBytes(), 30000);
+  shard_.Close();
+  EXPECT_GT(shard_.GetUncheckpointedBytes(), 0);
+  ASSERT_OK(shard_.Open());
+  EXPECT_TRUE(HoldsRound(shard_.database(), 0));
+  shard_.Close();
+  ASSERT_OK(shard_.Checkpoint());
+  EXPECT_EQ(shard_.GetUncheckpointedBytes(), 0);
+  EXPECT_EQ(node_.directory->GetPoolMemoryBytes(), 0);
+
+  Node restarted(&disk_);
+  EXPECT_EQ(restarted.directory->initial_shard_ids(), std::vector<ShardId>{1});
+  EXPECT_EQ(restarted.shard.GetSizeBytes(), shard_.GetSizeBytes());
+  ASSERT_OK(restarted.shard.Open());
+  EXPECT_EQ(restarted.shard.state(), "0");
+  EXPECT_TRUE(HoldsRound(restarted.shard.database(), 0));
+}
+
+TEST_F(ShardFileTest, RollbackAndSavepointsUndoChangesLargerThanTheCache) {
+  const std::string large_insert =
+      "INSERT INTO t SELECT 1000 + i, 9, zeroblob(3000) FROM " + GenerateSeries(3000);
+  Database& database = shard_.database();
+  ASSERT_EQ(Query(database, large_insert), "");
+  ASSERT_OK(shard_.Commit("large"));
+  ASSERT_EQ(Query(database, "UPDATE t SET v = 5, padding = zeroblob(3001)"), "");
+  ASSERT_OK(shard_.Rollback());
+  ASSERT_EQ(Query(database, "DELETE FROM t WHERE v = 9"), "");
+  ASSERT_OK(database.PushSavepoint());
+  ASSERT_EQ(Query(database, large_insert + " UNION ALL SELECT 9999, 9, zeroblob(9000000)"), "");
+  ASSERT_OK(database.RollBackSavepoint());
+  ASSERT_OK(shard_.Commit("0"));
+  ASSERT_OK(shard_.Checkpoint());
+  EXPECT_TRUE(HoldsRound(database, 0));
+  ShardFile copy(node_.directory, 2);
+  ASSERT_OK(copy.Install(CopyImage(*shard_.CreateSnapshot(), *node_.directory)));
+}
+
+TEST_F(ShardFileTest, WriteOverBudgetReportsTheLostTransaction) {
+  Query(shard_.database(), "DELETE FROM t WHERE k = 1");
+  const ExecuteResult result = shard_.database().Execute(
+      MakeStatement("INSERT INTO t(v) SELECT i FROM " + GenerateSeries(100000)),
+      {.work_budget = 20000});
+  EXPECT_EQ(result.outcome, ExecuteOutcome::kBudgetExceeded);
+  EXPECT_TRUE(result.is_transaction_rolled_back);
+  EXPECT_TRUE(HoldsRound(shard_.database(), 0));
+  ASSERT_OK(CommitRound(shard_, 1));
+  EXPECT_TRUE(HoldsRound(*Unwrap(shard_.CreateSnapshot()->OpenReader()), 1));
+}
+
+TEST_F(ShardFileTest, BudgetStopsACountOfManyPages) {
+  Query(shard_.database(), "CREATE TABLE u AS SELECT zeroblob(2000) FROM " + GenerateSeries(2000));
+  const ExecuteResult result =
+      shard_.database().Execute(MakeStatement("SELECT count(*) FROM u"), {.work_budget = 5000});
+  EXPECT_EQ(result.outcome, ExecuteOutcome::kBudgetExceeded);
+  EXPECT_FALSE(result.is_transaction_rolled_back);
+  EXPECT_EQ(Query(shard_.database(), "SELECT count(*) FROM u"), "2000");
+}
+
+TEST_F(ShardFileTest, DigestsIgnoreRowOrderButNotValues) {
+  std::vector<uint64_t> effects;
+  std::vector<uint64_t> contents;
+  ShardId shard_id = 2;
+  for (const std::string rows : {"(1, 'a'), (2, 'b')", "(2, 'b'), (1, 'a')", "(1, 'b'), (2, 'a')"}) {
+    ShardFile shard(node_.directory, ++shard_id);
+    ASSERT_OK(shard.Open());
+    Query(shard.database(), "CREATE TABLE u(a, b)");
+    effects.push_back(
+        shard.database().Execute(MakeStatement("INSERT INTO u VALUES " + rows)).effect_digest);
+    ASSERT_OK(shard.Commit(rows));
+    contents.push_back(Unwrap(shard.CreateSnapshot()->ComputeContentDigest()));
+  }
+  EXPECT_EQ(effects[0], effects[1]);
+  EXPECT_NE(effects[0], effects[2]);
+  EXPECT_EQ(contents[0], contents[1]);
+  EXPECT_NE(contents[0], contents[2]);
+}
+
+TEST_F(ShardFileTest, SnapshotSurvivesCheckpointsReopeningAndDeletion) {
+  ASSERT_OK(shard_.Checkpoint());
+  const auto durable_snapshot = shard_.CreateSnapshot();
+  ASSERT_OK(CommitRound(shard_, 1));
+  const auto snapshot = shard_.CreateSnapshot();
+  for (int round = 2; round < 6; ++round) {
+    ASSERT_OK(shard_.Checkpoint());
+    shard_.Close();
+    ASSERT_OK(shard_.Open());
+    ASSERT_OK(CommitRound(shard_, round));
+  }
+  shard_.Close();
+  ASSERT_OK(shard_.Delete());
+  EXPECT_TRUE(HoldsRound(*Unwrap(durable_snapshot->OpenReader()), 0));
+  ASSERT_OK(shard_.Open());
+  EXPECT_EQ(shard_.state(), "");
+  shard_.Close();
+  ASSERT_OK(shard_.Install(CopyImage(*snapshot, *node_.directory)));
+  ASSERT_OK(shard_.Open());
+  EXPECT_EQ(shard_.state(), "1");
+  EXPECT_TRUE(HoldsRound(shard_.database(), 1));
+}
+
+TEST_F(ShardFileTest, DamagedPageIsNeitherReadNorCopied) {
+  shard_.Close();
+  ASSERT_OK(shard_.Checkpoint());
+  disk_.FindFile("/shards/1.db")->FlipBit((6 * kPageSize + 3000) * 8);
+  ASSERT_OK(shard_.Open());
+  EXPECT_TRUE(shard_.CreateSnapshot()->ReadImage(0, 1 << 20).status().HasCode("XX001"));
+  const ExecuteResult result = shard_.database().Execute(MakeStatement("SELECT * FROM t"));
+  EXPECT_EQ(result.outcome, ExecuteOutcome::kStorageFault);
+  EXPECT_EQ(FormatResult(result), "XX001");
+  EXPECT_TRUE(shard_.Commit("1").HasCode("XX001"));
+  shard_.Close();
+  ASSERT_OK(shard_.Quarantine());
+  EXPECT_EQ(disk_.ListDirectory("/shards"), std::vector<std::string>{"1.quarantined"});
+}
+
+TEST_F(ShardFileTest, DamagedOrShortImageIsRefused) {
+  std::string pages = Unwrap(shard_.CreateSnapshot()->ReadImage(0, 2 * kPageSize));
+  auto image = Unwrap(node_.directory->CreateImageWriter());
+  ASSERT_OK(image->Append(pages));
+  EXPECT_TRUE(image->Append(pages).HasCode("XX001"));
+  EXPECT_TRUE(ShardFile(node_.directory, 2).Install(std::move(image)).HasCode("XX001"));
+  EXPECT_TRUE(disk_.files().empty());
+}
+
+TEST_F(ShardFileTest, CheckpointIsRetriedAfterAFullDisk) {
+  ASSERT_OK(shard_.Checkpoint());
+  ASSERT_OK(CommitRound(shard_, 1));
+  node_.file_system.set_is_full(true);
+  EXPECT_TRUE(shard_.Checkpoint().HasCode("53100"));
+  node_.file_system.set_is_full(false);
+  ASSERT_OK(CommitRound(shard_, 2));
+  ASSERT_OK(shard_.Checkpoint());
+  Node restarted(&disk_);
+  ASSERT_OK(restarted.shard.Open());
+  EXPECT_TRUE(HoldsRound(restarted.shard.database(), 2));
+}
+
+// Crashes at random disk operations of checkpoints, installs and recoveries. Returns false if the
+// shard ever reopens at anything but one whole commit that includes the last checkpoint.
+bool SurvivesCrashes(uint64_t seed) {
+  simulator::Random random(seed);
+  simulator::Disk disk;
+  int durable_round = -1;
+  for (int crash_count = 0; crash_count < 6; ++crash_count) {
+    if (random.DrawPercent(70)) disk.LosePower(random);
+    Node node(&disk, random.DrawBits());
+    node.file_system.CrashAfterChanges(random.DrawBetween(0, 60), [] {});
+    ShardFile& shard = node.shard;
+    if (!shard.Open().ok()) {
+      if (node.file_system.is_connected()) return false;
+      continue;
+    }
+    int round = shard.state().empty() ? -1 : std::stoi(shard.state());
+    if (round < durable_round || (round >= 0 && !HoldsRound(shard.database(), round))) return false;
+    durable_round = round;
+    while (CommitRound(shard, ++round).ok()) {
+      if (random.DrawPercent(20)) {
+        const auto pages = shard.CreateSnapshot()->ReadImage(0, 1 << 30);
+        auto image = node.directory->CreateImageWriter();
+        if (!pages.ok() || !image.ok() || !(*image)->Append(*pages).ok()) break;
+        shard.Close();
+        if (!shard.Install(*std::move(image)).ok() || !shard.Open().ok()) break;
+      } else if (!shard.Checkpoint().ok()) {
+        break;
+      }
+      durable_round = round;
+    }
+    if (node.file_system.is_connected()) return false;
+  }
+  return true;
+}
+
+TEST(ShardCrashTest, ReopensAtAWholeDurableCommit) {
+  for (uint64_t seed = 0; seed < 300; ++seed) ASSERT_TRUE(SurvivesCrashes(seed)) << seed;
+}
+
+TEST(ShardCrashTest, CheckFailsWithoutTheRedoFile) {
+  SafetyRule& rule = *GetSafetyRules().at("redo_before_overwrite");
+  rule.set_enabled(false);
+  uint64_t seed = 0;
+  while (seed < 300 && SurvivesCrashes(seed)) ++seed;
+  rule.set_enabled(true);
+  EXPECT_LT(seed, 300);
+}
+
+// With SQLite's WAL, a checkpoint that races a commit can lose a row, a partial one leaves half a
+// transaction in the file, and closing a second descriptor drops the locks.
+TEST(ShardThreadTest, CommitsCheckpointsAndReadersRunConcurrently) {
+  std::string path = testing::TempDir() + "shard_file_test.XXXXXX";
+  ASSERT_NE(mkdtemp(path.data()), nullptr);
+  const auto directory =
+      Unwrap(ShardDirectory::Open(&GetPosixFileSystem(), path, {.cache_bytes = 64 << 10}));
+  ShardFile shard(directory, 1);
+  ASSERT_OK(shard.Open());
+  ASSERT_OK(CommitRound(shard, 0));
+  std::atomic<bool> is_done = false;
+  std::thread checkpointer([&] {
+    while (!is_done) ASSERT_OK(shard.Checkpoint());
+  });
+  std::thread reader([&] {
+    while (!is_done) {
+      const auto snapshot = shard.CreateSnapshot();
+      ShardFile copy(directory, 2);
+      ASSERT_OK(copy.Install(CopyImage(*snapshot, *directory)));
+      ASSERT_OK(copy.Open());
+      EXPECT_TRUE(HoldsRound(copy.database(), std::stoi(snapshot->state())));
+      EXPECT_TRUE(HoldsRound(*Unwrap(snapshot->OpenReader()), std::stoi(snapshot->state())));
+    }
+  });
+  constexpr int kLastRound = 300;
+  for (int round = 1; round <= kLastRound; ++round) EXPECT_TRUE(CommitRound(shard, round).ok());
+  is_done = true;
+  checkpointer.join();
+  reader.join();
+  shard.Close();
+  ASSERT_OK(shard.Checkpoint());
+  ASSERT_OK(shard.Open());
+  EXPECT_TRUE(HoldsRound(shard.database(), kLastRound));
+
+  // An operator can inspect the file with stock SQLite.
+  sqlite3* stock = nullptr;
+  sqlite3_open_v2((path + "/1.db").c_str(), &stock, SQLITE_OPEN_READONLY, nullptr);
+  EXPECT_EQ(sqlite3_exec(stock, "SELECT max(v) FROM t", nullptr, nullptr, nullptr), SQLITE_OK);
+  sqlite3_close(stock);
+  std::filesystem::remove_all(path);
+}
+
+}  // namespace
+}  // namespace kintsugi::storage
