@@ -1,6 +1,5 @@
 #include "storage/checksum.h"
 
-#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <cstring>
