@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <limits>
+#include <span>
 #include <string>
 
 #include "common/status.h"
@@ -14,6 +15,16 @@ namespace kintsugi::storage {
 
 using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
 
+// An input that is too large for memory, in parts of a few hundred KiB.
+class InputBatches {
+ public:
+  virtual ~InputBatches() = default;
+  virtual size_t GetBatchCount() const = 0;
+  // May block.
+  virtual Result<rpc::RowSet> ReadBatch(size_t index) const = 0;
+  virtual uint32_t GetColumnCount() const = 0;
+};
+
 // Everything that the options point to must outlive the call or the cursor.
 struct ExecuteOptions {
   // The reference tables. If both are null they are empty.
@@ -22,6 +33,9 @@ struct ExecuteOptions {
   const ReferenceRows* recorded_reference_rows = nullptr;
   // Fills in ExecuteResult::reference_rows.
   bool records_reference_rows = false;
+
+  // A non-null element replaces the statement's input of the same index.
+  std::span<const InputBatches* const> batched_inputs;
 
   // Fails with 25006, before it starts, a statement that could write.
   bool is_read_only = false;

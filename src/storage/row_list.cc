@@ -11,20 +11,8 @@ namespace {
 
 // A list this short is searched without an index.
 constexpr size_t kMaxUnindexedRowCount = 4;
-
-uint64_t HashRowKey(const RowView& row, const ColumnIndexes& columns) {
-  types::RowReader reader(row.values);
-  types::ValueView value;
-  size_t read_count = 0;
-  uint64_t hash = 0;
-  for (const uint16_t column : columns) {
-    for (; read_count <= column; ++read_count) {
-      if (!reader.ReadValue(&value)) value = types::ValueView::Null();
-    }
-    hash = HashKeyValue(hash, value);
-  }
-  return hash;
-}
+// Rows without columns take no bytes, so nothing else bounds their count.
+constexpr uint64_t kMaxEmptyRowCount = 1 << 24;
 
 }  // namespace
 
@@ -48,9 +36,43 @@ uint64_t HashKeyValue(uint64_t hash, types::ValueView value) {
   return ComputeChecksum({reinterpret_cast<const char*>(&number), sizeof(number)}, hash);
 }
 
+uint64_t HashRowKey(const RowView& row, const ColumnIndexes& columns) {
+  types::RowReader reader(row.values);
+  types::ValueView value;
+  size_t read_count = 0;
+  uint64_t hash = 0;
+  for (const uint16_t column : columns) {
+    for (; read_count <= column; ++read_count) {
+      if (!reader.ReadValue(&value)) value = types::ValueView::Null();
+    }
+    hash = HashKeyValue(hash, value);
+  }
+  return hash;
+}
+
+Result<std::vector<RowView>> ListRows(const rpc::RowSet& row_set, uint64_t first_row_id) {
+  const auto make_error = [&] {
+    return MakeError(sqlstate::kInternalError, "{} bytes are not an input of {} rows of {} columns",
+                     row_set.rows().size(), row_set.row_count(), row_set.column_count());
+  };
+  if (row_set.row_count() > std::max<uint64_t>(row_set.rows().size(), kMaxEmptyRowCount)) {
+    return make_error();
+  }
+  std::vector<RowView> rows;
+  rows.reserve(row_set.row_count());
+  types::RowReader reader(row_set.rows());
+  while (rows.size() < row_set.row_count()) {
+    const std::string_view start = reader.remaining();
+    if (!reader.SkipValues(row_set.column_count())) return make_error();
+    rows.push_back(
+        {first_row_id + rows.size(), start.substr(0, start.size() - reader.remaining().size())});
+  }
+  return rows;
+}
+
 const RowView* RowList::FindRow(uint64_t row_id) const {
-  const auto row = std::partition_point(rows_.begin(), rows_.end(),
-                                        [&](const RowView& other) { return other.row_id < row_id; });
+  const auto row = std::partition_point(
+      rows_.begin(), rows_.end(), [&](const RowView& other) { return other.row_id < row_id; });
   return row != rows_.end() && row->row_id == row_id ? &*row : nullptr;
 }
 

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/status.h"
 #include "rpc/data.pb.h"
 #include "types/value.h"
 
@@ -19,7 +20,7 @@ namespace kintsugi::storage {
 // A row of a reference table or of a statement's input.
 struct RowView {
   uint64_t row_id = 0;
-  std::string_view values;                          // Row codec.
+  std::string_view values;                           // Row codec.
   const rpc::ReferenceRow* reference_row = nullptr;  // Null for an input row.
 };
 
@@ -38,6 +39,10 @@ struct RowFilter {
 // Extends the hash of a key, which starts at zero. Values that SQLite's BINARY collation takes for
 // equal give the same result.
 uint64_t HashKeyValue(uint64_t hash, types::ValueView value);
+uint64_t HashRowKey(const RowView& row, const ColumnIndexes& columns);
+
+// The views point into `row_set`, and have consecutive row ids.
+Result<std::vector<RowView>> ListRows(const rpc::RowSet& row_set, uint64_t first_row_id);
 
 // Immutable rows in row id order, with hash indexes that are built on first use. Thread-safe.
 class RowList {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "types/row.h"
-
 namespace kintsugi::storage {
 
 Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter) {
@@ -30,24 +28,13 @@ Result<std::vector<RowView>> RowSources::ListInputRows(int64_t source) const {
     return MakeError(sqlstate::kInternalError, "kintsugi_rows({}) is used with {} inputs", source,
                      statement_.inputs_size());
   }
-  const rpc::RowSet& input = statement_.inputs(-source - 1);
-  // Rows without columns take no bytes, so nothing else bounds their count.
-  constexpr uint64_t kMaxEmptyRowCount = 1 << 24;
-  const auto malformed = [source] {
-    return MakeError(sqlstate::kInternalError, "input {} is malformed", -source);
-  };
-  if (input.row_count() > std::max<uint64_t>(input.rows().size(), kMaxEmptyRowCount)) {
-    return malformed();
-  }
-  std::vector<RowView> rows;
-  rows.reserve(input.row_count());
-  types::RowReader reader(input.rows());
-  for (uint64_t row_id = 1; row_id <= input.row_count(); ++row_id) {
-    const std::string_view start = reader.remaining();
-    if (!reader.SkipValues(input.column_count())) return malformed();
-    rows.push_back({row_id, start.substr(0, start.size() - reader.remaining().size())});
-  }
-  return rows;
+  return ListRows(statement_.inputs(-source - 1), /*first_row_id=*/1);
+}
+
+BatchedInput* RowSources::FindBatchedInput(int64_t source) {
+  if (source >= 0 || source < -std::ssize(options_.batched_inputs)) return nullptr;
+  const InputBatches* batches = options_.batched_inputs[-source - 1];
+  return batches == nullptr ? nullptr : &batched_inputs_.try_emplace(source, batches).first->second;
 }
 
 std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/status.h"
+#include "storage/batched_input.h"
 #include "storage/execution.h"
 #include "storage/reference_table.h"
 
@@ -23,6 +24,8 @@ class RowSources {
 
   // `source` is the argument of kintsugi_rows. `filter` must outlive the scan.
   Result<TableScan> StartScan(int64_t source, const RowFilter& filter);
+  // Returns null unless `source` is a batched input, which StartScan does not serve.
+  BatchedInput* FindBatchedInput(int64_t source);
 
   void RecordVisit(const RowView& row) {
     if (options_.records_reference_rows && row.reference_row != nullptr) {
@@ -38,6 +41,7 @@ class RowSources {
   const rpc::Statement& statement_;
   const ExecuteOptions& options_;
   std::map<int64_t, RowList> lists_;
+  std::map<int64_t, BatchedInput> batched_inputs_;
   absl::flat_hash_set<const rpc::ReferenceRow*> visited_rows_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <optional>
 
 #include "storage/sqlite_connection.h"
 #include "storage/statement_run.h"
@@ -27,8 +28,37 @@ struct RowsTable : sqlite3_vtab {
 };
 
 struct RowsCursor : sqlite3_vtab_cursor {
-  void LoadRow() {
-    row = scan.row();
+  // These return SQLite's result code.
+  int Start() {
+    batched_scan.reset();
+    if (BatchedInput* input = sources->FindBatchedInput(source)) {
+      batched_scan.emplace(input, &filter);
+      return Advance();
+    }
+    const Result<TableScan> started = sources->StartScan(source, filter);
+    if (!started.ok()) return ReportError(started.status());
+    scan = *started;
+    LoadRow(scan.row());
+    return SQLITE_OK;
+  }
+
+  int Advance() {
+    if (!batched_scan) {
+      scan.Advance();
+    } else if (Status status = batched_scan->Advance(); !status.ok()) {
+      return ReportError(std::move(status));
+    }
+    LoadRow(batched_scan ? batched_scan->row() : scan.row());
+    return SQLITE_OK;
+  }
+
+  int ReportError(Status status) const {
+    static_cast<RowsTable*>(pVtab)->connection->context().error = std::move(status);
+    return SQLITE_ERROR;
+  }
+
+  void LoadRow(const RowView* new_row) {
+    row = new_row;
     if (row == nullptr) return;
     sources->RecordVisit(*row);
     reader = types::RowReader(row->values);
@@ -39,6 +69,7 @@ struct RowsCursor : sqlite3_vtab_cursor {
   RowSources* sources = nullptr;
   RowFilter filter;
   TableScan scan;
+  std::optional<BatchedInput::Scan> batched_scan;  // Replaces `scan`.
   const RowView* row = nullptr;
   // The values of `row` that were decoded so far, and the reader of the others.
   absl::InlinedVector<types::ValueView, 8> values;
@@ -61,8 +92,8 @@ int ConnectTable(sqlite3* handle, void* connection, int, const char* const*, sql
   return SQLITE_OK;
 }
 
-// The plan is a RowFilter::Kind in idxNum, and the key columns, each followed by a comma, in idxStr.
-// The arguments are the source, and then the row id or the key. SQLite checks those again.
+// The plan is a RowFilter::Kind in idxNum, and the key columns, each followed by a comma, in
+// idxStr. The arguments are the source, and then the row id or the key. SQLite checks those again.
 int ChoosePlan(sqlite3_vtab* base, sqlite3_index_info* info) {
   const int column_count = static_cast<RowsTable*>(base)->column_count;
   int source_constraint = -1;
@@ -127,14 +158,7 @@ int StartScan(sqlite3_vtab_cursor* base, int plan, const char* key_columns, int 
       filter.value = HashKeyValue(filter.value, types::GetValue(arguments[i]));
     }
   }
-  Result<TableScan> scan = cursor.sources->StartScan(cursor.source, filter);
-  if (!scan.ok()) {
-    connection.context().error = scan.status();
-    return SQLITE_ERROR;
-  }
-  cursor.scan = *scan;
-  cursor.LoadRow();
-  return SQLITE_OK;
+  return cursor.Start();
 }
 
 // The bytes outlive the statement, so SQLite need not copy them.
@@ -162,7 +186,8 @@ int GetColumn(sqlite3_vtab_cursor* base, sqlite3_context* call, int column) {
     while (std::ssize(cursor.values) <= column && cursor.reader.ReadValue(&value)) {
       cursor.values.push_back(value);
     }
-    if (column < std::ssize(cursor.values)) SetStaticResult(call, cursor.values[column]);
+    if (column >= std::ssize(cursor.values)) return SQLITE_OK;
+    (cursor.batched_scan ? types::SetResult : SetStaticResult)(call, cursor.values[column]);
   }
   return SQLITE_OK;
 }
@@ -187,12 +212,7 @@ constexpr sqlite3_module kModule = {
           return SQLITE_OK;
         },
     .xFilter = StartScan,
-    .xNext =
-        [](sqlite3_vtab_cursor* cursor) {
-          GetCursor(cursor).scan.Advance();
-          GetCursor(cursor).LoadRow();
-          return SQLITE_OK;
-        },
+    .xNext = [](sqlite3_vtab_cursor* cursor) { return GetCursor(cursor).Advance(); },
     .xEof = [](sqlite3_vtab_cursor* cursor) { return GetCursor(cursor).row == nullptr ? 1 : 0; },
     .xColumn = GetColumn,
     .xRowid =

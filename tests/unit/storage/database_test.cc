@@ -30,8 +30,9 @@ std::shared_ptr<const ReferenceSnapshot> CreateDepots(int depot_count) {
 class DatabaseTest : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_OK(database_->ExecuteScript("CREATE TABLE t(k INTEGER, v, UNIQUE (k));"
-                                       "INSERT INTO t VALUES (1, 'a'), (2, 'b');")
+    ASSERT_OK(database_
+                  ->ExecuteScript("CREATE TABLE t(k INTEGER, v, UNIQUE (k));"
+                                  "INSERT INTO t VALUES (1, 'a'), (2, 'b');")
                   .status);
   }
   std::string Run(std::string sql, const ExecuteOptions& options = {}) {
@@ -42,9 +43,8 @@ class DatabaseTest : public testing::Test {
 };
 
 TEST_F(DatabaseTest, BindsParametersAndCountsRows) {
-  const ExecuteResult result = database_->Execute(
-      MakeStatement("UPDATE t SET v = ?2 WHERE k >= ?1 RETURNING v",
-                    {Value::Integer(1), Value::Text("x")}));
+  const ExecuteResult result = database_->Execute(MakeStatement(
+      "UPDATE t SET v = ?2 WHERE k >= ?1 RETURNING v", {Value::Integer(1), Value::Text("x")}));
   EXPECT_EQ(FormatResult(result), "x x");
   EXPECT_EQ(result.row_count, 2);
   EXPECT_EQ(result.changed_row_count, 2);
@@ -97,12 +97,12 @@ TEST_F(DatabaseTest, ShortStatementNeverExceedsASmallBudget) {
 }
 
 TEST_F(DatabaseTest, DeferredStatementsRunAfterTheStatementAndFailIt) {
-  ASSERT_OK(database_
-                ->ExecuteScript(
-                    "CREATE TABLE log(n); CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT "
-                    "kintsugi_defer('INSERT INTO log SELECT CASE WHEN ?1 = 9 THEN "
-                    "kintsugi_raise(''23503'', ''m'') ELSE count(*) END FROM t', NEW.k); END")
-                .status);
+  ASSERT_OK(
+      database_
+          ->ExecuteScript("CREATE TABLE log(n); CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT "
+                          "kintsugi_defer('INSERT INTO log SELECT CASE WHEN ?1 = 9 THEN "
+                          "kintsugi_raise(''23503'', ''m'') ELSE count(*) END FROM t', NEW.k); END")
+          .status);
   EXPECT_EQ(database_->Execute(MakeStatement("INSERT INTO t(k) VALUES (3), (4)")).changed_row_count,
             2);
   EXPECT_EQ(Run("INSERT INTO t(k) VALUES (8), (9)"), "23503");
@@ -127,6 +127,40 @@ TEST_F(DatabaseTest, InterleavedCursorsKeepTheirOwnInputs) {
   EXPECT_EQ(FormatResult(rest), "2 11 NULL");
   EXPECT_FALSE(rest.has_more_rows);
   EXPECT_EQ(FormatResult(cursors[1]->Fetch(1000)), "2 21 NULL");
+}
+
+// Row i of 100 is (i % 7, 'row i'), in batches of 10.
+class GeneratedBatches : public InputBatches {
+ public:
+  size_t GetBatchCount() const override { return 10; }
+  uint32_t GetColumnCount() const override { return 2; }
+  Result<rpc::RowSet> ReadBatch(size_t index) const override {
+    if (index == unreadable_index) return MakeError(sqlstate::kIoError, "unreadable");
+    rpc::RowSet batch;
+    batch.set_column_count(2);
+    batch.set_row_count(10);
+    for (size_t i = 10 * index + 1; i <= 10 * index + 10; ++i) {
+      batch.mutable_rows()->append(
+          EncodeRow({Value::Integer(i % 7), Value::Text(fmt::format("row {}", i))}));
+    }
+    return batch;
+  }
+
+  size_t unreadable_index = SIZE_MAX;
+};
+
+TEST_F(DatabaseTest, BatchedInputIsScannedAndJoined) {
+  GeneratedBatches batches;
+  const std::vector<const InputBatches*> inputs = {&batches};
+  const ExecuteOptions options{.batched_inputs = inputs};
+  EXPECT_EQ(Run("SELECT count(*), min(c2), max(rowid) FROM kintsugi_rows(-1)", options),
+            "100 row 1 100");
+  EXPECT_EQ(Run("SELECT c2 FROM kintsugi_rows(-1) WHERE rowid = 57", options), "row 57");
+  EXPECT_EQ(
+      Run("SELECT count(*) FROM kintsugi_rows(-1) a JOIN kintsugi_rows(-1) b USING (c1)", options),
+      std::to_string(5 * 14 * 14 + 2 * 15 * 15));
+  batches.unreadable_index = 4;
+  EXPECT_EQ(Run("SELECT count(*) FROM kintsugi_rows(-1)", options), "58030");
 }
 
 TEST_F(DatabaseTest, ReferenceLookupFollowsSqlEquality) {

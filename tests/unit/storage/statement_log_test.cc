@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/log.h"
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
 #include "simulator/io/network.h"
@@ -15,7 +16,10 @@ namespace {
 // A machine that runs one StatementLog at a time.
 class LogMachine {
  public:
-  explicit LogMachine(uint64_t seed = 1) : scheduler(seed) { Start(); }
+  explicit LogMachine(uint64_t seed = 1) : scheduler(seed) {
+    SetLogLevel(LogLevel::kOff);
+    Start();
+  }
   ~LogMachine() { Stop(); }
 
   void Stop() {
