@@ -43,6 +43,11 @@ class Cancellation {
   absl::InlinedVector<Observer*, 2> observers_;
 };
 
+// Returns the reason if `cancellation` is not null and is cancelled, and else success.
+inline Status GetCancellationStatus(const Cancellation* cancellation) {
+  return cancellation == nullptr ? Status() : cancellation->reason();
+}
+
 // Waits until `promise` is set, `timeout_us` passes (zero means no timeout) or `cancellation`,
 // which may be null, is cancelled. Returns the cancellation's reason, and else success.
 Task<Status> WaitForSignal(Promise<> promise, Cancellation* cancellation, int64_t timeout_us = 0);

@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "io/task.h"
+#include "rpc/data.pb.h"
 
 namespace kintsugi::coordinator {
 
@@ -25,6 +27,14 @@ struct RowBatch {
   uint64_t row_count = 0;
   size_t column_count = 0;
 };
+
+inline rpc::RowSet ConvertToRowSet(RowBatch batch) {
+  rpc::RowSet row_set;
+  row_set.set_column_count(static_cast<uint32_t>(batch.column_count));
+  row_set.set_row_count(batch.row_count);
+  row_set.set_rows(std::move(batch.rows));
+  return row_set;
+}
 
 // Receives rows as they are produced, with backpressure.
 class RowSink {

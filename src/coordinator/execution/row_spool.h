@@ -8,47 +8,72 @@
 
 #include "common/status.h"
 #include "coordinator/execution/row_sink.h"
+#include "coordinator/execution/spill_file.h"
 #include "io/task.h"
+
+namespace kintsugi::storage {
+class InputBatches;
+}  // namespace kintsugi::storage
 
 namespace kintsugi::coordinator {
 
 class LoopContext;
-class SpillFile;
 
-// Rows in bounded memory: what exceeds a few megabytes goes to a temporary file. Append all rows,
+// Rows in bounded memory: what exceeds 16 MiB goes to a temporary file. Append all rows,
 // then read them any number of times. A spool has one or more partitions, each an ordered sequence
 // of batches. It suits a suspended portal too.
 class RowSpool final : public RowSink {
  public:
-  explicit RowSpool(LoopContext& context, size_t partition_count = 1);
+  explicit RowSpool(LoopContext& context);
+  RowSpool(const RowSpool&) = delete;
+  RowSpool& operator=(const RowSpool&) = delete;
   ~RowSpool() override;
+
+  // Partition 0 exists from the start.
+  size_t AddPartition();
 
   // Appends to partition 0.
   Status AppendRows(RowBatchView batch) override;
   void AppendToPartition(size_t partition, RowBatchView batch);
   bool IsFull() const override;
-  // Moves the rows in memory to the file.
+  // Moves the rows in memory to the file. The spool must not be used until the task ends.
   Task<Status> WaitUntilWritable(Cancellation* cancellation) override;
 
-  size_t GetBatchCount(size_t partition = 0) const { return partitions_[partition].size(); }
+  size_t GetBatchCount(size_t partition = 0) const { return partitions_[partition].batches.size(); }
   // Requires index < GetBatchCount(partition). Calls may overlap.
   Task<Result<RowBatch>> ReadBatch(size_t index, size_t partition = 0) const;
+  // Concatenates batches from `*index` on, at least one if there is any, while they fit in
+  // `max_size_bytes`, and advances `*index` past them.
+  Task<Result<RowBatch>> ReadBatches(size_t partition, size_t* index,
+                                     uint64_t max_size_bytes) const;
   // Sends partition 0 to `sink`.
   Task<Status> SendTo(RowSink& sink, Cancellation* cancellation) const;
 
+  // Moves partition 0 to the file, and returns a reader for other threads that may outlive the
+  // spool.
+  Task<Result<std::shared_ptr<const storage::InputBatches>>> ShareBatches();
+
   uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t GetSizeBytes(size_t partition) const { return partitions_[partition].size_bytes; }
 
  private:
   struct Batch {
+    bool is_spilled() const { return extent.size_bytes != 0; }
+    uint64_t GetSizeBytes() const { return rows.size() + extent.size_bytes; }
+
     std::string rows;  // Empty once the batch is in the file.
     uint64_t row_count = 0;
-    uint64_t file_offset = 0;
-    size_t file_size_bytes = 0;
+    SpillFile::Extent extent;
+  };
+  struct Partition {
+    std::vector<Batch> batches;  // The spilled ones come first.
+    size_t spilled_batch_count = 0;
+    uint64_t size_bytes = 0;
   };
 
   LoopContext& context_;
-  std::vector<std::vector<Batch>> partitions_;
+  std::vector<Partition> partitions_;
   std::shared_ptr<SpillFile> file_;
   size_t column_count_ = 0;
   uint64_t row_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "common/function.h"
@@ -7,6 +8,7 @@
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/schema/shard_runner.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
 
@@ -33,5 +35,8 @@ Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request
 // null.
 Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
                         ResponseHandler on_response, Cancellation* cancellation = nullptr);
+
+// The same requests for schema changes and reference writes.
+std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context);
 
 }  // namespace kintsugi::coordinator

@@ -21,6 +21,8 @@ class StatementHost {
   // Route::kRoutine, for one input row. Returns the routine's rows.
   virtual Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                              std::span<const types::ValueView> arguments) = 0;
+  // Whether a plan that calls the routine runs even without a session lease.
+  virtual bool RunsWithoutLease(uint32_t /*routine_id*/) const { return false; }
   // A long step calls these on a background thread, while the session awaits the statement, and
   // never after the statement's task has ended or been destroyed.
   virtual types::HostFunctions* GetHostFunctions() = 0;

@@ -1,0 +1,99 @@
+#include "coordinator/coordinator.h"
+
+#include <string>
+#include <utility>
+
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/session/sql_server.h"
+#include "metadata/service.h"
+#include "pgwire/scram.h"
+#include "rpc/channel.h"
+#include "storage/page_pool.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Memory for the sorts and temporary tables of local steps, beyond SQLite's page caches.
+constexpr uint64_t kPagePoolSizeBytes = 64 << 20;
+
+std::string MakeAdminPasswordVerifier(const NodeConfig& config) {
+  if (pgwire::ParseScramVerifier(config.admin_password)) return config.admin_password;
+  return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(
+      config.admin_password, pgwire::DeriveScramSalt(config.admin_user, config.cluster_secret)));
+}
+
+// Removes the temporary files that a crash left.
+Status PrepareSpillDirectory(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.CreateDirectories(path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(path));
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", path, name)));
+  }
+  return {};
+}
+
+}  // namespace
+
+class Coordinator::Implementation {
+ public:
+  Implementation(const NodeConfig& config, EventLoop& control_loop,
+                 std::vector<EventLoop*> sql_loops, FileSystem& file_system)
+      : config_(config),
+        control_loop_(control_loop),
+        sql_loops_(std::move(sql_loops)),
+        resources_{.config = config_,
+                   .file_system = file_system,
+                   .spill_directory = config_.data_directory + "/spill"},
+        metadata_(config_, control_loop, sql_loops_, file_system,
+                  MakeAdminPasswordVerifier(config_)) {}
+
+  Status Start() {
+    ASSIGN_OR_RETURN(resources_.credentials, rpc::Credentials::FromConfig(config_));
+    RETURN_IF_ERROR(PrepareSpillDirectory(resources_.file_system, resources_.spill_directory));
+    resources_.page_pool = std::make_shared<storage::PagePool>(
+        &resources_.file_system, resources_.spill_directory + "/pages", kPagePoolSizeBytes);
+    std::vector<LoopContext*> contexts;
+    for (size_t index = 0; index < sql_loops_.size(); ++index) {
+      contexts_.push_back(
+          std::make_unique<LoopContext>(resources_, metadata_.GetClient(index), index));
+      contexts.push_back(contexts_.back().get());
+    }
+    RETURN_IF_ERROR(metadata_.Start());
+    sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts));
+    return sql_server_->Start();
+  }
+
+  void Shutdown(Callback done) {
+    on_shutdown_ = std::move(done);
+    sql_loops_[0]->Post(lifetime_.Guard([this] {
+      sql_server_->Shutdown([this] {
+        control_loop_.Post(
+            lifetime_.Guard([this] { metadata_.Shutdown(std::move(on_shutdown_)); }));
+      });
+    }));
+  }
+
+ private:
+  const NodeConfig config_;
+  EventLoop& control_loop_;
+  const std::vector<EventLoop*> sql_loops_;
+  NodeResources resources_;
+  metadata::Service metadata_;
+  std::vector<std::unique_ptr<LoopContext>> contexts_;
+  std::unique_ptr<SqlServer> sql_server_;
+  Callback on_shutdown_;
+  Lifetime lifetime_;
+};
+
+Coordinator::Coordinator(const NodeConfig& config, EventLoop& control_loop,
+                         std::vector<EventLoop*> sql_loops, FileSystem& file_system)
+    : implementation_(std::make_unique<Implementation>(config, control_loop, std::move(sql_loops),
+                                                       file_system)) {}
+
+Coordinator::~Coordinator() = default;
+
+Status Coordinator::Start() { return implementation_->Start(); }
+
+void Coordinator::Shutdown(Callback done) { implementation_->Shutdown(std::move(done)); }
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/ids.h"
+
+namespace kintsugi::coordinator {
+
+struct ShardLocation {
+  Epoch epoch = 0;
+  Epoch leader_epoch = 0;
+  NodeId leader_node_id = 0;
+  NodeId follower_node_id = 0;  // Zero if the leader is the only active placement.
+  uint64_t schema_version = 0;
+  bool is_distrusted = false;
+};
+
+struct WorkerEndpoint {
+  std::string name;
+  std::string address;
+  Incarnation incarnation = 0;
+};
+
+// What a ShardClient needs from the metadata, as of its event loop's current snapshot.
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual std::optional<ShardLocation> LocateShard(ShardId shard_id) const = 0;
+  virtual std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const = 0;
+  // Zero if the worker is unknown.
+  virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
+  virtual uint64_t GetReferenceVersion() const = 0;
+  // Called before any response that arrived with `position` is delivered.
+  virtual void ReportDurablePosition(NodeId node_id, Incarnation incarnation,
+                                     uint64_t position) = 0;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,236 @@
+#include "coordinator/execution/fan_out.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "common/probe.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr uint64_t kInputBatchSizeBytes = 1 << 20;
+// Limit on the total size of one statement's requests in flight.
+constexpr uint64_t kMaxBytesInFlight = 64 << 20;
+
+// A write of at most this many shards is locked one shard after another once it has met a conflict.
+constexpr size_t kMaxSequentialShardCount = 64;
+// How long a parallel attempt waits for locks, for at most that many shards and for more.
+constexpr uint32_t kShortAttemptTimeoutMs = 5;
+constexpr uint32_t kLongAttemptTimeoutMs = 100;
+
+}  // namespace
+
+bool ShardStatement::IsSingleRequest() const {
+  return targets.size() == 1 &&
+         (partitioned_input == nullptr || !splits_input ||
+          partitioned_input->GetSizeBytes(targets[0].partition) <= kInputBatchSizeBytes);
+}
+
+FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransaction* transaction,
+               RowSink* sink)
+    : client_(client),
+      statement_(statement),
+      transaction_(transaction),
+      sink_(sink),
+      batch_indexes_(statement.partitioned_input == nullptr ? 0 : statement.targets.size()) {}
+
+Task<Status> FanOut::Read() { return RunStatement(rpc::READ); }
+
+Task<Result<uint64_t>> FanOut::Write() {
+  const std::vector<ShardTarget>& targets = statement_.targets;
+  KINTSUGI_CHECK(transaction_ != nullptr || statement_.IsSingleRequest());
+  // A small write travels with its lock request, at the risk of being undone after a conflict.
+  const bool is_small = targets.size() > 1 && targets.size() <= kMaxSequentialShardCount &&
+                        !targets[0].key_hashes.empty() &&
+                        (statement_.partitioned_input == nullptr ||
+                         statement_.partitioned_input->size_bytes() <= kInputBatchSizeBytes);
+  if (is_small) held_responses_.resize(targets.size());
+  if (targets.size() > 1) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
+  if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::WRITE));
+  for (const rpc::Response& response : held_responses_) {
+    CO_RETURN_IF_ERROR(DeliverResponse(response));
+  }
+  co_return changed_row_count_;
+}
+
+Task<Status> FanOut::RunStatement(rpc::Operation operation) {
+  const bool is_recorded = operation == rpc::WRITE && transaction_ != nullptr;
+  const size_t concurrency = GetConcurrency();
+  CallGroup group(client_);
+  Status status;
+  size_t next_index = 0;
+  while (true) {
+    while (status.ok() && next_index < statement_.targets.size() &&
+           group.active_count() < concurrency) {
+      status = co_await StartCall(group, next_index++, operation, true, statement_.lock_timeout_ms);
+    }
+    // A failed write waits for its other requests, so that a savepoint can undo them.
+    if (group.active_count() == 0 || (!status.ok() && !is_recorded)) co_return status;
+
+    ShardCall* call = co_await group.WaitForReadyCall();
+    if (is_recorded) transaction_->RecordWrite(*call);
+    if (status.ok()) status = call->status();
+    while (status.ok() && sink_ != nullptr && sink_->IsFull()) {
+      status = co_await sink_->WaitUntilWritable(statement_.call_options.cancellation);
+    }
+    if (status.ok()) status = DeliverResponse(call->response());
+    if (status.ok() && call->has_more_rows()) {
+      call->Continue();
+      continue;
+    }
+    const size_t index = FindTarget(call->request().shard_id());
+    group.Release(*call);
+    if (status.ok() && HasMoreInput(index)) {
+      status = co_await StartCall(group, index, operation, true, statement_.lock_timeout_ms);
+    }
+  }
+}
+
+Task<Status> FanOut::LockTargets(bool includes_statement) {
+  Indexes pending(statement_.targets.size());
+  std::iota(pending.begin(), pending.end(), 0);
+  do {
+    CO_ASSIGN_OR_RETURN(Indexes conflicts,
+                        co_await RequestLocks(pending, includes_statement, /*is_attempt=*/true));
+    if (conflicts.empty()) co_return Status();
+    KINTSUGI_PROBE("coordinator.parallel_lock_conflict");
+    CO_ASSIGN_OR_RETURN(
+        pending, co_await ReleaseLocksAfterConflict(std::move(pending), std::move(conflicts)));
+    const size_t wait_count = pending.size() <= kMaxSequentialShardCount ? pending.size() : 1;
+    for (size_t i = 0; i < wait_count; ++i) {
+      Indexes single(1, pending[i]);
+      CO_ASSIGN_OR_RETURN(conflicts, co_await RequestLocks(std::move(single), includes_statement,
+                                                           /*is_attempt=*/false));
+    }
+    pending.erase(pending.begin(), pending.begin() + static_cast<ptrdiff_t>(wait_count));
+  } while (!pending.empty());
+  co_return Status();
+}
+
+Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool includes_statement,
+                                                   bool is_attempt) {
+  const uint32_t attempt_timeout_ms =
+      indexes.size() <= kMaxSequentialShardCount ? kShortAttemptTimeoutMs : kLongAttemptTimeoutMs;
+  const uint32_t lock_timeout_ms = is_attempt ? attempt_timeout_ms : statement_.lock_timeout_ms;
+  CallGroup group(client_);
+  Status status;
+  Indexes conflicts;
+  size_t started_count = 0;
+  while (true) {
+    while (status.ok() && conflicts.empty() && started_count < indexes.size() &&
+           group.active_count() < kMaxFanOutConcurrency) {
+      const size_t index = indexes[started_count++];
+      if (!batch_indexes_.empty()) batch_indexes_[index] = 0;
+      status = co_await StartCall(group, index, rpc::WRITE, includes_statement, lock_timeout_ms);
+    }
+    if (group.active_count() == 0) break;
+
+    ShardCall* call = co_await group.WaitForReadyCall();
+    transaction_->RecordWrite(*call);
+    const size_t index = FindTarget(call->request().shard_id());
+    if (call->status().ok()) {
+      if (includes_statement) held_responses_[index].Swap(&call->response());
+    } else if (is_attempt && call->status().HasCode(sqlstate::kLockNotAvailable) &&
+               !call->may_be_applied()) {
+      conflicts.push_back(index);
+    } else if (status.ok()) {
+      status = call->status();
+    }
+    group.Release(*call);
+  }
+  CO_RETURN_IF_ERROR(status);
+  std::sort(conflicts.begin(), conflicts.end());
+  conflicts.insert(conflicts.end(), indexes.begin() + static_cast<ptrdiff_t>(started_count),
+                   indexes.end());
+  co_return conflicts;
+}
+
+Task<Result<FanOut::Indexes>> FanOut::ReleaseLocksAfterConflict(Indexes attempted,
+                                                                Indexes conflicts) {
+  Indexes pending;
+  std::vector<ShardId> released_shard_ids;
+  for (const size_t index : attempted) {
+    if (index < conflicts.front()) continue;
+    const ShardId shard_id = statement_.targets[index].shard_id;
+    if (std::binary_search(conflicts.begin(), conflicts.end(), index)) {
+      pending.push_back(index);
+    } else if (transaction_->GetWriteCount(shard_id) == 1) {
+      // A shard with earlier writes stays locked. Deadlock detection covers that wait.
+      pending.push_back(index);
+      released_shard_ids.push_back(shard_id);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await transaction_->AbortParticipants(
+      std::move(released_shard_ids), statement_.call_options.cancellation));
+  co_return pending;
+}
+
+Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation operation,
+                               bool includes_statement, uint32_t lock_timeout_ms) {
+  const ShardTarget& target = statement_.targets[index];
+  rpc::Request request;
+  request.set_operation(operation);
+  request.set_shard_id(target.shard_id);
+  request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
+  if (includes_statement) {
+    *request.mutable_statement() = statement_.statement;
+    // Executions for the batches of one shard must not generate the same random values.
+    request.mutable_statement()->mutable_context()->set_random_seed(client_.loop().GetRandom());
+  }
+  if (includes_statement && statement_.partitioned_input != nullptr) {
+    const uint64_t max_size_bytes =
+        statement_.splits_input ? kInputBatchSizeBytes : kMaxShardInputBytes;
+    CO_ASSIGN_OR_RETURN(RowBatch batch,
+                        co_await statement_.partitioned_input->ReadBatches(
+                            target.partition, &batch_indexes_[index], max_size_bytes));
+    if (!statement_.splits_input && HasMoreInput(index)) {
+      co_return MakeError(sqlstate::kProgramLimitExceeded,
+                          "the statement's intermediate result for shard {} exceeds {} bytes",
+                          target.shard_id, kMaxShardInputBytes);
+    }
+    *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
+  }
+  if (operation == rpc::WRITE) {
+    request.set_lock_timeout_ms(lock_timeout_ms);
+    if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));
+  } else if (transaction_ != nullptr) {
+    transaction_->AttachRead(request);
+  }
+  ShardCall& call = group.Acquire();
+  call.request().Swap(&request);
+  call.Start(statement_.call_options);
+  co_return Status();
+}
+
+Status FanOut::DeliverResponse(const rpc::Response& response) {
+  changed_row_count_ += response.changed_row_count();
+  if (sink_ == nullptr || response.row_count() == 0) return {};
+  return sink_->AppendRows({response.rows(), response.row_count(), statement_.column_count});
+}
+
+size_t FanOut::FindTarget(ShardId shard_id) const {
+  const auto target = std::partition_point(
+      statement_.targets.begin(), statement_.targets.end(),
+      [shard_id](const ShardTarget& candidate) { return candidate.shard_id < shard_id; });
+  return target - statement_.targets.begin();
+}
+
+bool FanOut::HasMoreInput(size_t index) const {
+  return statement_.partitioned_input != nullptr &&
+         batch_indexes_[index] <
+             statement_.partitioned_input->GetBatchCount(statement_.targets[index].partition);
+}
+
+size_t FanOut::GetConcurrency() const {
+  uint64_t request_size_bytes = 1 + statement_.statement.ByteSizeLong();
+  if (statement_.partitioned_input != nullptr && !statement_.targets.empty()) {
+    const uint64_t mean_size_bytes =
+        statement_.partitioned_input->size_bytes() / statement_.targets.size();
+    request_size_bytes +=
+        statement_.splits_input ? std::min(mean_size_bytes, kInputBatchSizeBytes) : mean_size_bytes;
+  }
+  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1, kMaxFanOutConcurrency);
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "coordinator/execution/call_group.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/execution/row_spool.h"
+#include "coordinator/execution/shard_client.h"
+#include "coordinator/execution/shard_transaction.h"
+#include "io/task.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// Limit on an input that is sent to a shard in one request.
+inline constexpr uint64_t kMaxShardInputBytes = 256 << 20;
+// A statement with more keys than this locks whole shards.
+inline constexpr size_t kMaxLockedKeyCount = 10000;
+
+struct ShardTarget {
+  ShardId shard_id = 0;
+  absl::InlinedVector<uint64_t, 1> key_hashes;  // Empty for the whole shard.
+  size_t partition = 0;                         // Of ShardStatement::partitioned_input.
+};
+
+// One SQLite statement for several shards.
+struct ShardStatement {
+  // Whether the statement needs only one request, which can then commit by itself.
+  bool IsSingleRequest() const;
+
+  rpc::Statement statement;
+  std::vector<ShardTarget> targets;  // Sorted by shard id, without duplicates.
+  // If not null, each target's partition replaces the statement's first input.
+  const RowSpool* partitioned_input = nullptr;
+  // A large partition may be sent in several executions of the statement.
+  bool splits_input = false;
+  size_t column_count = 0;
+  uint32_t lock_timeout_ms = 0;
+  CallOptions call_options;
+};
+
+// Runs a ShardStatement with bounded concurrency, and streams its rows into a sink.
+class FanOut {
+ public:
+  // `transaction` and `sink` may be null. A write without a transaction must be a single request.
+  FanOut(ShardClient& client, const ShardStatement& statement, ShardTransaction* transaction,
+         RowSink* sink);
+
+  Task<Status> Read();
+  // Returns the number of changed rows. Waits for locks only in shard order, so that two statements
+  // do not deadlock. After an error, the transaction must be rolled back, at least to a savepoint.
+  Task<Result<uint64_t>> Write();
+
+ private:
+  using Indexes = std::vector<size_t>;  // Into statement_.targets, ascending.
+
+  // Runs the statement on every target.
+  Task<Status> RunStatement(rpc::Operation operation);
+  // Takes the locks of every target, and with `includes_statement` runs the statement too.
+  Task<Status> LockTargets(bool includes_statement);
+  // Sends one WRITE to each of `indexes`, and returns those that timed out if `is_attempt`.
+  Task<Result<Indexes>> RequestLocks(Indexes indexes, bool includes_statement, bool is_attempt);
+  // Releases what an attempt locked after its first conflict, and returns all that remains to lock.
+  Task<Result<Indexes>> ReleaseLocksAfterConflict(Indexes attempted, Indexes conflicts);
+
+  Task<Status> StartCall(CallGroup& group, size_t index, rpc::Operation operation,
+                         bool includes_statement, uint32_t lock_timeout_ms);
+  Status DeliverResponse(const rpc::Response& response);
+  size_t FindTarget(ShardId shard_id) const;
+  bool HasMoreInput(size_t index) const;
+  size_t GetConcurrency() const;
+
+  ShardClient& client_;
+  const ShardStatement& statement_;
+  ShardTransaction* const transaction_;
+  RowSink* const sink_;
+
+  // By target: the next batch of its partition, and the response of LockTargets(true).
+  std::vector<size_t> batch_indexes_;
+  std::vector<rpc::Response> held_responses_;
+  uint64_t changed_row_count_ = 0;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,107 @@
+#include "coordinator/execution/loop_context.h"
+
+#include <optional>
+
+#include "coordinator/execution/cluster_view.h"
+#include "coordinator/execution/local_engine.h"
+#include "coordinator/execution/sequence_cache.h"
+#include "coordinator/execution/shard_client.h"
+#include "coordinator/execution/shard_requests.h"
+#include "coordinator/execution/table_locks.h"
+#include "coordinator/schema/schema_service.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Waits on the metadata end this often, to notice a cancellation.
+constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int kOriginNodeIdShift = 8;
+
+class SnapshotClusterView final : public ClusterView {
+ public:
+  explicit SnapshotClusterView(metadata::Client& metadata) : metadata_(metadata) {}
+
+  std::optional<ShardLocation> LocateShard(ShardId shard_id) const override {
+    const metadata::Snapshot& snapshot = *metadata_.snapshot();
+    const metadata::Shard* shard = snapshot.FindShard(shard_id);
+    if (shard == nullptr) return std::nullopt;
+    return ShardLocation{.epoch = shard->epoch,
+                         .leader_epoch = shard->leader_epoch,
+                         .leader_node_id = shard->leader.node_id,
+                         .follower_node_id = shard->follower.node_id,
+                         .schema_version = snapshot.FindGroup(shard->colocation_id)->schema_version,
+                         .is_distrusted = shard->is_distrusted};
+  }
+
+  std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const override {
+    const metadata::Node* node = metadata_.snapshot()->FindNode(node_id);
+    if (node == nullptr) return std::nullopt;
+    return WorkerEndpoint{node->name, node->address, node->incarnation};
+  }
+
+  Incarnation GetIncarnation(NodeId node_id) const override {
+    const metadata::Node* node = metadata_.snapshot()->FindNode(node_id);
+    return node == nullptr ? 0 : node->incarnation;
+  }
+
+  uint64_t GetReferenceVersion() const override { return metadata_.snapshot()->reference_version; }
+
+  void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) override {
+    metadata_.ReportDurablePosition(node_id, incarnation, position);
+  }
+
+ private:
+  metadata::Client& metadata_;
+};
+
+}  // namespace
+
+LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, size_t loop_index)
+    : node_(node),
+      metadata_(metadata),
+      loop_index_(loop_index),
+      cluster_view_(std::make_unique<SnapshotClusterView>(metadata)),
+      shard_client_(std::make_unique<ShardClient>(loop(), *cluster_view_, node.credentials,
+                                                  node.config.request_timeout_ms)),
+      table_locks_(std::make_unique<TableLocks>(metadata)),
+      sequence_cache_(std::make_unique<SequenceCache>(metadata)),
+      local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
+      shard_runner_(MakeShardRunner(*this)) {
+  // This listener comes first, so that the others can send requests under the new session.
+  metadata.AddListener(lifetime_.Guard([this] { OnMetadataChanged(); }));
+  schema_service_ = std::make_unique<SchemaService>(loop(), metadata, *shard_runner_);
+}
+
+LoopContext::~LoopContext() = default;
+
+Task<Status> LoopContext::WaitForMetadataChange(Cancellation* cancellation) {
+  co_await metadata_.WaitForChange(kCancellationPollIntervalUs);
+  co_return GetCancellationStatus(cancellation);
+}
+
+Task<Status> LoopContext::WaitUntilServing(Cancellation* cancellation) {
+  const int64_t deadline_us =
+      loop().GetMonotonicTimeUs() + config().request_timeout_ms * kMicrosecondsPerMillisecond;
+  while (true) {
+    const Status status = co_await metadata_.WaitForLease(kCancellationPollIntervalUs);
+    if (status.ok() || loop().GetMonotonicTimeUs() >= deadline_us) co_return status;
+    CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
+  }
+}
+
+std::string LoopContext::MakeSpillPath() {
+  return fmt::format("{}/rows-{}-{}", node_.spill_directory, loop_index_, ++spill_file_count_);
+}
+
+void LoopContext::OnMetadataChanged() {
+  if (metadata_.session_id() != 0) {
+    shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
+                              metadata_.session_id());
+  }
+  if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
+    shard_client_->OnClusterChanged();
+  }
+  table_locks_->AcknowledgeExclusiveLocks();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,282 @@
+#include "coordinator/execution/plan_run.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "coordinator/execution/local_engine.h"
+#include "io/future.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// A local step reads a larger input from its spill file.
+constexpr uint64_t kMaxResidentInputBytes = 32 << 20;
+// A routine step lets other sessions run after this many calls.
+constexpr uint64_t kRoutineCallsPerYield = 256;
+
+Status MakeMalformedRowsError(const RowBatch& batch) {
+  return MakeError(sqlstate::kInternalError, "a batch of {} rows and {} columns is malformed",
+                   batch.row_count, batch.column_count);
+}
+
+// Reads the next row into `values`, and returns its bytes.
+std::optional<std::string_view> ReadRow(types::RowReader& reader,
+                                        std::vector<types::ValueView>& values) {
+  const std::string_view start = reader.remaining();
+  if (!reader.ReadRow(values)) return std::nullopt;
+  return start.substr(0, start.size() - reader.remaining().size());
+}
+
+Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellation) {
+  if (sink == nullptr || batch.row_count == 0) co_return Status();
+  while (sink->IsFull()) CO_RETURN_IF_ERROR(co_await sink->WaitUntilWritable(cancellation));
+  co_return sink->AppendRows(batch);
+}
+
+}  // namespace
+
+Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
+  if (plan_.steps.size() == 1) return RunStep(plan_.steps[0], sink);
+  return [](PlanRun& run, RowSink* last_sink) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await run.RunLeadingSteps(run.plan_.steps.size() - 1));
+    co_return co_await run.RunStep(run.plan_.steps.back(), last_sink);
+  }(*this, sink);
+}
+
+Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
+  copy_batch_ = batch;
+  CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
+  const sql::Step& step = plan_.steps.back();
+  if (step.route == sql::Route::kReferenceWrite) co_return co_await RunStep(step, nullptr);
+
+  if (copy_rows_ == nullptr) {
+    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+    copy_rows_ = std::make_unique<RowPartitioner>(session_.context, step, *group);
+  }
+  const sql::RowSource& input = step.inputs.at(0);
+  if (input.kind == sql::RowSource::Kind::kCopyRows) {
+    co_return co_await SendRows(copy_rows_.get(), batch, &session_.cancellation);
+  }
+  co_return co_await results_.at(input.index)->rows.SendTo(*copy_rows_, &session_.cancellation);
+}
+
+Task<Status> PlanRun::WriteCopyRows() {
+  if (copy_rows_ == nullptr) co_return Status();
+  changed_row_count_ = 0;
+  const sql::Step& step = plan_.steps.back();
+  ShardStatement statement{.splits_input = true};
+  copy_rows_->FillStatement(statement);
+  co_return co_await RunFanOut(step, statement, nullptr);
+}
+
+Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
+  results_.clear();
+  for (size_t index = 0; index < step_count; ++index) {
+    auto result = std::make_unique<StepResult>(session_.context);
+    CO_RETURN_IF_ERROR(co_await RunStep(plan_.steps[index], &result->rows));
+    if (result->rows.row_count() > 0) {
+      CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await result->rows.ReadBatch(0));
+      std::vector<types::ValueView> values(batch.column_count);
+      if (!types::RowReader(batch.rows).ReadRow(values)) co_return MakeMalformedRowsError(batch);
+      for (const types::ValueView value : values) result->first_row.emplace_back(value);
+    }
+    results_.push_back(std::move(result));
+  }
+  co_return Status();
+}
+
+Task<Status> PlanRun::RunStep(const sql::Step& step, RowSink* sink) {
+  switch (step.route) {
+    case sql::Route::kCoordinator:
+      return RunLocalStep(step, sink);
+    case sql::Route::kReferenceWrite:
+      return RunReferenceWrite(step, sink);
+    case sql::Route::kNextSequenceValue:
+      return RunSequenceStep(step, sink);
+    case sql::Route::kRoutine:
+      return RunRoutineStep(step, sink);
+    default:
+      return RunShardStep(step, sink);
+  }
+}
+
+Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
+  LocalStatement local{.host_functions = session_.host.GetHostFunctions(),
+                       .extra_float_digits = session_.settings.extra_float_digits};
+  FillStatement(step, local.statement);
+  for (size_t index = 0; index < step.inputs.size(); ++index) {
+    const sql::RowSource& source = step.inputs[index];
+    if (source.kind == sql::RowSource::Kind::kStepResult &&
+        results_.at(source.index)->rows.size_bytes() > kMaxResidentInputBytes) {
+      local.statement.add_inputs();
+      local.batched_inputs.resize(step.inputs.size());
+      CO_ASSIGN_OR_RETURN(local.batched_inputs[index],
+                          co_await results_[source.index]->rows.ShareBatches());
+    } else {
+      CO_ASSIGN_OR_RETURN(RowBatch batch, co_await LoadInput(source));
+      *local.statement.add_inputs() = ConvertToRowSet(std::move(batch));
+    }
+  }
+  local.references = session_.schema_transaction.GetPrivateReferences();
+  if (local.references == nullptr) local.references = session_.context.snapshot()->references;
+  co_return co_await session_.context.local_engine().Run(std::move(local), sink,
+                                                         &session_.cancellation);
+}
+
+Task<Status> PlanRun::RunReferenceWrite(const sql::Step& step, RowSink* sink) {
+  rpc::Statement statement;
+  FillStatement(step, statement);
+  CO_RETURN_IF_ERROR(co_await AddInputs(step, 0, statement));
+  CO_RETURN_IF_ERROR(session_.cancellation.reason());
+  has_written_ = true;
+  CO_ASSIGN_OR_RETURN(const ReferenceWriteResult result,
+                      co_await session_.schema_transaction.WriteReferenceTable(
+                          step.written_table_id, std::move(statement)));
+  CountChangedRows(step, result.changed_row_count);
+  const RowBatchView rows{result.rows, result.row_count, step.column_count};
+  co_return co_await SendRows(sink, rows, &session_.cancellation);
+}
+
+Task<Status> PlanRun::RunSequenceStep(const sql::Step& step, RowSink* sink) {
+  RowSpool buffer(session_.context);
+  const RowSpool* input = &buffer;
+  if (step.inputs.empty()) {
+    buffer.AppendToPartition(0, {.row_count = 1});
+  } else {
+    CO_ASSIGN_OR_RETURN(input, co_await SpoolInput(step.inputs[0], buffer));
+  }
+  for (size_t index = 0; index < input->GetBatchCount(); ++index) {
+    CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await input->ReadBatch(index));
+    CO_ASSIGN_OR_RETURN(const std::vector<int64_t> sequence_values,
+                        co_await session_.DrawSequenceValues(step.sequence_id, batch.row_count));
+    RowBatch output{.row_count = batch.row_count, .column_count = batch.column_count + 1};
+    types::RowReader reader(batch.rows);
+    std::vector<types::ValueView> values(batch.column_count);
+    for (const int64_t sequence_value : sequence_values) {
+      const std::optional<std::string_view> row = ReadRow(reader, values);
+      if (!row) co_return MakeMalformedRowsError(batch);
+      output.rows.append(*row);
+      types::AppendValue(types::ValueView::Integer(sequence_value), &output.rows);
+    }
+    CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.cancellation));
+  }
+  co_return Status();
+}
+
+Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
+  RowSpool buffer(session_.context);
+  CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
+  uint64_t call_count = 0;
+  for (size_t index = 0; index < input->GetBatchCount(); ++index) {
+    CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await input->ReadBatch(index));
+    types::RowReader reader(batch.rows);
+    std::vector<types::ValueView> values(batch.column_count);
+    for (uint64_t i = 0; i < batch.row_count; ++i) {
+      if (++call_count % kRoutineCallsPerYield == 0) co_await Sleep(session_.context.loop(), 0);
+      CO_RETURN_IF_ERROR(session_.cancellation.reason());
+      const std::optional<std::string_view> input_row = ReadRow(reader, values);
+      if (!input_row) co_return MakeMalformedRowsError(batch);
+      has_called_routine_ = true;
+      const auto arguments = std::span<const types::ValueView>(values).last(step.argument_count);
+      CO_ASSIGN_OR_RETURN(const RowBatch result,
+                          co_await session_.host.CallRoutine(step.routine_id, arguments));
+
+      RowBatch output{.row_count = result.row_count,
+                      .column_count = batch.column_count + result.column_count};
+      types::RowReader result_reader(result.rows);
+      std::vector<types::ValueView> result_values(result.column_count);
+      for (uint64_t j = 0; j < result.row_count; ++j) {
+        const std::optional<std::string_view> result_row = ReadRow(result_reader, result_values);
+        if (!result_row) co_return MakeMalformedRowsError(result);
+        output.rows.append(*input_row).append(*result_row);
+      }
+      CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.cancellation));
+    }
+  }
+  co_return Status();
+}
+
+types::ValueView PlanRun::GetValue(const sql::ValueSource& source) const {
+  switch (source.kind) {
+    case sql::ValueSource::Kind::kParameter:
+      KINTSUGI_CHECK(source.index < parameters_.size());
+      return parameters_[source.index];
+    case sql::ValueSource::Kind::kStepResult: {
+      const std::vector<types::Value>& row = results_.at(source.index)->first_row;
+      return row.empty() ? types::ValueView() : row.at(source.column).view();
+    }
+    default:
+      return source.constant;
+  }
+}
+
+void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) const {
+  statement.set_sql(step.sql);
+  std::string* parameters = statement.mutable_parameters();
+  parameters->clear();
+  for (const sql::ValueSource& source : step.parameters) {
+    types::AppendValue(GetValue(source), parameters);
+  }
+  statement.clear_inputs();
+  session_.FillContext(*statement.mutable_context());
+}
+
+Task<Status> PlanRun::AddInputs(const sql::Step& step, size_t first_index,
+                                rpc::Statement& statement) {
+  for (size_t index = 0; index < step.inputs.size(); ++index) {
+    rpc::RowSet* input = statement.add_inputs();
+    if (index < first_index) continue;
+    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await LoadInput(step.inputs[index]));
+    *input = ConvertToRowSet(std::move(batch));
+    if (statement.ByteSizeLong() > 2 * kMaxShardInputBytes) {
+      co_return MakeError(sqlstate::kProgramLimitExceeded,
+                          "the statement's intermediate results exceed {} bytes",
+                          2 * kMaxShardInputBytes);
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<RowBatch>> PlanRun::LoadInput(const sql::RowSource& source) {
+  if (source.kind == sql::RowSource::Kind::kSystemRelation) {
+    co_return co_await session_.host.ReadSystemRelation(static_cast<uint32_t>(source.index));
+  }
+  RowBatch batch;
+  if (source.kind == sql::RowSource::Kind::kStepResult) {
+    const RowSpool& rows = results_.at(source.index)->rows;
+    if (rows.size_bytes() > kMaxShardInputBytes) {
+      co_return MakeError(sqlstate::kProgramLimitExceeded,
+                          "an intermediate result of {} bytes exceeds the limit of {} bytes",
+                          rows.size_bytes(), kMaxShardInputBytes);
+    }
+    size_t index = 0;
+    CO_ASSIGN_OR_RETURN(batch, co_await rows.ReadBatches(0, &index, kMaxShardInputBytes));
+    if (batch.row_count == 0) batch.column_count = plan_.steps[source.index].column_count;
+  } else if (source.kind == sql::RowSource::Kind::kValues) {
+    batch.column_count = source.column_count;
+    batch.row_count = source.column_count == 0 ? 1 : source.values.size() / source.column_count;
+    for (const sql::ValueSource& value : source.values) {
+      types::AppendValue(GetValue(value), &batch.rows);
+    }
+  } else {
+    batch = {std::string(copy_batch_.rows), copy_batch_.row_count, copy_batch_.column_count};
+  }
+  co_return batch;
+}
+
+Task<Result<const RowSpool*>> PlanRun::SpoolInput(const sql::RowSource& source, RowSpool& buffer) {
+  if (source.kind == sql::RowSource::Kind::kStepResult) co_return &results_.at(source.index)->rows;
+  CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await LoadInput(source));
+  buffer.AppendToPartition(0, batch.view());
+  co_return &buffer;
+}
+
+void PlanRun::CountChangedRows(const sql::Step& step, uint64_t row_count) {
+  if (plan_.counted_step && &step == &plan_.steps[*plan_.counted_step]) {
+    changed_row_count_ += row_count;
+  }
+}
+
+}  // namespace kintsugi::coordinator

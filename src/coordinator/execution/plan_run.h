@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "coordinator/execution/fan_out.h"
+#include "coordinator/execution/row_partitioner.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/execution/row_spool.h"
+#include "coordinator/execution/session_state.h"
+#include "io/task.h"
+#include "sql/plan.h"
+#include "types/value.h"
+
+namespace kintsugi::coordinator {
+
+// One execution of an admitted plan whose table locks are held. Writes join the session's shard
+// transaction, which the caller commits. Outside a transaction block, a last step that is one
+// request and the statement's only write commits by itself instead.
+class PlanRun final : private SchemaGuard {
+ public:
+  // The arguments outlive the run.
+  PlanRun(SessionState& session, const sql::Plan& plan, std::span<const types::Value> parameters)
+      : session_(session), plan_(plan), parameters_(parameters) {}
+
+  // `sink` may be null.
+  Task<Status> RunAllSteps(RowSink* sink);
+
+  // For COPY: runs all that precedes the shard write, and keeps the rows until WriteCopyRows().
+  Task<Status> SpoolCopyRows(RowBatchView batch);
+  // May be called again after the transaction was rolled back.
+  Task<Status> WriteCopyRows();
+
+  // The changed rows of Plan::counted_step.
+  uint64_t changed_row_count() const { return changed_row_count_; }
+  bool has_written() const { return has_written_; }
+  // Whether a routine was called, whose effects a rollback may not undo.
+  bool has_called_routine() const { return has_called_routine_; }
+
+ private:
+  struct StepResult {
+    explicit StepResult(LoopContext& context) : rows(context) {}
+
+    RowSpool rows;
+    std::vector<types::Value> first_row;  // Empty if there is no row.
+  };
+
+  // plan_run.cc.
+  Task<Status> RunLeadingSteps(size_t step_count);
+  Task<Status> RunStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunLocalStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunReferenceWrite(const sql::Step& step, RowSink* sink);
+  Task<Status> RunSequenceStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunRoutineStep(const sql::Step& step, RowSink* sink);
+  types::ValueView GetValue(const sql::ValueSource& source) const;
+  // Sets everything but the inputs.
+  void FillStatement(const sql::Step& step, rpc::Statement& statement) const;
+  // Adds the step's inputs, leaving those before `first_index` empty.
+  Task<Status> AddInputs(const sql::Step& step, size_t first_index, rpc::Statement& statement);
+  Task<Result<RowBatch>> LoadInput(const sql::RowSource& source);
+  // Returns the rows of `source`, which are in `buffer` unless they are an earlier step's result.
+  Task<Result<const RowSpool*>> SpoolInput(const sql::RowSource& source, RowSpool& buffer);
+  void CountChangedRows(const sql::Step& step, uint64_t row_count);
+
+  // plan_run_shards.cc.
+  Task<Status> RunShardStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink);
+  std::vector<ShardTarget> ListTargets(const sql::Step& step, const metadata::Group& group) const;
+  Result<const metadata::Group*> FindGroup(const sql::Step& step);
+  CallOptions MakeCallOptions(const sql::Step& step);
+  uint32_t GetLockTimeoutMs(const sql::Step& step) const;
+  // Returns null if the step's write commits by itself.
+  ShardTransaction* ChooseTransaction(const sql::Step& step, bool is_single_request);
+  Status CheckSchema() override;
+
+  SessionState& session_;
+  const sql::Plan& plan_;
+  const std::span<const types::Value> parameters_;
+  std::vector<std::unique_ptr<StepResult>> results_;  // Of the leading steps.
+
+  RowBatchView copy_batch_;
+  std::unique_ptr<RowPartitioner> copy_rows_;
+
+  uint64_t changed_row_count_ = 0;
+  bool has_written_ = false;
+  bool has_called_routine_ = false;
+};
+
+}  // namespace kintsugi::coordinator

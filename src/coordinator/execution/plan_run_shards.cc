@@ -1,0 +1,205 @@
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "coordinator/execution/plan_run.h"
+#include "types/array.h"
+#include "types/hash.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// A session keeps no larger messages between statements.
+constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
+
+bool TakesLocks(const sql::Step& step) { return step.IsWrite() || step.locks_rows; }
+
+// Whether plans that were compiled against `old_table` are valid for `new_table`.
+bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table) {
+  if (old_table == nullptr || new_table == nullptr) return old_table == new_table;
+  catalog::Table comparable = *old_table;
+  comparable.set_is_unwritten(new_table->is_unwritten());
+  return comparable.SerializeAsString() == new_table->SerializeAsString();
+}
+
+}  // namespace
+
+Task<Status> PlanRun::RunShardStep(const sql::Step& step, RowSink* sink) {
+  const bool has_one_key =
+      step.route == sql::Route::kKeys && step.keys.size() == 1 && !step.keys[0].is_array;
+  if (step.inputs.empty() && (has_one_key || step.route == sql::Route::kPlainShard)) {
+    return RunSingleShardStep(step, sink);
+  }
+  return RunMultiShardStep(step, sink);
+}
+
+Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
+  CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+  ShardCall& call = session_.call;
+  call.Abandon();
+  rpc::Request& request = call.request();
+  request.clear_key_hashes();
+  request.clear_transaction();
+  request.set_begins_transaction(false);
+  request.set_shard_id(group->first_shard_id);
+  if (step.route == sql::Route::kKeys) {
+    const uint64_t hash = types::HashValue(step.key_type.oid, GetValue(step.keys[0].value));
+    request.set_shard_id(group->GetShardId(hash));
+    if (step.touches_only_keys) request.add_key_hashes(hash);
+  }
+  FillStatement(step, *request.mutable_statement());
+
+  ShardTransaction* transaction = nullptr;
+  if (TakesLocks(step)) {
+    request.set_operation(rpc::WRITE);
+    request.set_lock_timeout_ms(GetLockTimeoutMs(step));
+    transaction = ChooseTransaction(step, /*is_single_request=*/true);
+    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->AttachWrite(request));
+  } else {
+    request.set_operation(rpc::READ);
+    request.set_lock_timeout_ms(0);
+    if (session_.shard_transaction != nullptr) session_.shard_transaction->AttachRead(request);
+  }
+
+  call.Start(MakeCallOptions(step));
+  Status status = co_await call.Wait();
+  if (transaction != nullptr) transaction->RecordWrite(call);
+  rpc::Response& response = call.response();
+  while (status.ok()) {
+    if (transaction != nullptr) has_written_ = true;
+    CountChangedRows(step, response.changed_row_count());
+    if (sink != nullptr && response.row_count() > 0) {
+      status = sink->AppendRows({response.rows(), response.row_count(), step.column_count});
+    }
+    if (!status.ok() || !call.has_more_rows()) break;
+    while (status.ok() && sink != nullptr && sink->IsFull()) {
+      status = co_await sink->WaitUntilWritable(&session_.cancellation);
+    }
+    if (!status.ok()) break;
+    call.Continue();
+    status = co_await call.Wait();
+  }
+  call.Abandon();
+  if (response.rows().capacity() > kMaxRetainedMessageBytes) rpc::Response().Swap(&response);
+  if (request.statement().sql().size() + request.statement().parameters().size() >
+      kMaxRetainedMessageBytes) {
+    request.clear_statement();
+  }
+  co_return status;
+}
+
+Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
+  CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+  ShardStatement statement;
+  if (step.route != sql::Route::kPartitionedInput) {
+    statement.targets = ListTargets(step, *group);
+    co_return co_await RunFanOut(step, statement, sink);
+  }
+  RowPartitioner partitioner(session_.context, step, *group);
+  RowSpool buffer(session_.context);
+  CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
+  CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.cancellation));
+  partitioner.FillStatement(statement);
+  // Splitting could hide a row that ON CONFLICT changes twice, so only a large input is split.
+  statement.splits_input = plan_.command == sql::Command::kInsert && step.IsWrite() &&
+                           input->size_bytes() > kMaxShardInputBytes / 16;
+  co_return co_await RunFanOut(step, statement, sink);
+}
+
+Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {
+  if (statement.targets.empty()) co_return Status();
+  FillStatement(step, statement.statement);
+  const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
+  CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
+  statement.column_count = step.column_count;
+  statement.lock_timeout_ms = GetLockTimeoutMs(step);
+  statement.call_options = MakeCallOptions(step);
+
+  ShardClient& client = session_.context.shard_client();
+  if (!TakesLocks(step)) {
+    FanOut fan_out(client, statement, session_.shard_transaction.get(), sink);
+    co_return co_await fan_out.Read();
+  }
+  ShardTransaction* transaction = ChooseTransaction(step, statement.IsSingleRequest());
+  if (transaction != nullptr) has_written_ = true;
+  FanOut fan_out(client, statement, transaction, sink);
+  CO_ASSIGN_OR_RETURN(const uint64_t changed_row_count, co_await fan_out.Write());
+  CountChangedRows(step, changed_row_count);
+  co_return Status();
+}
+
+std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
+                                              const metadata::Group& group) const {
+  std::vector<ShardTarget> targets;
+  if (step.route != sql::Route::kKeys) {
+    targets.resize(group.shard_count);
+    for (uint32_t i = 0; i < group.shard_count; ++i) targets[i].shard_id = group.first_shard_id + i;
+    return targets;
+  }
+  std::vector<uint64_t> hashes;
+  for (const sql::KeySource& key : step.keys) {
+    const types::ValueView value = GetValue(key.value);
+    std::vector<types::ValueView> elements{value};
+    if (key.is_array && !value.is_null()) elements = types::DecodeArray(value).elements;
+    if (elements.empty()) elements.emplace_back();
+    for (const types::ValueView element : elements) {
+      hashes.push_back(types::HashValue(step.key_type.oid, element));
+    }
+  }
+  // Shard ids rise with the hash.
+  std::sort(hashes.begin(), hashes.end());
+  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
+  const bool lists_keys = step.touches_only_keys && hashes.size() <= kMaxLockedKeyCount;
+  for (const uint64_t hash : hashes) {
+    const ShardId shard_id = group.GetShardId(hash);
+    if (targets.empty() || targets.back().shard_id != shard_id) targets.push_back({shard_id});
+    if (lists_keys) targets.back().key_hashes.push_back(hash);
+  }
+  return targets;
+}
+
+Result<const metadata::Group*> PlanRun::FindGroup(const sql::Step& step) {
+  const metadata::Group* group = session_.context.snapshot()->FindGroup(step.colocation_id);
+  if (group != nullptr) return group;
+  RETURN_IF_ERROR(CheckSchema());
+  return MakeError(sqlstate::kInternalError, "co-location group {} has no shards",
+                   step.colocation_id);
+}
+
+CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
+  // The triggers of a write may read reference tables.
+  return {.cancellation = &session_.cancellation,
+          .schema_guard = this,
+          .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
+          .lock_timeout_ms = session_.settings.lock_timeout_ms};
+}
+
+uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
+  return step.fails_if_locked ? 1 : static_cast<uint32_t>(session_.settings.lock_timeout_ms);
+}
+
+ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_single_request) {
+  const bool commits_by_itself = is_single_request && !session_.is_in_transaction &&
+                                 session_.shard_transaction == nullptr &&
+                                 &step == &plan_.steps.back();
+  return commits_by_itself ? nullptr : &session_.GetShardTransaction();
+}
+
+Status PlanRun::CheckSchema() {
+  const metadata::Client& metadata = session_.context.metadata();
+  const catalog::CatalogPtr& catalog = metadata.snapshot()->catalog;
+  if (catalog == session_.published_catalog) return {};
+  // Without the table locks, a change that leaves the definitions alone may be a TRUNCATE.
+  bool is_valid = metadata.session_id() == session_.lock_session_id;
+  for (const sql::TableAccess& access : plan_.tables) {
+    is_valid =
+        is_valid && HaveSameDefinition(session_.published_catalog->FindTable(access.table_id),
+                                       catalog->FindTable(access.table_id));
+  }
+  if (!is_valid) return MakeError(kCatalogChanged, "a table changed during the statement");
+  session_.published_catalog = catalog;
+  return {};
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "io/future.h"
+#include "io/task.h"
+#include "metadata/client.h"
+
+namespace kintsugi::coordinator {
+
+// One event loop's sequence values. It reserves exactly the values that are asked for, those of
+// concurrent statements in one command, so that they are consecutive across sessions as in
+// PostgreSQL. Under sustained demand, or with CACHE above 1, it reserves blocks instead.
+class SequenceCache {
+ public:
+  explicit SequenceCache(metadata::Client& metadata) : metadata_(metadata) {}
+
+  Task<Result<std::vector<int64_t>>> DrawValues(catalog::ObjectId sequence_id, uint64_t value_count,
+                                                Cancellation* cancellation);
+
+ private:
+  struct Demand {
+    Demand(EventLoop& loop, uint64_t count) : value_count(count), finished(loop) {}
+
+    const uint64_t value_count;
+    std::vector<int64_t> values;
+    Status status;
+    Promise<> finished;
+  };
+  struct Entry {
+    metadata::SequenceBlock block;  // The unused values.
+    int64_t block_expiry_us = 0;
+    std::deque<std::shared_ptr<Demand>> demands;
+    bool is_reserving = false;
+
+    // Reservations since `window_start_us`, and the block size that their rate has led to.
+    int64_t window_start_us = 0;
+    uint64_t reservation_count = 0;
+    uint64_t block_size = 1;
+  };
+
+  static void ServeDemands(Entry& entry);
+  Task<> ReserveValues(catalog::ObjectId sequence_id, Entry& entry);
+  void AdaptBlockSize(Entry& entry);
+
+  metadata::Client& metadata_;
+  std::map<catalog::ObjectId, Entry> entries_;
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,44 @@
+#include "coordinator/execution/session_state.h"
+
+#include "coordinator/execution/sequence_cache.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+
+SessionState::SessionState(LoopContext& loop_context, StatementHost& statement_host)
+    : context(loop_context),
+      host(statement_host),
+      schema_transaction(loop_context.schema_service()),
+      call(loop_context.shard_client()) {}
+
+ShardTransaction& SessionState::GetShardTransaction() {
+  if (shard_transaction == nullptr) {
+    shard_transaction = std::make_unique<ShardTransaction>(
+        context.shard_client(), context.background_tasks(), transaction_start_time_us);
+  }
+  return *shard_transaction;
+}
+
+void SessionState::FillContext(rpc::StatementContext& statement_context) const {
+  statement_context.set_transaction_timestamp_us(
+      types::ConvertUnixToTimestamp(transaction_start_time_us));
+  statement_context.set_statement_timestamp_us(
+      types::ConvertUnixToTimestamp(statement_start_time_us));
+  if (statement_context.time_zone() != settings.time_zone) {
+    statement_context.set_time_zone(settings.time_zone);
+  }
+  statement_context.set_random_seed(context.loop().GetRandom());
+}
+
+Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::ObjectId sequence_id,
+                                                                    uint64_t value_count) {
+  Result<std::vector<int64_t>> values =
+      co_await context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
+  if (values.ok() && !values->empty()) {
+    current_sequence_values[sequence_id] = values->back();
+    last_sequence_id = sequence_id;
+  }
+  co_return values;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/executor.h"
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/shard_transaction.h"
+#include "coordinator/execution/statement_host.h"
+#include "coordinator/schema/schema_transaction.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// The part of an Executor that its plans use.
+struct SessionState {
+  SessionState(LoopContext& loop_context, StatementHost& statement_host);
+
+  // Begins the transaction on shards if necessary.
+  ShardTransaction& GetShardTransaction();
+  // Draws a new random seed.
+  void FillContext(rpc::StatementContext& statement_context) const;
+  // Records the last value for currval and lastval.
+  Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
+                                                        uint64_t value_count);
+
+  LoopContext& context;
+  StatementHost& host;
+  ExecutionSettings settings;
+  Cancellation cancellation;
+
+  bool is_in_transaction = false;
+  // Since the Unix epoch.
+  int64_t transaction_start_time_us = 0;
+  int64_t statement_start_time_us = 0;
+  SchemaTransaction schema_transaction;
+  std::unique_ptr<ShardTransaction> shard_transaction;  // Null before the first write.
+  // The metadata session under which the transaction took its table locks.
+  metadata::SessionId lock_session_id = 0;
+  // A published catalog under which the running plan is valid.
+  catalog::CatalogPtr published_catalog;
+
+  std::map<catalog::ObjectId, int64_t> current_sequence_values;
+  catalog::ObjectId last_sequence_id = 0;
+
+  // For single-shard steps, which thus reuse the buffers of its messages.
+  ShardCall call;
+};
+
+}  // namespace kintsugi::coordinator

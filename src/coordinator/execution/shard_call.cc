@@ -1,0 +1,33 @@
+#include "coordinator/execution/shard_call.h"
+
+#include "coordinator/execution/shard_client.h"
+
+namespace kintsugi::coordinator {
+
+ShardCall::ShardCall(ShardClient& client, CallListener* listener)
+    : client_(client), listener_(listener), grace_timer_(client.loop()) {}
+
+void ShardCall::Start(const CallOptions& options) {
+  Abandon();
+  options_ = options;
+  status_ = Status();
+  cancellation_reason_ = Status();
+  may_be_applied_ = false;
+  min_schema_version_ = 0;
+  unavailable_since_us_ = 0;
+  is_paused_ = false;
+  delivered_rows_.reset();
+  request_.set_is_cancelled(false);
+  client_.StartCall(*this);
+}
+
+void ShardCall::Continue() { client_.ContinueCall(*this); }
+
+void ShardCall::Abandon() {
+  waiter_ = nullptr;
+  if (state_ != State::kIdle || ready_position_ != 0) client_.AbandonCall(*this);
+}
+
+void ShardCall::OnCancelled(const Status& reason) { client_.CancelCall(*this, reason); }
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <coroutine>
+#include <cstdint>
+#include <memory>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/delivered_rows.h"
+#include "io/event_loop.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+class ShardCall;
+class ShardClient;
+class WorkerConnection;
+
+// How long a cancelled write waits to learn its outcome. It covers one failover.
+inline constexpr int64_t kCancellationGraceUs = 800 * kMicrosecondsPerMillisecond;
+
+// Decides whether a compiled statement may be sent under the loop's current schema version.
+class SchemaGuard {
+ public:
+  virtual Status CheckSchema() = 0;
+
+ protected:
+  ~SchemaGuard() = default;
+};
+
+// The pointers may be null, and must otherwise outlive the call.
+struct CallOptions {
+  Cancellation* cancellation = nullptr;
+  // Without a guard, the statement is valid under every schema version.
+  SchemaGuard* schema_guard = nullptr;
+  // False if neither the statement nor its triggers read a reference table.
+  bool reads_reference_tables = true;
+  // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
+  int64_t lock_timeout_ms = 0;
+};
+
+// Is told when a call has a response or has failed.
+class CallListener {
+ public:
+  virtual void OnCallReady(ShardCall& call) = 0;
+
+ protected:
+  ~CallListener() = default;
+};
+
+// One request to one shard, sent again as data.proto allows until it has a definite outcome. It can
+// be started again once it has finished, which reuses its buffers. Destruction abandons it.
+class ShardCall final : private Cancellation::Observer {
+ public:
+  class [[nodiscard]] Awaiter {
+   public:
+    explicit Awaiter(ShardCall& call) : call_(call) {}
+    Awaiter(const Awaiter&) = delete;
+    // A coroutine that is destroyed while it waits abandons the request.
+    ~Awaiter() {
+      if (call_.waiter_) call_.Abandon();
+    }
+
+    bool await_ready() const { return false; }
+    void await_suspend(std::coroutine_handle<> waiter) { call_.waiter_ = waiter; }
+    const Status& await_resume() const { return call_.status_; }
+
+   private:
+    ShardCall& call_;
+  };
+
+  // Without a `listener`, Start() and Continue() must be followed at once by `co_await Wait()`.
+  explicit ShardCall(ShardClient& client, CallListener* listener = nullptr);
+  ShardCall(const ShardCall&) = delete;
+  ShardCall& operator=(const ShardCall&) = delete;
+  ~ShardCall() { Abandon(); }
+
+  // The ShardClient sets sequence, epoch, schema_version, reference_version and is_cancelled.
+  rpc::Request& request() { return request_; }
+  void Start(const CallOptions& options);
+  // Asks for the next part of a READ. Requires has_more_rows().
+  void Continue();
+  Awaiter Wait() { return Awaiter(*this); }
+  // Stops the request, whose outcome stays unknown. Has no effect on a finished call.
+  void Abandon();
+
+  // These are valid once the call is ready.
+  const Status& status() const { return status_; }
+  rpc::Response& response() { return response_; }
+  bool has_more_rows() const { return status_.ok() && response_.is_partial(); }
+  // After a failure: whether the request may have been applied, or may still be.
+  bool may_be_applied() const { return may_be_applied_; }
+
+ private:
+  friend class ShardClient;
+
+  enum class State {
+    kIdle,
+    kUnsent,    // Between attempts.
+    kParked,    // Waits for a reachable leader or for newer metadata.
+    kInFlight,  // On `connection_`.
+  };
+
+  void OnCancelled(const Status& reason) override;
+
+  bool IsExactlyOnce() const {
+    return request_.operation() == rpc::COMMIT ||
+           (request_.operation() == rpc::WRITE && !request_.has_transaction());
+  }
+  bool IsTransactionalWrite() const {
+    return request_.operation() == rpc::WRITE && request_.has_transaction();
+  }
+  bool IsReadOnly() const {
+    return request_.operation() == rpc::READ || request_.operation() == rpc::VERIFY;
+  }
+  bool HasStatement() const {
+    return request_.operation() == rpc::READ || request_.operation() == rpc::WRITE;
+  }
+  // Whether the request depends on transaction state that ends with its connection and its leader.
+  bool IsBoundToConnection() const {
+    return request_.has_transaction() && !request_.begins_transaction() &&
+           (HasStatement() || request_.operation() == rpc::ROLLBACK_TO);
+  }
+
+  ShardClient& client_;
+  CallListener* const listener_;
+  std::coroutine_handle<> waiter_;
+  CallOptions options_;
+  rpc::Request request_;
+  rpc::Response response_;
+  Status status_;
+
+  State state_ = State::kIdle;
+  WorkerConnection* connection_ = nullptr;
+  Epoch leader_epoch_ = 0;  // Under which the attempt in flight was sent.
+  // An earlier attempt may have been applied. Its sequence and schema version must then be kept.
+  bool may_be_applied_ = false;
+  uint64_t min_schema_version_ = 0;
+  int64_t unavailable_since_us_ = 0;  // Zero while the shard's leader responds.
+
+  // The 1-based index in the client's ready queue, or zero.
+  size_t ready_position_ = 0;
+  // The owner holds a partial response, and has not called Continue() yet.
+  bool is_paused_ = false;
+  Status deferred_status_;  // Of a call that failed while it was paused.
+  std::unique_ptr<DeliveredRows> delivered_rows_;
+
+  Status cancellation_reason_;
+  Timer grace_timer_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,374 @@
+#include "coordinator/execution/shard_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int kSessionIdShift = 40;
+// A batch of this size is sent without waiting for the end of the loop iteration.
+constexpr size_t kMaxBatchSizeBytes = 256 << 10;
+
+Status ConvertError(const rpc::ErrorDetails& details) {
+  return Error{.sqlstate = details.sqlstate(),
+               .message = details.message(),
+               .detail = details.detail(),
+               .hint = details.hint(),
+               .table_name = details.table_name(),
+               .column_name = details.column_name(),
+               .constraint_name = details.constraint_name()};
+}
+
+}  // namespace
+
+ShardClient::ShardClient(EventLoop& loop, ClusterView& cluster, rpc::Credentials credentials,
+                         int64_t unavailable_timeout_ms)
+    : loop_(loop),
+      cluster_(cluster),
+      credentials_(std::move(credentials)),
+      unavailable_timeout_us_(unavailable_timeout_ms * kMicrosecondsPerMillisecond),
+      tick_timer_(loop),
+      request_count_(loop.metrics().AddCounter("kintsugi_shard_requests_total",
+                                               "Requests to shards, without retries.")),
+      retry_count_(loop.metrics().AddCounter(
+          "kintsugi_shard_request_retries_total",
+          "Attempts that met a lost connection, a change of leader or a full queue.")),
+      suspicion_count_(loop.metrics().AddCounter("kintsugi_worker_suspicions_total",
+                                                 "Reports of a silent or disconnected worker.")) {}
+
+ShardClient::~ShardClient() = default;
+
+void ShardClient::SetSession(uint32_t origin, uint64_t session_id) {
+  origin_ = origin;
+  next_sequence_ = std::max(next_sequence_, (session_id << kSessionIdShift) + 1);
+}
+
+rpc::TransactionId ShardClient::MakeTransactionId(int64_t start_time_us) {
+  rpc::TransactionId id;
+  id.set_origin(origin_);
+  id.set_sequence(next_sequence_++);
+  id.set_start_time_us(start_time_us);
+  return id;
+}
+
+void ShardClient::OnClusterChanged() {
+  for (const std::unique_ptr<WorkerConnection>& connection : connections_) {
+    if (connection == nullptr ||
+        connection->incarnation() == cluster_.GetIncarnation(connection->node_id())) {
+      continue;
+    }
+    if (connection->is_open()) {
+      CloseConnection(*connection, MakeError(sqlstate::kConnectionFailure, "the worker restarted"));
+    }
+    connection->ResetBackoff();
+  }
+  const std::vector<ShardCall*> moved_calls = ListCallsInFlight([this](const ShardCall& call) {
+    const std::optional<ShardLocation> location = cluster_.LocateShard(call.request_.shard_id());
+    return !location || location->leader_epoch != call.leader_epoch_;
+  });
+  for (ShardCall* call : moved_calls) {
+    KINTSUGI_PROBE("coordinator.call_moved_to_new_leader");
+    if (call->IsReadOnly()) SendCancellation(*call);
+    call->may_be_applied_ = true;
+    RetryLostAttempt(*call, /*is_delayed=*/false);
+  }
+  DispatchParkedCalls();
+}
+
+void ShardClient::StartCall(ShardCall& call) {
+  KINTSUGI_CHECK(next_sequence_ != 0);
+  request_count_.Add();
+  call.state_ = ShardCall::State::kUnsent;
+  call.request_.set_sequence(next_sequence_++);
+  if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.request_.sequence());
+  if (Cancellation* cancellation = call.options_.cancellation; cancellation != nullptr) {
+    if (cancellation->is_cancelled()) return FinishCall(call, cancellation->reason());
+    cancellation->AddObserver(&call);
+  }
+  if (!is_ticking_) StartTicking();
+  DispatchCall(call);
+}
+
+void ShardClient::ContinueCall(ShardCall& call) {
+  KINTSUGI_CHECK(call.is_paused_);
+  call.is_paused_ = false;
+  switch (call.state_) {
+    case ShardCall::State::kInFlight: {
+      rpc::RequestReference& reference = *GetControlFields(*call.connection_).add_continuations();
+      reference.set_shard_id(call.request_.shard_id());
+      reference.set_sequence(call.request_.sequence());
+      break;
+    }
+    case ShardCall::State::kUnsent:
+      if (!is_ticking_) StartTicking();
+      DispatchCall(call);
+      break;
+    default:
+      FinishCall(call, std::exchange(call.deferred_status_, Status()));
+  }
+}
+
+void ShardClient::CancelCall(ShardCall& call, const Status& reason) {
+  const bool is_in_flight = call.state_ == ShardCall::State::kInFlight;
+  if (call.IsReadOnly() || (!is_in_flight && !call.may_be_applied_)) {
+    return InterruptCall(call, reason);
+  }
+  call.cancellation_reason_ = reason;
+  if (call.request_.operation() == rpc::WRITE) {
+    call.request_.set_is_cancelled(true);
+    if (is_in_flight) SendCancellation(call);
+  }
+  call.grace_timer_.Start(kCancellationGraceUs,
+                          [this, &call] { InterruptCall(call, call.cancellation_reason_); });
+}
+
+void ShardClient::AbandonCall(ShardCall& call) {
+  if (call.state_ == ShardCall::State::kInFlight) SendCancellation(call);
+  ReleaseCall(call);
+  if (call.ready_position_ != 0) ready_calls_[std::exchange(call.ready_position_, 0) - 1] = nullptr;
+}
+
+void ShardClient::DispatchCall(ShardCall& call) {
+  rpc::Request& request = call.request_;
+  const std::optional<ShardLocation> location = cluster_.LocateShard(request.shard_id());
+  if (!location) {
+    SchemaGuard* guard = call.options_.schema_guard;
+    const Status status = guard == nullptr ? Status() : guard->CheckSchema();
+    return InterruptCall(call, status.ok() ? MakeError(sqlstate::kSerializationFailure,
+                                                       "shard {} was dropped", request.shard_id())
+                                           : status);
+  }
+  if (location->is_distrusted) {
+    return InterruptCall(
+        call, Error{.sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
+                    .message = fmt::format("the only active placement of shard {} is on a worker "
+                                           "that returned with an old or empty disk",
+                                           request.shard_id()),
+                    .hint = "Restore the disk, or have an operator accept the loss."});
+  }
+  if (location->schema_version < call.min_schema_version_) return ParkCall(call);
+  WorkerConnection* connection = OpenConnection(location->leader_node_id);
+  if (connection == nullptr) return ParkCall(call);
+  if (Status status = StampVersions(call, *location); !status.ok()) {
+    return InterruptCall(call, status);
+  }
+
+  call.state_ = ShardCall::State::kInFlight;
+  call.connection_ = connection;
+  call.leader_epoch_ = location->leader_epoch;
+  ++connection->request_count;
+  calls_in_flight_.emplace(request.sequence(), &call);
+  if (call.IsTransactionalWrite()) {
+    transactional_writes_.emplace(request.transaction().sequence(), request.sequence());
+  }
+  connection->AppendRequest(request);
+  if (connection->batch_size_bytes() >= kMaxBatchSizeBytes) {
+    SendBatch(*connection);
+  } else {
+    ScheduleFlush(*connection);
+  }
+}
+
+Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location) {
+  rpc::Request& request = call.request_;
+  request.set_epoch(location.epoch);
+  if (call.may_be_applied_ && call.IsExactlyOnce()) return {};
+  if (call.HasStatement() && call.options_.schema_guard != nullptr) {
+    RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
+  }
+  request.set_schema_version(location.schema_version);
+  const bool reads_reference_tables = call.HasStatement() && call.options_.reads_reference_tables;
+  request.set_reference_version(reads_reference_tables ? cluster_.GetReferenceVersion() : 0);
+  return {};
+}
+
+void ShardClient::ParkCall(ShardCall& call) {
+  if (ExpireCall(call)) return;
+  call.state_ = ShardCall::State::kParked;
+  parked_calls_.emplace(call.request_.sequence(), &call);
+}
+
+bool ShardClient::ExpireCall(ShardCall& call) {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  if (call.unavailable_since_us_ == 0) call.unavailable_since_us_ = now_us;
+  const int64_t elapsed_us = now_us - call.unavailable_since_us_;
+  const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
+  if (elapsed_us >= unavailable_timeout_us_) {
+    InterruptCall(call, MakeError(sqlstate::kSerializationFailure,
+                                  "shard {} has had no reachable leader for {} ms",
+                                  call.request_.shard_id(), elapsed_us / 1000));
+  } else if (lock_timeout_us > 0 && call.request_.operation() == rpc::WRITE &&
+             elapsed_us >= lock_timeout_us + kCancellationGraceUs) {
+    InterruptCall(
+        call, MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout"));
+  }
+  return call.state_ == ShardCall::State::kIdle;
+}
+
+void ShardClient::RetryLostAttempt(ShardCall& call, bool is_delayed) {
+  if (!call.IsBoundToConnection()) return ResendCall(call, is_delayed);
+  KINTSUGI_PROBE("coordinator.transaction_lost_leader");
+  WithdrawCall(call);
+  FinishCall(call, MakeError(sqlstate::kSerializationFailure,
+                             "the transaction lost its connection to the leader of shard {}",
+                             call.request_.shard_id()));
+}
+
+void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
+  retry_count_.Add();
+  WithdrawCall(call);
+  if (!call.cancellation_reason_.ok() && !call.may_be_applied_) {
+    return FinishCall(call, call.cancellation_reason_);
+  }
+  if (!call.IsExactlyOnce()) call.request_.set_sequence(next_sequence_++);
+  if (call.delivered_rows_ != nullptr) call.delivered_rows_->BeginAttempt();
+  if (call.is_paused_) return;  // ContinueCall() dispatches it.
+  if (is_delayed) {
+    ParkCall(call);
+  } else {
+    DispatchCall(call);
+  }
+}
+
+void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
+  switch (response.outcome()) {
+    case rpc::OK:
+      return HandleRows(call, response);
+    case rpc::FAILED: {
+      call.may_be_applied_ = false;
+      const bool is_cancelled = !call.cancellation_reason_.ok() &&
+                                response.error().sqlstate() == sqlstate::kQueryCanceled;
+      return FinishCall(call,
+                        is_cancelled ? call.cancellation_reason_ : ConvertError(response.error()));
+    }
+    case rpc::STALE_SCHEMA:
+      KINTSUGI_PROBE("coordinator.stale_schema");
+      call.may_be_applied_ = false;
+      call.min_schema_version_ = call.request_.schema_version() + 1;
+      return ResendCall(call, /*is_delayed=*/false);
+    case rpc::BUSY:
+      return ResendCall(call, /*is_delayed=*/true);
+    default: {
+      KINTSUGI_PROBE("coordinator.wrong_leader");
+      const std::optional<ShardLocation> location = cluster_.LocateShard(call.request_.shard_id());
+      call.may_be_applied_ = true;
+      return RetryLostAttempt(call, location && location->epoch == call.request_.epoch());
+    }
+  }
+}
+
+void ShardClient::HandleRows(ShardCall& call, rpc::Response& response) {
+  if (response.is_partial() && call.delivered_rows_ == nullptr) {
+    call.delivered_rows_ = std::make_unique<DeliveredRows>();
+  }
+  if (call.is_paused_) {
+    return InterruptCall(call, MakeError(sqlstate::kProtocolViolation,
+                                         "shard {} sent a response without a continuation",
+                                         call.request_.shard_id()));
+  }
+  if (call.delivered_rows_ != nullptr) {
+    if (Status status = call.delivered_rows_->FilterResponse(response); !status.ok()) {
+      return InterruptCall(call, status);
+    }
+  }
+  call.response_.Swap(&response);
+  if (!call.response_.is_partial()) return FinishCall(call, Status());
+  call.unavailable_since_us_ = 0;
+  EnqueueReadyCall(call);
+  call.is_paused_ = true;
+}
+
+void ShardClient::InterruptCall(ShardCall& call, const Status& reason) {
+  if (call.state_ == ShardCall::State::kInFlight) {
+    call.may_be_applied_ = true;
+    SendCancellation(call);
+  }
+  if (!call.may_be_applied_ || !call.IsExactlyOnce()) return FinishCall(call, reason);
+  KINTSUGI_PROBE("coordinator.outcome_unknown");
+  FinishCall(call, Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
+                         .message = fmt::format("the outcome of a write to shard {} is unknown",
+                                                call.request_.shard_id()),
+                         .detail = reason.error().message});
+}
+
+void ShardClient::FinishCall(ShardCall& call, Status status) {
+  ReleaseCall(call);
+  if (call.is_paused_) {
+    call.deferred_status_ = std::move(status);  // The owner is still using the last response.
+    return;
+  }
+  call.status_ = std::move(status);
+  EnqueueReadyCall(call);
+}
+
+void ShardClient::WithdrawCall(ShardCall& call) {
+  const uint64_t sequence = call.request_.sequence();
+  if (call.state_ == ShardCall::State::kInFlight) {
+    calls_in_flight_.erase(sequence);
+    --std::exchange(call.connection_, nullptr)->request_count;
+    if (call.IsTransactionalWrite()) {
+      transactional_writes_.erase({call.request_.transaction().sequence(), sequence});
+    }
+  } else if (call.state_ == ShardCall::State::kParked) {
+    parked_calls_.erase(sequence);
+  }
+  call.state_ = ShardCall::State::kUnsent;
+}
+
+void ShardClient::ReleaseCall(ShardCall& call) {
+  if (call.state_ == ShardCall::State::kIdle) return;
+  WithdrawCall(call);
+  call.state_ = ShardCall::State::kIdle;
+  if (call.IsExactlyOnce()) exactly_once_sequences_.erase(call.request_.sequence());
+  if (call.options_.cancellation != nullptr) call.options_.cancellation->RemoveObserver(&call);
+  call.grace_timer_.Cancel();
+}
+
+void ShardClient::EnqueueReadyCall(ShardCall& call) {
+  ready_calls_.push_back(&call);
+  call.ready_position_ = ready_calls_.size();
+  if (!is_notifying_) ScheduleDeferredWork();
+}
+
+void ShardClient::NotifyReadyCalls() {
+  is_notifying_ = true;
+  // The queue may grow during the loop.
+  for (size_t index = 0; index < ready_calls_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    ShardCall* call = ready_calls_[index];
+    if (call == nullptr) continue;
+    call->ready_position_ = 0;
+    if (call->listener_ != nullptr) {
+      call->listener_->OnCallReady(*call);
+    } else {
+      KINTSUGI_CHECK(call->waiter_);
+      std::exchange(call->waiter_, nullptr).resume();
+    }
+  }
+  ready_calls_.clear();
+  is_notifying_ = false;
+}
+
+void ShardClient::DispatchParkedCalls() {
+  const absl::btree_map<uint64_t, ShardCall*> calls = std::exchange(parked_calls_, {});
+  for (const auto& entry : calls) {
+    entry.second->state_ = ShardCall::State::kUnsent;
+    DispatchCall(*entry.second);
+  }
+}
+
+std::vector<ShardCall*> ShardClient::ListCallsInFlight(
+    Function<bool(const ShardCall&)> predicate) const {
+  std::vector<ShardCall*> calls;
+  for (const auto& entry : calls_in_flight_) {
+    if (predicate(*entry.second)) calls.push_back(entry.second);
+  }
+  std::sort(calls.begin(), calls.end(), [](const ShardCall* left, const ShardCall* right) {
+    return left->request_.sequence() < right->request_.sequence();
+  });
+  return calls;
+}
+
+}  // namespace kintsugi::coordinator

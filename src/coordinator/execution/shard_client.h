@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/function.h"
+#include "common/ids.h"
+#include "common/metrics.h"
+#include "coordinator/execution/cluster_view.h"
+#include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/worker_connection.h"
+#include "io/event_loop.h"
+#include "rpc/channel.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// One event loop's side of data.proto. It routes each ShardCall to its shard's leader, sends one
+// batch per worker and loop iteration, moves calls when leaders change, reports silent workers to
+// their peers and relays deadlock probes. It outlives its calls.
+class ShardClient {
+ public:
+  // A call fails once its shard has had no reachable leader for `unavailable_timeout_ms`.
+  ShardClient(EventLoop& loop, ClusterView& cluster, rpc::Credentials credentials,
+              int64_t unavailable_timeout_ms);
+  ~ShardClient();
+
+  EventLoop& loop() const { return loop_; }
+
+  // Must precede the first call, and follow every change of the coordinator's session.
+  void SetSession(uint32_t origin, uint64_t session_id);
+  // Must follow every change of the ClusterView.
+  void OnClusterChanged();
+
+  rpc::TransactionId MakeTransactionId(int64_t start_time_us);
+  // Best effort.
+  void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction);
+
+ private:
+  friend class ShardCall;
+
+  // The life of a call: shard_client.cc.
+  void StartCall(ShardCall& call);
+  void ContinueCall(ShardCall& call);
+  void CancelCall(ShardCall& call, const Status& reason);
+  void AbandonCall(ShardCall& call);
+  void DispatchCall(ShardCall& call);
+  Status StampVersions(ShardCall& call, const ShardLocation& location);
+  void ParkCall(ShardCall& call);
+  // Fails the call and returns true if its shard has been unavailable for too long.
+  bool ExpireCall(ShardCall& call);
+  // For an attempt that will get no definite response.
+  void RetryLostAttempt(ShardCall& call, bool is_delayed);
+  // A delayed call is sent at the next tick or change of the metadata.
+  void ResendCall(ShardCall& call, bool is_delayed);
+  void HandleResponse(ShardCall& call, rpc::Response& response);
+  void HandleRows(ShardCall& call, rpc::Response& response);
+  // Fails the call without a definite response.
+  void InterruptCall(ShardCall& call, const Status& reason);
+  void FinishCall(ShardCall& call, Status status);
+  void WithdrawCall(ShardCall& call);
+  void ReleaseCall(ShardCall& call);
+  void EnqueueReadyCall(ShardCall& call);
+  void NotifyReadyCalls();
+  void DispatchParkedCalls();
+  // In sequence order.
+  std::vector<ShardCall*> ListCallsInFlight(Function<bool(const ShardCall&)> predicate) const;
+
+  // Connections: shard_client_connections.cc.
+  // Returns null while the worker is unknown or its connection is backing off.
+  WorkerConnection* OpenConnection(NodeId node_id);
+  void CloseConnection(WorkerConnection& connection, const Status& reason);
+  rpc::RequestBatch& GetControlFields(WorkerConnection& connection);
+  void SendCancellation(const ShardCall& call);
+  void ScheduleFlush(WorkerConnection& connection);
+  void ScheduleDeferredWork();
+  void SendBatch(WorkerConnection& connection);
+  void HandleBatch(WorkerConnection& connection, std::string_view message);
+  void HandleDeadlockMessages(const rpc::ResponseBatch& batch);
+  void ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls);
+  void CheckSilence(WorkerConnection& connection);
+  void StartTicking();
+  void Tick();
+
+  EventLoop& loop_;
+  ClusterView& cluster_;
+  const rpc::Credentials credentials_;
+  const int64_t unavailable_timeout_us_;
+  uint32_t origin_ = 0;
+  uint64_t next_sequence_ = 0;
+
+  std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
+  std::vector<WorkerConnection*> connections_to_flush_;
+  rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
+
+  // The keys of these two are Request.sequence.
+  absl::flat_hash_map<uint64_t, ShardCall*> calls_in_flight_;
+  absl::btree_map<uint64_t, ShardCall*> parked_calls_;
+  // Transactional WRITEs in flight, as (transaction's sequence, request's sequence).
+  absl::btree_set<std::pair<uint64_t, uint64_t>> transactional_writes_;
+  // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
+  absl::btree_set<uint64_t> exactly_once_sequences_;
+  std::vector<ShardCall*> ready_calls_;  // Null for a call that was abandoned.
+
+  bool is_deferred_work_scheduled_ = false;
+  bool is_notifying_ = false;
+  bool is_ticking_ = false;
+  Timer tick_timer_;
+
+  Metric& request_count_;
+  Metric& retry_count_;
+  Metric& suspicion_count_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::coordinator

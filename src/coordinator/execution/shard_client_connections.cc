@@ -1,0 +1,204 @@
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "coordinator/execution/shard_client.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
+// Thresholds on the consecutive silent ticks of a worker that has requests in flight.
+constexpr int kPingTickCount = 2;
+constexpr int kSuspicionTickCount = 5;
+constexpr int kSuspicionIntervalTickCount = 10;
+// A new connection replaces one whose retransmissions are backing off after a partition.
+constexpr int kReconnectTickCount = 500;
+
+constexpr size_t kMaxRetainedBatchBytes = 128 << 10;
+
+}  // namespace
+
+WorkerConnection* ShardClient::OpenConnection(NodeId node_id) {
+  if (node_id >= connections_.size()) connections_.resize(node_id + 1);
+  if (connections_[node_id] == nullptr) {
+    connections_[node_id] = std::make_unique<WorkerConnection>(node_id);
+  }
+  WorkerConnection* connection = connections_[node_id].get();
+  if (connection->is_open()) return connection;
+  if (!connection->CanOpen(loop_.GetMonotonicTimeUs())) return nullptr;
+  const std::optional<WorkerEndpoint> endpoint = cluster_.FindWorker(node_id);
+  if (!endpoint) return nullptr;
+
+  rpc::Channel::Handlers handlers;
+  handlers.on_message = [this, connection](std::string_view message, std::string_view) {
+    HandleBatch(*connection, message);
+  };
+  handlers.on_close = [this, connection](const Status& reason) {
+    CloseConnection(*connection, reason);
+  };
+  connection->Open(loop_, credentials_, *endpoint, next_sequence_++, std::move(handlers));
+  return connection;
+}
+
+void ShardClient::CloseConnection(WorkerConnection& connection, const Status& reason) {
+  const bool was_reachable = connection.has_completed_handshake();
+  if (was_reachable) {
+    LOG_INFO("worker connection closed", "node_id", connection.node_id(), "request_count",
+             connection.request_count, "reason", reason.ToString());
+  }
+  const std::vector<ShardCall*> calls = ListCallsInFlight(
+      [&connection](const ShardCall& call) { return call.connection_ == &connection; });
+  connection.Close(loop_.GetMonotonicTimeUs());
+  ReportSuspect(connection.node_id(), calls);
+  for (ShardCall* call : calls) {
+    if (was_reachable) call->may_be_applied_ = true;
+    RetryLostAttempt(*call, /*is_delayed=*/true);
+  }
+}
+
+rpc::RequestBatch& ShardClient::GetControlFields(WorkerConnection& connection) {
+  ScheduleFlush(connection);
+  return connection.control_fields();
+}
+
+void ShardClient::SendCancellation(const ShardCall& call) {
+  if (!call.HasStatement()) return;
+  rpc::RequestReference& reference = *GetControlFields(*call.connection_).add_cancellations();
+  reference.set_shard_id(call.request_.shard_id());
+  reference.set_sequence(call.request_.sequence());
+}
+
+void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction) {
+  const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
+  WorkerConnection* connection = location ? OpenConnection(location->leader_node_id) : nullptr;
+  if (connection == nullptr) return;
+  rpc::TransactionReference& reference = *GetControlFields(*connection).add_keep_alives();
+  reference.set_shard_id(shard_id);
+  *reference.mutable_transaction() = transaction;
+}
+
+void ShardClient::ScheduleFlush(WorkerConnection& connection) {
+  if (connection.is_flush_scheduled) return;
+  connection.is_flush_scheduled = true;
+  connections_to_flush_.push_back(&connection);
+  ScheduleDeferredWork();
+}
+
+void ShardClient::ScheduleDeferredWork() {
+  if (is_deferred_work_scheduled_) return;
+  is_deferred_work_scheduled_ = true;
+  loop_.Defer(lifetime_.Guard([this] {
+    NotifyReadyCalls();
+    is_deferred_work_scheduled_ = false;
+    for (WorkerConnection* connection : connections_to_flush_) {
+      connection->is_flush_scheduled = false;
+      if (connection->is_open()) SendBatch(*connection);
+    }
+    connections_to_flush_.clear();
+  }));
+}
+
+void ShardClient::SendBatch(WorkerConnection& connection) {
+  connection.SendBatch(
+      origin_, exactly_once_sequences_.empty() ? next_sequence_ : *exactly_once_sequences_.begin());
+}
+
+void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view message) {
+  if (!rpc::ParseMessage(message, response_batch_)) {
+    return CloseConnection(connection,
+                           MakeError(sqlstate::kProtocolViolation, "malformed ResponseBatch"));
+  }
+  cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
+                                 response_batch_.durable_position());
+  for (rpc::Response& response : *response_batch_.mutable_responses()) {
+    const auto entry = calls_in_flight_.find(response.sequence());
+    if (entry != calls_in_flight_.end() && entry->second->connection_ == &connection) {
+      HandleResponse(*entry->second, response);
+    }
+  }
+  HandleDeadlockMessages(response_batch_);
+  if (message.size() > kMaxRetainedBatchBytes) rpc::ResponseBatch().Swap(&response_batch_);
+}
+
+void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
+  const auto list_writes = [this](const rpc::TransactionId& transaction) {
+    std::vector<ShardCall*> calls;
+    if (transaction.origin() != origin_) return calls;
+    for (auto entry = transactional_writes_.lower_bound({transaction.sequence(), 0});
+         entry != transactional_writes_.end() && entry->first == transaction.sequence(); ++entry) {
+      calls.push_back(calls_in_flight_.at(entry->second));
+    }
+    return calls;
+  };
+  for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
+    for (const ShardCall* call : list_writes(probe.target())) {
+      rpc::DeadlockProbe& relayed = *GetControlFields(*call->connection_).add_deadlock_probes();
+      relayed = probe;
+      relayed.set_shard_id(call->request_.shard_id());
+    }
+  }
+  for (const rpc::TransactionId& victim : batch.deadlock_victims()) {
+    for (ShardCall* call : list_writes(victim)) {
+      KINTSUGI_PROBE("coordinator.deadlock_victim");
+      InterruptCall(*call, MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
+    }
+  }
+}
+
+void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls) {
+  std::set<NodeId> follower_ids;
+  for (const ShardCall* call : calls) {
+    const std::optional<ShardLocation> location = cluster_.LocateShard(call->request_.shard_id());
+    if (location && location->leader_node_id == node_id && location->follower_node_id != 0) {
+      follower_ids.insert(location->follower_node_id);
+    }
+  }
+  if (!follower_ids.empty()) suspicion_count_.Add();
+  for (const NodeId follower_id : follower_ids) {
+    WorkerConnection* connection = OpenConnection(follower_id);
+    if (connection != nullptr) GetControlFields(*connection).add_suspected_node_ids(node_id);
+  }
+}
+
+void ShardClient::CheckSilence(WorkerConnection& connection) {
+  const int tick_count = connection.CountSilentTick();
+  if (tick_count == kPingTickCount) GetControlFields(connection).set_is_ping(true);
+  if (tick_count >= kReconnectTickCount) {
+    return CloseConnection(connection,
+                           MakeError(sqlstate::kConnectionFailure, "no response for {} ms",
+                                     tick_count * kTickIntervalUs / kMicrosecondsPerMillisecond));
+  }
+  if (tick_count % kSuspicionIntervalTickCount != kSuspicionTickCount) return;
+  const std::vector<ShardCall*> calls = ListCallsInFlight(
+      [&connection](const ShardCall& call) { return call.connection_ == &connection; });
+  ReportSuspect(connection.node_id(), calls);
+  const bool has_completed_handshake = connection.has_completed_handshake();
+  for (ShardCall* call : calls) {
+    // An earlier silence of a live connection, such as one during a long lock wait, has ended.
+    if (tick_count == kSuspicionTickCount && has_completed_handshake && !call->may_be_applied_) {
+      call->unavailable_since_us_ = 0;
+    }
+    ExpireCall(*call);
+  }
+}
+
+void ShardClient::StartTicking() {
+  is_ticking_ = true;
+  tick_timer_.Start(kTickIntervalUs, [this] { Tick(); });
+}
+
+void ShardClient::Tick() {
+  // CheckSilence() may add connections.
+  for (size_t node_id = 0; node_id < connections_.size(); ++node_id) {  // NOLINT
+    WorkerConnection* connection = connections_[node_id].get();
+    if (connection != nullptr && connection->request_count > 0) CheckSilence(*connection);
+  }
+  DispatchParkedCalls();
+  is_ticking_ = false;
+  if (!calls_in_flight_.empty() || !parked_calls_.empty()) StartTicking();
+}
+
+}  // namespace kintsugi::coordinator

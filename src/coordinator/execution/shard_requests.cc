@@ -1,0 +1,156 @@
+#include "coordinator/execution/shard_requests.h"
+
+#include <optional>
+#include <utility>
+
+#include "coordinator/execution/call_group.h"
+#include "coordinator/execution/shard_transaction.h"
+#include "io/future.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxResponseSizeBytes = 64 << 20;
+
+void FillMissingContext(EventLoop& loop, rpc::Request& request) {
+  if (!request.has_statement() || request.statement().has_context()) return;
+  rpc::StatementContext& context = *request.mutable_statement()->mutable_context();
+  context.set_transaction_timestamp_us(types::ConvertUnixToTimestamp(loop.GetWallTimeUs()));
+  context.set_statement_timestamp_us(context.transaction_timestamp_us());
+  context.set_random_seed(loop.GetRandom());
+}
+
+rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
+  rpc::Request request;
+  request.set_operation(operation);
+  request.set_shard_id(shard_id);
+  *request.mutable_statement() = std::move(statement);
+  return request;
+}
+
+// The state that the tasks of CallShards() share.
+struct FanOutState {
+  std::vector<ShardId> shard_ids;
+  rpc::Request request;
+  ResponseHandler on_response;
+  size_t next_index = 0;
+  size_t running_task_count = 0;
+  Promise<Status> result;
+};
+
+Task<> CallRemainingShards(LoopContext& context, FanOutState& state, Cancellation* cancellation) {
+  while (state.next_index < state.shard_ids.size() && !state.result.is_set()) {
+    const ShardId shard_id = state.shard_ids[state.next_index++];
+    state.request.set_shard_id(shard_id);
+    Result<rpc::Response> response = co_await CallShard(context, state.request, cancellation);
+    if (state.result.is_set()) co_return;
+    Status status = response.status();
+    if (status.ok() && state.on_response) status = state.on_response(shard_id, *response);
+    if (!status.ok()) state.result.Set(status);
+  }
+  if (--state.running_task_count == 0) state.result.Set(Status());
+}
+
+class RunnerTransaction final : public ShardRunner::Transaction {
+ public:
+  explicit RunnerTransaction(LoopContext& context) : context_(context) {}
+
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
+    if (!context_.is_serving()) CO_RETURN_IF_ERROR(co_await context_.WaitUntilServing());
+    if (transaction_ == nullptr) {
+      transaction_ = std::make_unique<ShardTransaction>(
+          context_.shard_client(), context_.background_tasks(), context_.loop().GetWallTimeUs());
+    }
+    ShardCall call(context_.shard_client());
+    call.request() = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+    FillMissingContext(context_.loop(), call.request());
+    CO_RETURN_IF_ERROR(transaction_->AttachWrite(call.request()));
+    call.Start({});
+    const Status status = co_await call.Wait();
+    transaction_->RecordWrite(call);
+    CO_RETURN_IF_ERROR(status);
+    co_return std::move(*call.response().mutable_rows());
+  }
+
+  Task<Status> Commit() override {
+    if (transaction_ == nullptr) co_return Status();
+    Task<Status> commit = ShardTransaction::Commit(std::move(transaction_), nullptr);
+    co_return co_await commit;
+  }
+
+ private:
+  LoopContext& context_;
+  std::unique_ptr<ShardTransaction> transaction_;
+};
+
+class LoopShardRunner final : public ShardRunner {
+ public:
+  explicit LoopShardRunner(LoopContext& context) : context_(context) {}
+
+  Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override {
+    return FetchRows(MakeRequest(rpc::READ, shard_id, std::move(statement)));
+  }
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
+    return FetchRows(MakeRequest(rpc::WRITE, shard_id, std::move(statement)));
+  }
+  std::unique_ptr<Transaction> BeginTransaction() override {
+    return std::make_unique<RunnerTransaction>(context_);
+  }
+
+ private:
+  Task<Result<std::string>> FetchRows(rpc::Request request) {
+    CO_ASSIGN_OR_RETURN(rpc::Response response, co_await CallShard(context_, std::move(request)));
+    co_return std::move(*response.mutable_rows());
+  }
+
+  LoopContext& context_;
+};
+
+}  // namespace
+
+Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
+                                      Cancellation* cancellation) {
+  if (!context.is_serving()) CO_RETURN_IF_ERROR(co_await context.WaitUntilServing(cancellation));
+  ShardCall call(context.shard_client());
+  FillMissingContext(context.loop(), request);
+  call.request() = std::move(request);
+  call.Start({.cancellation = cancellation});
+  CO_RETURN_IF_ERROR(co_await call.Wait());
+  rpc::Response response = call.response();
+  while (call.has_more_rows()) {
+    if (response.rows().size() > kMaxResponseSizeBytes) {
+      co_return MakeError(sqlstate::kProgramLimitExceeded,
+                          "the result of shard {} exceeds {} bytes", call.request().shard_id(),
+                          kMaxResponseSizeBytes);
+    }
+    call.Continue();
+    CO_RETURN_IF_ERROR(co_await call.Wait());
+    response.mutable_rows()->append(call.response().rows());
+    response.set_row_count(response.row_count() + call.response().row_count());
+  }
+  response.set_is_partial(false);
+  co_return response;
+}
+
+Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
+                        ResponseHandler on_response, Cancellation* cancellation) {
+  const size_t task_count = std::clamp<size_t>(shard_ids.size(), 1, kMaxFanOutConcurrency);
+  FanOutState state{.shard_ids = std::move(shard_ids),
+                    .request = std::move(request),
+                    .on_response = std::move(on_response),
+                    .running_task_count = task_count,
+                    .result = Promise<Status>(context.loop())};
+  TaskScope tasks;
+  for (size_t i = 0; i < task_count; ++i) {
+    tasks.Spawn(CallRemainingShards(context, state, cancellation));
+  }
+  const Future<Status> result = state.result.GetFuture();
+  co_return co_await result;
+}
+
+std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context) {
+  return std::make_unique<LoopShardRunner>(context);
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,276 @@
+#include "coordinator/execution/shard_transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/execution/call_group.h"
+#include "io/future.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
+
+// Sends `request` to each shard of `write_counts`, with that shard's count. Returns the first
+// error: at once for PREPARE, and after calling every shard for other operations.
+Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
+                                ShardTransaction::Savepoint write_counts,
+                                Cancellation* cancellation) {
+  CallGroup group(client);
+  Status status;
+  auto next = write_counts.begin();
+  while (next != write_counts.end() || group.active_count() > 0) {
+    for (; next != write_counts.end() && group.active_count() < kMaxFanOutConcurrency; ++next) {
+      ShardCall& call = group.Acquire();
+      call.request() = request;
+      call.request().set_shard_id(next->first);
+      call.request().set_write_count(next->second);
+      call.Start({.cancellation = cancellation});
+    }
+    ShardCall* call = co_await group.WaitForReadyCall();
+    if (status.ok()) status = call->status();
+    if (!status.ok() && request.operation() == rpc::PREPARE) break;
+    group.Release(*call);
+  }
+  co_return status;
+}
+
+// For messages whose loss only delays the release of a worker's resources.
+Task<> NotifyParticipants(ShardClient& client, rpc::Request request,
+                          ShardTransaction::Savepoint write_counts) {
+  std::ignore =
+      co_await SendToParticipants(client, std::move(request), std::move(write_counts), nullptr);
+}
+
+Status MakeUnknownOutcomeError(const Status& cause) {
+  return Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
+               .message = "the outcome of the commit is unknown",
+               .detail = cause.error().message};
+}
+
+}  // namespace
+
+Status CheckShardTransactionSize(ShardId shard_id, uint64_t size_bytes) {
+  if (size_bytes <= kMaxShardTransactionBytes) return {};
+  return Error{.sqlstate = std::string(sqlstate::kProgramLimitExceeded),
+               .message = fmt::format("the transaction sends more than {} bytes to shard {}",
+                                      kMaxShardTransactionBytes, shard_id),
+               .hint = "Split it into several transactions."};
+}
+
+struct ShardTransaction::CommitState {
+  explicit CommitState(EventLoop& loop) : finished(loop), interrupted(loop) {}
+
+  void Finish(Status result) {
+    status = std::move(result);
+    finished.Set();
+    interrupted.Set();
+  }
+
+  Cancellation cancellation;
+  Status status;
+  Promise<> finished;
+  Promise<> interrupted;  // Also set by the caller's cancellation.
+};
+
+ShardTransaction::ShardTransaction(ShardClient& client, TaskScope& background_tasks,
+                                   int64_t start_time_us)
+    : client_(client),
+      background_tasks_(background_tasks),
+      id_(client.MakeTransactionId(start_time_us)),
+      keep_alive_timer_(client.loop()) {
+  keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
+}
+
+ShardTransaction::~ShardTransaction() { AbortInBackground(CreateSavepoint()); }
+
+void ShardTransaction::SetBusy(bool is_busy) {
+  is_busy_ = is_busy;
+  was_busy_ = true;
+}
+
+void ShardTransaction::SendKeepAlives() {
+  if (std::exchange(was_busy_, is_busy_)) {
+    for (const auto& entry : participants_) client_.SendKeepAlive(entry.first, id_);
+  }
+  keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
+}
+
+void ShardTransaction::AttachRead(rpc::Request& request) const {
+  if (GetWriteCount(request.shard_id()) > 0) *request.mutable_transaction() = id_;
+}
+
+Status ShardTransaction::AttachWrite(rpc::Request& request) {
+  RETURN_IF_ERROR(failure_);
+  Participant& participant = participants_[request.shard_id()];
+  if (participant.has_pending_write) return CheckIntact();
+  const uint64_t size_bytes = participant.size_bytes + request.statement().ByteSizeLong();
+  RETURN_IF_ERROR(CheckShardTransactionSize(request.shard_id(), size_bytes));
+  participant.size_bytes = size_bytes;
+  participant.has_pending_write = true;
+  ++pending_write_count_;
+  *request.mutable_transaction() = id_;
+  request.set_begins_transaction(participant.write_count == 0);
+  return {};
+}
+
+void ShardTransaction::RecordWrite(ShardCall& call) {
+  Participant& participant = participants_.at(call.request().shard_id());
+  participant.has_pending_write = false;
+  --pending_write_count_;
+  if (call.status().ok()) {
+    ++participant.write_count;
+  } else if (call.may_be_applied() && failure_.ok()) {
+    failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
+                         call.status().error().message);
+    // Others wait for these locks, and no savepoint can save them.
+    AbortInBackground(CreateSavepoint());
+  }
+}
+
+uint32_t ShardTransaction::GetWriteCount(ShardId shard_id) const {
+  const auto entry = participants_.find(shard_id);
+  return entry == participants_.end() ? 0 : entry->second.write_count;
+}
+
+Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
+                                                 Cancellation* cancellation) {
+  Savepoint shards;
+  for (const ShardId shard_id : shard_ids) shards[shard_id] = 0;
+  rpc::Request request = MakeRequest(rpc::ABORT);
+  Status status =
+      co_await SendToParticipants(client_, std::move(request), std::move(shards), cancellation);
+  if (status.ok()) {
+    for (const ShardId shard_id : shard_ids) participants_.erase(shard_id);
+  } else if (failure_.ok()) {
+    failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
+                         status.error().message);
+  }
+  co_return status;
+}
+
+ShardTransaction::Savepoint ShardTransaction::CreateSavepoint() const {
+  Savepoint savepoint;
+  for (const auto& entry : participants_) {
+    savepoint.emplace_hint(savepoint.end(), entry.first, entry.second.write_count);
+  }
+  return savepoint;
+}
+
+Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellation* cancellation) {
+  CO_RETURN_IF_ERROR(CheckIntact());
+  std::vector<ShardId> aborted_shard_ids;
+  Savepoint shortened;
+  for (const auto& entry : participants_) {
+    const auto saved = savepoint.find(entry.first);
+    if (saved == savepoint.end() || saved->second == 0) {
+      aborted_shard_ids.push_back(entry.first);
+    } else if (saved->second < entry.second.write_count) {
+      shortened.insert(*saved);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await AbortParticipants(std::move(aborted_shard_ids), cancellation));
+  rpc::Request request = MakeRequest(rpc::ROLLBACK_TO);
+  Status status = co_await SendToParticipants(client_, std::move(request), shortened, cancellation);
+  if (!status.ok()) {
+    failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
+                         status.error().message);
+    co_return status;
+  }
+  for (const auto& entry : shortened) participants_.at(entry.first).write_count = entry.second;
+  co_return Status();
+}
+
+Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transaction,
+                                      Cancellation* cancellation) {
+  CO_RETURN_IF_ERROR(transaction->CheckIntact());
+  CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
+  const auto state = std::make_shared<CommitState>(transaction->client_.loop());
+  TaskScope& background_tasks = transaction->background_tasks_;
+  background_tasks.Spawn(RunCommit(std::move(transaction), state));
+
+  const Status reason = co_await WaitForSignal(state->interrupted, cancellation);
+  if (!state->finished.is_set()) {
+    state->cancellation.Cancel(reason);
+    const Future<> finished = state->finished.GetFuture();
+    co_await finished.WaitFor(kCancellationGraceUs + 50 * kMicrosecondsPerMillisecond);
+  }
+  co_return state->finished.is_set() ? state->status : MakeUnknownOutcomeError(reason);
+}
+
+Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction,
+                                   std::shared_ptr<CommitState> state) {
+  transaction->SetBusy(true);
+  // The decision is written after the others' prepare records, so the smallest participant decides.
+  // Participants without writes hold nothing that matters, and the destructor aborts them.
+  ShardId deciding_shard_id = 0;
+  Savepoint prepared;
+  for (const auto& entry : transaction->participants_) {
+    if (entry.second.write_count == 0) continue;
+    prepared.emplace(entry.first, entry.second.write_count);
+    if (deciding_shard_id == 0 ||
+        entry.second.size_bytes < transaction->participants_.at(deciding_shard_id).size_bytes) {
+      deciding_shard_id = entry.first;
+    }
+  }
+  Status status;
+  if (prepared.erase(deciding_shard_id) > 0) {
+    status = co_await transaction->Decide(deciding_shard_id, prepared, &state->cancellation);
+  }
+  if (!status.ok() || prepared.empty()) co_return state->Finish(status);
+
+  KINTSUGI_PROBE("coordinator.two_phase_commit_decided");
+  ShardClient& client = transaction->client_;
+  rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
+  status = co_await SendToParticipants(client, std::move(request), std::move(prepared), nullptr);
+  // Until every participant has committed, a later read could miss the writes.
+  if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
+  state->Finish(Status());
+  transaction->background_tasks_.Spawn(
+      NotifyParticipants(client, transaction->MakeRequest(rpc::FORGET), {{deciding_shard_id, 0}}));
+}
+
+Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepared,
+                                      Cancellation* cancellation) {
+  if (!prepared.empty()) {
+    rpc::Request request = MakeRequest(rpc::PREPARE);
+    request.set_deciding_shard_id(deciding_shard_id);
+    CO_RETURN_IF_ERROR(
+        co_await SendToParticipants(client_, std::move(request), prepared, cancellation));
+  }
+
+  ShardCall call(client_);
+  call.request() = MakeRequest(rpc::COMMIT);
+  call.request().set_shard_id(deciding_shard_id);
+  call.request().set_write_count(GetWriteCount(deciding_shard_id));
+  for (const auto& entry : prepared) call.request().add_participant_shard_ids(entry.first);
+  // From here on only a definite failure of COMMIT allows an ABORT.
+  std::map<ShardId, Participant> undecided;
+  undecided.insert(participants_.extract(deciding_shard_id));
+  for (const auto& entry : prepared) undecided.insert(participants_.extract(entry.first));
+  call.Start({.cancellation = cancellation});
+  const Status status = co_await call.Wait();
+  if (!status.ok() && !status.HasCode(sqlstate::kOutcomeUnknown)) participants_.merge(undecided);
+  co_return status;
+}
+
+Status ShardTransaction::CheckIntact() const {
+  if (!failure_.ok() || pending_write_count_ == 0) return failure_;
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the transaction was aborted: one of its writes was interrupted");
+}
+
+rpc::Request ShardTransaction::MakeRequest(rpc::Operation operation) const {
+  rpc::Request request;
+  request.set_operation(operation);
+  *request.mutable_transaction() = id_;
+  return request;
+}
+
+void ShardTransaction::AbortInBackground(Savepoint shards) {
+  if (shards.empty()) return;
+  background_tasks_.Spawn(NotifyParticipants(client_, MakeRequest(rpc::ABORT), std::move(shards)));
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/shard_client.h"
+#include "io/event_loop.h"
+#include "io/task.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// Limit on the statements and rows that one transaction sends to one shard, which become one entry
+// of its log.
+inline constexpr uint64_t kMaxShardTransactionBytes = uint64_t{512} << 20;
+
+// Fails with 54000 if `size_bytes` exceeds that limit.
+Status CheckShardTransactionSize(ShardId shard_id, uint64_t size_bytes);
+
+// The coordinator's record of one transaction on shards. It keeps the participants alive while the
+// transaction is busy, and commits them atomically. Destruction before Commit() aborts them.
+class ShardTransaction {
+ public:
+  // The number of writes of each participant. The default precedes every write.
+  using Savepoint = std::map<ShardId, uint32_t>;
+
+  // `start_time_us` is the priority in deadlocks. `background_tasks` runs aborts and the commit.
+  ShardTransaction(ShardClient& client, TaskScope& background_tasks, int64_t start_time_us);
+  ShardTransaction(const ShardTransaction&) = delete;
+  ShardTransaction& operator=(const ShardTransaction&) = delete;
+  ~ShardTransaction();
+
+  // Workers end a transaction that is not busy if it blocks others for long.
+  void SetBusy(bool is_busy);
+
+  // Makes the READ see this transaction's writes to its shard.
+  void AttachRead(rpc::Request& request) const;
+  // Adds the WRITE to this transaction. Pass its finished call to RecordWrite(): a write that is
+  // abandoned, or whose outcome is unknown, makes the transaction fail.
+  Status AttachWrite(rpc::Request& request);
+  void RecordWrite(ShardCall& call);
+  uint32_t GetWriteCount(ShardId shard_id) const;
+
+  // Aborts the transaction on these shards alone, which releases their locks. Requires that no
+  // savepoint includes a write to them.
+  Task<Status> AbortParticipants(std::vector<ShardId> shard_ids, Cancellation* cancellation);
+
+  Savepoint CreateSavepoint() const;
+  Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
+
+  // Returns once every participant has committed, or with 08007 if that is unknown. Any other error
+  // means that none ever will. The protocol continues in the background if the task is destroyed,
+  // or if `cancellation` ends the wait.
+  static Task<Status> Commit(std::unique_ptr<ShardTransaction> transaction,
+                             Cancellation* cancellation);
+
+ private:
+  struct Participant {
+    uint32_t write_count = 0;
+    uint64_t size_bytes = 0;
+    bool has_pending_write = false;
+  };
+  struct CommitState;
+
+  static Task<> RunCommit(std::unique_ptr<ShardTransaction> transaction,
+                          std::shared_ptr<CommitState> state);
+  // Prepares the shards of `prepared` and commits the deciding shard. Leaves in `participants_`
+  // only the shards that must be aborted.
+  Task<Status> Decide(ShardId deciding_shard_id, Savepoint prepared, Cancellation* cancellation);
+  Status CheckIntact() const;
+  rpc::Request MakeRequest(rpc::Operation operation) const;
+  void AbortInBackground(Savepoint shards);
+  void SendKeepAlives();
+
+  ShardClient& client_;
+  TaskScope& background_tasks_;
+  const rpc::TransactionId id_;
+  std::map<ShardId, Participant> participants_;
+  size_t pending_write_count_ = 0;
+  // Why the transaction cannot continue, even from a savepoint.
+  Status failure_;
+
+  bool is_busy_ = true;
+  bool was_busy_ = true;  // At any time since the last keep-alive.
+  Timer keep_alive_timer_;
+};
+
+}  // namespace kintsugi::coordinator

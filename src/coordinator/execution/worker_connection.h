@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "coordinator/execution/cluster_view.h"
+#include "io/event_loop.h"
+#include "rpc/channel.h"
+#include "rpc/data.pb.h"
+
+namespace kintsugi::coordinator {
+
+// One event loop's channel to one worker, and the RequestBatch that is being collected for it.
+class WorkerConnection {
+ public:
+  explicit WorkerConnection(NodeId node_id) : node_id_(node_id) {}
+
+  NodeId node_id() const { return node_id_; }
+  // The worker's incarnation in the metadata when the channel was opened.
+  Incarnation incarnation() const { return incarnation_; }
+  // Whether there is a channel, which may still be connecting.
+  bool is_open() const { return channel_ != nullptr; }
+  // False if the worker cannot have received anything on the current channel.
+  bool has_completed_handshake() const { return channel_->was_opened(); }
+  bool CanOpen(int64_t now_us) const { return now_us >= next_open_time_us_; }
+
+  void Open(EventLoop& loop, const rpc::Credentials& credentials, const WorkerEndpoint& endpoint,
+            uint64_t connection_sequence, rpc::Channel::Handlers handlers);
+  // Drops the channel and the batch, and delays the next Open() with exponential backoff.
+  void Close(int64_t now_us);
+  void ResetBackoff() { next_open_time_us_ = backoff_us_ = 0; }
+
+  // The remaining methods require is_open().
+
+  void AppendRequest(const rpc::Request& request);
+  // The batch's fields other than `requests`.
+  rpc::RequestBatch& control_fields() { return control_fields_; }
+  size_t batch_size_bytes() const { return encoded_requests_.size(); }
+  void SendBatch(uint32_t origin, uint64_t sequence_floor);
+
+  // Counts one tick, and returns the number of consecutive ticks in which no byte arrived. Counting
+  // ticks and not time keeps a pause of this process from looking like the worker's silence.
+  int CountSilentTick();
+
+  // Bookkeeping of the ShardClient.
+  size_t request_count = 0;
+  bool is_flush_scheduled = false;
+
+ private:
+  const NodeId node_id_;
+  Incarnation incarnation_ = 0;
+  uint64_t connection_sequence_ = 0;
+  std::unique_ptr<rpc::Channel> channel_;
+
+  // Occurrences of the field RequestBatch.requests, in wire format.
+  std::string encoded_requests_;
+  rpc::RequestBatch control_fields_;
+
+  int64_t last_receive_time_us_ = 0;
+  int silent_tick_count_ = 0;
+  int64_t backoff_us_ = 0;
+  int64_t next_open_time_us_ = 0;
+};
+
+}  // namespace kintsugi::coordinator
