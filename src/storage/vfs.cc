@@ -4,6 +4,8 @@
 #include <cstring>
 #include <mutex>
 
+#include "storage/page_cache.h"
+
 namespace kintsugi::storage {
 namespace {
 
@@ -21,6 +23,7 @@ void ConfigureSqlite() {
   sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   sqlite3_config(SQLITE_CONFIG_STMTJRNL_SPILL, 0);
   sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
+  InstallPageCache();
 }
 
 }  // namespace
@@ -111,8 +114,7 @@ struct VfsCallbacks {
             },
         .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
         .xSectorSize = [](sqlite3_file*) { return 512; },
-        .xDeviceCharacteristics =
-            [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
+        .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
     };
     OpenFile& file = GetOpenFile(handle);
     file.base.pMethods = &kMethods;
@@ -157,9 +159,9 @@ int Vfs::OpenConnection(sqlite3** connection) {
   static std::once_flag is_configured;
   std::call_once(is_configured, ConfigureSqlite);
   const bool is_read_only = has_shard() && writer_ == nullptr;
-  const int flags = SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE |
-                    (is_read_only ? SQLITE_OPEN_READONLY
-                                  : SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+  const int flags =
+      SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE |
+      (is_read_only ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
   // The connection keeps a pointer to the VFS, so the process-wide list can stay short.
   sqlite3_vfs_register(&vfs_, /*makeDflt=*/0);
   const int code = sqlite3_open_v2(has_shard() ? "shard" : "", connection, flags, name_.c_str());

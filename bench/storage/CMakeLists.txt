@@ -1,0 +1,2 @@
+add_executable(storage_bench storage_bench.cc)
+target_link_libraries(storage_bench PRIVATE kintsugi_storage)
