@@ -21,11 +21,16 @@ namespace kintsugi {
 class Probe {
  public:
   explicit Probe(const char* name);
-  void Hit() { hit_count_.fetch_add(1, std::memory_order_relaxed); }
+  void Hit() {
+    if (hit_count_.fetch_add(1, std::memory_order_relaxed) == 0 && on_first_hit_) on_first_hit_();
+  }
+  // For fault injection. Not thread-safe.
+  void set_on_first_hit(void (*callback)()) { on_first_hit_ = callback; }
   uint64_t hit_count() const { return hit_count_.load(std::memory_order_relaxed); }
 
  private:
   std::atomic<uint64_t> hit_count_ = 0;
+  void (*on_first_hit_)() = nullptr;
 };
 
 class SafetyRule {

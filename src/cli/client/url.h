@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+
+namespace kintsugi::cli {
+
+struct DatabaseUrl {
+  std::string address;  // "host:port"
+  std::string user;
+  std::string password;
+  std::string database;
+  bool requires_tls = false;
+  std::string tls_ca_file;
+};
+
+// Parses postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE][?sslmode=MODE&sslrootcert=FILE]. The
+// password defaults to $PGPASSWORD. MODE is disable (the default), require or verify-ca.
+Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text);
+
+// Escapes `text` for use as a URL's user, password or database.
+std::string EncodeUrlComponent(const std::string& text);
+
+}  // namespace kintsugi::cli

@@ -1,0 +1,365 @@
+#include "cli/cluster/local_cluster.h"
+
+#include <absl/strings/escaping.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "cli/client/sql_client.h"
+#include "cli/cluster/manifest.h"
+#include "cli/cluster/process.h"
+#include "cli/polling.h"
+#include "io/file_descriptor.h"
+#include "io/file_system.h"
+#include "io/socket_address.h"
+
+namespace kintsugi::cli {
+namespace {
+
+constexpr int64_t kLockTimeoutUs = 60 * kMicrosecondsPerSecond;
+constexpr int64_t kExitTimeoutUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kProbeTimeoutUs = 2 * kMicrosecondsPerSecond;
+constexpr size_t kLogExcerptSizeBytes = 1500;
+
+enum LoopbackNetwork { kNodeNetwork = 1, kMetricsNetwork = 2 };
+
+template <typename... Arguments>
+Status MakeClusterError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState, format,
+                   std::forward<Arguments>(arguments)...);
+}
+
+std::string FormatLoopbackAddress(LoopbackNetwork network, size_t node_index, int port) {
+  return fmt::format("127.{}.{}.{}:{}", static_cast<int>(network), node_index / 250,
+                     node_index % 250 + 1, port);
+}
+
+std::string GenerateSecret(EventLoop& loop) {
+  std::string bytes(24, '\0');
+  loop.FillSecureRandom(bytes);
+  return absl::BytesToHexString(bytes);
+}
+
+bool IsListening(const std::string& address) {
+  const Result<SocketAddress> resolved = ResolveAddress(address, /*allow_lookup=*/true);
+  if (!resolved.ok()) return false;
+  const FileDescriptor probe(socket(resolved->storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return connect(probe.get(), resolved->get(), resolved->size) == 0;
+}
+
+Status MakeExitError(const ManifestNode& node) {
+  const Result<std::string> log = GetPosixFileSystem().ReadFile(node.log_file);
+  const std::string text = log.ok() ? *log : "";
+  return MakeClusterError("{} exited. The end of {}:\n{}", node.name, node.log_file,
+                          text.substr(text.size() - std::min(text.size(), kLogExcerptSizeBytes)));
+}
+
+Result<NodeConfig> ReadNodeConfig(const ManifestNode& node) {
+  NodeConfig config;
+  config.role = node.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker;
+  ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(node.config_file));
+  RETURN_IF_ERROR(ApplyConfigToml(config, text, node.config_file));
+  return config;
+}
+
+// The cluster directory, locked against other commands for as long as the object lives.
+class LockedCluster {
+ public:
+  static Result<LockedCluster> Open(const std::string& directory, bool may_be_new) {
+    FileSystem& file_system = GetPosixFileSystem();
+    LockedCluster cluster;
+    cluster.directory_ = std::filesystem::weakly_canonical(std::filesystem::absolute(directory));
+    if (may_be_new) {
+      RETURN_IF_ERROR(file_system.CreateDirectories(cluster.directory_));
+    } else {
+      RETURN_IF_ERROR(ReadManifest(cluster.directory_).status());
+    }
+    ASSIGN_OR_RETURN(cluster.lock_, RetryUntilOk(kLockTimeoutUs, [&] {
+                       return file_system.LockDirectory(cluster.directory_);
+                     }));
+    ASSIGN_OR_RETURN(const bool exists, file_system.Exists(GetManifestPath(cluster.directory_)));
+    if (exists) {
+      ASSIGN_OR_RETURN(cluster.nodes, ReadManifest(cluster.directory_));
+    }
+    // The directory may have been moved or copied since the manifest was written.
+    for (ManifestNode& node : cluster.nodes) cluster.AssignPaths(node);
+    return cluster;
+  }
+
+  // Adds a node whose configuration is `config` with its own name and addresses.
+  Status AddNode(NodeConfig config, const std::string& name, int port) {
+    config.name = name;
+    config.listen_address = FormatLoopbackAddress(kNodeNetwork, nodes.size(), port);
+    config.metrics_listen_address = FormatLoopbackAddress(kMetricsNetwork, nodes.size(), port);
+    ManifestNode& node = nodes.emplace_back();
+    node.name = name;
+    node.role = config.role == NodeRole::kCoordinator ? "coordinator" : "worker";
+    AssignPaths(node);
+    return SaveConfig(node, config);
+  }
+
+  // Starts the nodes at `indexes`, after saving `settings` in their configuration.
+  Status Spawn(const std::vector<size_t>& indexes, const std::vector<std::string>& settings) {
+    RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(directory_ + "/logs"));
+    for (const size_t index : indexes) {
+      ASSIGN_OR_RETURN(NodeConfig config, ReadNodeConfig(nodes[index]));
+      RETURN_IF_ERROR(ApplySettings(config, settings));
+      RETURN_IF_ERROR(SaveConfig(nodes[index], config));
+    }
+    Status status;
+    for (const size_t index : indexes) {
+      ManifestNode& node = nodes[index];
+      const Result<pid_t> pid =
+          SpawnDetached({node.role, "--config", node.config_file}, node.log_file);
+      status = pid.status();
+      if (!pid.ok()) break;
+      node.pid = *pid;
+      node.process_start_time =
+          ReadProcessStatistics(*pid).value_or(ProcessStatistics()).start_time;
+    }
+    RETURN_IF_ERROR(WriteManifest(directory_, nodes));
+    return status;
+  }
+
+  void Unlock() { lock_.reset(); }
+
+  Manifest nodes;
+
+ private:
+  void AssignPaths(ManifestNode& node) const {
+    node.data_directory = fmt::format("{}/{}", directory_, node.name);
+    node.config_file = fmt::format("{}/config/{}.toml", directory_, node.name);
+    node.log_file = fmt::format("{}/logs/{}.log", directory_, node.name);
+  }
+
+  // Validates `config`, writes it if it changed, and derives the node's manifest entry from it.
+  Status SaveConfig(ManifestNode& node, NodeConfig& config) const {
+    config.data_directory = node.data_directory;
+    NodeConfig validated = config;
+    RETURN_IF_ERROR(ValidateConfig(validated));
+    if (node.is_coordinator()) {
+      node.url = fmt::format("postgresql://{}:{}@{}/{}{}", EncodeUrlComponent(config.admin_user),
+                             EncodeUrlComponent(config.admin_password), config.sql_listen_address,
+                             EncodeUrlComponent(config.database_name),
+                             config.sql_require_tls ? "?sslmode=require" : "");
+    } else {
+      node.rack = config.rack;
+    }
+    const std::string& metrics_address = config.metrics_listen_address;
+    node.metrics_url = metrics_address.empty() ? "" : "http://" + metrics_address;
+
+    FileSystem& file_system = GetPosixFileSystem();
+    const std::string text = FormatConfigToml(config);
+    const Result<NodeConfig> saved = ReadNodeConfig(node);
+    if (saved.ok() && FormatConfigToml(*saved) == text) return {};
+    RETURN_IF_ERROR(file_system.CreateDirectories(directory_ + "/config"));
+    return file_system.WriteFileAtomically(node.config_file, text);
+  }
+
+  std::string directory_;
+  std::unique_ptr<DirectoryLock> lock_;
+};
+
+// Returns the settings that all nodes share. Threads and caches are sized for sharing one machine.
+Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
+  const std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
+  NodeConfig config;
+  config.cluster_secret = GenerateSecret(*loop);
+  config.admin_password = GenerateSecret(*loop);
+  config.sql_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 8, 1, 8);
+  const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  config.cache_size_bytes = std::clamp<int64_t>(memory_bytes / 4 / options.worker_count,
+                                                int64_t{8} << 20, config.cache_size_bytes);
+  for (int i = 0; i < options.coordinator_count; ++i) {
+    config.coordinators.push_back({fmt::format("coordinator-{}", i + 1),
+                                   FormatLoopbackAddress(kNodeNetwork, i, options.base_port)});
+    // Found now, a port conflict leaves no cluster behind that is bound to that port.
+    RETURN_IF_ERROR(loop->Listen(fmt::format("127.0.0.1:{}", options.base_port + i), {}).status());
+  }
+  RETURN_IF_ERROR(loop->Listen(config.coordinators[0].address, {}).status());
+  RETURN_IF_ERROR(ApplySettings(config, options.settings));
+  return config;
+}
+
+Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
+  ASSIGN_OR_RETURN(const NodeConfig shared_config, BuildSharedConfig(options));
+  for (int i = 0; i < options.coordinator_count; ++i) {
+    NodeConfig config = shared_config;
+    config.role = NodeRole::kCoordinator;
+    config.sql_listen_address = fmt::format("127.0.0.1:{}", options.base_port + i);
+    RETURN_IF_ERROR(cluster.AddNode(config, config.coordinators.at(i).name, options.base_port));
+  }
+  for (int i = 0; i < options.worker_count; ++i) {
+    NodeConfig config = shared_config;
+    config.rack = fmt::format("rack-{}", i % options.rack_count + 1);
+    config.admin_password.clear();
+    RETURN_IF_ERROR(cluster.AddNode(config, fmt::format("worker-{}", i + 1), options.base_port));
+  }
+  return {};
+}
+
+Status WaitUntilListening(const ManifestNode& node, int64_t deadline_us) {
+  ASSIGN_OR_RETURN(const NodeConfig config, ReadNodeConfig(node));
+  const std::string& address =
+      node.is_coordinator() ? config.sql_listen_address : config.listen_address;
+  if (!WaitUntil(deadline_us - GetTimeUs(),
+                 [&] { return !node.IsRunning() || IsListening(address); })) {
+    return MakeClusterError("{} does not listen on {}; see {}", node.name, address, node.log_file);
+  }
+  return node.IsRunning() ? Status() : MakeExitError(node);
+}
+
+// Fails unless the coordinator behind `client` sees all of `nodes` up.
+Status CheckNodesAreUp(SqlClient& client, const Manifest& nodes) {
+  ASSIGN_OR_RETURN(const Response response,
+                   client.Query("SELECT node_name FROM kintsugi.nodes WHERE is_up"));
+  std::vector<std::string_view> names(response.row_count());
+  for (size_t row = 0; row < names.size(); ++row) names[row] = response.GetText(row, 0);
+  std::sort(names.begin(), names.end());
+  for (const ManifestNode& node : nodes) {
+    if (!std::binary_search(names.begin(), names.end(), node.name)) {
+      return MakeClusterError("{} is not up; see {}", node.name, node.log_file);
+    }
+  }
+  return {};
+}
+
+Status WaitUntilServing(const Manifest& nodes, int64_t deadline_us) {
+  for (const ManifestNode& node : nodes) RETURN_IF_ERROR(WaitUntilListening(node, deadline_us));
+  for (const ManifestNode& coordinator : nodes) {
+    if (!coordinator.is_coordinator()) continue;
+    ASSIGN_OR_RETURN(const DatabaseUrl url, ParseDatabaseUrl(coordinator.url));
+    SqlClient client({url}, kProbeTimeoutUs);
+    Status status;
+    auto exited = nodes.end();
+    WaitUntil(deadline_us - GetTimeUs(), [&] {
+      status = CheckNodesAreUp(client, nodes);
+      exited = std::find_if_not(nodes.begin(), nodes.end(), std::mem_fn(&ManifestNode::IsRunning));
+      return status.ok() || exited != nodes.end();
+    });
+    if (exited != nodes.end()) return MakeExitError(*exited);
+    if (!status.ok()) {
+      return MakeClusterError("timed out waiting for {}: {}", coordinator.name, status.ToString());
+    }
+  }
+  return {};
+}
+
+Status StopNodes(const Manifest& nodes, std::string_view role, int signal_number) {
+  auto is_stopped = [&](const ManifestNode& node) {
+    return node.role != role || !node.IsRunning();
+  };
+  for (const int signal_to_send : {signal_number, SIGKILL}) {
+    for (const ManifestNode& node : nodes) {
+      if (node.role != role) continue;
+      node.SendSignal(signal_to_send);
+      node.SendSignal(SIGCONT);
+    }
+    const int64_t timeout_us = signal_to_send == SIGKILL ? kLockTimeoutUs : kExitTimeoutUs;
+    if (WaitUntil(timeout_us,
+                  [&] { return std::all_of(nodes.begin(), nodes.end(), is_stopped); })) {
+      return {};
+    }
+  }
+  return MakeClusterError("a {} did not exit after SIGKILL", role);
+}
+
+// Returns whether the node is stopped. One that was just killed is given time to exit.
+bool WaitForPendingExit(const ManifestNode& node) {
+  WaitUntil(kLockTimeoutUs, [&] { return !node.IsRunning() || !IsBeingKilled(node.pid); });
+  return !node.IsRunning();
+}
+
+int64_t ComputeDeadlineUs(const ClusterOptions& options) {
+  return GetTimeUs() + options.timeout_seconds * kMicrosecondsPerSecond;
+}
+
+}  // namespace
+
+Status StartCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, true));
+  const bool is_new = cluster.nodes.empty();
+  if (is_new) RETURN_IF_ERROR(CreateNodes(options, cluster));
+  std::vector<size_t> stopped_indexes;
+  for (size_t i = 0; i < cluster.nodes.size(); ++i) {
+    if (WaitForPendingExit(cluster.nodes[i])) stopped_indexes.push_back(i);
+  }
+  RETURN_IF_ERROR(
+      cluster.Spawn(stopped_indexes, is_new ? std::vector<std::string>() : options.settings));
+  cluster.Unlock();
+  Status status = WaitUntilServing(cluster.nodes, ComputeDeadlineUs(options));
+  if (!status.ok() && is_new) RETURN_IF_ERROR(StopCluster(options.directory));
+  return status;
+}
+
+Status StartNode(const ClusterOptions& options, const std::string& name) {
+  ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
+  auto node = std::find_if(cluster.nodes.begin(), cluster.nodes.end(),
+                           [&](const ManifestNode& entry) { return entry.name == name; });
+  if (node == cluster.nodes.end()) {
+    return MakeClusterError("{} has no node \"{}\"", options.directory, name);
+  }
+  if (!WaitUntil(kExitTimeoutUs, [&] { return !node->IsRunning(); })) {
+    return MakeClusterError("{} is already running, with pid {}", name, node->pid);
+  }
+  const size_t index = node - cluster.nodes.begin();
+  RETURN_IF_ERROR(cluster.Spawn({index}, options.settings));
+  cluster.Unlock();
+  return WaitUntilListening(*node, ComputeDeadlineUs(options));
+}
+
+Result<std::string> AddWorker(const ClusterOptions& options, const std::string& rack) {
+  ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
+  ASSIGN_OR_RETURN(NodeConfig config, ReadNodeConfig(cluster.nodes.back()));
+  ASSIGN_OR_RETURN(const HostAndPort address, ParseAddress(config.listen_address));
+  config.rack = rack;
+  RETURN_IF_ERROR(ApplySettings(config, options.settings));
+  const std::string name =
+      fmt::format("worker-{}", cluster.nodes.size() - config.coordinators.size() + 1);
+  RETURN_IF_ERROR(cluster.AddNode(config, name, address.port));
+  RETURN_IF_ERROR(cluster.Spawn({cluster.nodes.size() - 1}, {}));
+  cluster.Unlock();
+  RETURN_IF_ERROR(WaitUntilListening(cluster.nodes.back(), ComputeDeadlineUs(options)));
+  return name;
+}
+
+Status StopCluster(const std::string& directory) {
+  ASSIGN_OR_RETURN(const LockedCluster cluster, LockedCluster::Open(directory, false));
+  // Coordinators go first, so that the workers' exit commits no failover. The workers then have
+  // nobody to hand leadership to, and everything that they acknowledged is durable.
+  RETURN_IF_ERROR(StopNodes(cluster.nodes, "coordinator", SIGTERM));
+  return StopNodes(cluster.nodes, "worker", SIGKILL);
+}
+
+Status ApplySettings(NodeConfig& config, const std::vector<std::string>& settings) {
+  for (const std::string& setting : settings) {
+    const size_t separator = setting.find('=');
+    if (separator == std::string::npos) {
+      return MakeError(sqlstate::kConfigFileError, "--set {}: expected key=value", setting);
+    }
+    RETURN_IF_ERROR(
+        SetConfigValue(config, setting.substr(0, separator), setting.substr(separator + 1)));
+  }
+  return {};
+}
+
+Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
+  std::vector<std::string> texts = urls;
+  if (texts.empty() && !directory.empty()) {
+    ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(directory));
+    for (const ManifestNode& node : manifest) {
+      if (node.is_coordinator()) texts.push_back(node.url);
+    }
+  }
+  if (texts.empty()) return MakeClusterError("--dir or --url is required");
+  std::vector<DatabaseUrl> parsed(texts.size());
+  for (size_t i = 0; i < texts.size(); ++i) {
+    ASSIGN_OR_RETURN(parsed[i], ParseDatabaseUrl(texts[i]));
+  }
+  return parsed;
+}
+
+}  // namespace kintsugi::cli

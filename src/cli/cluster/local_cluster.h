@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/client/url.h"
+#include "common/config.h"
+
+// A cluster of processes on this machine, described by a directory:
+//   cluster.json       the manifest
+//   config/NAME.toml   logs/NAME.log   NAME/ (the node's data_directory)
+// Coordinators serve SQL on 127.0.0.1, from the base port upwards. Every other socket is on the
+// base port of a loopback address of its own, so the number of workers does not change the ports in
+// use.
+namespace kintsugi::cli {
+
+struct ClusterOptions {
+  std::string directory;
+  // These four apply only when the cluster is created.
+  int coordinator_count = 3;
+  int worker_count = 6;
+  int rack_count = 3;
+  int base_port = 5440;
+  // "key=value" pairs, saved in the configuration of the nodes that the command starts.
+  std::vector<std::string> settings;
+  int timeout_seconds = 120;
+};
+
+// Starts the nodes that are not running, and waits until all coordinators see all nodes up.
+Status StartCluster(const ClusterOptions& options);
+// Starts a stopped node, and waits until it listens.
+Status StartNode(const ClusterOptions& options, const std::string& name);
+// Creates and starts one more worker, and returns its name.
+Result<std::string> AddWorker(const ClusterOptions& options, const std::string& rack);
+Status StopCluster(const std::string& directory);
+
+// Applies "key=value" pairs.
+Status ApplySettings(NodeConfig& config, const std::vector<std::string>& settings);
+
+// Where a command finds coordinators: in `urls`, or else in the manifest of `directory`.
+struct ClusterLocation {
+  Result<std::vector<DatabaseUrl>> ResolveUrls() const;
+
+  std::string directory;
+  std::vector<std::string> urls;
+};
+
+}  // namespace kintsugi::cli

@@ -1,0 +1,142 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/manifest.h"
+#include "cli/cluster/process.h"
+#include "cli/node/node_process.h"
+#include "common/function.h"
+#include "io/file_system.h"
+
+namespace kintsugi::cli {
+namespace {
+
+// Runs the selected command, and keeps its result.
+class Dispatcher {
+ public:
+  template <typename Action>
+  void SetAction(CLI::App* command, Action action) {
+    command->callback([this, action] { status_ = action(); });
+  }
+  const Status& status() const { return status_; }
+
+ private:
+  Status status_;
+};
+
+CLI::Option* AddSettingsOption(CLI::App* command, std::vector<std::string>& settings) {
+  return command->add_option("--set", settings, "Sets a configuration key; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& name, NodeRole role) {
+  struct Options {
+    std::vector<std::string> config_files;
+    std::vector<std::string> settings;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand(name, "Runs a " + name + " in the foreground");
+  command->add_option("--config", options->config_files, "A TOML file; later files and flags win");
+  AddSettingsOption(command, options->settings);
+  for (const SettingDescription& setting : DescribeSettings()) {
+    std::string flag = "--" + setting.key;
+    std::replace(flag.begin(), flag.end(), '_', '-');
+    auto add_setting = [options, key = setting.key](const std::string& value) {
+      options->settings.push_back(key + "=" + value);
+    };
+    command->add_option_function<std::string>(flag, add_setting, setting.description)
+        ->type_name(setting.default_value);
+  }
+  dispatcher.SetAction(command, [=]() -> Status {
+    NodeConfig config{.role = role};
+    for (const std::string& path : options->config_files) {
+      ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(path));
+      RETURN_IF_ERROR(ApplyConfigToml(config, text, path));
+    }
+    RETURN_IF_ERROR(ApplySettings(config, options->settings));
+    return RunNode(config);
+  });
+}
+
+void AddTopologyOptions(CLI::App* command, ClusterOptions& options) {
+  command->add_option("--coordinators", options.coordinator_count)->check(CLI::Range(1, 9));
+  command->add_option("--workers", options.worker_count)->check(CLI::Range(1, 10000));
+  command->add_option("--racks", options.rack_count)->check(CLI::Range(1, 10000));
+  command->add_option("--base-port", options.base_port, "The first coordinator's SQL port")
+      ->check(CLI::Range(1, 65526));
+}
+
+Status StartClusterAndPrintUrl(const ClusterOptions& options) {
+  RETURN_IF_ERROR(StartCluster(options));
+  ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(options.directory));
+  fmt::print("{} nodes are up. Connect with:\n  psql '{}'\n", manifest.size(), manifest[0].url);
+  return {};
+}
+
+void AddClusterCommands(CLI::App& app, Dispatcher& dispatcher) {
+  auto options = std::make_shared<ClusterOptions>();
+  CLI::App* cluster = app.add_subcommand("cluster", "Manages a cluster on this machine");
+  cluster->require_subcommand(1);
+  auto add_command = [&](const std::string& name, const std::string& description) {
+    CLI::App* command = cluster->add_subcommand(name, description);
+    command->add_option("--dir", options->directory, "The cluster's directory")->required();
+    if (name == "stop") return command;
+    AddSettingsOption(command, options->settings);
+    command->add_option("--timeout", options->timeout_seconds, "Seconds to wait for the nodes");
+    return command;
+  };
+
+  CLI::App* start = add_command("start", "Creates a cluster, or restarts it with its data");
+  AddTopologyOptions(start, *options);
+  dispatcher.SetAction(start, [=] { return StartClusterAndPrintUrl(*options); });
+
+  dispatcher.SetAction(add_command("stop", "Stops every node"),
+                       [=] { return StopCluster(options->directory); });
+
+  auto node_name = std::make_shared<std::string>();
+  CLI::App* start_node = add_command("start-node", "Starts one stopped node again");
+  start_node->add_option("NAME", *node_name)->required();
+  dispatcher.SetAction(start_node, [=] { return StartNode(*options, *node_name); });
+
+  auto rack = std::make_shared<std::string>();
+  CLI::App* add_worker = add_command("add-worker", "Starts a new worker, and prints its name");
+  add_worker->add_option("--rack", *rack)->required();
+  dispatcher.SetAction(add_worker, [=]() -> Status {
+    ASSIGN_OR_RETURN(const std::string name, AddWorker(*options, *rack));
+    fmt::print("{}\n", name);
+    return {};
+  });
+}
+
+}  // namespace
+
+int RunCommandLine(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  RaiseDescriptorLimit();
+
+  CLI::App app("A sharded SQL database that repairs lost shard copies online", "kintsugi");
+  app.option_defaults()->always_capture_default();
+  app.set_version_flag("--version", KINTSUGI_VERSION);
+  app.require_subcommand(1);
+  Dispatcher dispatcher;
+  AddClusterCommands(app, dispatcher);
+  AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
+  AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "kintsugi: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+  if (dispatcher.status().ok()) return EXIT_SUCCESS;
+  fmt::print(stderr, "kintsugi: {}\n", dispatcher.status().error().message);
+  return EXIT_FAILURE;
+}
+
+}  // namespace kintsugi::cli

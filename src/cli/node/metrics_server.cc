@@ -1,0 +1,86 @@
+#include "cli/node/metrics_server.h"
+
+#include <sys/resource.h>
+
+namespace kintsugi::cli {
+namespace {
+
+constexpr size_t kMaxClientCount = 64;
+constexpr size_t kMaxRequestSizeBytes = 16384;
+constexpr int64_t kClientTimeoutUs = 10 * kMicrosecondsPerSecond;
+
+template <typename Number>
+std::string FormatMetric(std::string_view name, std::string_view help, bool is_counter,
+                         Number value) {
+  return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0} {3}\n", name, help,
+                     is_counter ? "counter" : "gauge", value);
+}
+
+std::string FormatMetrics(const MetricRegistry& registry) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const double cpu_seconds = usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
+                             (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+  std::string text =
+      FormatMetric("kintsugi_ready", "1 while the node serves requests.", false,
+                   registry.is_ready() ? 1 : 0) +
+      FormatMetric("process_cpu_seconds_total", "User and system CPU time.", true, cpu_seconds) +
+      FormatMetric("process_max_resident_memory_bytes", "Peak resident memory.", false,
+                   usage.ru_maxrss * 1024);
+  for (const MetricSample& sample : registry.Collect()) {
+    text += FormatMetric(sample.name, sample.help, sample.is_counter, sample.value);
+  }
+  return text;
+}
+
+std::string FormatHttpResponse(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      status, body.size(), body);
+}
+
+}  // namespace
+
+Status MetricsServer::Listen(const std::string& address) {
+  auto on_accept = [this](auto connection) { AcceptClient(std::move(connection)); };
+  ASSIGN_OR_RETURN(listener_, loop_.Listen(address, on_accept));
+  return {};
+}
+
+void MetricsServer::AcceptClient(std::unique_ptr<Connection> connection) {
+  if (clients_.size() >= kMaxClientCount) clients_.erase(clients_.begin());
+  const uint64_t id = ++accept_count_;
+  Client& client = clients_.emplace(id, Client{std::move(connection), Timer(loop_)}).first->second;
+  client.timeout.Start(kClientTimeoutUs, [this, id] { clients_.erase(id); });
+  client.connection->Start({
+      .on_data = [this, id](std::string_view input) { return HandleInput(id, input); },
+      .on_close = [this, id](Status) { clients_.erase(id); },
+      .on_drained = [this, id] { clients_.erase(id); },
+  });
+}
+
+size_t MetricsServer::HandleInput(uint64_t client_id, std::string_view input) {
+  if (input.find("\r\n\r\n") != std::string_view::npos) {
+    Connection& connection = *clients_.at(client_id).connection;
+    connection.Write(BuildResponse(input));
+    connection.PauseReading();
+    return input.size();
+  }
+  if (input.size() > kMaxRequestSizeBytes) clients_.erase(client_id);
+  return 0;
+}
+
+std::string MetricsServer::BuildResponse(std::string_view request) const {
+  const MetricRegistry& registry = loop_.metrics();
+  if (request.starts_with("GET /metrics ")) {
+    return FormatHttpResponse("200 OK", FormatMetrics(registry));
+  }
+  if (request.starts_with("GET /health ")) {
+    return registry.is_ready() ? FormatHttpResponse("200 OK", "ready\n")
+                               : FormatHttpResponse("503 Service Unavailable", "not ready\n");
+  }
+  return FormatHttpResponse("404 Not Found", "expected GET /metrics or GET /health\n");
+}
+
+}  // namespace kintsugi::cli

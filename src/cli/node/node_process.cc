@@ -1,0 +1,156 @@
+#include "cli/node/node_process.h"
+
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/stacktrace.h>
+#include <absl/debugging/symbolize.h>
+#include <execinfo.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "cli/node/metrics_server.h"
+#include "cli/polling.h"
+#include "common/log.h"
+#include "common/probe.h"
+#include "coordinator/coordinator.h"
+#include "io/background_pool.h"
+#include "io/file_system.h"
+#include "io/system_event_loop.h"
+#include "worker/worker.h"
+
+namespace kintsugi::cli {
+namespace {
+
+// A process that was just killed holds its lock until the kernel has torn it down.
+constexpr int64_t kLockTimeoutUs = 2 * kMicrosecondsPerSecond;
+
+// The first loop is a worker's only one, and a coordinator's control loop.
+using EventLoops = std::vector<std::unique_ptr<SystemEventLoop>>;
+
+// Abseil's own unwinder needs frame pointers.
+int UnwindStack(void** frames, int* sizes, int max_depth, int /*skip_count*/,
+                const void* /*context*/, int* dropped_count) {
+  if (sizes != nullptr) std::fill_n(sizes, max_depth, 0);
+  if (dropped_count != nullptr) *dropped_count = 0;
+  return backtrace(frames, max_depth);
+}
+
+void InstallCrashHandler() {
+  void* frame = nullptr;
+  backtrace(&frame, 1);  // The first call loads a library, which a signal handler must not do.
+  absl::InitializeSymbolizer("/proc/self/exe");
+  absl::SetStackUnwinder(UnwindStack);
+  absl::InstallFailureSignalHandler({});
+}
+
+// Process tests set KINTSUGI_FAULT to kill:PROBE or pause:PROBE, to stop a node at an exact step.
+Status ArmFaultFromEnvironment() {
+  const char* variable = std::getenv("KINTSUGI_FAULT");
+  if (variable == nullptr) return {};
+  const std::string_view fault = variable;
+  const bool is_kill = fault.starts_with("kill:");
+  const auto probe = GetProbes().find(fault.substr(fault.find(':') + 1));
+  if ((!is_kill && !fault.starts_with("pause:")) || probe == GetProbes().end()) {
+    return MakeError(sqlstate::kConfigFileError,
+                     "invalid KINTSUGI_FAULT \"{}\": expected kill:PROBE or pause:PROBE", fault);
+  }
+  probe->second->set_on_first_hit(is_kill ? +[] { raise(SIGKILL); } : +[] { raise(SIGSTOP); });
+  LOG_WARNING("fault injection is armed", "fault", fault);
+  return {};
+}
+
+sigset_t GetShutdownSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
+  const SystemEventLoop::Options options{
+      config.io_backend, std::make_shared<BackgroundPool>(config.background_thread_count),
+      std::make_shared<MetricRegistry>()};
+  EventLoops loops(config.role == NodeRole::kWorker ? 1 : 1 + config.sql_thread_count);
+  for (std::unique_ptr<SystemEventLoop>& loop : loops) {
+    ASSIGN_OR_RETURN(loop, SystemEventLoop::Create(options));
+  }
+  return loops;
+}
+
+// Nothing is destroyed on exit: all that must survive is durable, as it has to be for a crash.
+[[noreturn]] void ServeUntilSignal(const NodeConfig& config, EventLoops& loops,
+                                   Function<void(Callback)> shut_down) {
+  for (size_t i = 0; i < loops.size(); ++i) {
+    std::thread([&loop = *loops[i], i] {
+      pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : "sql-loop");
+      loop.Run();
+    }).detach();
+  }
+  LOG_INFO("node started", "version", KINTSUGI_VERSION, "pid", getpid(), "listen_address",
+           config.listen_address);
+
+  const sigset_t signals = GetShutdownSignals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  LOG_INFO("shutting down", "signal", signal_number);
+  loops[0]->Post([&] {
+    shut_down([] {
+      LOG_INFO("node stopped");
+      _exit(EXIT_SUCCESS);
+    });
+  });
+  const timespec timeout{config.shutdown_timeout_ms / 1000,
+                         config.shutdown_timeout_ms % 1000 * 1000000};
+  TEMP_FAILURE_RETRY(sigtimedwait(&signals, nullptr, &timeout));
+  LOG_WARNING("node stopped before its graceful shutdown finished");
+  _exit(EXIT_SUCCESS);
+}
+
+template <typename Node>
+[[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops, Node& node) {
+  if (Status status = node.Start(); !status.ok()) {
+    LOG_ERROR("node failed to start", "error", status.error().message);
+    _exit(EXIT_FAILURE);
+  }
+  ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
+}
+
+}  // namespace
+
+Status RunNode(NodeConfig config) {
+  RETURN_IF_ERROR(ValidateConfig(config));
+  LogLevel log_level{};
+  ParseLogLevel(config.log_level, log_level);
+  SetLogLevel(log_level);
+  SetLogContext("node=" + config.name);
+  const sigset_t signals = GetShutdownSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Inherited by all threads.
+  InstallCrashHandler();
+  RETURN_IF_ERROR(ArmFaultFromEnvironment());
+
+  FileSystem& file_system = GetPosixFileSystem();
+  RETURN_IF_ERROR(file_system.CreateDirectories(config.data_directory));
+  ASSIGN_OR_RETURN(const auto lock, RetryUntilOk(kLockTimeoutUs, [&] {
+                     return file_system.LockDirectory(config.data_directory);
+                   }));
+  ASSIGN_OR_RETURN(EventLoops loops, CreateEventLoops(config));
+  MetricsServer metrics_server(*loops[0]);
+  if (!config.metrics_listen_address.empty()) {
+    RETURN_IF_ERROR(metrics_server.Listen(config.metrics_listen_address));
+  }
+
+  if (config.role == NodeRole::kWorker) {
+    worker::Worker node(config, *loops[0], file_system);
+    StartAndServe(config, loops, node);
+  }
+  std::vector<EventLoop*> sql_loops;
+  for (size_t i = 1; i < loops.size(); ++i) sql_loops.push_back(loops[i].get());
+  coordinator::Coordinator node(config, *loops[0], sql_loops, file_system);
+  StartAndServe(config, loops, node);
+}
+
+}  // namespace kintsugi::cli

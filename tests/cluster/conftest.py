@@ -1,0 +1,52 @@
+"""Fixtures of the process tests. $KINTSUGI_BINARY selects the binary; see harness.py."""
+
+import contextlib
+
+import pytest
+
+from harness import Cluster, Postgres
+
+
+@contextlib.contextmanager
+def manage_clusters():
+    with contextlib.ExitStack() as stack:
+        def start(**options):
+            cluster = Cluster(**options)
+            stack.callback(cluster.destroy)
+            cluster.start()
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster():
+    """start_cluster(coordinators=3, workers=6, racks=3, **settings) returns a running Cluster."""
+    with manage_clusters() as start:
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A new cluster with 3 coordinators and 6 workers in 3 racks."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def module_cluster():
+    """A cluster that the tests of one module share, for tests that inject no faults."""
+    with manage_clusters() as start:
+        yield start(workers=3, default_shard_count=4)
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    server = Postgres()
+    yield server
+    server.destroy()
+
+
+@pytest.fixture
+def postgres_url(postgres):
+    """The URL of an empty database on a real PostgreSQL."""
+    return postgres.create_database()
