@@ -238,6 +238,7 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
     request.set_deciding_shard_id(deciding_shard_id);
     CO_RETURN_IF_ERROR(
         co_await SendToParticipants(client_, std::move(request), prepared, cancellation));
+    KINTSUGI_PROBE("coordinator.two_phase_commit_prepared");
   }
 
   ShardCall call(client_);

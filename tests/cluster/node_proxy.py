@@ -1,0 +1,53 @@
+"""A loopback TCP proxy in front of a worker's node port, to cut chosen nodes off from it."""
+
+import contextlib
+import select
+import socket
+import threading
+import tomllib
+from pathlib import Path
+
+
+class NodeProxy:
+    """Restarts the worker so that it advertises the proxy. A connection belongs to the node whose
+    name is in its first message. Connections of `blocked_names` stall, as in a partition."""
+
+    def __init__(self, cluster, worker_name):
+        config = tomllib.loads(Path(cluster.get_node(worker_name)["config_file"]).read_text())
+        host, port = config["listen_address"].rsplit(":", 1)
+        self.blocked_names = set()
+        self._target = (host, int(port))
+        self._peer_names = [name for name in cluster.get_node_names() if name != worker_name]
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._closed = threading.Event()
+        threading.Thread(target=self._accept, daemon=True).start()
+        cluster.kill(worker_name)
+        cluster.start_node(worker_name,
+                           advertise_address=f"127.0.0.1:{self._listener.getsockname()[1]}")
+
+    def close(self):
+        self._closed.set()
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                threading.Thread(target=self._forward, args=[client], daemon=True).start()
+
+    def _forward(self, client):
+        with contextlib.suppress(OSError), client, socket.create_connection(self._target) as server:
+            for endpoint in (client, server):
+                endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            client_name = None
+            while not self._closed.is_set():
+                for source in select.select([client, server], [], [], 0.1)[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    if source is client and client_name is None:
+                        client_name = next(
+                            (name for name in self._peer_names if name.encode() in data), None)
+                    while client_name in self.blocked_names and not self._closed.wait(0.02):
+                        pass
+                    (server if source is client else client).sendall(data)

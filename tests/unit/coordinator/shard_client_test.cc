@@ -1,0 +1,159 @@
+#include "coordinator/execution/shard_client.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/scripted_cluster.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+rpc::Response MakeRows(const std::string& one_byte_rows, bool is_partial) {
+  rpc::Response response;
+  response.set_rows(one_byte_rows);
+  response.set_row_count(one_byte_rows.size());
+  response.set_is_partial(is_partial);
+  return response;
+}
+
+class ShardClientTest : public ScriptedClusterTest {
+ protected:
+  void TearDown() override { tasks_.CancelAll(); }
+
+  Task<Status> Call(rpc::Operation operation, ShardId shard_id) {
+    ShardCall call(client_);
+    call.request().set_operation(operation);
+    call.request().set_shard_id(shard_id);
+    call.Start({.cancellation = &cancellation_});
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await call.Wait());
+      rows_ += call.response().rows();
+      row_count_ += call.response().row_count();
+      if (!call.has_more_rows()) co_return Status();
+      call.Continue();
+    }
+  }
+
+  void Cancel() { cancellation_.Cancel(MakeError(sqlstate::kQueryCanceled, "cancelled")); }
+
+  std::string rows_;
+  uint64_t row_count_ = 0;
+};
+
+TEST_F(ShardClientTest, SendsOneBatchPerWorkerAndIteration) {
+  for (int i = 0; i < 10; ++i) StartTask(Call(rpc::READ, 1));
+  RunForMs(15);
+  EXPECT_EQ(worker1_.requests.size(), 10);
+  EXPECT_EQ(worker1_.batch_count, 1);
+}
+
+TEST_F(ShardClientTest, ReportsTheDurablePosition) {
+  StartTask(Call(rpc::WRITE, 1));
+  rpc::ResponseBatch batch;
+  batch.add_responses()->set_sequence(TakeRequest(worker1_, rpc::WRITE).sequence());
+  batch.set_durable_position(77);
+  worker1_.Send(batch);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(reported_position_, 77);
+}
+
+TEST_F(ShardClientTest, RepeatsAWriteOnTheNewLeaderWithItsSequenceAndSchemaVersion) {
+  StartTask(Call(rpc::WRITE, 1));
+  const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+  shards_[1].schema_version = 5;
+  PromoteFollower(1);
+  const rpc::Request second = AnswerRequest(worker2_, rpc::WRITE);
+  EXPECT_EQ(second.sequence(), first.sequence());
+  EXPECT_EQ(second.schema_version(), 0);
+  EXPECT_EQ(second.epoch(), 2);
+  EXPECT_EQ(worker2_.control_fields.sequence_floor(), first.sequence());
+  EXPECT_EQ(WaitForResult(), "OK");
+}
+
+TEST_F(ShardClientTest, ReportsADisconnectedLeaderAndReconnects) {
+  StartTask(Call(rpc::WRITE, 1));
+  const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+  const uint64_t connection_sequence = worker1_.control_fields.connection_sequence();
+  worker1_.Disconnect();
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).sequence(), first.sequence());
+  EXPECT_GT(worker1_.control_fields.connection_sequence(), connection_sequence);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
+}
+
+TEST_F(ShardClientTest, SuspectsOnlyAWorkerThatIgnoresPings) {
+  StartTask(Call(rpc::WRITE, 1));
+  EXPECT_EQ(WaitForResult(2 * kUnavailableTimeoutMs), "pending");
+  EXPECT_EQ(worker2_.batch_count, 0);
+  worker1_.process().SetPaused(true);
+  RunForMs(80);
+  EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
+  EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kOutcomeUnknown);
+}
+
+TEST_F(ShardClientTest, AWriteThatWasNeverSentFailsDefinitely) {
+  worker1_.process().Kill(/*is_silent=*/false);
+  StartTask(Call(rpc::WRITE, 1));
+  EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kSerializationFailure);
+}
+
+TEST_F(ShardClientTest, WaitsForTheNewerSchemaVersion) {
+  StartTask(Call(rpc::WRITE, 1));
+  AnswerRequest(worker1_, rpc::WRITE, MakeOutcome(rpc::STALE_SCHEMA));
+  RunForMs(100);
+  EXPECT_TRUE(worker1_.requests.empty());
+  shards_[1].schema_version = 1;
+  client_.OnClusterChanged();
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).schema_version(), 1);
+  EXPECT_EQ(WaitForResult(), "OK");
+}
+
+TEST_F(ShardClientTest, CancelsAReadAtOnce) {
+  worker1_.process().SetPaused(true);
+  StartTask(Call(rpc::READ, 1));
+  Cancel();
+  EXPECT_EQ(WaitForResult(1), sqlstate::kQueryCanceled);
+}
+
+TEST_F(ShardClientTest, ACancelledWriteOnAFrozenWorkerHasAnUnknownOutcome) {
+  StartTask(Call(rpc::WRITE, 1));
+  TakeRequest(worker1_, rpc::WRITE);
+  worker1_.process().SetPaused(true);
+  Cancel();
+  EXPECT_EQ(WaitForResult(1000), sqlstate::kOutcomeUnknown);
+}
+
+TEST_F(ShardClientTest, ACancelledWriteLearnsItsOutcomeFromTheNewLeader) {
+  StartTask(Call(rpc::WRITE, 1));
+  TakeRequest(worker1_, rpc::WRITE);
+  Cancel();
+  PromoteFollower(1);
+  EXPECT_TRUE(AnswerRequest(worker2_, rpc::WRITE).is_cancelled());
+  EXPECT_EQ(WaitForResult(), "OK");
+}
+
+TEST_F(ShardClientTest, ResumesAStreamedReadIfTheNewLeaderReturnsTheSameRows) {
+  StartTask(Call(rpc::READ, 1));
+  AnswerRequest(worker1_, rpc::READ, MakeRows("abc", true));
+  RunForMs(10);
+  PromoteFollower(1);
+  const rpc::Request request = AnswerRequest(worker2_, rpc::READ, MakeRows("ab", true));
+  RunForMs(10);
+  ASSERT_EQ(worker2_.control_fields.continuations_size(), 1);
+  worker2_.Respond(request, MakeRows("cde", false));
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(rows_, "abcde");
+  EXPECT_EQ(row_count_, 5);
+}
+
+TEST_F(ShardClientTest, FailsAStreamedReadIfTheNewLeaderReturnsOtherRows) {
+  StartTask(Call(rpc::READ, 1));
+  AnswerRequest(worker1_, rpc::READ, MakeRows("abc", true));
+  RunForMs(10);
+  PromoteFollower(1);
+  AnswerRequest(worker2_, rpc::READ, MakeRows("axcde", false));
+  EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
+  EXPECT_EQ(rows_, "abc");
+}
+
+}  // namespace
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,152 @@
+#include "coordinator/execution/shard_transaction.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/execution/fan_out.h"
+#include "unit/coordinator/scripted_cluster.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+class ShardTransactionTest : public ScriptedClusterTest {
+ protected:
+  void TearDown() override { tasks_.CancelAll(); }
+
+  Task<Status> Write(std::vector<ShardId> shard_ids) {
+    ShardStatement statement;
+    statement.statement.set_sql("statement");
+    for (const ShardId shard_id : shard_ids) statement.targets.push_back({shard_id, {7}});
+    FanOut fan_out(client_, statement, transaction_.get(), nullptr);
+    CO_ASSIGN_OR_RETURN(changed_row_count_, co_await fan_out.Write());
+    co_return Status();
+  }
+
+  // Shard 1 then decides, and shard 2 prepares.
+  void WriteTwoShardsAndStartCommit() {
+    StartTask(Write({1, 2}));
+    AnswerRequest(worker1_, rpc::WRITE);
+    AnswerRequest(worker2_, rpc::WRITE);
+    ASSERT_EQ(WaitForResult(), "OK");
+    StartTask(ShardTransaction::Commit(std::move(transaction_), &cancellation_));
+  }
+
+  TaskScope background_tasks_;
+  std::unique_ptr<ShardTransaction> transaction_ =
+      std::make_unique<ShardTransaction>(client_, background_tasks_, 1);
+  uint64_t changed_row_count_ = 0;
+};
+
+TEST_F(ShardTransactionTest, AcknowledgesOnlyAfterEveryParticipantHasCommitted) {
+  WriteTwoShardsAndStartCommit();
+  const rpc::Request prepare = TakeRequest(worker2_, rpc::PREPARE);
+  EXPECT_EQ(prepare.deciding_shard_id(), 1);
+  RunForMs(10);
+  EXPECT_TRUE(worker1_.requests.empty());
+  worker2_.Respond(prepare, {});
+  EXPECT_THAT(AnswerRequest(worker1_, rpc::COMMIT).participant_shard_ids(),
+              testing::ElementsAre(2));
+  const rpc::Request commit = TakeRequest(worker2_, rpc::COMMIT_PREPARED);
+  EXPECT_EQ(WaitForResult(), "pending");
+  EXPECT_TRUE(worker1_.requests.empty());
+  worker2_.Respond(commit, {});
+  EXPECT_EQ(WaitForResult(), "OK");
+  TakeRequest(worker1_, rpc::FORGET);
+}
+
+TEST_F(ShardTransactionTest, AbortsEveryParticipantIfOneCannotPrepare) {
+  WriteTwoShardsAndStartCommit();
+  AnswerRequest(worker2_, rpc::PREPARE, MakeFailure(sqlstate::kSerializationFailure));
+  EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
+  TakeRequest(worker1_, rpc::ABORT);
+  TakeRequest(worker2_, rpc::ABORT);
+}
+
+TEST_F(ShardTransactionTest, AbortsPreparedParticipantsAfterADefiniteFailureOfTheDecision) {
+  WriteTwoShardsAndStartCommit();
+  AnswerRequest(worker2_, rpc::PREPARE);
+  AnswerRequest(worker1_, rpc::COMMIT, MakeFailure(sqlstate::kSerializationFailure));
+  EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
+  TakeRequest(worker2_, rpc::ABORT);
+}
+
+TEST_F(ShardTransactionTest, NeverAbortsWhileTheDecisionIsUnknown) {
+  WriteTwoShardsAndStartCommit();
+  AnswerRequest(worker2_, rpc::PREPARE);
+  TakeRequest(worker1_, rpc::COMMIT);
+  worker1_.process().SetPaused(true);
+  cancellation_.Cancel(MakeError(sqlstate::kQueryCanceled, "cancelled"));
+  EXPECT_EQ(WaitForResult(1000), sqlstate::kOutcomeUnknown);
+  RunForMs(2 * kUnavailableTimeoutMs);
+  EXPECT_TRUE(worker2_.requests.empty());
+}
+
+TEST_F(ShardTransactionTest, CompletesTheCommitAfterTheClientDisconnects) {
+  WriteTwoShardsAndStartCommit();
+  tasks_.CancelAll();
+  AnswerRequest(worker2_, rpc::PREPARE);
+  AnswerRequest(worker1_, rpc::COMMIT);
+  TakeRequest(worker2_, rpc::COMMIT_PREPARED);
+}
+
+TEST_F(ShardTransactionTest, DoesNotRepeatALaterWriteOnANewLeader) {
+  StartTask(Write({1}));
+  EXPECT_TRUE(AnswerRequest(worker1_, rpc::WRITE).begins_transaction());
+  ASSERT_EQ(WaitForResult(), "OK");
+  StartTask(Write({1}));
+  EXPECT_FALSE(TakeRequest(worker1_, rpc::WRITE).begins_transaction());
+  PromoteFollower(1);
+  EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
+  TakeRequest(worker2_, rpc::ABORT);
+}
+
+TEST_F(ShardTransactionTest, WaitsForALockOnlyAfterReleasingLaterShards) {
+  rpc::Response one_row;
+  one_row.set_changed_row_count(1);
+  StartTask(Write({1, 2}));
+  AnswerRequest(worker1_, rpc::WRITE, MakeFailure(sqlstate::kLockNotAvailable));
+  EXPECT_GT(AnswerRequest(worker2_, rpc::WRITE, one_row).lock_timeout_ms(), 0);
+  AnswerRequest(worker2_, rpc::ABORT);
+  const rpc::Request waiting = TakeRequest(worker1_, rpc::WRITE);
+  EXPECT_EQ(waiting.lock_timeout_ms(), 0);
+  RunForMs(10);
+  EXPECT_TRUE(worker2_.requests.empty());
+  worker1_.Respond(waiting, one_row);
+  EXPECT_TRUE(AnswerRequest(worker2_, rpc::WRITE, one_row).begins_transaction());
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(changed_row_count_, 2);
+}
+
+TEST_F(ShardTransactionTest, RelaysProbesAndAbortsAVictim) {
+  StartTask(Write({1}));
+  const rpc::TransactionId id = AnswerRequest(worker1_, rpc::WRITE).transaction();
+  ASSERT_EQ(WaitForResult(), "OK");
+  StartTask(Write({2}));
+  TakeRequest(worker2_, rpc::WRITE);
+
+  rpc::ResponseBatch probe;
+  *probe.add_deadlock_probes()->mutable_target() = id;
+  worker1_.Send(probe);
+  RunForMs(10);
+  ASSERT_EQ(worker2_.control_fields.deadlock_probes_size(), 1);
+  EXPECT_EQ(worker2_.control_fields.deadlock_probes(0).shard_id(), 2);
+
+  rpc::ResponseBatch victim;
+  *victim.add_deadlock_victims() = id;
+  worker1_.Send(victim);
+  EXPECT_EQ(WaitForResult(), sqlstate::kDeadlockDetected);
+  TakeRequest(worker1_, rpc::ABORT);
+  TakeRequest(worker2_, rpc::ABORT);
+}
+
+TEST_F(ShardTransactionTest, SendsKeepAlivesOnlyWhileBusy) {
+  StartTask(Write({1}));
+  AnswerRequest(worker1_, rpc::WRITE);
+  RunForMs(3500);
+  EXPECT_EQ(worker1_.control_fields.keep_alives_size(), 3);
+  transaction_->SetBusy(false);
+  RunForMs(10000);
+  EXPECT_EQ(worker1_.control_fields.keep_alives_size(), 4);
+}
+
+}  // namespace
+}  // namespace kintsugi::coordinator
