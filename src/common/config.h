@@ -55,6 +55,7 @@ struct NodeConfig {
   int64_t max_open_shard_count = 1024;
   int64_t log_retention_bytes = int64_t{1} << 30;
   int64_t scrub_bytes_per_second = int64_t{4} << 20;
+  int64_t scrub_interval_ms = 600000;
   int64_t min_free_disk_bytes = int64_t{256} << 20;
 
   int64_t failure_timeout_ms = 300;
@@ -67,6 +68,8 @@ struct NodeConfig {
   RepairMode repair_mode = RepairMode::kOnline;
   int64_t repair_bytes_per_second = 0;  // Per node; 0 is unlimited.
   int64_t repair_concurrency = 4;       // Per worker, as source and as target.
+  bool repair_yields_to_traffic = true;
+  bool repair_compression = false;
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;
 

@@ -1,0 +1,1 @@
+kintsugi_library(repair kintsugi_replication third_party::lz4)

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "repair/pacer.h"
+#include "replication/placement.h"
+#include "rpc/channel.h"
+
+namespace kintsugi::repair {
+
+// Carries out one repair order on the shard's leader, while the shard keeps serving.
+//
+// 1. Open: the target reports the position of its file.
+// 2. Copy, unless the leader's log reaches back to that position: stream a snapshot of the file.
+// 3. Catch up: the target follows the leader's log, but commits do not wait for it.
+// 4. Cut over: commits and read proofs wait for the target like for a follower. Once it holds all
+//    that was logged before that, every acknowledged write is on it, and its activation is
+//    proposed. Writes wait only for the target's remaining lag, and not for the proposal.
+class Source {
+ public:
+  using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
+
+  // `connect` opens a `copy` channel to the target. `placement` outlives this object.
+  Source(replication::Host& host, replication::Placement& placement, Pacer& pacer,
+         Metric& copied_bytes, Connector connect);
+
+  RepairId repair_id() const { return report_.repair_id(); }
+  const rpc::RepairReport& report() const { return report_; }
+  // Returns whether the report has changed in a way that the primary waits for, since the last
+  // call.
+  bool TakeNews() { return std::exchange(has_news_, false); }
+
+  // Call it after every poll of the placement, and on every tick.
+  void Poll();
+  // Call it when the order is gone from the placement's configuration.
+  void Stop();
+
+ private:
+  enum class Stage {
+    kOpening,
+    kChoosing,
+    kCopying,
+    kInstalling,
+    kCatchingUp,
+    kCuttingOver,
+    kEnded
+  };
+
+  void HandleReply(std::string_view message);
+  void ChooseMethod(replication::Leader& leader);
+  bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
+  void ContinueCopy();
+  void ReadChunk(uint64_t size_bytes);
+  void StartCatchUp(Lsn lsn);
+  void CatchUp(replication::Leader& leader, replication::Replica& target);
+  void CutOver(replication::Replica& target);
+  void Abandon(const std::string& reason);
+  void ReleaseTarget();
+  void SetStage(Stage stage, rpc::RepairPhase phase);
+  rpc::CopyRequest MakeRequest(rpc::CopyRequest::Kind kind) const;
+
+  replication::Host& host_;
+  replication::Placement& placement_;
+  replication::ShardStore& store_;
+  Pacer& pacer_;
+  Metric& copied_bytes_;
+  const rpc::RepairOrder order_;
+  const Epoch epoch_;
+  std::unique_ptr<rpc::Channel> channel_;
+
+  Stage stage_ = Stage::kOpening;
+  rpc::RepairReport report_;
+  bool has_news_ = false;
+  int64_t stage_start_time_us_;
+  int64_t last_reply_time_us_;
+
+  rpc::CopyReply target_position_;
+  std::shared_ptr<const storage::ShardSnapshot> image_;
+  Lsn start_lsn_ = 0;
+  bool is_reading_ = false;
+  int unacknowledged_chunk_count_ = 0;
+
+  Lsn cutover_lsn_ = 0;
+  int64_t cutover_start_time_us_ = 0;
+  bool has_proposed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::repair

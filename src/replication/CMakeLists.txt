@@ -1,0 +1,1 @@
+kintsugi_library(replication kintsugi_storage)

@@ -1,0 +1,101 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+
+namespace kintsugi::replication {
+namespace {
+
+// Each replay is a hand-off to another thread, so entries are collected first.
+constexpr uint64_t kReplayEntryCount = 128;
+constexpr int64_t kReplayIntervalUs = 50 * kMicrosecondsPerMillisecond;
+// A follower replays its whole log before it leads, so this bounds the failover time.
+constexpr uint64_t kMaxBacklogEntryCount = 4096;
+
+}  // namespace
+
+Follower::Follower(Host& host, ShardStore& store, Epoch leader_epoch)
+    : host_(host), store_(store), leader_epoch_(leader_epoch) {}
+
+Follower::~Follower() {
+  if (connection_id_ != 0) SendResult(rpc::AppendResult::REFUSED);
+}
+
+void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& append) {
+  // The leader has given up the older connection, and would not hear a REFUSED on it.
+  if (connection_id < connection_id_) return;
+  if (connection_id != connection_id_ || append.stream_id() != stream_id_) needs_result_ = true;
+  if (append.entries().empty()) needs_result_ = true;
+  connection_id_ = connection_id;
+  stream_id_ = append.stream_id();
+  if (append.first_lsn() > store_.last_lsn() + 1) {
+    KINTSUGI_PROBE("follower.missing_entries");
+    return SendResult(rpc::AppendResult::MISSING_ENTRIES);
+  }
+  Lsn lsn = append.first_lsn();
+  for (const rpc::EntryBytes& entry : append.entries()) {
+    if (lsn++ > store_.last_lsn()) store_.Append(entry.epoch(), entry.entry());
+  }
+  commit_lsn_ = std::max(commit_lsn_, append.commit_lsn());
+}
+
+bool Follower::Poll() {
+  const Lsn durable_lsn = store_.GetDurableLsn();
+  if (connection_id_ != 0 && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
+                              IsBacklogged() != reported_backlog_)) {
+    SendResult(rpc::AppendResult::ACCEPTED);
+  }
+
+  const Lsn safe_lsn = std::min(commit_lsn_, durable_lsn);
+  if (!store_.is_busy()) {
+    const int64_t now_us = host_.GetRunningTimeUs();
+    if (store_.applied_lsn() <= safe_lsn && store_.GetCommitUrgency() > 0) store_.Commit();
+    if (safe_lsn >= store_.applied_lsn() + kReplayEntryCount ||
+        now_us - last_replay_time_us_ >= kReplayIntervalUs) {
+      replay_lsn_ = safe_lsn;
+    }
+    if (store_.applied_lsn() < replay_lsn_) {
+      last_replay_time_us_ = now_us;
+      store_.Replay(safe_lsn, safe_lsn, lifetime_.Guard([this](Lsn lsn, auto snapshot) {
+        ComputeDigest(lsn, std::move(snapshot));
+      }));
+    }
+  }
+  return store_.file_lsn() < safe_lsn;
+}
+
+void Follower::SendResult(rpc::AppendResult::Status status) {
+  rpc::AppendResult result;
+  result.set_shard_id(store_.shard_id());
+  result.set_stream_id(stream_id_);
+  result.set_status(status);
+  result.set_durable_lsn(reported_durable_lsn_ = store_.GetDurableLsn());
+  result.set_applied_lsn(store_.applied_lsn());
+  result.set_is_backlogged(reported_backlog_ = IsBacklogged());
+  result.set_verified_lsn(verified_lsn_);
+  result.set_content_digest(content_digest_);
+  host_.peers().SendAppendResult(connection_id_, result);
+  needs_result_ = false;
+}
+
+void Follower::ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot) {
+  auto digest = std::make_shared<Result<uint64_t>>(0);
+  host_.loop().RunInBackground(
+      Lane::kBulk,
+      [snapshot = std::move(snapshot), digest] { *digest = snapshot->ComputeContentDigest(); },
+      lifetime_.Guard([this, lsn, digest] {
+        if (!digest->ok()) return store_.ReportFault(digest->status());
+        if (lsn < verified_lsn_) return;
+        verified_lsn_ = lsn;
+        content_digest_ = **digest;
+        needs_result_ = true;
+        host_.SchedulePoll(store_.shard_id());
+      }));
+}
+
+bool Follower::IsBacklogged() const {
+  return std::min(commit_lsn_, store_.last_lsn()) > store_.applied_lsn() + kMaxBacklogEntryCount;
+}
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "replication/host.h"
+#include "replication/shard_store.h"
+
+namespace kintsugi::replication {
+
+// Receives one leader's entries, acknowledges them once they are durable, and replays them in
+// batches. An active follower and a repair target both run it. Destroying it seals the stream: the
+// leader hears REFUSED before any later confirmation.
+class Follower {
+ public:
+  Follower(Host& host, ShardStore& store, Epoch leader_epoch);
+  ~Follower();
+
+  Epoch leader_epoch() const { return leader_epoch_; }
+
+  void HandleAppend(ConnectionId connection_id, const rpc::Append& append);
+  // Returns whether it needs to be polled on every tick.
+  bool Poll();
+
+ private:
+  void SendResult(rpc::AppendResult::Status status);
+  void ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot);
+  bool IsBacklogged() const;
+
+  Host& host_;
+  ShardStore& store_;
+  const Epoch leader_epoch_;
+
+  ConnectionId connection_id_ = 0;
+  uint64_t stream_id_ = 0;
+  Lsn commit_lsn_ = 0;
+  Lsn replay_lsn_ = 0;  // The replay in progress continues up to here.
+  int64_t last_replay_time_us_ = 0;
+
+  bool needs_result_ = false;
+  Lsn reported_durable_lsn_ = 0;
+  bool reported_backlog_ = false;
+  Lsn verified_lsn_ = 0;
+  uint64_t content_digest_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::replication

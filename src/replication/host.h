@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/config.h"
+#include "common/function.h"
+#include "common/ids.h"
+#include "io/event_loop.h"
+#include "rpc/control.pb.h"
+#include "rpc/data.pb.h"
+#include "rpc/peer.pb.h"
+#include "storage/reference_snapshot.h"
+#include "storage/statement_log.h"
+
+namespace kintsugi::replication {
+
+// Identifies an incoming connection of a worker. Never reused.
+using ConnectionId = uint64_t;
+
+// Numbers the batches that a worker sends to its peers. Rises with time.
+using Round = uint64_t;
+
+// A worker's messages to the other placements of its shards. No method calls back into a placement.
+class PeerTransport {
+ public:
+  virtual ~PeerTransport() = default;
+
+  // Returns a message to fill in at once. It is sent at the end of the loop iteration, or lost, in
+  // which case Placement::HandlePeerFailure follows.
+  virtual rpc::Append& AddAppend(NodeId node_id) = 0;
+  virtual void SendReport(NodeId node_id, const rpc::PlacementReport& report) = 0;
+  virtual void SendAppendResult(ConnectionId connection_id, const rpc::AppendResult& result) = 0;
+
+  // Asks `node_id` to confirm the current round, and polls `shard_id` when it has.
+  virtual void RequestConfirmation(NodeId node_id, ShardId shard_id) = 0;
+  // The round whose messages are not sent yet.
+  virtual Round GetCurrentRound() const = 0;
+  virtual Round GetConfirmedRound(NodeId node_id) const = 0;
+  // Whether `node_id` has promised not to serve as leader yet. Always false without leases.
+  virtual bool HasLease(NodeId node_id) = 0;
+  // Keeps a connection open to `node_id`, so that its death is noticed at once.
+  virtual void WatchPeer(NodeId node_id) = 0;
+  // Checks that `node_id` answers within the failure timeout.
+  virtual void ProbePeer(NodeId node_id) = 0;
+};
+
+// A worker's messages to its clients. No method calls back into a placement.
+class ClientTransport {
+ public:
+  virtual ~ClientTransport() = default;
+
+  virtual void Respond(ConnectionId connection_id, rpc::Response response) = 0;
+  virtual void SendDeadlockProbe(const rpc::DeadlockProbe& probe) = 0;
+  virtual void SendDeadlockVictim(const rpc::TransactionId& victim) = 0;
+};
+
+// The metadata that a worker has received from the primary.
+struct ClusterView {
+  virtual ~ClusterView() = default;
+
+  // Zero if the node is unknown.
+  virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
+  // Null if that version has not arrived.
+  virtual const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
+                                                    uint64_t version) const = 0;
+
+  NodeId own_node_id = 0;
+  Incarnation own_incarnation = 0;
+  uint64_t reference_version = 0;
+  std::shared_ptr<const storage::ReferenceSnapshot> references =
+      std::make_shared<storage::ReferenceSnapshot>();
+};
+
+// All that a placement needs from its worker, on the worker's event loop. It outlives placements.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual EventLoop& loop() = 0;
+  virtual const NodeConfig& config() const = 0;
+  virtual storage::StatementLog& log() = 0;
+  virtual const ClusterView& cluster() const = 0;
+  virtual PeerTransport& peers() = 0;
+  virtual ClientTransport& clients() = 0;
+
+  // A coarse clock that stops while the process does not run, so that a worker that resumes after a
+  // pause does not blame its peers for the silence.
+  virtual int64_t GetRunningTimeUs() const = 0;
+
+  // Calls Placement::Poll in this loop iteration.
+  virtual void SchedulePoll(ShardId shard_id) = 0;
+  // Calls Placement::Poll once the log's current changes are durable.
+  virtual void SchedulePollAfterSync(ShardId shard_id) = 0;
+  // Calls ShardStore::Maintain periodically until it returns false.
+  virtual void ScheduleMaintenance(ShardId shard_id) = 0;
+  // Notes that the shard's file was opened, so that the least recently used one can be closed.
+  virtual void NoteFileOpened(ShardId shard_id) = 0;
+
+  // Sends `proposal` until the shard's epoch changes, in place of the shard's earlier one.
+  virtual void Propose(rpc::ShardProposal proposal) = 0;
+  // Sends one request to the leader of another shard. `done` gets WRONG_LEADER if there is no
+  // answer.
+  virtual void SendShardRequest(rpc::Request request,
+                                Function<void(const rpc::Response&)> done) = 0;
+};
+
+// How long a read lease lasts, and how long a new leader therefore waits with read_proof = lease.
+constexpr int64_t kLeaseDurationUs = 40 * kMicrosecondsPerMillisecond;
+
+}  // namespace kintsugi::replication

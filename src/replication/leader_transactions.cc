@@ -1,0 +1,183 @@
+// How a Leader ends transactions, takes part in two-phase commit, and verifies its follower.
+
+#include "common/probe.h"
+#include "replication/leader.h"
+#include "replication/responses.h"
+
+namespace kintsugi::replication {
+namespace {
+
+rpc::LogEntry MakeEntry(rpc::LogEntry::Kind kind, const rpc::TransactionId& id) {
+  rpc::LogEntry entry;
+  entry.set_kind(kind);
+  *entry.mutable_transaction() = id;
+  return entry;
+}
+
+std::span<const uint64_t> GetLockedKeys(const Transaction& transaction) {
+  return transaction.locks_shard ? std::span<const uint64_t>() : transaction.key_hashes;
+}
+
+}  // namespace
+
+Leader::Step Leader::RunCommit(const PendingRequest& request) {
+  if (const std::optional<Step> step = AnswerRepeatedRequest(request)) return *step;
+  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  if (!transaction) return FailLostTransaction(request);
+  if (!scheduler_.Acquire(transaction, /*is_long=*/false) || !scheduler_.KeepResident()) {
+    return Step::kStalled;
+  }
+  const rpc::Request& message = request.request;
+  rpc::LogEntry entry = MakeEntry(rpc::LogEntry::WRITE, transaction->id);
+  entry.set_origin(request.origin);
+  entry.set_sequence(message.sequence());
+  entry.set_sequence_floor(request.sequence_floor);
+  entry.mutable_statements()->Swap(&transaction->writes);
+  if (!message.participant_shard_ids().empty()) {
+    *entry.mutable_decision()->mutable_id() = transaction->id;
+    *entry.mutable_decision()->mutable_participant_shard_ids() = message.participant_shard_ids();
+  }
+  writer_.Write(std::move(entry), &request);
+  writer_.NoteChangedKeys(GetLockedKeys(*transaction));
+  EndTransaction(*transaction);
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunPrepare(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> known = transactions_.Find(request.request.transaction());
+  if (known && known->is_prepared) {
+    known->connection_id = request.connection_id;
+    return Succeed(request);
+  }
+  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  if (!transaction) return FailLostTransaction(request);
+  // Running the writes under the current schema proves that they can commit.
+  if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::PREPARE);
+  rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
+  *prepared.mutable_id() = transaction->id;
+  prepared.mutable_statements()->Swap(&transaction->writes);
+  prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
+                                     transaction->key_hashes.end());
+  prepared.set_locks_shard(transaction->locks_shard);
+  prepared.set_deciding_shard_id(request.request.deciding_shard_id());
+  transaction->is_prepared = true;
+  writer_.Write(std::move(entry), &request);
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunCommitPrepared(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction || !transaction->is_prepared) return Succeed(request);
+  rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction->id);
+
+  if (scheduler_.IsResident(*transaction)) {
+    if (!scheduler_.KeepResident()) return Step::kStalled;
+  } else {
+    storage::Database* database = scheduler_.Acquire(nullptr, /*is_long=*/false);
+    if (database == nullptr) return Step::kStalled;
+    if (transaction->is_long) {
+      // The background replay applies it.
+      KINTSUGI_PROBE("transaction.long_commit_replayed");
+      entry.set_epoch(epoch_);
+      store_.Append(epoch_, entry.SerializeAsString());
+      writer_.NoteChangedKeys({});
+      EndTransaction(*transaction);
+      host_.SchedulePoll(store_.shard_id());
+      return Succeed(request);
+    }
+    const auto result =
+        ReplayStatements(*database, store_.shard_id(),
+                         store_.state().prepared().at(transaction->key()).statements());
+    if (!result.ok()) {
+      store_.ReportFault(result.status());
+      return Step::kStalled;
+    }
+  }
+  writer_.Write(std::move(entry), &request);
+  writer_.NoteChangedKeys(GetLockedKeys(*transaction));
+  EndTransaction(*transaction);
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunAbort(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction) return Succeed(request);
+  if (transaction->is_prepared && store_.GetDatabase() == nullptr) return Step::kStalled;
+  EndTransaction(*transaction);
+  if (transaction->is_prepared) {
+    writer_.Write(MakeEntry(rpc::LogEntry::ABORT_PREPARED, transaction->id), &request);
+    return Step::kDone;
+  }
+  host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunResolve(const PendingRequest& request) {
+  const rpc::TransactionId& id = request.request.transaction();
+  const std::shared_ptr<Transaction> transaction = transactions_.Find(id);
+  if (transaction && !transaction->is_prepared) EndTransaction(*transaction);
+  rpc::Response response = MakeResponse(request.request.sequence());
+  response.set_is_committed(store_.state().decisions().contains(MakeTransactionKey(id)));
+  return Answer(request, std::move(response));
+}
+
+Leader::Step Leader::RunForget(const PendingRequest& request) {
+  const rpc::TransactionId& id = request.request.transaction();
+  if (!store_.state().decisions().contains(MakeTransactionKey(id))) return Succeed(request);
+  if (store_.GetDatabase() == nullptr) return Step::kStalled;
+  writer_.Write(MakeEntry(rpc::LogEntry::FORGET_DECISION, id), &request);
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunRollbackTo(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction || transaction->is_prepared) return FailLostTransaction(request);
+  while (static_cast<uint32_t>(transaction->writes.size()) > request.request.write_count()) {
+    const rpc::LoggedStatement& last = *transaction->writes.rbegin();
+    if (last.effect_digest() != 0) scheduler_.Invalidate(*transaction);
+    transaction->size_bytes -= last.ByteSizeLong();
+    transaction->writes.RemoveLast();
+  }
+  host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  return Step::kDone;
+}
+
+Leader::Step Leader::RunVerify(const RequestPointer& request) {
+  if (store_.last_lsn() == 0 || !replicator_.HasFollower()) {
+    rpc::Response response = MakeResponse(request->request.sequence());
+    response.set_is_consistent(true);
+    return Answer(*request, std::move(response));
+  }
+  if (verifier_) return Step::kBlocked;
+  if (store_.has_uncommitted_rows() && !scheduler_.CommitFile()) return Step::kStalled;
+  auto snapshot = store_.CreateSnapshot();
+  if (!snapshot) return Step::kStalled;
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::VERIFY);
+  writer_.Write(std::move(entry), nullptr);
+  verifier_ = std::make_unique<Verifier>(host_, store_, replicator_, request, store_.last_lsn(),
+                                         std::move(snapshot));
+  return Step::kDone;
+}
+
+std::shared_ptr<Transaction> Leader::FindCommittableTransaction(const PendingRequest& request) {
+  std::shared_ptr<Transaction> transaction = transactions_.Find(request.request.transaction());
+  if (!transaction || transaction->is_prepared) return nullptr;
+  if (static_cast<uint32_t>(transaction->writes.size()) == request.request.write_count()) {
+    return transaction;
+  }
+  EndTransaction(*transaction);
+  return nullptr;
+}
+
+void Leader::EndTransaction(Transaction& transaction) {
+  transactions_.End(transaction);
+  needs_wake_ = true;
+}
+
+}  // namespace kintsugi::replication

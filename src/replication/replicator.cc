@@ -1,0 +1,288 @@
+#include "replication/replicator.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+
+namespace kintsugi::replication {
+namespace {
+
+constexpr uint64_t kMaxAppendBytes = 256 << 10;
+constexpr uint64_t kMaxUnacknowledgedBytes = 2 << 20;
+// How often an idle replica learns the commit LSN.
+constexpr int64_t kAnnounceIntervalUs = 20 * kMicrosecondsPerMillisecond;
+// A replica that refuses a stream is usually about to learn the same configuration, or to take
+// over.
+constexpr int64_t kRetryIntervalUs = 5 * kMicrosecondsPerMillisecond;
+// For a replica that answers but acknowledges nothing, as a multiple of the failure timeout.
+constexpr int64_t kStallTimeoutFactor = 5;
+
+}  // namespace
+
+Replicator::Replicator(Host& host, ShardStore& store, Epoch leader_epoch)
+    : host_(host), store_(store), leader_epoch_(leader_epoch), commit_lsn_(store.file_lsn()) {}
+
+Replicator::~Replicator() {
+  for (const HeldResponse& held : held_responses_) {
+    rpc::Response response;
+    response.set_sequence(held.response.sequence());
+    response.set_outcome(rpc::WRONG_LEADER);
+    host_.clients().Respond(held.connection_id, std::move(response));
+  }
+  store_.PinLog(ShardStore::kNoPin);
+}
+
+void Replicator::Configure(const rpc::ShardConfig& config) {
+  const bool is_new_epoch = std::exchange(epoch_, config.epoch()) != config.epoch();
+  std::erase_if(replicas_, [&](const Replica& replica) {
+    if (replica.node_id == config.follower_node_id()) return false;
+    // Within its epoch a required target may have been activated without our knowledge.
+    if (replica.is_required) return is_new_epoch;
+    return replica.repair_id != config.repair().repair_id();
+  });
+  if (config.follower_node_id() == 0) return;
+  Replica* follower = FindReplica(config.follower_node_id());
+  if (follower == nullptr) {
+    follower = &replicas_.emplace_back();
+    follower->node_id = config.follower_node_id();
+    follower->last_progress_time_us = host_.GetRunningTimeUs();
+    RestartStream(*follower);
+    follower->sent_lsn = store_.last_lsn();
+  }
+  follower->repair_id = 0;
+  follower->is_required = true;
+}
+
+void Replicator::AddTarget(const rpc::RepairOrder& order, Lsn last_lsn) {
+  KINTSUGI_CHECK(FindReplica(order.target_node_id()) == nullptr);
+  Replica& target = replicas_.emplace_back();
+  target.node_id = order.target_node_id();
+  target.repair_id = order.repair_id();
+  target.last_progress_time_us = host_.GetRunningTimeUs();
+  RestartStream(target);
+  target.sent_lsn = target.applied_lsn = last_lsn;
+  host_.SchedulePoll(store_.shard_id());
+}
+
+void Replicator::RemoveTarget(RepairId repair_id) {
+  std::erase_if(replicas_, [&](const Replica& replica) { return replica.repair_id == repair_id; });
+}
+
+Replica* Replicator::FindReplica(NodeId node_id) {
+  for (Replica& replica : replicas_) {
+    if (replica.node_id == node_id) return &replica;
+  }
+  return nullptr;
+}
+
+bool Replicator::IsBacklogged() const {
+  return std::any_of(replicas_.begin(), replicas_.end(), [](const Replica& replica) {
+    return replica.is_required && replica.is_backlogged;
+  });
+}
+
+bool Replicator::HasFollower() const {
+  return std::any_of(replicas_.begin(), replicas_.end(),
+                     [](const Replica& replica) { return replica.repair_id == 0; });
+}
+
+void Replicator::Respond(ConnectionId connection_id, rpc::Response response, Lsn lsn,
+                         bool needs_proof) {
+  needs_proof = needs_proof && KINTSUGI_SAFETY_RULE("read_proof") && !HasLease();
+  if (!needs_proof && lsn <= commit_lsn_) {
+    return host_.clients().Respond(connection_id, std::move(response));
+  }
+  const Round round = needs_proof ? host_.peers().GetCurrentRound() : 0;
+  needed_round_ = std::max(needed_round_, round);
+  held_responses_.push_back({connection_id, std::move(response), lsn, round});
+}
+
+void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
+  Replica* replica = FindReplica(node_id);
+  if (replica == nullptr || replica->stream_id != result.stream_id()) return;
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (result.status() == rpc::AppendResult::REFUSED) {
+    KINTSUGI_PROBE("leader.append_refused");
+    RestartStream(*replica);
+    replica->retry_time_us = now_us + kRetryIntervalUs;
+    return;
+  }
+  if (result.durable_lsn() > store_.last_lsn()) {
+    replica->failure = fmt::format("its log ends at LSN {}, after the leader's {}",
+                                   result.durable_lsn(), store_.last_lsn());
+    return;
+  }
+  if (result.durable_lsn() > replica->durable_lsn) {
+    replica->last_progress_time_us = now_us;
+  }
+  replica->durable_lsn = std::max(replica->durable_lsn, result.durable_lsn());
+  if (result.status() == rpc::AppendResult::MISSING_ENTRIES) {
+    replica->sent_lsn = replica->durable_lsn;
+    return RestartStream(*replica);
+  }
+  replica->is_established = true;
+  replica->applied_lsn = result.applied_lsn();
+  replica->is_backlogged = result.is_backlogged();
+  replica->verified_lsn = result.verified_lsn();
+  replica->content_digest = result.content_digest();
+  auto& sizes = replica->unacknowledged_sizes;
+  auto size = sizes.begin();
+  for (; size != sizes.end() && size->first <= replica->durable_lsn; ++size) {
+    replica->unacknowledged_bytes -= size->second;
+  }
+  sizes.erase(sizes.begin(), size);
+}
+
+void Replicator::HandleConnectionLoss(NodeId node_id, const std::string& reason) {
+  Replica* replica = FindReplica(node_id);
+  if (replica == nullptr) return;
+  RestartStream(*replica);
+  replica->failure = reason;
+  replica->retry_time_us = host_.GetRunningTimeUs() + 20 * kRetryIntervalUs;
+}
+
+void Replicator::ReleaseResponses() {
+  Lsn durable_lsn = store_.GetDurableLsn();
+  for (const Replica& replica : replicas_) {
+    if (!replica.is_required) continue;
+    if (!replica.failure.empty() && !KINTSUGI_SAFETY_RULE("commit_removal_first")) continue;
+    durable_lsn = std::min(durable_lsn, replica.durable_lsn);
+  }
+  const bool has_advanced = durable_lsn > commit_lsn_;
+  if (has_advanced) commit_lsn_ = durable_lsn;
+  if (held_responses_.empty()) return;
+
+  const Round proven_round = GetProvenRound();
+  if (!has_advanced && proven_round == released_round_) return;
+  released_round_ = proven_round;
+  std::erase_if(held_responses_, [&](HeldResponse& held) {
+    if (held.round <= proven_round) held.round = 0;
+    if (held.lsn > commit_lsn_ || held.round != 0) return false;
+    host_.clients().Respond(held.connection_id, std::move(held.response));
+    return true;
+  });
+}
+
+bool Replicator::Flush() {
+  bool needs_tick = false;
+  for (Replica& replica : replicas_) needs_tick |= FlushReplica(replica);
+  return needs_tick;
+}
+
+Round Replicator::GetProvenRound() const {
+  Round round = UINT64_MAX;
+  for (const Replica& replica : replicas_) {
+    if (!replica.is_required) continue;
+    if (replica.repair_id != 0 && !KINTSUGI_SAFETY_RULE("target_fences_reads")) continue;
+    if (!replica.is_established) return 0;
+    round = std::min(round, host_.peers().GetConfirmedRound(replica.node_id));
+  }
+  return round;
+}
+
+bool Replicator::HasLease() const {
+  return std::all_of(replicas_.begin(), replicas_.end(), [this](const Replica& replica) {
+    if (replica.repair_id != 0 && !KINTSUGI_SAFETY_RULE("target_fences_reads")) return true;
+    return !replica.is_required ||
+           (replica.is_established && host_.peers().HasLease(replica.node_id));
+  });
+}
+
+void Replicator::RestartStream(Replica& replica) {
+  replica.stream_id = host_.loop().GetRandom();
+  replica.is_stream_open = replica.is_established = false;
+  replica.sent_commit_lsn = 0;
+  replica.confirmation_round = 0;
+  replica.unacknowledged_sizes.clear();
+  replica.unacknowledged_bytes = 0;
+}
+
+rpc::Append& Replicator::StartAppend(Replica& replica) {
+  rpc::Append& append = host_.peers().AddAppend(replica.node_id);
+  append.set_shard_id(store_.shard_id());
+  append.set_leader_epoch(leader_epoch_);
+  append.set_repair_id(replica.repair_id);
+  append.set_stream_id(replica.stream_id);
+  append.set_first_lsn(replica.sent_lsn + 1);
+  append.set_commit_lsn(replica.sent_commit_lsn = commit_lsn_);
+  replica.is_stream_open = true;
+  replica.last_send_time_us = host_.GetRunningTimeUs();
+  return append;
+}
+
+void Replicator::SendEntries(Replica& replica) {
+  auto records = host_.log().Read(store_.shard_id(), replica.sent_lsn + 1, kMaxAppendBytes);
+  if (!records.ok()) {
+    replica.failure = records.status().ToString();
+    const bool is_trimmed = records.status().HasCode(sqlstate::kObjectNotInPrerequisiteState);
+    if (!is_trimmed) store_.ReportFault(records.status());
+    return;
+  }
+  rpc::Append& append = StartAppend(replica);
+  uint64_t size_bytes = 0;
+  for (storage::LogRecord& record : *records) {
+    size_bytes += record.payload.size();
+    rpc::EntryBytes& entry = *append.add_entries();
+    entry.set_epoch(record.epoch);
+    entry.set_entry(std::move(record.payload));
+  }
+  replica.sent_lsn += records->size();
+  replica.unacknowledged_sizes.emplace_back(replica.sent_lsn, size_bytes);
+  replica.unacknowledged_bytes += size_bytes;
+}
+
+bool Replicator::FlushReplica(Replica& replica) {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  const bool needs_proof = replica.is_required && !held_responses_.empty() &&
+                           needed_round_ > host_.peers().GetConfirmedRound(replica.node_id);
+  const bool is_waiting = replica.durable_lsn < store_.last_lsn() &&
+                          (commit_lsn_ < store_.last_lsn() || replica.is_stream_open);
+  // Even an idle follower must learn the commit LSN, or it could never trim its log.
+  const bool needs_stream =
+      store_.last_lsn() != 0 || replica.repair_id != 0 || !held_responses_.empty();
+  const bool is_idle = !is_waiting && (replica.is_established || !needs_stream);
+  if (is_idle || (replica.is_established && replica.unacknowledged_sizes.empty())) {
+    replica.last_progress_time_us = now_us;
+  }
+  CheckProgress(replica, now_us);
+  if (now_us < replica.retry_time_us) return true;
+
+  // A stream opens with an empty Append, whose answer tells where the replica's log ends.
+  if (!replica.is_stream_open && needs_stream) StartAppend(replica);
+  const bool accepts_entries = replica.is_required || !replica.is_backlogged;
+  if (replica.is_stream_open && accepts_entries && replica.sent_lsn < store_.last_lsn() &&
+      replica.unacknowledged_bytes < kMaxUnacknowledgedBytes) {
+    const Lsn previous_lsn = replica.sent_lsn;
+    SendEntries(replica);
+    if (replica.sent_lsn > previous_lsn && replica.sent_lsn < store_.last_lsn()) {
+      host_.SchedulePoll(store_.shard_id());
+    }
+  }
+  // A target is asked for its position even when there is no news, to learn when it has caught up.
+  const bool has_news =
+      replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
+  if (has_news && replica.is_established &&
+      now_us - replica.last_send_time_us >= kAnnounceIntervalUs) {
+    StartAppend(replica);
+  }
+  if (needs_proof && replica.confirmation_round < needed_round_) {
+    replica.confirmation_round = host_.peers().GetCurrentRound();
+    host_.peers().RequestConfirmation(replica.node_id, store_.shard_id());
+  }
+  return !is_idle || has_news || needs_proof;
+}
+
+void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
+  const int64_t stalled_us = now_us - replica.last_progress_time_us;
+  if (stalled_us < kAnnounceIntervalUs || !replica.failure.empty()) return;
+  host_.peers().ProbePeer(replica.node_id);
+  const int64_t timeout_us =
+      kStallTimeoutFactor * host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond;
+  if (stalled_us < timeout_us) return;
+  KINTSUGI_PROBE("leader.replica_stalled");
+  replica.failure = fmt::format("it {} for {} ms",
+                                replica.is_established ? "acknowledged nothing" : "did not follow",
+                                stalled_us / kMicrosecondsPerMillisecond);
+}
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/host.h"
+#include "replication/shard_store.h"
+
+namespace kintsugi::replication {
+
+// A leader's view of a placement that receives its entries.
+struct Replica {
+  NodeId node_id = 0;
+  RepairId repair_id = 0;  // Zero for the active follower.
+  // Commits and read proofs wait for it. True for the follower, and for a target during cutover.
+  bool is_required = false;
+  // It has accepted the current stream, and so would send REFUSED before it stopped following.
+  bool is_established = false;
+  bool is_backlogged = false;
+  Lsn durable_lsn = 0;
+  Lsn applied_lsn = 0;
+  Lsn verified_lsn = 0;
+  uint64_t content_digest = 0;
+  std::string failure;  // Why it should be removed, or empty.
+
+  // The stream.
+  uint64_t stream_id = 0;
+  bool is_stream_open = false;
+  Lsn sent_lsn = 0;
+  Lsn sent_commit_lsn = 0;
+  std::vector<std::pair<Lsn, uint64_t>> unacknowledged_sizes;  // (last LSN, bytes) of each Append.
+  uint64_t unacknowledged_bytes = 0;
+  Round confirmation_round = 0;  // The last one requested.
+  int64_t last_send_time_us = 0;
+  int64_t retry_time_us = 0;
+  int64_t last_progress_time_us = 0;
+};
+
+// Streams a leader's log to its replicas, and holds each response until it is safe to reveal: until
+// the entries that it may reflect are durable on every required placement, and, unless it answers
+// an entry of its own, until every required replica has confirmed the leadership after it was made.
+class Replicator {
+ public:
+  Replicator(Host& host, ShardStore& store, Epoch leader_epoch);
+  // Answers the held responses with WRONG_LEADER.
+  ~Replicator();
+
+  // Makes the replicas match `config`, which names this placement as the leader.
+  void Configure(const rpc::ShardConfig& config);
+  // Starts streaming to a repair target whose log ends at `last_lsn`.
+  void AddTarget(const rpc::RepairOrder& order, Lsn last_lsn);
+  // Requires that the target's activation was not proposed.
+  void RemoveTarget(RepairId repair_id);
+  Replica* FindReplica(NodeId node_id);
+  const std::vector<Replica>& replicas() const { return replicas_; }
+
+  // Entries up to here are durable on every active placement.
+  Lsn commit_lsn() const { return commit_lsn_; }
+  bool IsBacklogged() const;
+  bool HasFollower() const;
+  size_t held_response_count() const { return held_responses_.size(); }
+
+  // Sends `response` once `lsn` is committed and, with `needs_proof`, the leadership is confirmed.
+  void Respond(ConnectionId connection_id, rpc::Response response, Lsn lsn, bool needs_proof);
+
+  void HandleResult(NodeId node_id, const rpc::AppendResult& result);
+  void HandleConnectionLoss(NodeId node_id, const std::string& reason);
+  // Advances commit_lsn() and sends the responses that became safe.
+  void ReleaseResponses();
+  // Sends new entries and confirmation requests. Returns whether it needs a poll on every tick.
+  bool Flush();
+
+ private:
+  struct HeldResponse {
+    ConnectionId connection_id;
+    rpc::Response response;
+    Lsn lsn;
+    Round round;  // Zero if no proof is needed.
+  };
+
+  Round GetProvenRound() const;
+  bool HasLease() const;
+  void RestartStream(Replica& replica);
+  rpc::Append& StartAppend(Replica& replica);
+  void SendEntries(Replica& replica);
+  bool FlushReplica(Replica& replica);
+  void CheckProgress(Replica& replica, int64_t now_us);
+
+  Host& host_;
+  ShardStore& store_;
+  const Epoch leader_epoch_;
+  Epoch epoch_ = 0;
+  std::vector<Replica> replicas_;
+  Lsn commit_lsn_;
+  std::vector<HeldResponse> held_responses_;
+  Round needed_round_ = 0;
+  Round released_round_ = 0;
+};
+
+}  // namespace kintsugi::replication

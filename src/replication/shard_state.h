@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "rpc/peer.pb.h"
+
+namespace kintsugi::replication {
+
+// (origin, sequence) of a TransactionId.
+using TransactionKey = std::pair<uint32_t, uint64_t>;
+
+inline TransactionKey MakeTransactionKey(const rpc::TransactionId& id) {
+  return {id.origin(), id.sequence()};
+}
+
+// What a client is told about a write that succeeded.
+struct WriteResult {
+  std::string rows;
+  uint64_t row_count = 0;
+  uint64_t changed_row_count = 0;
+};
+
+// The replicated state of a shard besides its tables. It is a function of the applied entries, and
+// is committed in the same SQLite transaction as they are.
+class ShardState {
+ public:
+  // An empty `bytes` is the state of a new shard.
+  static Result<ShardState> Parse(std::string_view bytes);
+  // Requires !has_fragments().
+  std::string Serialize() const;
+
+  // Records that the entry at `lsn` is applied, after its statements have run with `result`.
+  void Record(Lsn lsn, rpc::LogEntry entry, WriteResult result);
+  // Records a FRAGMENT entry. Returns the whole serialized entry after the last piece, and the
+  // caller then records that entry at the same `lsn`.
+  std::optional<std::string> RecordFragment(Lsn lsn, const rpc::LogEntry& entry);
+  bool has_fragments() const { return next_fragment_index_ != 0; }
+
+  Lsn applied_lsn() const { return applied_lsn_; }
+  Epoch applied_epoch() const { return epochs_.empty() ? 0 : epochs_.back().epoch; }
+  // Returns the epoch of an applied entry, unless it is too old to be remembered.
+  std::optional<Epoch> GetEpochAt(Lsn lsn) const;
+  uint64_t schema_version() const { return schema_version_; }
+
+  // Returns the result of a request that was applied, or null.
+  const WriteResult* FindResult(uint32_t origin, uint64_t sequence) const;
+  // Whether the request is so old that its result, if any, may have been dropped.
+  bool IsBelowFloor(uint32_t origin, uint64_t sequence) const;
+
+  const std::map<TransactionKey, rpc::PreparedTransaction>& prepared() const { return prepared_; }
+  const std::map<TransactionKey, rpc::CommitDecision>& decisions() const { return decisions_; }
+
+ private:
+  struct EpochStart {
+    Epoch epoch;
+    Lsn first_lsn;
+  };
+  struct OriginResults {
+    uint64_t sequence_floor = 0;
+    std::map<uint64_t, WriteResult> results;
+  };
+
+  void Advance(Lsn lsn, Epoch epoch);
+  void StoreResult(const rpc::LogEntry& entry, WriteResult result);
+
+  Lsn applied_lsn_ = 0;
+  uint64_t schema_version_ = 0;
+  std::vector<EpochStart> epochs_;
+  std::map<uint32_t, OriginResults> origins_;
+  std::map<TransactionKey, rpc::PreparedTransaction> prepared_;
+  std::map<TransactionKey, rpc::CommitDecision> decisions_;
+  std::string fragments_;
+  uint32_t next_fragment_index_ = 0;
+};
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,364 @@
+#include "replication/shard_store.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "replication/replay.h"
+
+namespace kintsugi::replication {
+namespace {
+
+// A commit copies every changed page, so the fewer the cheaper; it runs on the event loop and a
+// revert replays what it has not covered, so the smaller the smoother.
+constexpr uint64_t kCommitSizeBytes = 2 << 20;
+constexpr uint64_t kCommitEntryCount = 2048;
+constexpr int64_t kCommitIntervalUs = kMicrosecondsPerSecond;
+
+// These bound memory and the replay after a crash.
+constexpr uint64_t kCheckpointSizeBytes = 8 << 20;
+constexpr uint64_t kCheckpointPoolBytes = 32 << 20;
+constexpr uint64_t kCheckpointEntryCount = 50'000;
+constexpr int64_t kCheckpointIntervalUs = 60 * kMicrosecondsPerSecond;
+
+constexpr uint64_t kReplayBatchBytes = 1 << 20;
+
+// Storing a prepared bulk load in the state record would cost more than the commit saves.
+bool HasLongPreparedTransaction(const ShardState& state) {
+  return std::any_of(state.prepared().begin(), state.prepared().end(), [](const auto& prepared) {
+    return AreStatementsLong(prepared.second.statements());
+  });
+}
+
+}  // namespace
+
+Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
+  file.Close();
+  state = ShardState();
+  if (change) RETURN_IF_ERROR(change(file));
+  RETURN_IF_ERROR(file.Open());
+  Result<ShardState> parsed = ShardState::Parse(file.state());
+  file.Close();
+  ASSIGN_OR_RETURN(state, std::move(parsed));
+  return {};
+}
+
+ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> directory,
+                       ShardId shard_id, bool has_file)
+    : host_(host),
+      directory_(std::move(directory)),
+      shard_id_(shard_id),
+      core_(std::make_shared<Core>(directory_, shard_id)) {
+  auto finish_load = [this](Status status) {
+    AdoptFileState();
+    checkpointed_lsn_ = file_lsn_;
+    needs_revert_ = !status.ok();
+    const Status log_status = AdoptLogRange();
+    if (status.ok()) status = log_status;
+    if (!status.ok()) ReportFault(status);
+    is_loaded_ = true;
+  };
+  if (has_file) {
+    RunJob([](Core& core) { return core.Reload({}); }, finish_load);
+  } else {
+    finish_load({});
+  }
+}
+
+void ShardStore::ReportFault(const Status& fault) {
+  if (fault_.ok()) {
+    KINTSUGI_PROBE("placement.fault");
+    LOG_ERROR("placement is faulty", "shard_id", shard_id_, "reason", fault.ToString());
+    fault_ = fault;
+  }
+  needs_revert_ = true;
+  host_.SchedulePoll(shard_id_);
+}
+
+Lsn ShardStore::GetDurableLsn() {
+  if (pending_syncs_.empty()) return durable_lsn_;
+  const storage::SyncSequence durable_sequence = host_.log().GetDurableSequence();
+  auto sync = pending_syncs_.begin();
+  for (; sync != pending_syncs_.end() && sync->first <= durable_sequence; ++sync) {
+    durable_lsn_ = sync->second;
+  }
+  pending_syncs_.erase(pending_syncs_.begin(), sync);
+  return durable_lsn_;
+}
+
+Lsn ShardStore::Append(Epoch epoch, std::string_view entry) {
+  const storage::SyncSequence sequence = host_.log().Append(shard_id_, ++last_lsn_, epoch, entry);
+  last_epoch_ = epoch;
+  if (!pending_syncs_.empty() && pending_syncs_.back().first == sequence) {
+    pending_syncs_.back().second = last_lsn_;
+  } else {
+    pending_syncs_.emplace_back(sequence, last_lsn_);
+    host_.SchedulePollAfterSync(shard_id_);
+  }
+  return last_lsn_;
+}
+
+void ShardStore::PinLog(Lsn lsn) {
+  pinned_lsn_ = lsn;
+  UpdateTrimLsn();
+}
+
+storage::Database* ShardStore::GetDatabase() {
+  if (is_busy_ || !fault_.ok()) return nullptr;
+  if (needs_revert_) {
+    StartRevert();
+    return nullptr;
+  }
+  was_used_ = true;
+  if (!is_open_) {
+    if (const Status status = core_->file.Open(); !status.ok()) {
+      ReportFault(status);
+      return nullptr;
+    }
+    is_open_ = true;
+    host_.NoteFileOpened(shard_id_);
+  }
+  return &core_->file.database();
+}
+
+void ShardStore::Record(rpc::LogEntry entry, WriteResult result) {
+  if (applied_lsn_ == file_lsn_) first_uncommitted_time_us_ = host_.GetRunningTimeUs();
+  if (entry.kind() == rpc::LogEntry::WRITE || entry.kind() == rpc::LogEntry::SCHEMA_CHANGE ||
+      entry.kind() == rpc::LogEntry::COMMIT_PREPARED) {
+    changed_rows_lsn_ = last_lsn_;
+  }
+  core_->state.Record(last_lsn_, std::move(entry), std::move(result));
+  applied_lsn_ = last_lsn_;
+}
+
+void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done) {
+  RunJob(
+      [work = std::move(work)](Core& core) mutable {
+        work(core.file.database());
+        return Status();
+      },
+      [done = std::move(done)](const Status& /*status*/) mutable { done(); });
+  is_state_busy_ = false;
+}
+
+void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
+  if (GetDatabase() == nullptr || applied_lsn_ >= lsn) return;
+  if (applied_lsn_ == file_lsn_) first_uncommitted_time_us_ = host_.GetRunningTimeUs();
+  struct Progress {
+    Lsn committed_lsn = 0;
+    std::shared_ptr<const storage::ShardSnapshot> verified_snapshot;
+  };
+  auto progress = std::make_shared<Progress>();
+  auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, kReplayBatchBytes),
+               shard_id = shard_id_, lsn, commit_lsn, progress](Core& core) -> Status {
+    ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
+    rpc::LogEntry::Kind kind = rpc::LogEntry::NO_OPERATION;
+    for (const storage::LogRecord& record : records) {
+      if (record.lsn > lsn || kind == rpc::LogEntry::VERIFY) break;
+      ASSIGN_OR_RETURN(kind, ReplayEntry(core.file.database(), core.state, shard_id, record.lsn,
+                                         record.payload));
+    }
+    if (core.state.applied_lsn() > commit_lsn || core.state.has_fragments()) return {};
+    if (kind != rpc::LogEntry::VERIFY && (core.file.GetUncommittedBytes() < kCommitSizeBytes ||
+                                          HasLongPreparedTransaction(core.state))) {
+      return {};
+    }
+    RETURN_IF_ERROR(core.file.Commit(core.state.Serialize()));
+    progress->committed_lsn = core.state.applied_lsn();
+    if (kind == rpc::LogEntry::VERIFY) progress->verified_snapshot = core.file.CreateSnapshot();
+    return {};
+  };
+  RunJob(std::move(work),
+         [this, progress, on_verify = std::move(on_verify)](const Status& status) mutable {
+           if (!status.ok()) return ReportFault(status);
+           applied_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
+           if (progress->committed_lsn != 0) NoteCommitted();
+           if (progress->verified_snapshot && on_verify) {
+             on_verify(applied_lsn_, std::move(progress->verified_snapshot));
+           }
+         });
+}
+
+void ShardStore::Revert() {
+  if (!is_open_ && !is_busy_) return;
+  needs_revert_ = true;
+  if (!is_busy_) StartRevert();
+}
+
+int ShardStore::GetCommitUrgency() const {
+  if (applied_lsn_ == file_lsn_ || is_busy_ || !is_open_ || needs_revert_) return 0;
+  if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
+  const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
+  return static_cast<int>(std::max({core_->file.GetUncommittedBytes() / kCommitSizeBytes,
+                                    (applied_lsn_ - file_lsn_) / kCommitEntryCount,
+                                    static_cast<uint64_t>(age_us / kCommitIntervalUs)}));
+}
+
+void ShardStore::Commit() {
+  if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
+  auto work = [](Core& core) { return core.file.Commit(core.state.Serialize()); };
+  auto finish = [this](const Status& status) {
+    status.ok() ? NoteCommitted() : ReportFault(status);
+  };
+  if (core_->file.GetUncommittedBytes() > 4 * kCommitSizeBytes) {
+    RunJob(work, finish);
+  } else {
+    finish(work(*core_));
+  }
+}
+
+std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
+  // A job that leaves the state alone neither commits nor closes the file.
+  const bool is_accessible = is_busy_ ? !is_state_busy_ : GetDatabase() != nullptr;
+  return is_accessible ? core_->file.CreateSnapshot() : nullptr;
+}
+
+bool ShardStore::Maintain(bool is_urgent) {
+  if (checkpointed_lsn_ == file_lsn_) return false;
+  if (is_checkpointing_) return true;
+  const uint64_t size_bytes = core_->file.GetUncheckpointedBytes();
+  const bool is_due =
+      is_urgent || size_bytes >= kCheckpointSizeBytes ||
+      directory_->GetPoolMemoryBytes() >= kCheckpointPoolBytes ||
+      file_lsn_ - checkpointed_lsn_ >= kCheckpointEntryCount ||
+      host_.GetRunningTimeUs() - first_uncheckpointed_time_us_ >= kCheckpointIntervalUs;
+  if (!is_due) return true;
+
+  is_checkpointing_ = true;
+  auto status = std::make_shared<Status>();
+  host_.loop().RunInBackground(
+      Lane::kBulk, [core = core_, status] { *status = core->file.Checkpoint(); },
+      lifetime_.Guard([this, status, lsn = file_lsn_, file = file_lifetime_.GetToken()] {
+        is_checkpointing_ = false;
+        host_.SchedulePoll(shard_id_);
+        if (file.expired()) return;
+        first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
+        if (!status->ok()) return ReportFault(*status);
+        checkpointed_lsn_ = lsn;
+        UpdateTrimLsn();
+      }));
+  return true;
+}
+
+bool ShardStore::TryClose() {
+  if (!is_open_) return true;
+  if (std::exchange(was_used_, false) || is_busy_ || applied_lsn_ != file_lsn_) return false;
+  core_->file.Close();
+  is_open_ = false;
+  return true;
+}
+
+void ShardStore::ResetToFile(Function<void(Status)> done) {
+  ReplaceFile([](storage::ShardFile& file) { return file.Checkpoint(); }, std::move(done));
+}
+
+void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
+                              Function<void(Status)> done) {
+  ReplaceFile([image = std::move(image)](
+                  storage::ShardFile& file) mutable { return file.Install(std::move(image)); },
+              std::move(done));
+}
+
+void ShardStore::Erase(Function<void(Status)> done) {
+  ReplaceFile(
+      [is_faulty = !fault_.ok()](storage::ShardFile& file) {
+        return is_faulty ? file.Quarantine() : file.Delete();
+      },
+      std::move(done));
+}
+
+void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done) {
+  KINTSUGI_CHECK(!is_busy_);
+  is_busy_ = is_state_busy_ = true;
+  auto status = std::make_shared<Status>();
+  host_.loop().RunInBackground(
+      Lane::kGeneral,
+      [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); },
+      lifetime_.Guard([this, status, done = std::move(done)]() mutable {
+        is_busy_ = is_state_busy_ = false;
+        host_.SchedulePoll(shard_id_);
+        done(*status);
+      }));
+}
+
+void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
+                             Function<void(Status)> done) {
+  file_lifetime_.Reset();
+  is_open_ = false;
+  checkpointed_lsn_ = file_lsn_;
+  RunJob(
+      [change = std::move(change)](Core& core) mutable { return core.Reload(std::move(change)); },
+      [this, done = std::move(done)](const Status& status) mutable {
+        AdoptFileState();
+        checkpointed_lsn_ = file_lsn_;
+        needs_revert_ = false;
+        ClearFault();
+        ResetLog();
+        if (!status.ok()) ReportFault(status);
+        done(status);
+      });
+}
+
+void ShardStore::AdoptFileState() {
+  applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
+}
+
+Status ShardStore::AdoptLogRange() {
+  last_lsn_ = durable_lsn_ = file_lsn_;
+  last_epoch_ = core_->state.applied_epoch();
+  const std::optional<storage::LogRange> range = host_.log().GetRange(shard_id_);
+  if (!range) return {};
+  const std::optional<Epoch> logged_epoch = host_.log().GetEpoch(shard_id_, file_lsn_);
+  if (range->last_lsn < file_lsn_ || logged_epoch.value_or(last_epoch_) != last_epoch_) {
+    // The process stopped between installing a copy and resetting the log.
+    KINTSUGI_PROBE("placement.log_behind_file");
+    ResetLog();
+    return {};
+  }
+  last_lsn_ = durable_lsn_ = range->last_lsn;
+  if (last_lsn_ > file_lsn_) last_epoch_ = range->last_epoch;
+  if (range->first_lsn > file_lsn_ + 1) {
+    return MakeError(sqlstate::kDataCorrupted, "the file ends at LSN {}, but the log starts at {}",
+                     file_lsn_, range->first_lsn);
+  }
+  host_.log().SetTrimLsn(shard_id_, file_lsn_);
+  return {};
+}
+
+void ShardStore::ResetLog() {
+  last_lsn_ = file_lsn_;
+  last_epoch_ = core_->state.applied_epoch();
+  // The position counts as durable only after this sync, which also raises the durable position.
+  durable_lsn_ = 0;
+  pending_syncs_ = {{host_.log().Reset(shard_id_, last_lsn_, last_epoch_), last_lsn_}};
+  host_.SchedulePollAfterSync(shard_id_);
+  UpdateTrimLsn();
+}
+
+void ShardStore::StartRevert() {
+  KINTSUGI_PROBE("placement.revert");
+  is_open_ = false;
+  RunJob([](Core& core) { return core.Reload({}); },
+         [this](const Status& status) {
+           if (!status.ok()) return ReportFault(status);
+           needs_revert_ = false;
+           AdoptFileState();
+           // The file was unreadable when the placement was loaded.
+           if (file_lsn_ > last_lsn_) ResetLog();
+         });
+}
+
+void ShardStore::NoteCommitted() {
+  if (checkpointed_lsn_ == file_lsn_) {
+    first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
+    host_.ScheduleMaintenance(shard_id_);
+  }
+  file_lsn_ = applied_lsn_;
+  if (core_->file.GetUncheckpointedBytes() >= kCheckpointSizeBytes) Maintain(/*is_urgent=*/true);
+}
+
+void ShardStore::UpdateTrimLsn() {
+  host_.log().SetTrimLsn(shard_id_, std::min(checkpointed_lsn_, pinned_lsn_));
+}
+
+}  // namespace kintsugi::replication

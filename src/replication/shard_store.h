@@ -1,0 +1,150 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "common/function.h"
+#include "replication/host.h"
+#include "replication/shard_state.h"
+#include "storage/shard_file.h"
+
+namespace kintsugi::replication {
+
+// One placement's log records, file and replicated state, whatever its role.
+//
+//   checkpointed_lsn <= file_lsn <= applied_lsn <= last_lsn        durable_lsn <= last_lsn
+//
+// Entries up to applied_lsn have run in the file's open SQLite transaction, and those up to
+// file_lsn are committed. Only entries that are durable on every active placement may be committed,
+// so reverting the open transaction always removes an unacknowledged tail.
+//
+// The file's connection and the state belong to one job at a time: the event loop, or a background
+// job while is_busy(). A job that ends schedules a poll of the placement.
+class ShardStore {
+ public:
+  ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> directory, ShardId shard_id,
+             bool has_file);
+
+  ShardId shard_id() const { return shard_id_; }
+  // False until the first background job has read the file's state.
+  bool is_loaded() const { return is_loaded_; }
+  bool is_busy() const { return is_busy_; }
+  bool is_checkpointing() const { return is_checkpointing_; }
+  // The first storage fault or divergence since ClearFault().
+  const Status& fault() const { return fault_; }
+  void ReportFault(const Status& fault);
+  void ClearFault() { fault_ = {}; }
+
+  // The log.
+
+  Lsn last_lsn() const { return last_lsn_; }
+  Epoch last_epoch() const { return last_epoch_; }
+  Lsn GetDurableLsn();
+  Lsn Append(Epoch epoch, std::string_view entry);
+  // Keeps the records above `lsn` for a repair target. kNoPin releases them.
+  void PinLog(Lsn lsn);
+  static constexpr Lsn kNoPin = UINT64_MAX;
+
+  // The state and the connection.
+
+  Lsn applied_lsn() const { return applied_lsn_; }
+  Lsn file_lsn() const { return file_lsn_; }
+  // Whether state() may be read, and reflects the whole log.
+  bool is_state_current() const {
+    return is_loaded_ && !is_state_busy_ && !needs_revert_ && applied_lsn_ == last_lsn_;
+  }
+  const ShardState& state() const { return core_->state; }
+  // Opens the connection if needed. Returns null while is_busy(), and after a fault.
+  storage::Database* GetDatabase();
+  // Records an entry that the leader has executed and appended.
+  void Record(rpc::LogEntry entry, WriteResult result);
+  // Runs `work` on the connection in the background. It must not touch the state. Requires
+  // GetDatabase().
+  void RunInBackground(Function<void(storage::Database&)> work, Callback done);
+  // Applies some entries up to `lsn` in the background, unless busy. It commits them if they are at
+  // most `commit_lsn` and a commit is due. `on_verify` gets the file as of each VERIFY entry.
+  using VerifyHandler = Function<void(Lsn, std::shared_ptr<const storage::ShardSnapshot>)>;
+  void Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify = {});
+  // Returns to file_lsn, as soon as the store is not busy.
+  void Revert();
+
+  // The file.
+
+  // Whether the tables differ from the last commit, a client's open transaction aside.
+  bool has_uncommitted_rows() const { return changed_rows_lsn_ > file_lsn_; }
+  // How urgent a commit is: 1 or more means due.
+  int GetCommitUrgency() const;
+  // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
+  void Commit();
+  // Returns the last commit, or null if it is not accessible now.
+  std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
+  uint64_t GetSizeBytes() const { return core_->file.GetSizeBytes(); }
+  // Starts a checkpoint if one is due, or `is_urgent`. Returns whether one will be needed later.
+  bool Maintain(bool is_urgent);
+  // Closes the connection unless it is in use, or was used since the last call.
+  bool TryClose();
+
+  // These discard the log, and what the file has not committed. They require !is_busy().
+
+  // Makes the last commit durable, and continues from there.
+  void ResetToFile(Function<void(Status)> done);
+  void InstallImage(std::unique_ptr<storage::ImageWriter> image, Function<void(Status)> done);
+  // Empties the shard. The file of a faulty placement is kept under another name.
+  void Erase(Function<void(Status)> done);
+
+ private:
+  // Shared with background jobs.
+  struct Core {
+    Core(std::shared_ptr<storage::ShardDirectory> directory, ShardId shard_id)
+        : file(std::move(directory), shard_id) {}
+    // Closes the connection, runs `change`, and reads the state of the file's last commit.
+    Status Reload(Function<Status(storage::ShardFile&)> change);
+
+    storage::ShardFile file;
+    ShardState state;
+  };
+
+  void RunJob(Function<Status(Core&)> work, Function<void(Status)> done);
+  void ReplaceFile(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done);
+  void AdoptFileState();
+  Status AdoptLogRange();
+  void ResetLog();
+  void StartRevert();
+  void NoteCommitted();
+  void UpdateTrimLsn();
+
+  Host& host_;
+  const std::shared_ptr<storage::ShardDirectory> directory_;
+  const ShardId shard_id_;
+  const std::shared_ptr<Core> core_;
+  Status fault_;
+
+  bool is_loaded_ = false;
+  bool is_busy_ = false;
+  bool is_state_busy_ = false;
+  bool is_open_ = false;
+  bool was_used_ = false;
+  bool needs_revert_ = false;
+  bool is_checkpointing_ = false;
+
+  Lsn last_lsn_ = 0;
+  Epoch last_epoch_ = 0;
+  Lsn durable_lsn_ = 0;
+  Lsn applied_lsn_ = 0;
+  Lsn changed_rows_lsn_ = 0;
+  Lsn file_lsn_ = 0;
+  Lsn checkpointed_lsn_ = 0;
+  Lsn pinned_lsn_ = kNoPin;
+  // The last LSN of each sync that is in progress.
+  std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;
+
+  int64_t first_uncommitted_time_us_ = 0;
+  int64_t first_uncheckpointed_time_us_ = 0;
+  Lifetime lifetime_;
+  // Expires when the file is replaced, which makes a running checkpoint meaningless.
+  Lifetime file_lifetime_;
+};
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,1 @@
+kintsugi_library(worker kintsugi_repair)

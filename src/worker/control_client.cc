@@ -1,0 +1,127 @@
+#include "worker/control_client.h"
+
+#include <sqlite3.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr int64_t kSilenceTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
+// The primary may be registering hundreds of workers at once.
+constexpr int64_t kRegistrationTimeoutUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kReconnectStepUs = 3 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+ControlClient::ControlClient(replication::Host& host, Scheduler& scheduler,
+                             const rpc::Credentials& credentials, Handlers handlers)
+    : host_(host),
+      scheduler_(scheduler),
+      credentials_(credentials),
+      handlers_(std::move(handlers)),
+      process_id_(host.loop().GetRandom()),
+      timer_(host.loop()) {}
+
+void ControlClient::Connect() {
+  const NodeConfig& config = host_.config();
+  const CoordinatorAddress& coordinator = config.coordinators[coordinator_index_];
+  channel_ = rpc::Channel::Connect(
+      host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
+      {.on_message = [this](auto message, auto /*payload*/) { HandleMessage(message); },
+       .on_close = [this](const Status& /*reason*/) { Reconnect(); }});
+  connect_time_us_ = host_.loop().GetMonotonicTimeUs();
+  WatchSilence();
+
+  rpc::WorkerMessage message;
+  rpc::Registration& registration = *message.mutable_registration();
+  registration.set_node_name(config.name);
+  registration.set_rack(config.rack);
+  registration.set_address(config.advertise_address);
+  registration.set_disk_id(host_.log().GetDiskId());
+  registration.set_process_id(process_id_);
+  registration.set_durable_position(host_.log().GetDurablePosition());
+  registration.set_incarnation(host_.cluster().own_incarnation);
+  registration.set_reference_version(host_.cluster().reference_version);
+  registration.set_sqlite_version(sqlite3_libversion());
+  message.set_durable_position(registration.durable_position());
+  channel_->Send(message);
+}
+
+rpc::WorkerMessage& ControlClient::GetMessage() {
+  has_message_ = true;
+  scheduler_.RequestOutput();
+  return message_;
+}
+
+void ControlClient::Propose(rpc::ShardProposal proposal) {
+  *GetMessage().add_proposals() = proposal;
+  proposals_[proposal.shard_id()] = std::move(proposal);
+}
+
+void ControlClient::DropObsoleteProposal(ShardId shard_id, Epoch epoch) {
+  const auto found = proposals_.find(shard_id);
+  if (found != proposals_.end() && found->second.expected_epoch() != epoch) proposals_.erase(found);
+}
+
+void ControlClient::DropProposalsExcept(const std::set<ShardId>& shard_ids) {
+  std::erase_if(proposals_, [&](const auto& entry) { return !shard_ids.contains(entry.first); });
+}
+
+void ControlClient::RepeatProposals() {
+  rpc::WorkerMessage& message = GetMessage();
+  message.clear_proposals();
+  for (const auto& [shard_id, proposal] : proposals_) *message.add_proposals() = proposal;
+}
+
+void ControlClient::Flush() {
+  if (!std::exchange(has_message_, false)) return;
+  message_.set_durable_position(host_.log().GetDurablePosition());
+  message_.set_is_stopping(is_stopping_);
+  if (is_synchronized_) channel_->Send(message_);
+  message_.Clear();
+}
+
+void ControlClient::HandleMessage(std::string_view message) {
+  rpc::PrimaryMessage update;
+  if (!rpc::ParseMessage(message, update) || update.is_not_primary()) return Reconnect();
+  if (!update.refusal().empty()) {
+    timer_.Cancel();
+    channel_ = nullptr;
+    is_synchronized_ = false;
+    return handlers_.on_refusal(MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                                          "the primary refused this worker: {}", update.refusal()));
+  }
+  if (update.is_complete()) {
+    if (update.metadata_index() < metadata_index_) return Reconnect();
+    LOG_INFO("connected to the primary", "coordinator", channel_->peer_name(), "incarnation",
+             update.incarnation(), "placement_count", update.shards_size());
+    is_synchronized_ = true;
+    failed_attempt_count_ = 0;
+  }
+  if (!is_synchronized_) return;
+  metadata_index_ = std::max(metadata_index_, update.metadata_index());
+  handlers_.on_update(update);
+}
+
+void ControlClient::Reconnect() {
+  channel_ = nullptr;
+  is_synchronized_ = false;
+  coordinator_index_ = (coordinator_index_ + 1) % host_.config().coordinators.size();
+  timer_.Start(std::min(failed_attempt_count_++ * kReconnectStepUs, kMaxReconnectDelayUs),
+               [this] { Connect(); });
+}
+
+void ControlClient::WatchSilence() {
+  const bool is_registering = channel_->was_opened() && host_.cluster().own_incarnation == 0;
+  const int64_t deadline_us = std::max(connect_time_us_, channel_->last_receive_time_us()) +
+                              (is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs);
+  const int64_t remaining_us = deadline_us - host_.loop().GetMonotonicTimeUs();
+  if (remaining_us <= 0) return Reconnect();
+  timer_.Start(std::min(remaining_us, kSilenceTimeoutUs), [this] { WatchSilence(); });
+}
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "replication/host.h"
+#include "rpc/channel.h"
+#include "worker/scheduler.h"
+
+namespace kintsugi::worker {
+
+// A worker's connection to the primary. It finds the primary, registers, passes on updates, and
+// repeats the worker's proposals until they are obsolete.
+class ControlClient {
+ public:
+  struct Handlers {
+    Function<void(const rpc::PrimaryMessage&)> on_update;
+    Function<void(Status)> on_refusal;
+  };
+
+  ControlClient(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,
+                Handlers handlers);
+
+  void Connect();
+  // Whether the current connection has delivered a complete update.
+  bool is_synchronized() const { return is_synchronized_; }
+
+  // Returns the message that the next flush sends. Its content is lost without a primary.
+  rpc::WorkerMessage& GetMessage();
+  void Propose(rpc::ShardProposal proposal);
+  // Drops the shard's proposal unless it is for `epoch`.
+  void DropObsoleteProposal(ShardId shard_id, Epoch epoch);
+  void DropProposalsExcept(const std::set<ShardId>& shard_ids);
+  void RepeatProposals();
+  // Tells the primary in every message that the worker is shutting down.
+  void StartStopping() { is_stopping_ = true; }
+  void Flush();
+
+ private:
+  void HandleMessage(std::string_view message);
+  void Reconnect();
+  void WatchSilence();
+
+  replication::Host& host_;
+  Scheduler& scheduler_;
+  const rpc::Credentials& credentials_;
+  Handlers handlers_;
+  const uint64_t process_id_;
+
+  std::unique_ptr<rpc::Channel> channel_;
+  size_t coordinator_index_ = 0;
+  int failed_attempt_count_ = 0;
+  bool is_synchronized_ = false;
+  bool is_stopping_ = false;
+  uint64_t metadata_index_ = 0;
+  int64_t connect_time_us_ = 0;
+  Timer timer_;
+
+  rpc::WorkerMessage message_;
+  bool has_message_ = false;
+  std::map<ShardId, rpc::ShardProposal> proposals_;
+};
+
+}  // namespace kintsugi::worker

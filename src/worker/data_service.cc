@@ -1,0 +1,158 @@
+#include "worker/data_service.h"
+
+#include "replication/responses.h"
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr size_t kMaxBatchRowBytes = 1 << 20;
+// A client that does not read its responses may send no more requests.
+constexpr size_t kMaxPendingOutputBytes = 32 << 20;
+
+}  // namespace
+
+DataService::DataService(replication::Host& host, Scheduler& scheduler, PlacementTable& placements,
+                         PeerNetwork& peers)
+    : host_(host),
+      scheduler_(scheduler),
+      placements_(placements),
+      peers_(peers),
+      request_count_(host.loop().metrics().AddCounter("kintsugi_worker_requests_total",
+                                                      "Requests that this worker received.")) {}
+
+void DataService::Accept(std::unique_ptr<rpc::Channel> channel) {
+  const replication::ConnectionId id = ++last_connection_id_;
+  Client& client = clients_[id];
+  client.channel = std::move(channel);
+  client.channel->Start(
+      {.on_message = [this, id](auto message, auto /*payload*/) { HandleBatch(id, message); },
+       .on_close = [this, id](const Status& /*reason*/) { Close(id); },
+       .on_drained = [&client] { client.channel->ResumeReading(); }});
+}
+
+void DataService::Flush() {
+  for (const replication::ConnectionId id : clients_with_output_) {
+    const auto found = clients_.find(id);
+    if (found == clients_.end()) continue;
+    SendBatch(found->second);
+    found->second.has_output = false;
+  }
+  clients_with_output_.clear();
+}
+
+void DataService::Respond(replication::ConnectionId connection_id, rpc::Response response) {
+  Client* client = FindClientForOutput(connection_id);
+  if (client == nullptr) return;
+  if (client->batch_row_bytes >= kMaxBatchRowBytes) SendBatch(*client);
+  client->batch_row_bytes += response.rows().size();
+  *client->batch.add_responses() = std::move(response);
+}
+
+void DataService::SendDeadlockProbe(const rpc::DeadlockProbe& probe) {
+  Client* client = FindClientForOutput(origins_[probe.target().origin()].connection_id);
+  if (client != nullptr) *client->batch.add_deadlock_probes() = probe;
+}
+
+void DataService::SendDeadlockVictim(const rpc::TransactionId& victim) {
+  Client* client = FindClientForOutput(origins_[victim.origin()].connection_id);
+  if (client != nullptr) *client->batch.add_deadlock_victims() = victim;
+}
+
+void DataService::HandleBatch(replication::ConnectionId connection_id, std::string_view message) {
+  if (!rpc::ParseMessage(message, received_batch_) || !AdoptConnection(connection_id)) {
+    return Close(connection_id);
+  }
+  request_count_.Add(received_batch_.requests_size());
+  for (rpc::Request& request : *received_batch_.mutable_requests()) {
+    replication::Placement* placement = placements_.FindAndPoll(request.shard_id());
+    if (placement == nullptr) {
+      Respond(connection_id, replication::MakeResponse(request.sequence(), rpc::WRONG_LEADER));
+      continue;
+    }
+    auto pending = std::make_shared<replication::PendingRequest>();
+    pending->request = std::move(request);
+    pending->connection_id = connection_id;
+    pending->origin = received_batch_.origin();
+    pending->sequence_floor = received_batch_.sequence_floor();
+    placement->Submit(std::move(pending));
+  }
+  HandleNotices(connection_id);
+}
+
+bool DataService::AdoptConnection(replication::ConnectionId connection_id) {
+  Origin& origin = origins_[received_batch_.origin()];
+  if (origin.connection_id == connection_id) return true;
+  if (received_batch_.connection_sequence() < origin.connection_sequence) return false;
+  Close(origin.connection_id);
+  origin = {received_batch_.connection_sequence(), connection_id};
+  return true;
+}
+
+void DataService::HandleNotices(replication::ConnectionId connection_id) {
+  for (const rpc::RequestReference& reference : received_batch_.cancellations()) {
+    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+      leader->Cancel(connection_id, reference.sequence());
+    }
+  }
+  for (const rpc::RequestReference& reference : received_batch_.continuations()) {
+    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+      leader->Continue(connection_id, reference.sequence());
+    }
+  }
+  for (const rpc::DeadlockProbe& probe : received_batch_.deadlock_probes()) {
+    if (replication::Leader* leader = FindLeader(probe.shard_id())) leader->HandleProbe(probe);
+  }
+  for (const rpc::TransactionReference& reference : received_batch_.keep_alives()) {
+    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+      leader->KeepAlive(reference.transaction());
+    }
+  }
+  for (const rpc::Confirmation& confirmation : received_batch_.confirmations()) {
+    const replication::Placement* placement = placements_.Find(confirmation.shard_id());
+    rpc::ResponseBatch& batch = FindClientForOutput(connection_id)->batch;
+    if (placement != nullptr && placement->IsFollowing(confirmation.epoch())) {
+      batch.add_confirmed_sequences(confirmation.sequence());
+    } else {
+      batch.add_refused_sequences(confirmation.sequence());
+    }
+  }
+  for (const NodeId node_id : received_batch_.suspected_node_ids()) peers_.Suspect(node_id);
+  if (received_batch_.is_ping()) FindClientForOutput(connection_id);
+}
+
+replication::Leader* DataService::FindLeader(ShardId shard_id) {
+  replication::Placement* placement = placements_.FindAndPoll(shard_id);
+  return placement == nullptr ? nullptr : placement->leader();
+}
+
+void DataService::Close(replication::ConnectionId connection_id) {
+  if (clients_.erase(connection_id) == 0) return;
+  placements_.VisitAll([connection_id](replication::Placement& placement) {
+    placement.DropConnection(connection_id);
+    return false;
+  });
+  // Only placements that wait for something can have been affected.
+  placements_.Tick();
+}
+
+DataService::Client* DataService::FindClientForOutput(replication::ConnectionId connection_id) {
+  const auto found = clients_.find(connection_id);
+  if (found == clients_.end()) return nullptr;
+  if (!std::exchange(found->second.has_output, true)) {
+    clients_with_output_.push_back(connection_id);
+    scheduler_.RequestOutput();
+  }
+  return &found->second;
+}
+
+void DataService::SendBatch(Client& client) {
+  client.batch.set_durable_position(host_.log().GetDurablePosition());
+  client.channel->Send(client.batch);
+  client.batch.Clear();
+  client.batch_row_bytes = 0;
+  if (client.channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {
+    client.channel->PauseReading();
+  }
+}
+
+}  // namespace kintsugi::worker

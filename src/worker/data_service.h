@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/host.h"
+#include "rpc/channel.h"
+#include "worker/peer_network.h"
+#include "worker/placement_table.h"
+
+namespace kintsugi::worker {
+
+// The `data` service: hands clients' requests to placements, and batches their responses.
+class DataService : public replication::ClientTransport {
+ public:
+  DataService(replication::Host& host, Scheduler& scheduler, PlacementTable& placements,
+              PeerNetwork& peers);
+
+  void Accept(std::unique_ptr<rpc::Channel> channel);
+  void Flush();
+
+  void Respond(replication::ConnectionId connection_id, rpc::Response response) override;
+  void SendDeadlockProbe(const rpc::DeadlockProbe& probe) override;
+  void SendDeadlockVictim(const rpc::TransactionId& victim) override;
+
+ private:
+  struct Client {
+    std::unique_ptr<rpc::Channel> channel;
+    rpc::ResponseBatch batch;
+    size_t batch_row_bytes = 0;
+    bool has_output = false;
+  };
+  struct Origin {
+    uint64_t connection_sequence = 0;
+    replication::ConnectionId connection_id = 0;
+  };
+
+  void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
+  // Makes the connection its origin's current one. Returns false if a newer one has been seen.
+  bool AdoptConnection(replication::ConnectionId connection_id);
+  void HandleNotices(replication::ConnectionId connection_id);
+  replication::Leader* FindLeader(ShardId shard_id);
+  void Close(replication::ConnectionId connection_id);
+  Client* FindClientForOutput(replication::ConnectionId connection_id);
+  void SendBatch(Client& client);
+
+  replication::Host& host_;
+  Scheduler& scheduler_;
+  PlacementTable& placements_;
+  PeerNetwork& peers_;
+  Metric& request_count_;
+
+  std::map<replication::ConnectionId, Client> clients_;
+  std::map<uint32_t, Origin> origins_;
+  std::vector<replication::ConnectionId> clients_with_output_;
+  replication::ConnectionId last_connection_id_ = 0;
+  rpc::RequestBatch received_batch_;
+};
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,239 @@
+#include "worker/peer_network.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "replication/responses.h"
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
+// A connection needs several round trips before it can answer.
+constexpr int64_t kConnectTimeoutFactor = 3;
+// The margin for the difference between two machines' clock rates.
+constexpr int64_t kUsableLeaseUs = replication::kLeaseDurationUs * 9 / 10;
+
+}  // namespace
+
+void PeerNetwork::Accept(std::unique_ptr<rpc::Channel> channel) {
+  const replication::ConnectionId id = ++last_connection_id_;
+  Incoming& incoming = incoming_[id];
+  incoming.channel = std::move(channel);
+  incoming.channel->Start(
+      {.on_message = [this, id](auto message, auto /*payload*/) { HandleBatch(id, message); },
+       .on_close = [this, id](const Status& /*reason*/) { incoming_.erase(id); }});
+}
+
+void PeerNetwork::HandleRestart(NodeId node_id) {
+  Link& link = links_[node_id];
+  link.node_id = node_id;
+  FailLink(link, "its worker restarted");
+  link.reconnect_time_us = 0;
+}
+
+void PeerNetwork::Suspect(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found != links_.end() && found->second.channel) ProbePeer(node_id);
+}
+
+void PeerNetwork::Flush() {
+  std::erase_if(links_with_output_, [this](Link* link) { return SendBatch(*link); });
+  if (!links_with_output_.empty()) scheduler_.RequestTicks();
+  ++round_;
+  for (const replication::ConnectionId id : incoming_with_output_) {
+    const auto found = incoming_.find(id);
+    if (found == incoming_.end()) continue;
+    Incoming& incoming = found->second;
+    incoming.channel->Send(incoming.reply);
+    incoming.reply.Clear();
+    incoming.has_output = false;
+  }
+  incoming_with_output_.clear();
+}
+
+bool PeerNetwork::Tick() {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  bool is_awaiting = false;
+  for (auto& [node_id, link] : links_) {
+    if (!link.is_awaiting() || !link.channel) continue;
+    is_awaiting = true;
+    const int64_t receive_time_us = link.channel->last_receive_time_us();
+    if (std::exchange(link.last_receive_time_us, receive_time_us) != receive_time_us) {
+      link.silent_since_us = now_us;
+    }
+    const int64_t timeout_ms = host_.config().failure_timeout_ms *
+                               (link.channel->was_opened() ? 1 : kConnectTimeoutFactor);
+    if (now_us - link.silent_since_us >= timeout_ms * kMicrosecondsPerMillisecond) {
+      KINTSUGI_PROBE("peer.silent");
+      FailLink(link, fmt::format("its worker was silent for {} ms", timeout_ms));
+    }
+  }
+  if (links_with_output_.empty()) return is_awaiting;
+  scheduler_.RequestFlush();
+  return true;
+}
+
+rpc::Append& PeerNetwork::AddAppend(NodeId node_id) {
+  return *GetLinkForOutput(node_id).batch.add_appends();
+}
+
+void PeerNetwork::SendReport(NodeId node_id, const rpc::PlacementReport& report) {
+  *GetLinkForOutput(node_id).batch.add_reports() = report;
+}
+
+void PeerNetwork::SendAppendResult(replication::ConnectionId connection_id,
+                                   const rpc::AppendResult& result) {
+  if (rpc::PeerReply* reply = FindReply(connection_id)) *reply->add_results() = result;
+}
+
+void PeerNetwork::RequestConfirmation(NodeId node_id, ShardId shard_id) {
+  Link& link = GetLinkForOutput(node_id);
+  AwaitConfirmation(link);
+  link.waiters.emplace_back(round_, shard_id);
+}
+
+replication::Round PeerNetwork::GetConfirmedRound(NodeId node_id) const {
+  const auto found = links_.find(node_id);
+  return found == links_.end() ? 0 : found->second.confirmed_round;
+}
+
+bool PeerNetwork::HasLease(NodeId node_id) {
+  if (host_.config().read_proof != ReadProof::kLease) return false;
+  const auto found = links_.find(node_id);
+  if (found == links_.end()) return false;
+  Link& link = found->second;
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  if (link.lease_round == 0 && link.lease_expiry_us - now_us < kUsableLeaseUs / 2) {
+    AwaitConfirmation(GetLinkForOutput(node_id));
+    link.lease_round = round_;
+    link.lease_request_time_us = now_us;
+  }
+  return now_us < link.lease_expiry_us;
+}
+
+void PeerNetwork::WatchPeer(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found == links_.end() || !found->second.channel) GetLinkForOutput(node_id);
+  const rpc::NodeState* node = cluster_.FindNode(node_id);
+  if (node != nullptr && !node->is_up()) ProbePeer(node_id);
+}
+
+void PeerNetwork::ProbePeer(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found != links_.end() && found->second.is_awaiting()) return;
+  AwaitConfirmation(GetLinkForOutput(node_id));
+}
+
+PeerNetwork::Link& PeerNetwork::GetLinkForOutput(NodeId node_id) {
+  Link& link = links_[node_id];
+  link.node_id = node_id;
+  if (!std::exchange(link.has_output, true)) {
+    links_with_output_.push_back(&link);
+    scheduler_.RequestOutput();
+  }
+  return link;
+}
+
+void PeerNetwork::AwaitConfirmation(Link& link) {
+  scheduler_.RequestTicks();
+  if (!link.is_awaiting()) {
+    link.silent_since_us = host_.GetRunningTimeUs();
+    if (link.channel) link.last_receive_time_us = link.channel->last_receive_time_us();
+  }
+  link.requested_round = round_;
+  link.batch.set_confirmation_request(round_);
+}
+
+bool PeerNetwork::SendBatch(Link& link) {
+  if (!link.channel) {
+    const rpc::NodeState* node = cluster_.FindNode(link.node_id);
+    if (node == nullptr || host_.GetRunningTimeUs() < link.reconnect_time_us) return false;
+    link.silent_since_us = host_.GetRunningTimeUs();
+    link.channel = rpc::Channel::Connect(
+        host_.loop(), credentials_, node->address(), node->node_name(), rpc::Service::kPeer,
+        {.on_message = [this, &link](auto message,
+                                     auto /*payload*/) { HandleReply(link, message); },
+         .on_close = [this, &link](const Status& reason) { FailLink(link, reason.ToString()); }});
+  }
+  link.batch.set_sender_node_id(cluster_.own_node_id);
+  link.channel->Send(link.batch);
+  link.batch.Clear();
+  link.has_output = false;
+  return true;
+}
+
+void PeerNetwork::HandleReply(Link& link, std::string_view message) {
+  if (!rpc::ParseMessage(message, received_reply_) ||
+      received_reply_.confirmation() > link.requested_round) {
+    return FailLink(link, "its reply is malformed");
+  }
+  for (const rpc::AppendResult& result : received_reply_.results()) {
+    replication::Placement* placement = placements_.FindAndPoll(result.shard_id());
+    if (placement == nullptr || placement->leader() == nullptr) continue;
+    placement->leader()->replicator().HandleResult(link.node_id, result);
+  }
+  if (received_reply_.confirmation() <= link.confirmed_round) return;
+  link.confirmed_round = received_reply_.confirmation();
+  for (; !link.waiters.empty() && link.waiters.front().first <= link.confirmed_round;
+       link.waiters.pop_front()) {
+    placements_.SchedulePoll(link.waiters.front().second);
+  }
+  if (link.lease_round != 0 && link.lease_round <= link.confirmed_round) {
+    link.lease_round = 0;
+    link.lease_expiry_us = link.lease_request_time_us + kUsableLeaseUs;
+  }
+}
+
+void PeerNetwork::FailLink(Link& link, const std::string& reason) {
+  if (link.channel && link.channel->was_opened()) {
+    LOG_WARNING("lost a peer", "peer", link.channel->peer_name(), "reason", reason);
+  }
+  const std::string cause = reason;  // `reason` may belong to the channel.
+  link.channel = nullptr;
+  link.reconnect_time_us = host_.GetRunningTimeUs() + kReconnectDelayUs;
+  link.batch.Clear();
+  link.requested_round = link.confirmed_round;
+  link.waiters.clear();
+  link.lease_round = 0;
+  link.lease_expiry_us = 0;
+  placements_.VisitAll([&](replication::Placement& placement) {
+    placement.HandlePeerFailure(link.node_id, cause);
+    return placement.GetPeerNodeId() == link.node_id ||
+           placement.config().repair().target_node_id() == link.node_id;
+  });
+}
+
+void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::string_view message) {
+  if (!rpc::ParseMessage(message, received_batch_)) {
+    incoming_.erase(connection_id);
+    return;
+  }
+  const NodeId sender_node_id = received_batch_.sender_node_id();
+  for (const rpc::Append& append : received_batch_.appends()) {
+    if (replication::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
+      placement->HandleAppend(sender_node_id, connection_id, append);
+    } else {
+      SendAppendResult(connection_id, replication::MakeRefusal(append));
+    }
+  }
+  for (const rpc::PlacementReport& report : received_batch_.reports()) {
+    if (replication::Placement* placement = placements_.FindAndPoll(report.shard_id())) {
+      placement->HandleReport(sender_node_id, report);
+    }
+  }
+  if (received_batch_.confirmation_request() != 0) {
+    FindReply(connection_id)->set_confirmation(received_batch_.confirmation_request());
+  }
+}
+
+rpc::PeerReply* PeerNetwork::FindReply(replication::ConnectionId connection_id) {
+  const auto found = incoming_.find(connection_id);
+  if (found == incoming_.end()) return nullptr;
+  if (!std::exchange(found->second.has_output, true)) {
+    incoming_with_output_.push_back(connection_id);
+    scheduler_.RequestOutput();
+  }
+  return &found->second.reply;
+}
+
+}  // namespace kintsugi::worker

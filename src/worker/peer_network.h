@@ -1,0 +1,104 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "replication/host.h"
+#include "rpc/channel.h"
+#include "worker/cluster_metadata.h"
+#include "worker/placement_table.h"
+#include "worker/scheduler.h"
+
+namespace kintsugi::worker {
+
+// The `peer` service, in both directions: one outgoing link to each worker that shares a shard with
+// this one, and theirs to this one. Each carries one batch per loop iteration for all shards.
+//
+// It is also the failure detector. A link fails when it is reset, or when a confirmation is awaited
+// and nothing arrives for the failure timeout. There are no heartbeats between workers.
+class PeerNetwork : public replication::PeerTransport {
+ public:
+  PeerNetwork(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,
+              const ClusterMetadata& cluster, PlacementTable& placements)
+      : host_(host),
+        scheduler_(scheduler),
+        credentials_(credentials),
+        cluster_(cluster),
+        placements_(placements) {}
+
+  void Accept(std::unique_ptr<rpc::Channel> channel);
+  // Drops the link to a process that has been replaced.
+  void HandleRestart(NodeId node_id);
+  // Probes `node_id` if this worker has a link to it.
+  void Suspect(NodeId node_id);
+  void Flush();
+  // Returns whether another tick is needed.
+  bool Tick();
+
+  rpc::Append& AddAppend(NodeId node_id) override;
+  void SendReport(NodeId node_id, const rpc::PlacementReport& report) override;
+  void SendAppendResult(replication::ConnectionId connection_id,
+                        const rpc::AppendResult& result) override;
+  void RequestConfirmation(NodeId node_id, ShardId shard_id) override;
+  replication::Round GetCurrentRound() const override { return round_; }
+  replication::Round GetConfirmedRound(NodeId node_id) const override;
+  bool HasLease(NodeId node_id) override;
+  void WatchPeer(NodeId node_id) override;
+  void ProbePeer(NodeId node_id) override;
+
+ private:
+  struct Link {
+    bool is_awaiting() const { return requested_round > confirmed_round; }
+
+    NodeId node_id = 0;
+    std::unique_ptr<rpc::Channel> channel;
+    int64_t reconnect_time_us = 0;
+    rpc::PeerBatch batch;
+    bool has_output = false;
+
+    replication::Round requested_round = 0;
+    replication::Round confirmed_round = 0;
+    std::deque<std::pair<replication::Round, ShardId>> waiters;
+    int64_t silent_since_us = 0;
+    int64_t last_receive_time_us = 0;
+
+    replication::Round lease_round = 0;  // Its confirmation extends the lease; zero if none is due.
+    int64_t lease_request_time_us = 0;
+    int64_t lease_expiry_us = 0;
+  };
+  struct Incoming {
+    std::unique_ptr<rpc::Channel> channel;
+    rpc::PeerReply reply;
+    bool has_output = false;
+  };
+
+  Link& GetLinkForOutput(NodeId node_id);
+  void AwaitConfirmation(Link& link);
+  // Returns false if the link must wait before it reconnects.
+  bool SendBatch(Link& link);
+  void HandleReply(Link& link, std::string_view message);
+  void FailLink(Link& link, const std::string& reason);
+  void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
+  rpc::PeerReply* FindReply(replication::ConnectionId connection_id);
+
+  replication::Host& host_;
+  Scheduler& scheduler_;
+  const rpc::Credentials& credentials_;
+  const ClusterMetadata& cluster_;
+  PlacementTable& placements_;
+
+  replication::Round round_ = 1;
+  std::map<NodeId, Link> links_;
+  std::vector<Link*> links_with_output_;
+  std::map<replication::ConnectionId, Incoming> incoming_;
+  std::vector<replication::ConnectionId> incoming_with_output_;
+  replication::ConnectionId last_connection_id_ = 0;
+  // Reused, to keep their allocations.
+  rpc::PeerBatch received_batch_;
+  rpc::PeerReply received_reply_;
+};
+
+}  // namespace kintsugi::worker

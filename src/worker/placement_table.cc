@@ -1,0 +1,242 @@
+#include "worker/placement_table.h"
+
+#include <algorithm>
+
+namespace kintsugi::worker {
+namespace {
+
+// These bound the time for which one flush holds the event loop.
+constexpr size_t kMaxPollsPerFlush = 128;
+constexpr size_t kMaxCloseAttemptCount = 16;
+constexpr int kMaxCheckpointsPerRound = 256;
+
+}  // namespace
+
+PlacementTable::PlacementTable(replication::Host& host, Scheduler& scheduler,
+                               std::shared_ptr<storage::ShardDirectory> directory,
+                               Handlers handlers)
+    : host_(host),
+      scheduler_(scheduler),
+      directory_(std::move(directory)),
+      handlers_(std::move(handlers)),
+      unclaimed_file_shard_ids_(directory_->initial_shard_ids().begin(),
+                                directory_->initial_shard_ids().end()) {}
+
+replication::Placement* PlacementTable::Find(ShardId shard_id) {
+  Slot* slot = FindSlot(shard_id);
+  return slot == nullptr ? nullptr : &slot->placement;
+}
+
+replication::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
+  SchedulePoll(shard_id);
+  return Find(shard_id);
+}
+
+replication::Placement* PlacementTable::FindNext(ShardId shard_id) {
+  const auto next = slots_.upper_bound(shard_id);
+  return next == slots_.end() ? nullptr : &next->second->placement;
+}
+
+replication::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
+  const ShardId shard_id = config.shard_id();
+  Slot& slot = GetSlot(shard_id);
+  slot.is_removed = slot.is_erased = false;
+  slot.placement.Configure(config);
+  if (slot.source && slot.source->repair_id() != config.repair().repair_id()) {
+    slot.source->Stop();
+    slot.source = nullptr;
+    source_shard_ids_.erase(shard_id);
+  }
+  resized_shard_ids_.insert(shard_id);
+  SchedulePoll(shard_id);
+  return slot.placement;
+}
+
+void PlacementTable::Remove(ShardId shard_id) {
+  const Slot* slot = FindSlot(shard_id);
+  if (slot == nullptr || slot->is_removed) return;
+  rpc::ShardConfig config;
+  config.set_shard_id(shard_id);
+  Configure(config);
+  FindSlot(shard_id)->is_removed = true;
+}
+
+void PlacementTable::RemoveAllExcept(const std::set<ShardId>& shard_ids) {
+  std::vector<ShardId> stored_shard_ids = host_.log().ListShards();
+  stored_shard_ids.insert(stored_shard_ids.end(), unclaimed_file_shard_ids_.begin(),
+                          unclaimed_file_shard_ids_.end());
+  for (const ShardId shard_id : stored_shard_ids) GetSlot(shard_id);
+  for (const auto& [shard_id, slot] : slots_) {
+    if (!shard_ids.contains(shard_id)) Remove(shard_id);
+  }
+}
+
+void PlacementTable::Clear() {
+  slot_index_.clear();
+  slots_.clear();
+}
+
+void PlacementTable::SchedulePoll(ShardId shard_id) {
+  Slot* slot = FindSlot(shard_id);
+  if (slot == nullptr || std::exchange(slot->is_poll_scheduled, true)) return;
+  poll_queue_.push_back(shard_id);
+  scheduler_.RequestFlush();
+}
+
+void PlacementTable::SchedulePollAfterSync(ShardId shard_id) {
+  sync_waiters_.push_back(
+      {host_.log().GetLastSequence(), shard_id, host_.loop().GetMonotonicTimeUs()});
+}
+
+void PlacementTable::ScheduleMaintenance(ShardId shard_id) {
+  maintained_shard_ids_.insert(shard_id);
+}
+
+void PlacementTable::NoteFileOpened(ShardId shard_id) {
+  if (!std::exchange(FindSlot(shard_id)->is_listed_as_open, true)) {
+    open_shard_ids_.push_back(shard_id);
+  }
+}
+
+int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
+  int64_t wait_us = 0;
+  for (; !sync_waiters_.empty() && sync_waiters_.front().sequence <= sequence;
+       sync_waiters_.pop_front()) {
+    const SyncWaiter& waiter = sync_waiters_.front();
+    if (wait_us == 0) wait_us = host_.loop().GetMonotonicTimeUs() - waiter.start_time_us;
+    SchedulePoll(waiter.shard_id);
+  }
+  return wait_us;
+}
+
+void PlacementTable::RunPolls() {
+  for (size_t count = std::min(poll_queue_.size(), kMaxPollsPerFlush); count > 0; --count) {
+    const ShardId shard_id = poll_queue_.front();
+    poll_queue_.pop_front();
+    if (Slot* slot = FindSlot(shard_id)) Poll(shard_id, *slot);
+  }
+  if (!poll_queue_.empty()) scheduler_.RequestFlush();
+  CloseUnusedFiles();
+}
+
+bool PlacementTable::Tick() {
+  const bool has_waiters = !tick_shard_ids_.empty();
+  for (const ShardId shard_id : tick_shard_ids_) {
+    if (Slot* slot = FindSlot(shard_id)) slot->is_tick_scheduled = false;
+    SchedulePoll(shard_id);
+  }
+  tick_shard_ids_.clear();
+  return has_waiters;
+}
+
+void PlacementTable::Maintain() {
+  int checkpoint_count = 0;
+  auto maintain = [&](ShardId shard_id, bool is_urgent) {
+    replication::Placement* placement = Find(shard_id);
+    if (placement == nullptr) return false;
+    const bool needs_more = placement->store().Maintain(is_urgent);
+    checkpoint_count += placement->store().is_checkpointing() ? 1 : 0;
+    resized_shard_ids_.insert(shard_id);
+    return needs_more;
+  };
+  for (const ShardId shard_id : host_.log().Trim()) {
+    if (checkpoint_count < kMaxCheckpointsPerRound) maintain(shard_id, /*is_urgent=*/true);
+  }
+  // Each round continues where the last one stopped.
+  auto next = maintained_shard_ids_.upper_bound(last_maintained_shard_id_);
+  for (size_t count = maintained_shard_ids_.size();
+       count > 0 && checkpoint_count < kMaxCheckpointsPerRound; --count) {
+    if (next == maintained_shard_ids_.end()) next = maintained_shard_ids_.begin();
+    last_maintained_shard_id_ = *next;
+    next =
+        maintain(*next, /*is_urgent=*/false) ? std::next(next) : maintained_shard_ids_.erase(next);
+  }
+}
+
+void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
+  for (const ShardId shard_id : source_shard_ids_) {
+    *message.add_repair_reports() = slots_.at(shard_id)->source->report();
+  }
+}
+
+void PlacementTable::AddShardSizes(rpc::WorkerMessage& message) {
+  std::erase_if(resized_shard_ids_, [&](ShardId shard_id) {
+    replication::Placement* placement = Find(shard_id);
+    if (placement == nullptr) return true;
+    if (!placement->store().is_loaded()) return false;
+    if (placement->leader() != nullptr && placement->store().file_lsn() != 0) {
+      rpc::ShardSize& size = *message.add_shard_sizes();
+      size.set_shard_id(shard_id);
+      size.set_size_bytes(placement->store().GetSizeBytes());
+    }
+    return true;
+  });
+}
+
+PlacementTable::Slot* PlacementTable::FindSlot(ShardId shard_id) {
+  const auto found = slot_index_.find(shard_id);
+  return found == slot_index_.end() ? nullptr : found->second;
+}
+
+PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
+  if (Slot* slot = FindSlot(shard_id)) return *slot;
+  const bool has_file = unclaimed_file_shard_ids_.erase(shard_id) != 0;
+  auto& slot = slots_[shard_id] = std::make_unique<Slot>(host_, directory_, shard_id, has_file);
+  return *(slot_index_[shard_id] = slot.get());
+}
+
+void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
+  slot.is_poll_scheduled = false;
+  bool needs_tick = slot.placement.Poll();
+  if (slot.is_removed && !ContinueRemoval(shard_id, slot)) return;
+  if (slot.placement.config().has_repair()) {
+    PollSource(shard_id, slot);
+    needs_tick |= slot.source != nullptr;
+  }
+  if (needs_tick && !std::exchange(slot.is_tick_scheduled, true)) {
+    tick_shard_ids_.push_back(shard_id);
+    scheduler_.RequestTicks();
+  }
+}
+
+void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
+  if (!slot.source && slot.placement.leader() != nullptr) {
+    slot.source = handlers_.create_source(slot.placement);
+    source_shard_ids_.insert(shard_id);
+  }
+  if (!slot.source) return;
+  slot.source->Poll();
+  if (slot.source->TakeNews()) handlers_.on_repair_news(slot.source->report());
+}
+
+bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
+  replication::ShardStore& store = slot.placement.store();
+  if (store.is_busy() || store.is_checkpointing()) return true;
+  if (!std::exchange(slot.is_erased, true)) {
+    store.Erase([](const Status& /*status*/) {});
+    return true;
+  }
+  host_.log().Remove(shard_id);
+  slot_index_.erase(shard_id);
+  slots_.erase(shard_id);
+  return false;
+}
+
+// The clock algorithm: a file that was used since the last attempt gets another round.
+void PlacementTable::CloseUnusedFiles() {
+  const auto limit = static_cast<size_t>(host_.config().max_open_shard_count);
+  for (size_t count = 0; open_shard_ids_.size() > limit && count < kMaxCloseAttemptCount; ++count) {
+    const ShardId shard_id = open_shard_ids_.front();
+    open_shard_ids_.pop_front();
+    Slot* slot = FindSlot(shard_id);
+    if (slot == nullptr) continue;
+    const replication::Leader* leader = slot->placement.leader();
+    if ((leader == nullptr || !leader->UsesConnection()) && slot->placement.store().TryClose()) {
+      slot->is_listed_as_open = false;
+    } else {
+      open_shard_ids_.push_back(shard_id);
+    }
+  }
+}
+
+}  // namespace kintsugi::worker

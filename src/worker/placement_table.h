@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "repair/source.h"
+#include "replication/placement.h"
+#include "worker/scheduler.h"
+
+namespace kintsugi::worker {
+
+// Owns a worker's placements and their repair sources, and decides when each one is polled. An idle
+// placement costs no time and holds no connection once it is the least recently used.
+class PlacementTable {
+ public:
+  struct Handlers {
+    Function<std::unique_ptr<repair::Source>(replication::Placement&)> create_source;
+    Function<void(const rpc::RepairReport&)> on_repair_news;
+  };
+
+  PlacementTable(replication::Host& host, Scheduler& scheduler,
+                 std::shared_ptr<storage::ShardDirectory> directory, Handlers handlers);
+
+  replication::Placement* Find(ShardId shard_id);
+  // Returns the placement, if there is one, and schedules its poll.
+  replication::Placement* FindAndPoll(ShardId shard_id);
+  // Returns the placement with the lowest shard id above `shard_id`, or null.
+  replication::Placement* FindNext(ShardId shard_id);
+  size_t size() const { return slots_.size(); }
+
+  // Calls `visit` for each placement in shard order, and polls those for which it returns true.
+  template <typename Visitor>
+  void VisitAll(Visitor visit) {
+    for (const auto& [shard_id, slot] : slots_) {
+      if (visit(slot->placement)) SchedulePoll(shard_id);
+    }
+  }
+
+  replication::Placement& Configure(const rpc::ShardConfig& config);
+  // Ends the placement's role, and deletes its file and log records.
+  void Remove(ShardId shard_id);
+  // Removes the placements, files and log records of all other shards.
+  void RemoveAllExcept(const std::set<ShardId>& shard_ids);
+
+  // Destroys the placements, and leaves their data alone.
+  void Clear();
+
+  void SchedulePoll(ShardId shard_id);
+  void SchedulePollAfterSync(ShardId shard_id);
+  void ScheduleMaintenance(ShardId shard_id);
+  void NoteFileOpened(ShardId shard_id);
+
+  // Returns how long the oldest placement waited for this sync, or zero.
+  int64_t HandleSync(storage::SyncSequence sequence);
+  void RunPolls();
+  // Schedules the placements that wait for something. Returns whether there are any.
+  bool Tick();
+  // Checkpoints and trims the log. Call it periodically.
+  void Maintain();
+
+  void AddRepairReports(rpc::WorkerMessage& message) const;
+  // Adds the sizes of led shards that may have changed since the last call.
+  void AddShardSizes(rpc::WorkerMessage& message);
+
+ private:
+  struct Slot {
+    Slot(replication::Host& host, std::shared_ptr<storage::ShardDirectory> directory,
+         ShardId shard_id, bool has_file)
+        : placement(host, std::move(directory), shard_id, has_file) {}
+
+    replication::Placement placement;
+    std::unique_ptr<repair::Source> source;
+    bool is_poll_scheduled = false;
+    bool is_tick_scheduled = false;
+    bool is_listed_as_open = false;
+    bool is_removed = false;
+    bool is_erased = false;
+  };
+  struct SyncWaiter {
+    storage::SyncSequence sequence;
+    ShardId shard_id;
+    int64_t start_time_us;
+  };
+
+  Slot* FindSlot(ShardId shard_id);
+  Slot& GetSlot(ShardId shard_id);
+  void Poll(ShardId shard_id, Slot& slot);
+  void PollSource(ShardId shard_id, Slot& slot);
+  // Returns false once the slot is destroyed.
+  bool ContinueRemoval(ShardId shard_id, Slot& slot);
+  void CloseUnusedFiles();
+
+  replication::Host& host_;
+  Scheduler& scheduler_;
+  const std::shared_ptr<storage::ShardDirectory> directory_;
+  Handlers handlers_;
+
+  std::map<ShardId, std::unique_ptr<Slot>> slots_;
+  absl::flat_hash_map<ShardId, Slot*> slot_index_;
+  std::set<ShardId> unclaimed_file_shard_ids_;
+
+  std::deque<ShardId> poll_queue_;
+  std::vector<ShardId> tick_shard_ids_;
+  std::deque<SyncWaiter> sync_waiters_;
+  std::deque<ShardId> open_shard_ids_;
+  std::set<ShardId> maintained_shard_ids_;
+  ShardId last_maintained_shard_id_ = 0;
+  std::set<ShardId> resized_shard_ids_;
+  std::set<ShardId> source_shard_ids_;
+};
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,55 @@
+#include "worker/scheduler.h"
+
+#include <algorithm>
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+Scheduler::Scheduler(EventLoop& loop, Handlers handlers)
+    : loop_(loop),
+      handlers_(std::move(handlers)),
+      tick_timer_(loop),
+      last_advance_time_us_(loop.GetMonotonicTimeUs()) {}
+
+void Scheduler::RequestFlush() {
+  if (std::exchange(is_flush_requested_, true)) return;
+  auto flush = lifetime_.Guard([this] { Flush(); });
+  is_flushing_ ? loop_.Post(std::move(flush)) : loop_.Defer(std::move(flush));
+}
+
+void Scheduler::RequestTicks() {
+  if (!is_ticking_) AdvanceClock();
+  is_ticking_ = true;
+  if (!tick_timer_.is_pending()) tick_timer_.Start(kTickIntervalUs, [this] { Tick(); });
+}
+
+void Scheduler::AdvanceClock() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  const int64_t elapsed_us = now_us - std::exchange(last_advance_time_us_, now_us);
+  running_time_us_ +=
+      std::min(elapsed_us, is_ticking_ ? 3 * kTickIntervalUs : kMicrosecondsPerSecond);
+}
+
+void Scheduler::Flush() {
+  is_flush_requested_ = false;
+  is_flushing_ = true;
+  // Timeouts that start in this flush need the current time.
+  if (!is_ticking_) AdvanceClock();
+  handlers_.on_flush();
+  is_flushing_ = false;
+}
+
+void Scheduler::Tick() {
+  AdvanceClock();
+  if (handlers_.on_tick()) {
+    RequestTicks();
+  } else if (!tick_timer_.is_pending()) {
+    is_ticking_ = false;
+  }
+}
+
+}  // namespace kintsugi::worker

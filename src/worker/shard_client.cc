@@ -1,0 +1,71 @@
+#include "worker/shard_client.h"
+
+#include <vector>
+
+#include "replication/responses.h"
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr int64_t kCallTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+void ShardClient::Send(rpc::Request request, ResponseHandler done) {
+  const uint64_t sequence = DrawSequence();
+  request.set_sequence(sequence);
+  control_.GetMessage().add_route_shard_ids(request.shard_id());
+  Call& call =
+      calls_.emplace(sequence, Call{std::move(request), std::move(done), 0, Timer(host_.loop())})
+          .first->second;
+  call.timer.Start(kCallTimeoutUs, [this, sequence] {
+    connections_.erase(calls_.at(sequence).node_id);
+    Finish(replication::MakeResponse(sequence, rpc::WRONG_LEADER));
+  });
+}
+
+void ShardClient::HandleRoute(const rpc::ShardRoute& route) {
+  std::vector<uint64_t> obsolete_sequences;
+  for (auto& [sequence, call] : calls_) {
+    if (call.request.shard_id() != route.shard_id() || call.node_id != 0) continue;
+    route.epoch() == 0 ? obsolete_sequences.push_back(sequence) : SendCall(call, route);
+  }
+  for (const uint64_t sequence : obsolete_sequences) Finish(replication::MakeResponse(sequence));
+}
+
+uint64_t ShardClient::DrawSequence() {
+  return (host_.cluster().own_incarnation << 40) + ++sequence_count_;
+}
+
+void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
+  const NodeId node_id = call.node_id = route.leader_node_id();
+  Connection& connection = connections_[node_id];
+  if (!connection.channel) {
+    connection.sequence = DrawSequence();
+    connection.channel = rpc::Channel::Connect(
+        host_.loop(), credentials_, route.address(), route.node_name(), rpc::Service::kData,
+        {.on_message = [this](auto message, auto /*payload*/) { HandleResponses(message); },
+         .on_close = [this, node_id](const Status& /*reason*/) { connections_.erase(node_id); }});
+  }
+  call.request.set_epoch(route.epoch());
+  rpc::RequestBatch batch;
+  batch.set_origin(host_.cluster().own_node_id << 8);
+  batch.set_connection_sequence(connection.sequence);
+  *batch.add_requests() = call.request;
+  connection.channel->Send(batch);
+}
+
+void ShardClient::HandleResponses(std::string_view message) {
+  rpc::ResponseBatch batch;
+  if (!rpc::ParseMessage(message, batch)) return;
+  for (const rpc::Response& response : batch.responses()) Finish(response);
+}
+
+void ShardClient::Finish(const rpc::Response& response) {
+  auto call = calls_.extract(response.sequence());
+  if (call.empty()) return;
+  if (calls_.empty()) connections_.clear();
+  call.mapped().done(response);
+}
+
+}  // namespace kintsugi::worker

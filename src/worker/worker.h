@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "common/config.h"
+#include "common/function.h"
+#include "common/status.h"
+#include "io/event_loop.h"
+#include "io/file_system.h"
+
+namespace kintsugi::worker {
+
+class WorkerNode;
+
+// A worker node on one event loop. It may be destroyed between any two callbacks of the loop.
+class Worker {
+ public:
+  Worker(const NodeConfig& config, EventLoop& loop, FileSystem& file_system);
+  ~Worker();
+
+  // `handler` runs when the worker cannot go on, such as after a failed log sync. The caller must
+  // then stop the node, outside that callback or by ending the process. Call it before Start().
+  void set_fatal_handler(Function<void(Status)> handler) { fatal_handler_ = std::move(handler); }
+
+  // Recovers the log, listens, and starts looking for the primary.
+  Status Start();
+  // Hands the led shards to their followers, for at most the shutdown timeout.
+  void Shutdown(Callback done);
+
+ private:
+  const NodeConfig config_;
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  Function<void(Status)> fatal_handler_;
+  std::unique_ptr<WorkerNode> node_;
+};
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,219 @@
+#include "worker/worker_node.h"
+
+#include "common/log.h"
+#include "worker/disk_identity.h"
+
+namespace kintsugi::worker {
+namespace {
+
+constexpr int64_t kHeartbeatIntervalUs = 450 * kMicrosecondsPerMillisecond;
+constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& file_system,
+                       rpc::Credentials credentials,
+                       std::shared_ptr<storage::ShardDirectory> directory,
+                       Function<void(Status)> fatal_handler)
+    : config_(config),
+      loop_(loop),
+      file_system_(file_system),
+      credentials_(std::move(credentials)),
+      directory_(std::move(directory)),
+      fatal_handler_(std::move(fatal_handler)),
+      copied_bytes_(loop.metrics().AddCounter("kintsugi_repair_sent_bytes_total",
+                                              "Bytes of shard files sent to repair targets.")),
+      placement_count_(
+          loop.metrics().AddGauge("kintsugi_worker_placements", "Placements on this worker.")),
+      log_size_bytes_(
+          loop.metrics().AddGauge("kintsugi_worker_log_bytes", "Size of the statement log.")),
+      free_disk_bytes_(loop.metrics().AddGauge("kintsugi_worker_free_disk_bytes",
+                                               "Free space in the data directory.")),
+      scheduler_(loop, {.on_flush = [this] { Flush(); },
+                        .on_tick =
+                            [this] {
+                              const bool peers_wait = peers_.Tick();
+                              return placements_.Tick() || peers_wait;
+                            }}),
+      pacer_(loop, config.repair_yields_to_traffic),
+      placements_(*this, scheduler_, directory_,
+                  {.create_source = [this](auto& placement) { return CreateSource(placement); },
+                   .on_repair_news =
+                       [this](const rpc::RepairReport& report) {
+                         *control_.GetMessage().add_repair_reports() = report;
+                       }}),
+      peers_(*this, scheduler_, credentials_, cluster_, placements_),
+      clients_(*this, scheduler_, placements_, peers_),
+      control_(*this, scheduler_, credentials_,
+               {.on_update = [this](const auto& update) { ApplyUpdate(update); },
+                .on_refusal = [this](const Status& status) { Fail(status); }}),
+      shard_client_(*this, credentials_, control_),
+      scrubber_(*this, placements_),
+      server_(loop, credentials_),
+      heartbeat_timer_(loop),
+      shutdown_timer_(loop) {}
+
+// A placement sends its last messages as it is destroyed, so it must go before the transports.
+WorkerNode::~WorkerNode() {
+  targets_.clear();
+  placements_.Clear();
+}
+
+Status WorkerNode::Start() {
+  RETURN_IF_ERROR(OpenLog());
+  server_.SetHandler(rpc::Service::kData,
+                     [this](auto channel) { clients_.Accept(std::move(channel)); });
+  server_.SetHandler(rpc::Service::kPeer,
+                     [this](auto channel) { peers_.Accept(std::move(channel)); });
+  server_.SetHandler(rpc::Service::kCopy, [this](auto channel) { AcceptCopy(std::move(channel)); });
+  RETURN_IF_ERROR(server_.Listen(config_.listen_address));
+  control_.Connect();
+  SendHeartbeat();
+  return {};
+}
+
+void WorkerNode::Shutdown(Callback done) {
+  shutdown_done_ = std::move(done);
+  control_.StartStopping();
+  placements_.VisitAll([](replication::Placement& placement) {
+    placement.StartStopping();
+    return true;
+  });
+  SendHeartbeat();
+  WaitForHandover(loop_.GetMonotonicTimeUs() +
+                  config_.shutdown_timeout_ms * kMicrosecondsPerMillisecond);
+}
+
+Status WorkerNode::OpenLog() {
+  storage::StatementLog::Options options;
+  options.directory = config_.data_directory + "/log";
+  options.retention_bytes = config_.log_retention_bytes;
+  options.segment_bytes =
+      std::clamp<uint64_t>(options.retention_bytes / 4, 16 << 10, options.segment_bytes);
+  options.on_durable = [this](storage::SyncSequence sequence) {
+    const int64_t wait_us = placements_.HandleSync(sequence);
+    if (wait_us != 0) pacer_.RecordLatency(wait_us);
+  };
+  options.on_failure = [this](const Status& status) { Fail(status); };
+  ASSIGN_OR_RETURN(log_, storage::StatementLog::Open(&loop_, &file_system_, std::move(options)));
+  if (const Status damage = log_->GetRecoveryDamage(); !damage.ok()) {
+    LOG_ERROR("the statement log was damaged, so this worker's placements will be repaired",
+              "reason", damage.ToString());
+  }
+  return {};
+}
+
+void WorkerNode::Flush() {
+  if (has_failed_) return;
+  placements_.RunPolls();
+  peers_.Flush();
+  clients_.Flush();
+  control_.Flush();
+}
+
+void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
+  if (update.is_complete() && cluster_.own_incarnation == 0 && !has_failed_) {
+    const Status status = ClaimDataDirectory(file_system_, config_, update.cluster_id());
+    if (!status.ok()) return Fail(status);
+    log_->SetIncarnation(update.incarnation());
+    cluster_id_ = update.cluster_id();
+  }
+  if (update.is_complete() && update.cluster_id() != cluster_id_) {
+    Fail(MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the primary belongs to cluster {:016x}, expected {:016x}", update.cluster_id(),
+                   cluster_id_));
+  }
+  if (has_failed_) return;
+
+  const uint64_t previous_reference_version = cluster_.reference_version;
+  cluster_.ApplyUpdate(update);
+  pacer_.set_limit(update.repair_bytes_per_second());
+  for (const rpc::NodeState& node : update.nodes()) ApplyNodeState(node);
+  std::set<ShardId> shard_ids;
+  for (const rpc::ShardConfig& config : update.shards()) {
+    control_.DropObsoleteProposal(config.shard_id(), config.epoch());
+    replication::Placement& placement = placements_.Configure(config);
+    if (shutdown_done_) placement.StartStopping();
+    if (update.is_complete()) shard_ids.insert(config.shard_id());
+  }
+  for (const ShardId shard_id : update.removed_shard_ids()) {
+    control_.DropObsoleteProposal(shard_id, 0);
+    placements_.Remove(shard_id);
+  }
+  for (const rpc::ShardRoute& route : update.routes()) shard_client_.HandleRoute(route);
+  // Requests may be waiting for these versions.
+  if (cluster_.reference_version != previous_reference_version ||
+      !update.schema_changes().empty()) {
+    placements_.Tick();
+  }
+  if (!update.is_complete()) return;
+  control_.DropProposalsExcept(shard_ids);
+  placements_.RemoveAllExcept(shard_ids);
+  SendHeartbeat();
+}
+
+void WorkerNode::ApplyNodeState(const rpc::NodeState& node) {
+  const rpc::NodeState previous = cluster_.ReplaceNode(node);
+  if (node.node_id() == cluster_.own_node_id) return;
+  if (previous.incarnation() != 0 && previous.incarnation() != node.incarnation()) {
+    peers_.HandleRestart(node.node_id());
+  }
+  if (!node.is_up()) peers_.Suspect(node.node_id());
+}
+
+void WorkerNode::SendHeartbeat() {
+  heartbeat_timer_.Start(kHeartbeatIntervalUs, [this] { SendHeartbeat(); });
+  scheduler_.AdvanceClock();
+  loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
+  if (cluster_.own_incarnation != 0) placements_.Maintain();
+  placement_count_.Set(static_cast<int64_t>(placements_.size()));
+  log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));
+  if (const auto space = file_system_.GetDiskSpace(config_.data_directory); space.ok()) {
+    free_disk_bytes_.Set(static_cast<int64_t>(space->free_bytes));
+  }
+  if (!control_.is_synchronized()) return;
+
+  // A peer that the primary holds to be down may have lost only its link to the primary so far.
+  for (const NodeId node_id : cluster_.down_node_ids()) peers_.Suspect(node_id);
+  control_.RepeatProposals();
+  rpc::WorkerMessage& message = control_.GetMessage();
+  message.set_free_disk_bytes(free_disk_bytes_.value());
+  placements_.AddRepairReports(message);
+  placements_.AddShardSizes(message);
+}
+
+void WorkerNode::WaitForHandover(int64_t deadline_us) {
+  bool can_hand_over = false;
+  placements_.VisitAll([&](replication::Placement& placement) {
+    can_hand_over |= placement.leader() != nullptr && placement.GetPeerNodeId() != 0;
+    return false;
+  });
+  const bool is_done =
+      !can_hand_over || !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
+  shutdown_timer_.Start(kHandoverCheckIntervalUs, [this, is_done, deadline_us] {
+    is_done ? shutdown_done_() : WaitForHandover(deadline_us);
+  });
+}
+
+std::unique_ptr<repair::Source> WorkerNode::CreateSource(replication::Placement& placement) {
+  const rpc::NodeState* target = cluster_.FindNode(placement.config().repair().target_node_id());
+  KINTSUGI_CHECK(target != nullptr);
+  return std::make_unique<repair::Source>(
+      *this, placement, pacer_, copied_bytes_, [this, target](rpc::Channel::Handlers handlers) {
+        return rpc::Channel::Connect(loop_, credentials_, target->address(), target->node_name(),
+                                     rpc::Service::kCopy, std::move(handlers));
+      });
+}
+
+void WorkerNode::AcceptCopy(std::unique_ptr<rpc::Channel> channel) {
+  const uint64_t id = ++target_count_;
+  targets_[id] = std::make_unique<repair::Target>(
+      *this, directory_, pacer_, [this](ShardId shard_id) { return placements_.Find(shard_id); },
+      std::move(channel), [this, id] { targets_.erase(id); });
+}
+
+void WorkerNode::Fail(const Status& status) {
+  if (!std::exchange(has_failed_, true)) fatal_handler_(status);
+}
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/file_system.h"
+#include "repair/pacer.h"
+#include "repair/target.h"
+#include "worker/cluster_metadata.h"
+#include "worker/control_client.h"
+#include "worker/data_service.h"
+#include "worker/peer_network.h"
+#include "worker/placement_table.h"
+#include "worker/scheduler.h"
+#include "worker/scrubber.h"
+#include "worker/shard_client.h"
+
+namespace kintsugi::worker {
+
+// Connects the parts of a running worker to each other, and applies the primary's updates to them.
+class WorkerNode : public replication::Host {
+ public:
+  WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& file_system,
+             rpc::Credentials credentials, std::shared_ptr<storage::ShardDirectory> directory,
+             Function<void(Status)> fatal_handler);
+  ~WorkerNode() override;
+
+  Status Start();
+  void Shutdown(Callback done);
+
+  EventLoop& loop() override { return loop_; }
+  const NodeConfig& config() const override { return config_; }
+  storage::StatementLog& log() override { return *log_; }
+  const replication::ClusterView& cluster() const override { return cluster_; }
+  replication::PeerTransport& peers() override { return peers_; }
+  replication::ClientTransport& clients() override { return clients_; }
+  int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
+  void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
+  void SchedulePollAfterSync(ShardId shard_id) override {
+    placements_.SchedulePollAfterSync(shard_id);
+  }
+  void ScheduleMaintenance(ShardId shard_id) override { placements_.ScheduleMaintenance(shard_id); }
+  void NoteFileOpened(ShardId shard_id) override { placements_.NoteFileOpened(shard_id); }
+  void Propose(rpc::ShardProposal proposal) override { control_.Propose(std::move(proposal)); }
+  void SendShardRequest(rpc::Request request, Function<void(const rpc::Response&)> done) override {
+    shard_client_.Send(std::move(request), std::move(done));
+  }
+
+ private:
+  Status OpenLog();
+  void Flush();
+  void ApplyUpdate(const rpc::PrimaryMessage& update);
+  void ApplyNodeState(const rpc::NodeState& node);
+  void SendHeartbeat();
+  void WaitForHandover(int64_t deadline_us);
+  std::unique_ptr<repair::Source> CreateSource(replication::Placement& placement);
+  void AcceptCopy(std::unique_ptr<rpc::Channel> channel);
+  void Fail(const Status& status);
+
+  const NodeConfig& config_;
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const rpc::Credentials credentials_;
+  const std::shared_ptr<storage::ShardDirectory> directory_;
+  Function<void(Status)> fatal_handler_;
+  bool has_failed_ = false;
+  uint64_t cluster_id_ = 0;
+
+  Metric& copied_bytes_;
+  Metric& placement_count_;
+  Metric& log_size_bytes_;
+  Metric& free_disk_bytes_;
+
+  std::unique_ptr<storage::StatementLog> log_;
+  ClusterMetadata cluster_;
+  Scheduler scheduler_;
+  repair::Pacer pacer_;
+  PlacementTable placements_;
+  PeerNetwork peers_;
+  DataService clients_;
+  ControlClient control_;
+  ShardClient shard_client_;
+  Scrubber scrubber_;
+  std::map<uint64_t, std::unique_ptr<repair::Target>> targets_;
+  uint64_t target_count_ = 0;
+  rpc::ChannelServer server_;
+
+  Timer heartbeat_timer_;
+  Timer shutdown_timer_;
+  Callback shutdown_done_;
+};
+
+}  // namespace kintsugi::worker
