@@ -18,7 +18,7 @@ function(kintsugi_import name)
   endforeach()
 endfunction()
 
-kintsugi_import(gmp gmpxx gmp)
+kintsugi_import(gmp mpfr gmpxx gmp)
 kintsugi_import(icu icuuc icudata)
 kintsugi_import(lz4 lz4)
 kintsugi_import(pg_query pg_query)

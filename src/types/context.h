@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -22,7 +23,7 @@ constexpr int64_t ConvertUnixToTimestamp(int64_t unix_microseconds) {
 class TimeZone {
  public:
   TimeZone() = default;
-  explicit TimeZone(int offset_seconds) : offset_seconds_(offset_seconds) {}
+  explicit TimeZone(int offset_seconds, std::string_view abbreviation = "");
   explicit TimeZone(absl::TimeZone rules) : rules_(rules), has_rules_(true) {}
 
   // Seconds east of UTC at the instant `timestamp`.
@@ -35,6 +36,7 @@ class TimeZone {
   absl::TimeZone rules_;
   int offset_seconds_ = 0;
   bool has_rules_ = false;
+  std::array<char, 11> abbreviation_ = {"UTC"};  // Of a zone without rules.
 };
 
 // Interprets a value of the TimeZone setting: a zone name in any letter case, a number of hours, or

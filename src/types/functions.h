@@ -124,6 +124,12 @@ std::string RenderCallChain(std::span<const ResolvedCall> calls,
 // A call of EvaluationContext::host_functions. NULL arguments are passed through.
 std::string RenderHostCall(std::string_view name, std::span<const std::string> arguments);
 
+// An aggregate that packs its rows, in order, into one value, and the table-valued function that
+// yields them again as c1, c2, ... and `ordinality`. NULL, the packed form of no rows, yields none.
+inline constexpr size_t kMaxPackedColumns = 64;
+std::string RenderPackRows(std::span<const std::string> columns);
+std::string RenderUnpackRows(const std::string& packed);
+
 struct SortKey {
   std::string sql;
   Oid type;

@@ -138,6 +138,9 @@ const TypeInfo& GetTypeInfo(Oid type);
 Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> modifiers,
                              bool is_array);
 
+// Resolves a type as it is spelled in SQL ("character varying(10)[]"), as regtype input does.
+Result<Oid> ParseTypeName(std::string_view text);
+
 // PostgreSQL's format_type: "numeric(7,3)", "character varying(10)[]".
 std::string FormatType(Type type);
 

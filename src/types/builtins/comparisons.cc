@@ -1,0 +1,81 @@
+// Comparison operators and conditional functions.
+
+#include <algorithm>
+
+#include "types/builtins/builtins.h"
+#include "types/values/text.h"
+
+namespace kintsugi::types {
+namespace {
+
+using namespace oid;
+
+struct Comparison {
+  std::string_view symbol;
+  bool results[3];  // For less, equal and greater.
+};
+
+constexpr Comparison kComparisons[] = {{"=", {false, true, false}}, {"<>", {true, false, true}},
+                                       {"<", {true, false, false}}, {"<=", {true, true, false}},
+                                       {">", {false, false, true}}, {">=", {false, true, true}}};
+
+// Registers every comparison between any two of `types`, which must share one encoding.
+void AddComparisons(Registry& registry, std::initializer_list<Oid> types) {
+  for (Oid left : types) {
+    for (Oid right : types) {
+      for (const Comparison& comparison : kComparisons) {
+        const auto compare = [left, &comparison](const Call& call) {
+          const int order = CompareValues(left == kAnyArray ? kTextArray : left, call[0], call[1]);
+          return Value::Boolean(comparison.results[1 + CompareThreeWay(order, 0)]);
+        };
+        registry.Add(comparison.symbol, {left, right}, kBool, compare).function.comparison =
+            comparison.symbol;
+      }
+    }
+  }
+}
+
+template <int kDirection>
+ValueView SelectExtreme(const Call& call) {
+  ValueView extreme;
+  for (ValueView value : call.arguments) {
+    if (value.is_null()) continue;
+    if (extreme.is_null() || kDirection * CompareValues(call.types[0], value, extreme) > 0) {
+      extreme = value;
+    }
+  }
+  return extreme;
+}
+
+int64_t CountNulls(const Call& call) {
+  return std::count(call.arguments.begin(), call.arguments.end(), ValueView());
+}
+
+}  // namespace
+
+void RegisterComparisons(Registry& registry) {
+  AddComparisons(registry, {kInt2, kInt4, kInt8});
+  AddComparisons(registry, {kFloat4, kFloat8});
+  AddComparisons(registry, {kText, kName});
+  for (Oid type : {kBool, kBytea, kChar, kOid, kXid, kBpchar, kNumeric, kDate, kTime, kTimestamp,
+                   kTimestamptz, kInterval, kUuid, kJsonb, kAnyArray}) {
+    AddComparisons(registry, {type});
+  }
+  registry.Add("greatest", {kAnyCompatible}, kAnyCompatible, SelectExtreme<1>)
+      .SetVariadic()
+      .SetNonStrict();
+  registry.Add("least", {kAnyCompatible}, kAnyCompatible, SelectExtreme<-1>)
+      .SetVariadic()
+      .SetNonStrict();
+  registry.Add("num_nulls", {kAny}, kInt4, CountNulls).SetVariadic().SetNonStrict();
+  registry
+      .Add("num_nonnulls", {kAny}, kInt4,
+           [](const Call& call) { return std::ssize(call) - CountNulls(call); })
+      .SetVariadic()
+      .SetNonStrict();
+  registry.Add("pg_typeof", {kAny}, kRegtype, [](const Call& call) { return call.types[0]; })
+      .SetNonStrict()
+      .SetStable();
+}
+
+}  // namespace kintsugi::types

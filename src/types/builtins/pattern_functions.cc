@@ -1,0 +1,245 @@
+// LIKE, SIMILAR TO and regular expressions.
+
+#include "types/builtins/builtins.h"
+#include "types/values/regex.h"
+#include "types/values/text.h"
+
+namespace kintsugi::types {
+namespace {
+
+using namespace oid;
+using std::string_view;
+
+// Only the latest % is ever retried, so the time is at most the product of the lengths.
+bool MatchLike(string_view text, string_view pattern, bool is_text) {
+  const auto skip_character = [is_text](string_view* rest) {
+    rest->remove_prefix(is_text ? FindCharacterOffset(*rest, 1) : 1);
+  };
+  std::optional<string_view> retry_pattern;
+  string_view retry_text;
+  while (!text.empty()) {
+    if (pattern == "\\") {
+      ThrowFailure(sqlstate::kInvalidEscapeSequence,
+                   "LIKE pattern must not end with escape character");
+    }
+    const size_t literal = pattern.starts_with('\\') ? 1 : 0;
+    if (pattern.starts_with('%')) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) return true;
+      retry_pattern = pattern;
+      retry_text = text;
+    } else if (pattern.starts_with('_')) {
+      pattern.remove_prefix(1);
+      skip_character(&text);
+    } else if (!pattern.empty() && pattern[literal] == text[0]) {
+      pattern.remove_prefix(literal + 1);
+      text.remove_prefix(1);
+    } else if (retry_pattern) {
+      skip_character(&retry_text);
+      pattern = *retry_pattern;
+      text = retry_text;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%') == string_view::npos;
+}
+
+string_view CheckEscape(string_view escape) {
+  if (CountCharacters(escape) > 1) {
+    ThrowFailure(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+  }
+  return escape;
+}
+
+// Rewrites a LIKE pattern to use the backslash as its escape character.
+std::string ConvertLikeEscape(string_view pattern, string_view escape) {
+  if (CheckEscape(escape) == "\\") return std::string(pattern);
+  std::string converted;
+  bool is_escaped = false;
+  while (!pattern.empty()) {
+    const string_view character = TakeCharacter(&pattern);
+    if (character == "\\" && !is_escaped) converted += '\\';
+    is_escaped = character == escape && !is_escaped;
+    converted += is_escaped ? "\\" : character;
+  }
+  return converted;
+}
+
+// A pattern with its flags argument.
+struct Search {
+  Search(const Call& call, size_t flags_index, bool allows_global) : text(call[0].bytes()) {
+    bool ignores_case = false;
+    for (char flag : flags_index < call.size() ? call[flags_index].bytes() : "") {
+      if (flag == 'i' || flag == 'c') {
+        ignores_case = flag == 'i';
+      } else if (flag == 'g' && allows_global) {
+        is_global = true;
+      } else if (string_view("bemnpqwx").find(flag) != string_view::npos) {
+        FailUnsupported(fmt::format("regular expression option \"{}\"", flag));
+      } else if (flag != 's' && flag != 't') {
+        Fail(sqlstate::kInvalidParameterValue, "invalid regular expression option in \"{}\"",
+             call[flags_index].bytes());
+      }
+    }
+    regex = Regex::Compile(call[1].bytes(), ignores_case);
+  }
+
+  string_view text;
+  bool is_global = false;
+  std::shared_ptr<const Regex> regex;
+};
+
+// Returns an array of groups for each match.
+std::vector<Value> CaptureGroups(const Search& search) {
+  std::vector<Value> arrays;
+  for (const Regex::Match& match : search.regex->FindMatches(search.text, search.is_global, true)) {
+    std::vector<ValueView> groups;
+    for (size_t i = match.size() > 1 ? 1 : 0; i < match.size(); ++i) {
+      groups.push_back(match[i] ? ValueView::Text(*match[i]) : ValueView());
+    }
+    arrays.push_back(MakeArray(kText, groups));
+  }
+  return arrays;
+}
+
+void ExpandReplacement(string_view replacement, const Regex::Match& match, std::string* output) {
+  for (size_t i = 0; i < replacement.size(); ++i) {
+    const char next = i + 1 < replacement.size() && replacement[i] == '\\' ? replacement[i + 1] : 0;
+    if (next == '&' || (next >= '1' && next <= '9')) {
+      const size_t group = next == '&' ? 0 : next - '0';
+      if (group < match.size()) output->append(match[group].value_or(""));
+      ++i;
+    } else {
+      output->push_back(replacement[i]);
+      if (next == '\\') ++i;
+    }
+    CheckValueSize(output->size());
+  }
+}
+
+std::string ReplaceMatches(const Call& call) {
+  const Search search(call, 3, true);
+  const string_view replacement = call[2].bytes();
+  const bool needs_groups = replacement.find('\\') != string_view::npos;
+  std::string result;
+  const char* copied_end = search.text.data();
+  for (const Regex::Match& match :
+       search.regex->FindMatches(search.text, search.is_global, needs_groups)) {
+    result.append(copied_end, match[0]->begin());
+    ExpandReplacement(replacement, match, &result);
+    copied_end = match[0]->end();
+  }
+  return result.append(copied_end, search.text.end());
+}
+
+std::vector<Value> SplitAtMatches(const Call& call) {
+  const Search search(call, 2, false);
+  std::vector<Value> parts;
+  const char* start = search.text.data();
+  for (const Regex::Match& match : search.regex->FindMatches(search.text, true, false)) {
+    // An empty match does not split at either end or just after another match.
+    if (match[0]->begin() == search.text.end() || match[0]->end() == start) continue;
+    parts.push_back(Value::Text({start, match[0]->begin()}));
+    start = match[0]->end();
+  }
+  parts.push_back(Value::Text({start, search.text.end()}));
+  return parts;
+}
+
+// Returns the first match, or its first group if `prefers_group`.
+std::optional<string_view> FindSubstring(const Call& call, bool prefers_group) {
+  const Search search(call, 2, false);
+  const std::vector<Regex::Match> matches =
+      search.regex->FindMatches(search.text, false, prefers_group);
+  if (matches.empty()) return std::nullopt;
+  return matches[0][matches[0].size() > 1 ? 1 : 0];
+}
+
+void AddMatchOperators(Registry& registry, Oid type, bool is_negated) {
+  const auto add = [&](string_view symbol, bool (*matches)(string_view, string_view)) {
+    registry.Add(fmt::format("{}{}", is_negated ? "!" : "", symbol),
+                 {type, type == kBytea ? kBytea : kText}, kBool,
+                 [matches, is_negated](const Call& call) {
+                   return Value::Boolean(matches(call[0].bytes(), call[1].bytes()) != is_negated);
+                 });
+  };
+  if (type == kBytea) {
+    return add("~~",
+               [](string_view text, string_view pattern) { return MatchLike(text, pattern, false); });
+  }
+  add("~~", [](string_view text, string_view pattern) { return MatchLike(text, pattern, true); });
+  add("~~*", [](string_view text, string_view pattern) {
+    return MatchLike(ConvertToLower(text), ConvertToLower(pattern), true);
+  });
+  add("~", [](string_view text, string_view pattern) {
+    return Regex::Compile(pattern, false)->Matches(text);
+  });
+  add("~*", [](string_view text, string_view pattern) {
+    return Regex::Compile(pattern, true)->Matches(text);
+  });
+}
+
+void AddFunctionsWithFlags(Registry& registry, Registry::Parameters parameters) {
+  registry.Add("regexp_like", parameters, kBool, [](const Call& call) {
+    return Search(call, 2, false).regex->Matches(call[0].bytes());
+  });
+  registry.Add("regexp_match", parameters, kTextArray, [](const Call& call) {
+    std::vector<Value> arrays = CaptureGroups(Search(call, 2, false));
+    return arrays.empty() ? Value() : std::move(arrays[0]);
+  });
+  registry.AddSetFunction("regexp_matches", parameters, kTextArray, [](const Call& call) {
+    return GenerateRows(CaptureGroups(Search(call, 2, true)));
+  });
+  registry.Add("regexp_split_to_array", parameters, kTextArray,
+               [](const Call& call) { return MakeArray(kText, SplitAtMatches(call)); });
+  registry.AddSetFunction("regexp_split_to_table", parameters, kText,
+                          [](const Call& call) { return GenerateRows(SplitAtMatches(call)); });
+}
+
+void DeclareUnsupportedOverloads(Registry& registry) {
+  registry.Declare("substring", {kText, kText, kText}, kText);
+  registry.Declare("like_escape", {kBytea, kBytea}, kBytea);
+  registry.Declare("regexp_replace", {kText, kText, kText, kInt4}, kText);
+  registry.Declare("regexp_replace", {kText, kText, kText, kInt4, kInt4}, kText);
+  registry.Declare("regexp_replace", {kText, kText, kText, kInt4, kInt4, kText}, kText);
+  registry.Declare("regexp_count", {kText, kText, kInt4}, kInt4);
+  registry.Declare("regexp_count", {kText, kText, kInt4, kText}, kInt4);
+  registry.Declare("regexp_substr", {kText, kText, kInt4}, kText);
+  registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4}, kText);
+  registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText}, kText);
+  registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, kText);
+  for (const char* symbol : {"~<~", "~<=~", "~>~", "~>=~", "@@"}) {
+    registry.Declare(symbol, {kText, kText}, kBool);
+  }
+}
+
+}  // namespace
+
+void RegisterPatternFunctions(Registry& registry) {
+  for (Oid type : {kText, kName, kBpchar, kBytea}) {
+    AddMatchOperators(registry, type, false);
+    AddMatchOperators(registry, type, true);
+  }
+  registry.Add("like_escape", {kText, kText}, kText, ConvertLikeEscape);
+  registry.Add("similar_to_escape", {kText}, kText,
+               [](string_view pattern) { return TranslateSimilarPattern(pattern, "\\"); });
+  registry.Add("similar_to_escape", {kText, kText}, kText,
+               [](string_view pattern, string_view escape) {
+                 return TranslateSimilarPattern(pattern, CheckEscape(escape));
+               });
+  AddFunctionsWithFlags(registry, {kText, kText});
+  AddFunctionsWithFlags(registry, {kText, kText, kText});
+  registry.Add("regexp_replace", {kText, kText, kText}, kText, ReplaceMatches);
+  registry.Add("regexp_replace", {kText, kText, kText, kText}, kText, ReplaceMatches);
+  registry.Add("substring", {kText, kText}, kText,
+               [](const Call& call) { return FindSubstring(call, true); });
+  registry.Add("regexp_substr", {kText, kText}, kText,
+               [](const Call& call) { return FindSubstring(call, false); });
+  registry.Add("regexp_count", {kText, kText}, kInt4, [](string_view text, string_view pattern) {
+    return Regex::Compile(pattern, false)->FindMatches(text, true, false).size();
+  });
+  DeclareUnsupportedOverloads(registry);
+}
+
+}  // namespace kintsugi::types

@@ -1,0 +1,164 @@
+#include <algorithm>
+#include <deque>
+
+#include "types/registry/descriptor.h"
+#include "types/registry/dispatchers.h"
+#include "types/registry/registry.h"
+#include "types/sqlite_functions.h"
+
+namespace kintsugi::types {
+namespace {
+
+// One group or window frame. Rows go straight to the accumulator, except that DISTINCT and ORDER BY
+// need them all first, and a window needs them again whenever its first row leaves the frame.
+class Aggregation {
+ public:
+  Aggregation(Descriptor descriptor, size_t argument_count, bool is_window)
+      : descriptor_(std::move(descriptor)),
+        argument_count_(argument_count),
+        is_sorted_(descriptor_.is_distinct || !descriptor_.keys.empty()),
+        keeps_rows_(is_sorted_ || is_window),
+        needs_replay_(is_sorted_) {}
+
+  // `values` are the arguments and then the sort keys.
+  void AddRow(std::span<const ValueView> values, EvaluationContext* context) {
+    if (keeps_rows_) {
+      CheckValueSize(buffered_bytes_ +=
+                     GetSizeBytes(rows_.emplace_back(values.begin(), values.end())));
+    }
+    if (!needs_replay_) Accumulate(values.first(argument_count_), context);
+  }
+
+  void RemoveFirstRow() {
+    if (rows_.empty()) return;
+    buffered_bytes_ -= GetSizeBytes(rows_.front());
+    rows_.pop_front();
+    needs_replay_ = true;
+  }
+
+  Value GetResult(EvaluationContext* context) {
+    if (std::exchange(needs_replay_, false)) {
+      if (is_sorted_) SortRows();
+      accumulator_.reset();
+      for (const Row& row : rows_) {
+        const ArgumentList arguments(row.begin(), row.begin() + argument_count_);
+        Accumulate({arguments.data(), arguments.size()}, context);
+      }
+    }
+    return accumulator_ ? accumulator_->Finish() : Value();
+  }
+
+ private:
+  using Row = std::vector<Value>;
+
+  static size_t GetSizeBytes(const Row& row) {
+    size_t size_bytes = 0;
+    for (const Value& value : row) size_bytes += sizeof(value) + value.bytes().size();
+    return size_bytes;
+  }
+
+  static int CompareKeys(const Descriptor::Key& key, ValueView left, ValueView right) {
+    if (left.is_null() || right.is_null()) {
+      return (int{left.is_null()} - int{right.is_null()}) * (key.are_nulls_first ? -1 : 1);
+    }
+    return key.is_descending ? CompareValues(key.type, right, left)
+                             : CompareValues(key.type, left, right);
+  }
+
+  int CompareRows(const Row& left, const Row& right) const {
+    int order = 0;
+    for (size_t i = 0; order == 0 && i < descriptor_.keys.size(); ++i) {
+      order =
+          CompareKeys(descriptor_.keys[i], left[argument_count_ + i], right[argument_count_ + i]);
+    }
+    for (size_t i = 0; order == 0 && descriptor_.is_distinct && i < argument_count_; ++i) {
+      order = CompareKeys({descriptor_.types[i], false, false}, left[i], right[i]);
+    }
+    return order;
+  }
+
+  void SortRows() {
+    std::stable_sort(rows_.begin(), rows_.end(), [this](const Row& left, const Row& right) {
+      return CompareRows(left, right) < 0;
+    });
+    if (!descriptor_.is_distinct) return;
+    const auto is_equal = [this](const Row& left, const Row& right) {
+      return CompareRows(left, right) == 0;
+    };
+    rows_.erase(std::unique(rows_.begin(), rows_.end(), is_equal), rows_.end());
+  }
+
+  void Accumulate(std::span<const ValueView> arguments, EvaluationContext* context) {
+    const Call call{arguments, {descriptor_.types.data(), descriptor_.types.size()}, context};
+    if (descriptor_.function->is_strict && call.HasNullArgument()) return;
+    if (!accumulator_) accumulator_ = descriptor_.function->implementation->create_accumulator();
+    accumulator_->Add(call);
+  }
+
+  const Descriptor descriptor_;
+  const size_t argument_count_;
+  const bool is_sorted_;
+  const bool keeps_rows_;
+  bool needs_replay_;  // Whether accumulator_ is out of date with respect to rows_.
+  std::unique_ptr<Accumulator> accumulator_;
+  std::deque<Row> rows_;
+  size_t buffered_bytes_ = 0;
+};
+
+// Null before the first row.
+Aggregation* FindAggregation(sqlite3_context* call) {
+  auto** slot = static_cast<Aggregation**>(sqlite3_aggregate_context(call, 0));
+  return slot == nullptr ? nullptr : *slot;
+}
+
+template <bool kIsWindow>
+void AddRow(sqlite3_context* call, int count, sqlite3_value** values) {
+  auto** slot = static_cast<Aggregation**>(sqlite3_aggregate_context(call, sizeof(void*)));
+  if (slot == nullptr) return sqlite3_result_error_nomem(call);
+  RunCallback(call, [&](EvaluationContext* context) {
+    if (*slot == nullptr) {
+      Descriptor descriptor = Descriptor::Parse(
+          count > 0 ? GetValue(values[count - 1]) : ValueView(), FunctionKind::kAggregate);
+      const size_t argument_count = count - 1 - descriptor.keys.size();
+      descriptor.CheckArgumentCount(argument_count);
+      *slot = new Aggregation(std::move(descriptor), argument_count, kIsWindow);
+    }
+    const ArgumentList row = GetValues(count - 1, values);
+    (*slot)->AddRow({row.data(), row.size()}, context);
+  });
+}
+
+void RemoveRow(sqlite3_context* call, int /*count*/, sqlite3_value** /*values*/) {
+  if (Aggregation* aggregation = FindAggregation(call)) aggregation->RemoveFirstRow();
+}
+
+void ReturnResult(sqlite3_context* call) {
+  Aggregation* aggregation = FindAggregation(call);
+  if (aggregation == nullptr) return;
+  RunCallback(
+      call, [&](EvaluationContext* context) { SetResult(call, aggregation->GetResult(context)); });
+}
+
+// SQLite also calls this to discard the state of a failed statement, whose error must survive.
+void FinishAggregation(sqlite3_context* call) {
+  const std::unique_ptr<Aggregation> aggregation(FindAggregation(call));
+  auto* context = static_cast<EvaluationContext*>(sqlite3_user_data(call));
+  const Status earlier_error = context->error;
+  ReturnResult(call);
+  if (!earlier_error.ok()) context->error = earlier_error;
+}
+
+}  // namespace
+
+int InstallAggregateDispatchers(sqlite3* connection, EvaluationContext* context) {
+  constexpr int kFlags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
+  const int code =
+      sqlite3_create_window_function(connection, kAggregateDispatcher, -1, kFlags, context,
+                                     AddRow<false>, FinishAggregation, nullptr, nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
+  return sqlite3_create_window_function(connection, kWindowDispatcher, -1, kFlags, context,
+                                        AddRow<true>, FinishAggregation, ReturnResult, RemoveRow,
+                                        nullptr);
+}
+
+}  // namespace kintsugi::types

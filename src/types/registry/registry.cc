@@ -1,0 +1,125 @@
+#include "types/registry/registry.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "types/builtins/builtins.h"
+#include "types/values/text.h"
+
+namespace kintsugi::types {
+
+bool Call::HasNullArgument() const {
+  return std::any_of(arguments.begin(), arguments.end(),
+                     [](ValueView argument) { return argument.is_null(); });
+}
+
+bool IsPolymorphic(Oid type) {
+  return GetTypeInfo(type).category == Category::kPseudo && type != oid::kVoid &&
+         type != oid::kRecord;
+}
+
+const Registry& Registry::Get() {
+  static const auto* const registry = new Registry;
+  return *registry;
+}
+
+Registry::Registry() {
+  for (const auto register_group :
+       {RegisterAggregates, RegisterArrayFunctions, RegisterCasts, RegisterComparisons,
+        RegisterDateTimeFields, RegisterDateTimeFormatting, RegisterDateTimeFunctions,
+        RegisterEncodingFunctions, RegisterFloatFunctions, RegisterIntegerFunctions,
+        RegisterInternalFunctions, RegisterJsonConstructors, RegisterJsonFunctions,
+        RegisterNumberFormatting, RegisterNumericFunctions, RegisterPatternFunctions,
+        RegisterStatisticalAggregates, RegisterStringFunctions}) {
+    register_group(*this);
+  }
+}
+
+Entry& Registry::Declare(std::string_view name, Parameters parameters, Oid result_type,
+                         FunctionKind kind) {
+  Entry& entry = entries_.emplace_back();
+  entry.function = {.name = std::string(name),
+                    .is_operator = !IsAsciiLetter(name[0]) && name[0] != '$',
+                    .kind = kind,
+                    .parameter_types = parameters,
+                    .result_type = result_type,
+                    .implementation = &entry.implementation};
+  const uint64_t name_hash = XXH3_64bits(name.data(), name.size());
+  entry.implementation.id =
+      XXH3_64bits_withSeed(parameters.begin(), parameters.size() * sizeof(Oid), name_hash) >> 33;
+  entry.implementation.needs_argument_types =
+      std::any_of(parameters.begin(), parameters.end(), IsPolymorphic);
+  const bool is_unique = by_id_.emplace(entry.implementation.id, &entry.function).second;
+  if (!is_unique) FailCheck(fmt::format("function {} has a unique id", name), __FILE__, __LINE__);
+  by_name_[entry.function.name].push_back(&entry.function);
+  return entry;
+}
+
+Entry& Registry::AddScalar(std::string_view name, Parameters parameters, Oid result_type,
+                           ScalarFunction evaluate) {
+  Entry& entry = Declare(name, parameters, result_type);
+  return entry.Set(&entry.implementation.evaluate, std::move(evaluate));
+}
+
+Entry& Registry::AddAggregate(std::string_view name, Parameters parameters, Oid result_type,
+                              AccumulatorFactory create_accumulator) {
+  Entry& entry = Declare(name, parameters, result_type, FunctionKind::kAggregate);
+  return entry.Set(&entry.implementation.create_accumulator, std::move(create_accumulator));
+}
+
+Entry& Registry::AddSetFunction(std::string_view name, Parameters parameters, Oid result_type,
+                                SetFunction create_generator) {
+  Entry& entry = Declare(name, parameters, result_type, FunctionKind::kSetReturning);
+  return entry.Set(&entry.implementation.create_generator, std::move(create_generator));
+}
+
+void Registry::AddIdentityCast(Oid source, Oid target, CoercionContext context) {
+  casts_[{source, target}] = {{context, Volatility::kImmutable, true}, nullptr};
+}
+
+std::span<const Function* const> Registry::FindOverloads(std::string_view name) const {
+  const auto entry = by_name_.find(std::string(name));
+  if (entry == by_name_.end()) return {};
+  return entry->second;
+}
+
+const Function* Registry::FindById(int64_t id) const {
+  const auto entry = by_id_.find(id);
+  return entry == by_id_.end() ? nullptr : entry->second;
+}
+
+const Function& Registry::GetInternal(std::string_view name) const {
+  const std::span<const Function* const> overloads = FindOverloads(name);
+  KINTSUGI_CHECK(overloads.size() == 1);
+  return *overloads[0];
+}
+
+const CastEntry* Registry::FindCast(Oid source, Oid target) const {
+  const auto entry = casts_.find(std::pair(source, target));
+  return entry == casts_.end() ? nullptr : &entry->second;
+}
+
+std::span<const Function* const> FindFunctions(std::string_view name) {
+  if (name.starts_with('$')) return {};
+  return Registry::Get().FindOverloads(name);
+}
+
+Result<Value> EvaluateCall(const ResolvedCall& call, std::span<const ValueView> arguments,
+                           EvaluationContext* context) {
+  return CatchFailure(
+      [&] { return EvaluateScalar(*call.function, {arguments, call.argument_types, context}); });
+}
+
+RowGenerator GenerateRows(std::vector<Value> values, size_t column_count) {
+  return [values = std::move(values), column_count,
+          offset = size_t{0}](std::vector<Value>* row) mutable {
+    row->clear();
+    while (row->size() < column_count && offset < values.size()) {
+      row->push_back(std::move(values[offset++]));
+    }
+    return !row->empty();
+  };
+}
+
+}  // namespace kintsugi::types

@@ -1,0 +1,308 @@
+#include "types/values/regex.h"
+
+#include <map>
+
+#include "types/values/failure.h"
+#include "types/values/text.h"
+
+namespace kintsugi::types {
+namespace {
+
+constexpr size_t kMaxCachedExpressions = 32;
+constexpr int kMaxRepetitions = 255;
+
+// The character classes of the C.UTF-8 locale, as the contents of an RE2 bracket expression.
+constexpr std::string_view kAlphanumeric = R"(\pL\p{Nl}\p{Nd})";
+constexpr std::string_view kSpace =
+    R"(\t-\r \x{1680}\x{2000}-\x{2006}\x{2008}-\x{200a}\x{2028}\x{2029}\x{205f}\x{3000})";
+constexpr std::pair<std::string_view, std::string_view> kClasses[] = {
+    {"alnum", kAlphanumeric}, {"alpha", R"(\pL\p{Nl})"}, {"ascii", R"(\x00-\x7f)"},
+    {"blank", R"(\t )"},      {"digit", "0-9"},          {"lower", R"(\p{Ll})"},
+    {"space", kSpace},        {"upper", R"(\p{Lu})"},    {"word", R"(\pL\p{Nl}\p{Nd}_)"},
+    {"xdigit", "0-9A-Fa-f"},  {"punct", R"(\pP\pS)"},    {"cntrl", R"(\p{Cc})"}};
+
+[[noreturn]] void FailInvalid(std::string_view reason) {
+  Fail(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", reason);
+}
+
+[[noreturn]] void FailConstruct(std::string_view construct) {
+  FailUnsupported(fmt::format("{} in a regular expression", construct));
+}
+
+class Translator {
+ public:
+  Translator(std::string_view pattern, Regex::Features* features)
+      : rest_(pattern), features_(*features) {}
+
+  std::string Translate() {
+    if (rest_.starts_with("***")) FailConstruct("a director prefix");
+    if (Accept("(?i)")) output_ = "(?i)";
+    while (!rest_.empty()) {
+      if (!TranslateQuantifier()) TranslateAtom();
+    }
+    return std::move(output_);
+  }
+
+ private:
+  enum class Operand : uint8_t { kNone, kAtom, kGroup };
+
+  bool Accept(std::string_view token) {
+    if (!rest_.starts_with(token)) return false;
+    rest_.remove_prefix(token.size());
+    return true;
+  }
+
+  void AppendLiteral(char32_t code_point) {
+    output_ += fmt::format("\\x{{{:x}}}", static_cast<uint32_t>(code_point));
+  }
+
+  int TakeCount() {
+    int count = 0;
+    for (; !rest_.empty() && IsDigit(rest_[0]); rest_.remove_prefix(1)) {
+      count = count * 10 + (rest_[0] - '0');
+      if (count > kMaxRepetitions) FailInvalid("invalid repetition count(s)");
+    }
+    return count;
+  }
+
+  bool TranslateQuantifier() {
+    const char first = rest_[0];
+    const bool is_bound = first == '{' && rest_.size() > 1 && IsDigit(rest_[1]);
+    if (!is_bound && first != '*' && first != '+' && first != '?') return false;
+    if (operand_ == Operand::kNone) FailInvalid("quantifier operand invalid");
+    rest_.remove_prefix(1);
+    output_ += first;
+    bool is_exact = false;
+    if (is_bound) {
+      AppendInteger(TakeCount(), &output_);
+      is_exact = !Accept(",");
+      if (!is_exact) output_ += rest_.starts_with('}') ? "," : fmt::format(",{}", TakeCount());
+      if (!Accept("}")) FailInvalid("braces {} not balanced");
+      output_ += '}';
+    }
+    const bool is_lazy = Accept("?");
+    if (is_lazy) output_ += '?';
+    if (!is_exact) (is_lazy ? features_.has_lazy_quantifier : features_.has_greedy_quantifier) = true;
+    if (operand_ == Operand::kGroup && !is_exact && first != '?') features_.has_repeated_group = true;
+    operand_ = Operand::kNone;
+    return true;
+  }
+
+  void TranslateAtom() {
+    const std::string_view character = TakeCharacter(&rest_);
+    operand_ = Operand::kAtom;
+    switch (character[0]) {
+      case '\\':
+        return TranslateEscape(false);
+      case '[':
+        return TranslateBracketExpression();
+      case '(':
+        operand_ = Operand::kNone;
+        output_ += Accept("?:") ? "(?:" : "(";
+        if (output_.back() == '(' && rest_.starts_with('?')) FailConstruct("lookaround or an option");
+        return;
+      case ')':
+        operand_ = Operand::kGroup;
+        break;
+      case '|':
+        features_.has_alternation = true;
+        [[fallthrough]];
+      case '^':
+      case '$':
+        operand_ = Operand::kNone;
+        break;
+      case '.':
+        break;
+      default:
+        return AppendLiteral(DecodeCharacter(character));
+    }
+    output_ += character;
+  }
+
+  void AppendClass(std::string_view name) {
+    for (const auto& [class_name, members] : kClasses) {
+      if (class_name != name) continue;
+      output_ += members;
+      return;
+    }
+    if (name == "graph" || name == "print" || name == "<" || name == ">") {
+      FailConstruct(fmt::format("[:{}:]", name));
+    }
+    FailInvalid("invalid character class");
+  }
+
+  void TranslateClassEscape(char letter, bool is_in_brackets) {
+    const bool is_negated = letter < 'a';
+    if (is_in_brackets && is_negated) FailConstruct("a negated class escape within brackets");
+    if (!is_in_brackets) output_ += is_negated ? "[^" : "[";
+    const char lower_case = static_cast<char>(letter | 0x20);
+    AppendClass(lower_case == 'd' ? "digit" : (lower_case == 's' ? "space" : "word"));
+    if (!is_in_brackets) output_ += ']';
+  }
+
+  void TranslateHexEscape(size_t min_digits, size_t max_digits) {
+    char32_t code_point = 0;
+    size_t count = 0;
+    for (; count < max_digits && !rest_.empty() && GetHexValue(rest_[0]) >= 0; ++count) {
+      code_point = code_point << 4 | GetHexValue(TakeCharacter(&rest_)[0]);
+    }
+    if (count < min_digits) FailInvalid("invalid escape \\ sequence");
+    AppendLiteral(code_point);
+  }
+
+  void TranslateEscape(bool is_in_brackets) {
+    constexpr std::string_view kLetters = "abBefnrtv";
+    constexpr std::string_view kCharacters = "\a\b\\\x1b\f\n\r\t\v";
+    constexpr std::string_view kConstraints[] = {"\\A", "\\z", "\\b", "\\B"};
+    const auto find = [](std::string_view letters, char c) { return letters.find(c); };
+    if (rest_.empty()) FailInvalid("invalid escape \\ sequence");
+    const std::string_view character = TakeCharacter(&rest_);
+    const char c = character[0];
+    if (!IsAsciiLetter(c) && !IsDigit(c)) return AppendLiteral(DecodeCharacter(character));
+    if (find(kLetters, c) != std::string_view::npos) {
+      return AppendLiteral(kCharacters[find(kLetters, c)]);
+    }
+    if (find("dswDSW", c) != std::string_view::npos) return TranslateClassEscape(c, is_in_brackets);
+    if (c == 'x') return TranslateHexEscape(1, 6);
+    if (c == 'u' || c == 'U') return TranslateHexEscape(c == 'u' ? 4 : 8, c == 'u' ? 4 : 8);
+    if (IsDigit(c) || c == 'm' || c == 'M' || c == 'c') FailConstruct(fmt::format("\\{}", c));
+    const size_t constraint = find("AZyY", c);
+    if (is_in_brackets || constraint == std::string_view::npos) {
+      FailInvalid("invalid escape \\ sequence");
+    }
+    output_ += kConstraints[constraint];
+    features_.has_word_boundary = features_.has_word_boundary || constraint >= 2;
+    operand_ = Operand::kNone;
+  }
+
+  // Returns whether the member is a single character.
+  bool TranslateBracketMember() {
+    if (Accept("[:")) {
+      const size_t end = rest_.find(":]");
+      if (end == std::string_view::npos) FailInvalid("brackets [] not balanced");
+      AppendClass(rest_.substr(0, end));
+      rest_.remove_prefix(end + 2);
+      return false;
+    }
+    if (Accept("[.") || Accept("[=")) FailConstruct("a collating element");
+    const size_t start = output_.size();
+    if (Accept("\\")) {
+      TranslateEscape(true);
+    } else {
+      AppendLiteral(DecodeCharacter(TakeCharacter(&rest_)));
+    }
+    return output_.compare(start, 3, "\\x{") == 0;
+  }
+
+  bool IsAtRangeSeparator() const { return rest_.size() > 1 && rest_[0] == '-' && rest_[1] != ']'; }
+
+  void TranslateBracketExpression() {
+    output_ += Accept("^") ? "[^" : "[";
+    do {
+      if (rest_.empty()) FailInvalid("brackets [] not balanced");
+      const bool is_character = TranslateBracketMember();
+      if (!IsAtRangeSeparator()) continue;
+      output_ += TakeCharacter(&rest_);
+      if (!is_character || !TranslateBracketMember() || IsAtRangeSeparator()) {
+        FailInvalid("invalid character range");
+      }
+    } while (!Accept("]"));
+    output_ += ']';
+  }
+
+  std::string_view rest_;
+  Regex::Features& features_;
+  Operand operand_ = Operand::kNone;  // What a quantifier at this position would apply to.
+  std::string output_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignores_case) {
+  thread_local std::map<std::string, std::shared_ptr<const Regex>, std::less<>> caches[2];
+  auto& cache = caches[ignores_case ? 1 : 0];
+  if (const auto entry = cache.find(pattern); entry != cache.end()) return entry->second;
+  auto regex = std::make_shared<const Regex>(pattern, ignores_case);
+  if (cache.size() >= kMaxCachedExpressions) cache.clear();
+  cache.emplace(pattern, regex);
+  return regex;
+}
+
+Regex::Regex(std::string_view pattern, bool ignores_case) {
+  const std::string translated = Translator(pattern, &features_).Translate();
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_case_sensitive(!ignores_case);
+  options.set_longest_match(!features_.has_lazy_quantifier);
+  compiled_ = std::make_unique<RE2>(translated, options);
+  if (compiled_->error_code() == RE2::ErrorPatternTooLarge) FailConstruct("this much repetition");
+  if (!compiled_->ok()) FailInvalid(compiled_->error().substr(0, compiled_->error().find(':')));
+}
+
+void Regex::CheckSubject(std::string_view text) const {
+  if (features_.has_word_boundary && !IsAscii(text)) {
+    FailConstruct("a word boundary for non-ASCII text");
+  }
+}
+
+bool Regex::Matches(std::string_view text) const {
+  CheckSubject(text);
+  return RE2::PartialMatch({text.data(), text.size()}, *compiled_);
+}
+
+std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_all,
+                                             bool needs_groups) const {
+  CheckSubject(text);
+  // In these cases PostgreSQL's rules choose other boundaries than RE2's.
+  if (features_.has_lazy_quantifier &&
+      (features_.has_greedy_quantifier || features_.has_alternation)) {
+    FailConstruct("mixing greedy and non-greedy matching");
+  }
+  if (needs_groups && group_count() > 0 && features_.has_repeated_group) {
+    FailConstruct("capturing together with a repeated group");
+  }
+  std::vector<re2::StringPiece> groups(needs_groups ? 1 + group_count() : 1);
+  std::vector<Match> matches;
+  size_t offset = 0;
+  while ((finds_all || matches.empty()) && offset <= text.size() &&
+         compiled_->Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
+                          groups.data(), static_cast<int>(groups.size()))) {
+    CheckValueSize(matches.size() * groups.size() * sizeof(Match));
+    Match& match = matches.emplace_back(groups.size());
+    for (size_t i = 0; i < groups.size(); ++i) {
+      if (groups[i].data() != nullptr) match[i].emplace(groups[i].data(), groups[i].size());
+    }
+    offset = groups[0].end() - text.data();
+    if (groups[0].empty()) offset += std::max<size_t>(1, FindCharacterOffset(text.substr(offset), 1));
+  }
+  return matches;
+}
+
+std::string TranslateSimilarPattern(std::string_view pattern, std::string_view escape) {
+  std::string regex = "^(?:";
+  bool is_in_brackets = false;
+  while (!pattern.empty()) {
+    const std::string_view character = TakeCharacter(&pattern);
+    const char c = character[0];
+    if (character == escape) {
+      if (pattern.starts_with('"')) FailUnsupported("a substring marker in a SIMILAR TO pattern");
+      if (!pattern.empty()) regex.append("\\").append(TakeCharacter(&pattern));
+    } else if (is_in_brackets || c == '[') {
+      if (is_in_brackets && c == '[' && pattern.starts_with(':')) {
+        const size_t size = std::min(pattern.find(']'), pattern.size() - 1) + 1;
+        regex.append(character).append(pattern.substr(0, size));
+        pattern.remove_prefix(size);
+        continue;
+      }
+      is_in_brackets = c != ']' || regex.ends_with('[') || regex.ends_with("[^");
+      regex.append(c == '\\' ? "\\" : "").append(character);
+    } else if (c == '%' || c == '_' || c == '(') {
+      regex += c == '%' ? ".*" : (c == '_' ? "." : "(?:");
+    } else {
+      regex.append(c == '\\' || c == '.' || c == '^' || c == '$' ? "\\" : "").append(character);
+    }
+  }
+  return regex + ")$";
+}
+
+}  // namespace kintsugi::types

@@ -1,0 +1,144 @@
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <re2/re2.h>
+
+#include <cmath>
+#include <cstdlib>
+#include <filesystem>
+
+#include "types/context.h"
+#include "types/values/calendar.h"
+
+namespace kintsugi::types {
+namespace {
+
+constexpr int64_t kEpochUnixSeconds = kEpochUnixMicroseconds / kMicrosecondsPerSecond;
+constexpr int kMaxOffsetHours = 167;
+
+struct Abbreviation {
+  std::string_view name;
+  int offset_minutes;
+};
+
+// The widely used entries of PostgreSQL's default set whose meaning has never changed.
+constexpr Abbreviation kAbbreviations[] = {
+    {"acdt", 630},  {"acst", 570}, {"adt", -180}, {"aedt", 660}, {"aest", 600}, {"akdt", -480},
+    {"akst", -540}, {"ast", -240}, {"awst", 480}, {"brt", -180}, {"bst", 60},   {"cdt", -300},
+    {"cest", 120},  {"cet", 60},   {"cst", -360}, {"eat", 180},  {"edt", -240}, {"eest", 180},
+    {"eet", 120},   {"est", -300}, {"gmt", 0},    {"hkt", 480},  {"hst", -600}, {"idt", 180},
+    {"ist", 120},   {"jst", 540},  {"kst", 540},  {"mdt", -360}, {"mest", 120}, {"met", 60},
+    {"mst", -420},  {"ndt", -150}, {"nst", -210}, {"nzdt", 780}, {"nzst", 720}, {"pdt", -420},
+    {"pkt", 300},   {"pst", -480}, {"sast", 120}, {"uct", 0},    {"ut", 0},     {"utc", 0},
+    {"wat", 60},    {"wet", 0},    {"z", 0},      {"zulu", 0}};
+
+absl::Time ConvertToTime(int64_t timestamp) {
+  return absl::FromUnixSeconds(DivideFloor(timestamp, kMicrosecondsPerSecond) + kEpochUnixSeconds);
+}
+
+// Maps lower-case zone names to file names. Only these reach Abseil, which would otherwise open any
+// path and cache every name that a client sends.
+absl::flat_hash_map<std::string, std::string> ListZones() {
+  const char* configured = std::getenv("TZDIR");
+  const std::filesystem::path directory =
+      configured != nullptr ? configured : "/usr/share/zoneinfo";
+  absl::flat_hash_map<std::string, std::string> zones;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::string name = entry->path().lexically_relative(directory).string();
+    if (absl::ascii_isupper(name[0])) zones.emplace(absl::AsciiStrToLower(name), name);
+  }
+  return zones;
+}
+
+std::optional<TimeZone> FindNamedZone(const std::string& lower_case_name,
+                                      std::string* canonical_name) {
+  static const auto* const zones = new auto(ListZones());
+  const auto entry = zones->find(lower_case_name);
+  absl::TimeZone rules;
+  if (entry == zones->end() || !absl::LoadTimeZone(entry->second, &rules)) return std::nullopt;
+  if (canonical_name != nullptr) *canonical_name = entry->second;
+  return TimeZone(rules);
+}
+
+// In "UTC+3" and "<-03>+03:00" the offset counts westward.
+std::optional<TimeZone> FindPosixZone(const std::string& name) {
+  static const auto* const pattern =
+      new RE2(R"((?:<([^>]*)>|([a-zA-Z]*))([-+]?)(\d{1,3})(?::([0-5]?\d)(?::([0-5]?\d))?)?)");
+  std::string quoted, plain, sign, minutes, seconds;
+  int hours = 0;
+  if (!RE2::FullMatch(name, *pattern, &quoted, &plain, &sign, &hours, &minutes, &seconds) ||
+      hours > kMaxOffsetHours) {
+    return std::nullopt;
+  }
+  const int offset = hours * 3600 + std::stoi("0" + minutes) * 60 + std::stoi("0" + seconds);
+  return TimeZone(sign == "-" ? offset : -offset, absl::AsciiStrToUpper(quoted + plain));
+}
+
+// In a number of hours the offset counts eastward.
+std::optional<std::string> ConvertHoursToPosixName(const std::string& text) {
+  char* end = nullptr;
+  const double hours = std::strtod(text.c_str(), &end);
+  if (*end != '\0' || !(std::fabs(hours) <= kMaxOffsetHours)) return std::nullopt;
+  const int offset_seconds = static_cast<int>(hours * 3600);
+  std::string offset;
+  AppendUtcOffset(offset_seconds, false, &offset);
+  return fmt::format("<{}>{}{}", offset, offset_seconds < 0 ? '+' : '-', offset.substr(1));
+}
+
+}  // namespace
+
+TimeZone::TimeZone(int offset_seconds, std::string_view abbreviation)
+    : offset_seconds_(offset_seconds), abbreviation_{} {
+  abbreviation.copy(abbreviation_.data(), abbreviation_.size() - 1);
+}
+
+int TimeZone::GetOffsetAtInstant(int64_t timestamp) const {
+  return has_rules_ ? rules_.At(ConvertToTime(timestamp)).offset : offset_seconds_;
+}
+
+int TimeZone::GetOffsetAtLocalTime(int64_t local_timestamp) const {
+  if (!has_rules_) return offset_seconds_;
+  const int64_t seconds = DivideFloor(local_timestamp, kMicrosecondsPerSecond);
+  const absl::TimeZone::TimeInfo match = rules_.At(absl::CivilSecond(2000, 1, 1) + seconds);
+  const absl::Time instant =
+      match.kind == absl::TimeZone::TimeInfo::REPEATED ? match.post : match.pre;
+  return static_cast<int>(seconds + kEpochUnixSeconds - absl::ToUnixSeconds(instant));
+}
+
+std::string TimeZone::GetAbbreviation(int64_t timestamp) const {
+  return has_rules_ ? rules_.At(ConvertToTime(timestamp)).zone_abbr : abbreviation_.data();
+}
+
+Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name) {
+  const std::string key = absl::AsciiStrToLower(std::string(name));
+  if (key.empty() || key == "utc" || key == "etc/utc") {
+    if (canonical_name != nullptr) *canonical_name = key == "etc/utc" ? "Etc/UTC" : "UTC";
+    return TimeZone();
+  }
+  if (std::optional<TimeZone> zone = FindNamedZone(key, canonical_name)) return *zone;
+  const std::string posix_name = ConvertHoursToPosixName(key).value_or(absl::AsciiStrToUpper(key));
+  if (std::optional<TimeZone> zone = FindPosixZone(posix_name)) {
+    if (canonical_name != nullptr) *canonical_name = posix_name;
+    return *zone;
+  }
+  return MakeError(sqlstate::kInvalidParameterValue,
+                   "invalid value for parameter \"TimeZone\": \"{}\"", name);
+}
+
+std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name) {
+  const std::string key = absl::AsciiStrToLower(std::string(name));
+  for (const Abbreviation& abbreviation : kAbbreviations) {
+    if (abbreviation.name == key) return TimeZone(abbreviation.offset_minutes * 60);
+  }
+  if (std::optional<TimeZone> zone = FindNamedZone(key, nullptr)) return zone;
+  return FindPosixZone(key);
+}
+
+TimeZone GetZoneOrAbbreviation(std::string_view name) {
+  const std::optional<TimeZone> zone = FindZoneOrAbbreviation(name);
+  if (!zone) Fail(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  return *zone;
+}
+
+}  // namespace kintsugi::types
