@@ -58,7 +58,8 @@ void AppendParameterStatus(std::string_view name, std::string_view value, std::s
   AppendCString(value, output);
 }
 
-void AppendDiagnostic(Severity severity, const Error& error, std::string& output) {
+void AppendDiagnostic(Severity severity, const Error& error, std::string& output,
+                      std::string_view routine_name) {
   const MessageScope message(severity >= Severity::kError ? 'E' : 'N', output);
   AppendDiagnosticField('S', GetSeverityName(severity), output);
   AppendDiagnosticField('V', GetSeverityName(severity), output);
@@ -72,6 +73,7 @@ void AppendDiagnostic(Severity severity, const Error& error, std::string& output
   AppendDiagnosticField('t', error.table_name, output);
   AppendDiagnosticField('c', error.column_name, output);
   AppendDiagnosticField('n', error.constraint_name, output);
+  AppendDiagnosticField('R', routine_name, output);
   output.push_back('\0');
 }
 

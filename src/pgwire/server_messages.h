@@ -58,7 +58,8 @@ void AppendParameterStatus(std::string_view name, std::string_view value, std::s
 
 enum class Severity { kNotice, kWarning, kError, kFatal };
 // Appends a NoticeResponse or an ErrorResponse.
-void AppendDiagnostic(Severity severity, const Error& error, std::string& output);
+void AppendDiagnostic(Severity severity, const Error& error, std::string& output,
+                      std::string_view routine_name = {});
 
 void AppendCommandComplete(std::string_view tag, std::string& output);
 // The tag is `prefix` followed by `row_count`.

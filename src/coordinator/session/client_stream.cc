@@ -1,0 +1,94 @@
+#include "coordinator/session/client_stream.h"
+
+#include <utility>
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxIncomingBytes = size_t{256} << 10;
+constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedBytes) buffer.shrink_to_fit();
+}
+
+void SetSignal(std::optional<Promise<>>& signal) {
+  if (signal) std::exchange(signal, std::nullopt)->Set();
+}
+
+}  // namespace
+
+ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection,
+                           Callback on_close)
+    : loop_(loop), connection_(std::move(connection)) {
+  connection_->Start({
+      .on_data = [this](std::string_view data) { return ReceiveData(data); },
+      .on_close = [on_close = std::move(on_close)](Status) mutable { on_close(); },
+      .on_drained = [this] { SetSignal(drain_signal_); },
+  });
+}
+
+size_t ClientStream::ReceiveData(std::string_view data) {
+  incoming_.append(data);
+  if (incoming_.size() >= kMaxIncomingBytes) {
+    is_reading_paused_ = true;
+    connection_->PauseReading();
+  }
+  SetSignal(input_signal_);
+  if (input_waiter_) std::exchange(input_waiter_, nullptr).resume();
+  return data.size();
+}
+
+Status ClientStream::DecodeFrame(pgwire::Frame& frame) const {
+  const std::string_view unread(input_.data() + offset_, input_.size() - offset_);
+  if (phase_ == Phase::kStartup) return pgwire::ReadStartupFrame(unread, frame);
+  const bool is_trusted = phase_ == Phase::kSession;
+  return pgwire::ReadFrame(
+      unread, is_trusted ? pgwire::kMaxMessageBytes : pgwire::kMaxStartupMessageBytes, frame);
+}
+
+Status ClientStream::PeekFrame(pgwire::Frame& frame) {
+  RETURN_IF_ERROR(DecodeFrame(frame));
+  if (frame.size > 0) return {};
+  if (offset_ == input_.size()) {
+    ClearBuffer(input_);
+    input_.swap(incoming_);
+  } else {
+    input_.erase(0, offset_);
+    input_.append(incoming_);
+    incoming_.clear();
+  }
+  offset_ = 0;
+  if (std::exchange(is_reading_paused_, false)) connection_->ResumeReading();
+  return DecodeFrame(frame);
+}
+
+Task<Result<pgwire::Frame>> ClientStream::ReadFrame(Cancellation* cancellation) {
+  while (true) {
+    pgwire::Frame frame;
+    CO_RETURN_IF_ERROR(PeekFrame(frame));
+    if (frame.size > 0) {
+      ConsumeFrame(frame);
+      co_return frame;
+    }
+    const Promise<> signal = input_signal_.emplace(loop_);
+    CO_RETURN_IF_ERROR(co_await WaitForSignal(signal, cancellation));
+  }
+}
+
+void ClientStream::Flush() {
+  if (output_.empty()) return;
+  connection_->Write(output_);
+  ClearBuffer(output_);
+}
+
+Task<Status> ClientStream::WaitUntilWritable(Cancellation* cancellation) {
+  while (IsOutputFull()) {
+    const Promise<> signal = drain_signal_.emplace(loop_);
+    CO_RETURN_IF_ERROR(co_await WaitForSignal(signal, cancellation));
+  }
+  co_return Status();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <coroutine>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/function.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "io/connection.h"
+#include "io/future.h"
+#include "pgwire/client_messages.h"
+
+namespace kintsugi::coordinator {
+
+// A client's socket as one coroutine uses it: framed input and buffered output, both bounded.
+class ClientStream {
+ public:
+  enum class Phase { kStartup, kAuthentication, kSession };
+
+  class InputAwaiter {
+   public:
+    explicit InputAwaiter(ClientStream& stream) : stream_(stream) {}
+    InputAwaiter(const InputAwaiter&) = delete;
+    ~InputAwaiter() { stream_.input_waiter_ = nullptr; }
+
+    bool await_ready() const { return !stream_.incoming_.empty(); }
+    void await_suspend(std::coroutine_handle<> waiter) { stream_.input_waiter_ = waiter; }
+    void await_resume() const {}
+
+   private:
+    ClientStream& stream_;
+  };
+
+  // `on_close` runs when the client disconnects, and may destroy the stream.
+  ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close);
+
+  void set_phase(Phase phase) { phase_ = phase; }
+  Connection& connection() { return *connection_; }
+
+  // Returns the next frame without consuming it; its size is 0 if it has not arrived. A frame stays
+  // valid until the next PeekFrame() or ReadFrame(). After an error the stream is unusable.
+  Status PeekFrame(pgwire::Frame& frame);
+  void ConsumeFrame(const pgwire::Frame& frame) { offset_ += frame.size; }
+  // Waits for more bytes. The waiter resumes inside the socket's callback.
+  InputAwaiter WaitForInput() { return InputAwaiter(*this); }
+  // Waits for the next frame and consumes it. `cancellation` may be null.
+  Task<Result<pgwire::Frame>> ReadFrame(Cancellation* cancellation);
+  bool HasUnreadInput() const { return offset_ < input_.size() || !incoming_.empty(); }
+
+  // Output is held back until Flush(), so that the replies to Bind, Execute and Sync share a packet.
+  std::string& output() { return output_; }
+  void Flush();
+  void FlushIfLarge() {
+    if (output_.size() >= kFlushBytes) Flush();
+  }
+  bool IsOutputFull() const { return connection_->GetPendingOutputSize() >= kMaxPendingBytes; }
+  Task<Status> WaitUntilWritable(Cancellation* cancellation);
+
+ private:
+  static constexpr size_t kFlushBytes = size_t{64} << 10;
+  static constexpr size_t kMaxPendingBytes = size_t{512} << 10;
+
+  size_t ReceiveData(std::string_view data);
+  Status DecodeFrame(pgwire::Frame& frame) const;
+
+  EventLoop& loop_;
+  Phase phase_ = Phase::kStartup;
+  // Frames point into `input_`, so bytes that arrive meanwhile collect in `incoming_`.
+  std::string input_;
+  size_t offset_ = 0;
+  std::string incoming_;
+  bool is_reading_paused_ = false;
+  std::string output_;
+  std::coroutine_handle<> input_waiter_;
+  std::optional<Promise<>> input_signal_;
+  std::optional<Promise<>> drain_signal_;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,151 @@
+#include "coordinator/session/compiled_statement.h"
+
+#include "coordinator/system/system_catalog.h"
+#include "sql/compiler.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using Kind = CompiledStatement::Kind;
+
+std::string_view GetWriteName(const sql::Plan& plan) {
+  std::string_view name;
+  for (const sql::Step& step : plan.steps) {
+    if (step.IsWrite()) {
+      return plan.command == sql::Command::kInsert   ? "INSERT"
+             : plan.command == sql::Command::kUpdate ? "UPDATE"
+             : plan.command == sql::Command::kDelete ? "DELETE"
+                                                     : "SELECT";
+    }
+    if (step.locks_rows) name = "SELECT FOR UPDATE";
+    if (step.route == sql::Route::kNextSequenceValue) name = "nextval()";
+  }
+  return name;
+}
+
+CompiledStatementPtr MakeStatement(Kind kind, const sql::ParsedStatement& parsed,
+                                   bool is_whole_query, sql::StatementTemplate body,
+                                   const catalog::Catalog& catalog) {
+  auto statement = std::make_shared<CompiledStatement>();
+  statement->kind = kind;
+  statement->parsed = parsed;
+  statement->is_whole_query = is_whole_query;
+  statement->catalog_version = catalog.version();
+  statement->body = std::move(body);
+  statement->write_name = GetWriteName(statement->plan());
+  for (const sql::Step& step : statement->plan().steps) {
+    statement->calls_routine |= step.route == sql::Route::kRoutine;
+  }
+  return statement;
+}
+
+bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
+  const catalog::Table* table = catalog.FindTable(sequence.owner_table_id());
+  if (table == nullptr) return false;
+  const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
+  return column != nullptr && column->identity() != catalog::IDENTITY_NONE;
+}
+
+Status CheckSequencePrivileges(const sql::Plan& plan, const catalog::Catalog& catalog,
+                               catalog::RoleId role_id) {
+  for (const sql::Step& step : plan.steps) {
+    if (step.route != sql::Route::kNextSequenceValue) continue;
+    const catalog::Sequence* sequence = catalog.FindSequence(step.sequence_id);
+    if (sequence == nullptr ||
+        catalog.HasPrivileges(role_id, sequence->access(), catalog::PRIVILEGE_USAGE) ||
+        catalog.HasPrivileges(role_id, sequence->access(), catalog::PRIVILEGE_UPDATE)) {
+      continue;
+    }
+    // Writing a table implies the use of its identity columns' sequences.
+    bool writes_owner = false;
+    for (const sql::Step& other : plan.steps) {
+      writes_owner |= other.IsWrite() && other.written_table_id == sequence->owner_table_id();
+    }
+    if (writes_owner && IsIdentitySequence(*sequence, catalog)) continue;
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}",
+                     sequence->name());
+  }
+  return {};
+}
+
+}  // namespace
+
+bool CompiledStatement::IsTransactionExit() const {
+  if (kind != Kind::kUtility) return kind == Kind::kEmpty;
+  if (!parsed.node->has_transaction_stmt()) return false;
+  const pg_query::TransactionStmtKind command = parsed.node->transaction_stmt().kind();
+  return command == pg_query::TRANS_STMT_COMMIT || command == pg_query::TRANS_STMT_ROLLBACK ||
+         command == pg_query::TRANS_STMT_ROLLBACK_TO;
+}
+
+sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,
+                                       const pg_query::Node& node) {
+  return {.node = {outer.node, &node}, .query = outer.query, .text = outer.text};
+}
+
+Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
+                                              bool is_whole_query,
+                                              std::span<const types::Oid> parameter_types,
+                                              const catalog::Catalog& catalog) {
+  for (const types::Oid type : parameter_types) {
+    if (type != types::oid::kInvalid && types::FindType(type) == nullptr) {
+      return sql::MakeUnsupportedError(fmt::format("the parameter type with OID {}", type));
+    }
+  }
+  const sql::Catalogs catalogs{catalog, GetSystemCatalog()};
+  sql::StatementTemplate body;
+  Kind kind = parsed.node == nullptr ? Kind::kEmpty : Kind::kUtility;
+  if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
+    kind = Kind::kPlan;
+    ASSIGN_OR_RETURN(body.plan, sql::Compile(parsed, catalogs, parameter_types));
+  } else if (kind == Kind::kUtility && parsed.node->has_declare_cursor_stmt()) {
+    kind = Kind::kCursor;
+    const auto query = GetInnerStatement(parsed, parsed.node->declare_cursor_stmt().query());
+    ASSIGN_OR_RETURN(body.plan, sql::Compile(query, catalogs, parameter_types));
+  } else {
+    for (const types::Oid type : parameter_types) {
+      body.plan.parameter_types.emplace_back(type == types::oid::kInvalid ? types::oid::kText
+                                                                          : type);
+    }
+  }
+  return MakeStatement(kind, parsed, is_whole_query, std::move(body), catalog);
+}
+
+Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
+                                                    const sql::LiteralScan& scan,
+                                                    const catalog::Catalog& catalog) {
+  ASSIGN_OR_RETURN(sql::StatementTemplate body,
+                   sql::CompileTemplate(parsed, scan, {catalog, GetSystemCatalog()}));
+  return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
+}
+
+Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
+                                         const catalog::Catalog& catalog) {
+  const auto compile =
+      parsed.node->copy_stmt().is_from() ? sql::CompileCopyFrom : sql::CompileCopyTo;
+  sql::StatementTemplate body;
+  ASSIGN_OR_RETURN(body.plan, compile(parsed, {catalog, GetSystemCatalog()}));
+  return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
+}
+
+Status CheckPrivileges(const CompiledStatement& statement, const catalog::Catalog& catalog,
+                       catalog::RoleId role_id) {
+  if (statement.authorized_role_id == role_id) return {};
+  for (const sql::TableAccess& access : statement.plan().tables) {
+    const catalog::Table* table = catalog.FindTable(access.table_id);
+    KINTSUGI_CHECK(table != nullptr);
+    const uint32_t privileges = (access.needs_select ? catalog::PRIVILEGE_SELECT : 0) |
+                                (access.needs_insert ? catalog::PRIVILEGE_INSERT : 0) |
+                                (access.needs_update ? catalog::PRIVILEGE_UPDATE : 0) |
+                                (access.needs_delete ? catalog::PRIVILEGE_DELETE : 0);
+    if (!catalog.HasPrivileges(role_id, table->access(), privileges)) {
+      return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for table {}",
+                       table->name());
+    }
+  }
+  RETURN_IF_ERROR(CheckSequencePrivileges(statement.plan(), catalog, role_id));
+  statement.authorized_role_id = role_id;
+  return {};
+}
+
+}  // namespace kintsugi::coordinator

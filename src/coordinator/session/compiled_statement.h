@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "sql/parser.h"
+#include "sql/plan.h"
+#include "sql/statement_template.h"
+
+namespace kintsugi::coordinator {
+
+// A statement that is ready to run. The sessions of one event loop share it.
+struct CompiledStatement {
+  enum class Kind {
+    kEmpty,
+    kPlan,
+    kCursor,   // DECLARE. The plan is the cursor's query.
+    kUtility,  // The session interprets the syntax tree. The plan has only parameter types.
+  };
+
+  const sql::Plan& plan() const { return body.plan; }
+  bool has_plan() const { return kind == Kind::kPlan || kind == Kind::kCursor; }
+  bool IsCurrent(const catalog::Catalog& catalog) const {
+    return !has_plan() || catalog_version == catalog.version();
+  }
+  // Whether the statement may run in a failed transaction block.
+  bool IsTransactionExit() const;
+
+  Kind kind = Kind::kEmpty;
+  sql::ParsedStatement parsed;
+  // Whether `parsed` is all of `*parsed.query`, which then identifies the statement.
+  bool is_whole_query = false;
+  uint64_t catalog_version = 0;
+  sql::StatementTemplate body;
+  // What a READ ONLY transaction refuses, such as "INSERT"; empty for a read.
+  std::string_view write_name;
+  bool calls_routine = false;
+  // The last role that passed CheckPrivileges().
+  mutable catalog::RoleId authorized_role_id = 0;
+};
+
+using CompiledStatementPtr = std::shared_ptr<const CompiledStatement>;
+
+// `parsed.node` is null for an empty query.
+Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
+                                              bool is_whole_query,
+                                              std::span<const types::Oid> parameter_types,
+                                              const catalog::Catalog& catalog);
+Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
+                                                    const sql::LiteralScan& scan,
+                                                    const catalog::Catalog& catalog);
+// Returns the plan of a CopyStmt.
+Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
+                                         const catalog::Catalog& catalog);
+
+// Returns `node`, a part of the tree of `outer`, as a statement of its own.
+sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,
+                                       const pg_query::Node& node);
+
+// Fails with 42501. Requires statement.IsCurrent(catalog).
+Status CheckPrivileges(const CompiledStatement& statement, const catalog::Catalog& catalog,
+                       catalog::RoleId role_id);
+
+}  // namespace kintsugi::coordinator

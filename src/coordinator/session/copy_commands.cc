@@ -1,0 +1,192 @@
+#include "coordinator/session/copy_commands.h"
+
+#include "coordinator/session/copy_statement.h"
+#include "coordinator/session/statement_runner.h"
+#include "pgwire/copy_reader.h"
+#include "pgwire/copy_writer.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Decoding this much input takes a fraction of a millisecond; the loop then serves other clients.
+constexpr size_t kSliceBytes = size_t{64} << 10;
+constexpr size_t kBatchBytes = size_t{128} << 10;
+
+// Passes the data of one COPY FROM to the executor.
+class CopyReceiver {
+ public:
+  CopyReceiver(SessionState& session, pgwire::CopyOptions options)
+      : session_(session),
+        batch_{.column_count = options.columns.size()},
+        reader_(std::move(options), session.evaluation) {}
+
+  // Ends after CopyDone.
+  Task<Status> ReceiveRows() {
+    ClientStream& stream = session_.stream;
+    while (true) {
+      pgwire::Frame frame;
+      CO_RETURN_IF_ERROR(stream.PeekFrame(frame));
+      stream.ConsumeFrame(frame);
+      if (frame.size == 0) {
+        CO_ASSIGN_OR_RETURN(frame, co_await stream.ReadFrame(&session_.executor.cancellation()));
+      }
+      if (frame.type == 'c') break;
+      if (frame.type != 'd') {
+        CO_RETURN_IF_ERROR(CheckControlMessage(frame));
+        continue;
+      }
+      for (size_t offset = 0; offset < frame.payload.size(); offset += kSliceBytes) {
+        const std::string_view slice = frame.payload.substr(offset, kSliceBytes);
+        reader_.Append(slice);
+        CO_RETURN_IF_ERROR(DecodeRows());
+        input_bytes_since_yield_ += slice.size();
+        if (input_bytes_since_yield_ >= kSliceBytes) CO_RETURN_IF_ERROR(co_await Yield());
+      }
+    }
+    reader_.MarkEndOfInput();
+    CO_RETURN_IF_ERROR(DecodeRows());
+    co_return co_await SendBatch();
+  }
+
+ private:
+  static Status CheckControlMessage(const pgwire::Frame& frame) {
+    // Drivers send Sync or Flush after Execute without knowing that the statement is a COPY.
+    if (frame.type == 'S' || frame.type == 'H') return {};
+    if (frame.type == 'f') {
+      ASSIGN_OR_RETURN(const std::string_view reason, pgwire::DecodeText(frame.payload));
+      return MakeError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}", reason);
+    }
+    return MakeError(sqlstate::kProtocolViolation,
+                     "unexpected message type 0x{:02X} during COPY from stdin", frame.type);
+  }
+
+  Status DecodeRows() {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, reader_.ReadRow());
+      if (!has_row) return {};
+      types::AppendRow(reader_.row(), &batch_.rows);
+      ++batch_.row_count;
+    }
+  }
+
+  Task<Status> Yield() {
+    input_bytes_since_yield_ = 0;
+    co_await Sleep(session_.context.loop(), 0);
+    if (batch_.rows.size() < kBatchBytes) co_return session_.executor.cancellation().reason();
+    co_return co_await SendBatch();
+  }
+
+  Task<Status> SendBatch() {
+    if (batch_.row_count == 0) co_return Status();
+    const RowBatchView rows = batch_.view();
+    CO_RETURN_IF_ERROR(co_await session_.executor.AppendCopyRows(rows));
+    batch_.rows.clear();
+    batch_.row_count = 0;
+    co_return Status();
+  }
+
+  SessionState& session_;
+  RowBatch batch_;
+  pgwire::CopyReader reader_;
+  size_t input_bytes_since_yield_ = 0;
+};
+
+// Sends the rows of one COPY TO. It starts with the first row, since until then the statement may
+// be recompiled.
+class CopySender final : public RowSink {
+ public:
+  CopySender(SessionState& session, pgwire::CopyOptions options)
+      : stream_(session.stream),
+        format_(options.GetValueFormat()),
+        column_count_(options.columns.size()),
+        writer_(std::move(options), session.evaluation) {}
+
+  Status AppendRows(RowBatchView batch) override {
+    if (batch.row_count == 0) return {};
+    if (batch.column_count < column_count_) return MakeMalformedRowError();
+    RETURN_IF_ERROR(Start());
+    row_.resize(batch.column_count);
+    types::RowReader reader(batch.rows);
+    for (uint64_t i = 0; i < batch.row_count; ++i) {
+      if (!reader.ReadRow(row_)) return MakeMalformedRowError();
+      RETURN_IF_ERROR(writer_.AppendRow(row_, stream_.output()));
+      stream_.FlushIfLarge();
+    }
+    return {};
+  }
+  bool IsFull() const override { return stream_.IsOutputFull(); }
+  Task<Status> WaitUntilWritable(Cancellation* cancellation) override {
+    return stream_.WaitUntilWritable(cancellation);
+  }
+
+  Status Finish() {
+    RETURN_IF_ERROR(Start());
+    RETURN_IF_ERROR(writer_.AppendTrailer(stream_.output()));
+    pgwire::AppendSignal(pgwire::Signal::kCopyDone, stream_.output());
+    return {};
+  }
+
+ private:
+  Status Start() {
+    if (std::exchange(has_started_, true)) return {};
+    pgwire::AppendCopyResponse(/*is_copy_in=*/false, format_, column_count_, stream_.output());
+    return writer_.AppendHeader(stream_.output());
+  }
+
+  ClientStream& stream_;
+  types::Format format_;
+  size_t column_count_;
+  pgwire::CopyWriter writer_;
+  std::vector<types::ValueView> row_;
+  bool has_started_ = false;
+};
+
+Task<Result<uint64_t>> CopyFromClient(SessionState& session, const CompiledStatement& statement,
+                                      pgwire::CopyOptions options) {
+  CO_RETURN_IF_ERROR(
+      co_await session.executor.BeginCopy(statement.plan(), statement.catalog_version));
+  pgwire::AppendCopyResponse(/*is_copy_in=*/true, options.GetValueFormat(), options.columns.size(),
+                             session.stream.output());
+  session.stream.Flush();
+  // The executor refers to the plan, so the copy must end even if this task is destroyed.
+  const auto abort_copy = [](Executor* executor) { executor->AbortCopy(); };
+  const std::unique_ptr<Executor, decltype(abort_copy)> guard(&session.executor);
+  CopyReceiver receiver(session, std::move(options));
+  CO_RETURN_IF_ERROR(co_await receiver.ReceiveRows());
+  co_return co_await session.executor.FinishCopy();
+}
+
+Task<Result<uint64_t>> CopyToClient(SessionState& session, const CompiledStatement& statement,
+                                    pgwire::CopyOptions options) {
+  CopySender sender(session, std::move(options));
+  const std::span<const types::Value> no_parameters;
+  CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                      co_await session.executor.Execute(statement.plan(), statement.catalog_version,
+                                                        no_parameters, sender));
+  CO_RETURN_IF_ERROR(sender.Finish());
+  co_return row_count;
+}
+
+}  // namespace
+
+Task<Result<CommandTag>> ExecuteCopy(SessionState& session, const sql::ParsedStatement& parsed) {
+  const pg_query::CopyStmt& copy = parsed.node->copy_stmt();
+  if (copy.is_program() || !copy.filename().empty()) {
+    co_return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),
+                    .message = "COPY with a server-side file or program is not supported",
+                    .hint = "Use STDIN or STDOUT, or psql's \\copy."};
+  }
+  if (copy.is_from()) CO_RETURN_IF_ERROR(session.CheckWritable("COPY FROM"));
+  CO_ASSIGN_OR_RETURN(const CompiledStatementPtr statement, CompileCopy(parsed, *session.catalog));
+  CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
+  CO_RETURN_IF_ERROR(AuthorizePlan(session, *statement));
+  CO_ASSIGN_OR_RETURN(pgwire::CopyOptions options,
+                      ReadCopyOptions(copy, statement->plan().result_columns));
+  const auto transfer = copy.is_from() ? CopyFromClient : CopyToClient;
+  CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                      co_await transfer(session, *statement, std::move(options)));
+  co_return CommandTag{"COPY ", row_count};
+}
+
+}  // namespace kintsugi::coordinator

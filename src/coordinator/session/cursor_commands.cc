@@ -1,0 +1,68 @@
+#include "coordinator/session/cursor_commands.h"
+
+#include "coordinator/session/statement_runner.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Bits of DeclareCursorStmt.options.
+constexpr int kBinaryOption = 0x1;
+constexpr int kScrollOption = 0x2;
+constexpr int kHoldOption = 0x20;
+
+}  // namespace
+
+Task<Result<CommandTag>> ExecuteDeclareCursor(SessionState& session,
+                                              const CompiledStatement& statement,
+                                              std::span<const types::Value> parameters) {
+  const pg_query::DeclareCursorStmt& declaration = statement.parsed.node->declare_cursor_stmt();
+  const int options = declaration.options();
+  if ((options & kBinaryOption) != 0) co_return sql::MakeUnsupportedError("DECLARE BINARY");
+  if ((options & kScrollOption) != 0) co_return sql::MakeUnsupportedError("DECLARE SCROLL");
+  const bool is_holdable = (options & kHoldOption) != 0;
+  if (!is_holdable && session.transaction.state() == TransactionBlock::State::kNone) {
+    co_return MakeError(sqlstate::kNoActiveSqlTransaction,
+                        "DECLARE CURSOR can only be used in transaction blocks");
+  }
+  CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
+  auto rows = std::make_shared<PendingRows>(session.context, statement.plan().result_columns);
+  const Result<uint64_t> row_count = co_await session.executor.Execute(
+      statement.plan(), statement.catalog_version, parameters, rows->spool);
+  CO_RETURN_IF_ERROR(row_count.status());
+  CO_ASSIGN_OR_RETURN(
+      const auto cursor,
+      session.portals.Open(declaration.portalname(), session.transaction.savepoint_count()));
+  cursor->state = Portal::State::kSuspended;
+  cursor->pending_rows = std::move(rows);
+  cursor->is_holdable = is_holdable;
+  co_return CommandTag{"DECLARE CURSOR"};
+}
+
+Task<Result<CommandTag>> ExecuteFetch(SessionState& session, const pg_query::FetchStmt& statement,
+                                      ResultWriter& writer) {
+  CO_ASSIGN_OR_RETURN(const auto cursor, session.portals.Find(statement.portalname(), "cursor"));
+  if (statement.direction() != pg_query::FETCH_FORWARD || statement.how_many() <= 0) {
+    co_return sql::MakeUnsupportedError("FETCH or MOVE in a direction other than FORWARD");
+  }
+  const std::shared_ptr<PendingRows> rows = cursor->pending_rows;
+  if (rows == nullptr) co_return sql::MakeUnsupportedError("FETCH from a protocol-level portal");
+  if (!statement.ismove()) CO_RETURN_IF_ERROR(writer.Start(rows->columns));
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t row_count,
+      co_await writer.SendPendingRows(rows, statement.how_many(), statement.ismove()));
+  writer.Finish();
+  co_return CommandTag{statement.ismove() ? "MOVE " : "FETCH ", row_count};
+}
+
+Result<CommandTag> ExecuteCloseCursor(SessionState& session,
+                                      const pg_query::ClosePortalStmt& statement) {
+  if (statement.portalname().empty()) {
+    session.portals.CloseAll();
+    return CommandTag{"CLOSE CURSOR ALL"};
+  }
+  RETURN_IF_ERROR(session.portals.Find(statement.portalname(), "cursor").status());
+  session.portals.Close(statement.portalname());
+  return CommandTag{"CLOSE CURSOR"};
+}
+
+}  // namespace kintsugi::coordinator

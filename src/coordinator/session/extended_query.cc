@@ -1,0 +1,185 @@
+#include "coordinator/session/session.h"
+#include "coordinator/session/statement_runner.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// COPY FROM consumes the Sync that follows its Execute, so that Sync does not end the transaction.
+bool IsCopyFrom(const CompiledStatement& statement) {
+  return statement.kind == CompiledStatement::Kind::kUtility &&
+         statement.parsed.node->copy_stmt().is_from();
+}
+
+}  // namespace
+
+Task<Status> Session::HandleParse(std::string_view payload) {
+  CO_ASSIGN_OR_RETURN(const pgwire::ParseMessage message, pgwire::DecodeParse(payload));
+  if (message.statement_name.empty()) state_.prepared_statements.Remove("");
+  if (MustWaitForLease(message.query)) CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
+  state_.PrepareForStatement();
+  CompiledStatementPtr statement =
+      state_.plan_cache.Find(message.query, message.parameter_types, *state_.catalog);
+  if (statement == nullptr) {
+    CO_RETURN_IF_ERROR(types::ValidateUtf8(message.query));
+    CO_ASSIGN_OR_RETURN(auto statements, sql::ParseQuery(message.query));
+    if (statements.size() > 1) {
+      co_return MakeError(sqlstate::kSyntaxError,
+                          "cannot insert multiple commands into a prepared statement");
+    }
+    if (statements.empty()) statements.emplace_back();
+    CO_ASSIGN_OR_RETURN(statement,
+                        CompileForSession(state_, statements[0], true, message.parameter_types));
+  }
+  CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(statement.get()));
+  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(statement)));
+  pgwire::AppendSignal(pgwire::Signal::kParseComplete, state_.stream.output());
+  co_return Status();
+}
+
+Status Session::HandleBind(std::string_view payload) {
+  RETURN_IF_ERROR(pgwire::DecodeBind(payload, bind_));
+  ASSIGN_OR_RETURN(auto statement, state_.prepared_statements.Find(bind_.statement_name));
+  const sql::Plan& plan = statement->compiled->plan();
+  if (bind_.parameters.size() != plan.parameter_types.size()) {
+    return MakeError(
+        sqlstate::kProtocolViolation,
+        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+        bind_.parameters.size(), bind_.statement_name, plan.parameter_types.size());
+  }
+  RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
+  ASSIGN_OR_RETURN(const auto portal,
+                   state_.portals.Open(bind_.portal_name, state_.transaction.savepoint_count()));
+  portal->statement = std::move(statement);
+  portal->result_formats = bind_.result_formats.encoded();
+  if (Status status = BindParameters(plan, *portal); !status.ok()) {
+    state_.portals.Close(bind_.portal_name);
+    return status;
+  }
+  pgwire::AppendSignal(pgwire::Signal::kBindComplete, state_.stream.output());
+  return {};
+}
+
+Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
+  state_.PrepareForStatement();
+  portal.parameters.clear();
+  for (size_t i = 0; i < bind_.parameters.size(); ++i) {
+    types::ValueView value;
+    if (bind_.parameters[i]) {
+      const Status status =
+          types::ParseValue(plan.parameter_types[i], bind_.parameter_formats.GetFormat(i),
+                            *bind_.parameters[i], state_.evaluation, &scratch_, &value);
+      if (!status.ok()) {
+        Error error = status.error();
+        error.context = bind_.portal_name.empty()
+                            ? fmt::format("unnamed portal parameter ${}", i + 1)
+                            : fmt::format("portal \"{}\" parameter ${}", bind_.portal_name, i + 1);
+        return error;
+      }
+    }
+    portal.parameters.emplace_back(value);
+  }
+  return {};
+}
+
+Status Session::HandleDescribe(std::string_view payload) {
+  ASSIGN_OR_RETURN(const pgwire::ObjectReference object, pgwire::DecodeObjectReference(payload));
+  if (object.is_portal) {
+    ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(object.name, "portal"));
+    const pgwire::FormatCodes formats(portal->result_formats);
+    if (portal->pending_rows == nullptr) {
+      return DescribeResult(state_, *portal->statement->compiled, formats);
+    }
+    DescribeColumns(portal->pending_rows->columns, formats, state_.stream.output());
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto statement, state_.prepared_statements.Find(object.name));
+  state_.PrepareForStatement();
+  RETURN_IF_ERROR(Revalidate(state_, *statement));
+  pgwire::AppendParameterDescription(statement->compiled->plan().parameter_types,
+                                     state_.stream.output());
+  return DescribeResult(state_, *statement->compiled, {});
+}
+
+Status Session::HandleClose(std::string_view payload) {
+  ASSIGN_OR_RETURN(const pgwire::ObjectReference object, pgwire::DecodeObjectReference(payload));
+  if (object.is_portal) {
+    state_.portals.Close(object.name);
+  } else {
+    state_.prepared_statements.Remove(object.name);
+  }
+  pgwire::AppendSignal(pgwire::Signal::kCloseComplete, state_.stream.output());
+  return {};
+}
+
+Task<Status> Session::HandleExecute(std::string_view payload) {
+  CO_ASSIGN_OR_RETURN(const pgwire::ExecuteMessage message, pgwire::DecodeExecute(payload));
+  CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(message.portal_name, "portal"));
+  const uint64_t max_row_count = message.max_row_count == 0 ? kNoRowLimit : message.max_row_count;
+  if (portal->state != Portal::State::kReady) co_return co_await ResumePortal(portal, max_row_count);
+  PreparedStatement& prepared = *portal->statement;
+  CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(prepared.compiled.get()));
+
+  // Everything up to Sync is one transaction. A lone statement commits by itself, which saves a
+  // round trip to the worker, so the next message decides. A client cannot expect a reply before it
+  // sends that message.
+  if (state_.transaction.state() == TransactionBlock::State::kNone) {
+    pgwire::Frame next;
+    while (state_.stream.PeekFrame(next).ok() && next.size == 0) {
+      co_await state_.stream.WaitForInput();
+    }
+    if (next.type != 'S' || IsCopyFrom(*prepared.compiled)) state_.transaction.BeginImplicit();
+  }
+  ResultWriter writer(
+      state_.context, state_.stream, state_.evaluation,
+      {.formats = pgwire::FormatCodes(portal->result_formats),
+       .max_row_count = max_row_count,
+       .is_last_fetch = state_.transaction.state() == TransactionBlock::State::kNone});
+  metrics_.statement_count.Add();
+  portal->state = Portal::State::kDone;
+  for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {
+    state_.PrepareForStatement();
+    if (Status status = Revalidate(state_, prepared); !status.ok()) {
+      if (state_.context.is_serving()) co_return status;
+      CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
+      continue;
+    }
+    const Result<CommandTag> tag =
+        co_await RunStatement(state_, *prepared.compiled, portal->parameters, writer);
+    if (tag.status().HasCode(kCatalogChanged)) continue;
+    CO_RETURN_IF_ERROR(tag.status());
+    if (!writer.has_reached_limit()) {
+      SendCommandTag(*tag);
+      co_return Status();
+    }
+    portal->pending_rows = writer.TakeExcessRows();
+    if (portal->pending_rows != nullptr) portal->state = Portal::State::kSuspended;
+    pgwire::AppendSignal(pgwire::Signal::kPortalSuspended, state_.stream.output());
+    co_return Status();
+  }
+  co_return MakeCatalogContentionError();
+}
+
+Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_row_count) {
+  CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
+  const sql::Plan* plan = nullptr;
+  if (portal->statement != nullptr) plan = &portal->statement->compiled->plan();
+  uint64_t row_count = 0;
+  if (portal->pending_rows != nullptr) {
+    state_.PrepareForStatement();
+    ResultWriter writer(state_.context, state_.stream, state_.evaluation,
+                        {.formats = pgwire::FormatCodes(portal->result_formats)});
+    CO_RETURN_IF_ERROR(writer.Start(portal->pending_rows->columns));
+    CO_ASSIGN_OR_RETURN(row_count,
+                        co_await writer.SendPendingRows(portal->pending_rows, max_row_count, false));
+  } else if (plan == nullptr || !plan->returns_rows) {
+    co_return MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
+  }
+  if (row_count == max_row_count) {
+    pgwire::AppendSignal(pgwire::Signal::kPortalSuspended, state_.stream.output());
+  } else {
+    SendCommandTag(MakePlanTag(plan != nullptr ? plan->command : sql::Command::kSelect, row_count));
+  }
+  co_return Status();
+}
+
+}  // namespace kintsugi::coordinator

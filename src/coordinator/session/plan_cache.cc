@@ -1,0 +1,96 @@
+#include "coordinator/session/plan_cache.h"
+
+#include "pgwire/bytes.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxQueryBytes = size_t{32} << 10;
+constexpr size_t kMaxGenerationEntryCount = 1024;
+// A syntax tree and a plan take some tens of times the size of their text.
+constexpr size_t kMaxGenerationKeyBytes = size_t{512} << 10;
+
+// Other utility statements are rare, and may hold passwords.
+bool IsWorthCaching(const CompiledStatement& statement) {
+  if (statement.kind != CompiledStatement::Kind::kUtility) return true;
+  return statement.parsed.node->has_transaction_stmt() ||
+         statement.parsed.node->has_variable_set_stmt();
+}
+
+}  // namespace
+
+PlanCache::PlanCache(MetricRegistry& metrics)
+    : compilation_count_(metrics.AddCounter("kintsugi_sql_compilations_total",
+                                            "Statements that missed the plan cache.")) {}
+
+// The leading zero byte separates these keys from those of templates.
+void PlanCache::SetKey(std::string_view query, std::span<const types::Oid> parameter_types) {
+  key_.assign(1, '\0');
+  pgwire::AppendCString(query, key_);
+  for (const types::Oid type : parameter_types) pgwire::AppendInt32(type, key_);
+}
+
+CompiledStatementPtr PlanCache::FindEntry(const std::string& key, const catalog::Catalog& catalog) {
+  if (const auto entry = newer_.find(key); entry != newer_.end()) {
+    return entry->second->IsCurrent(catalog) ? entry->second : nullptr;
+  }
+  const auto entry = older_.find(key);
+  if (entry == older_.end() || !entry->second->IsCurrent(catalog)) return nullptr;
+  CompiledStatementPtr statement = entry->second;
+  AddEntry(key, statement);
+  return statement;
+}
+
+void PlanCache::AddEntry(const std::string& key, CompiledStatementPtr statement) {
+  if (newer_.size() >= kMaxGenerationEntryCount || newer_key_bytes_ >= kMaxGenerationKeyBytes) {
+    older_ = std::exchange(newer_, {});
+    newer_key_bytes_ = 0;
+  }
+  newer_key_bytes_ += key.size();
+  newer_[key] = std::move(statement);
+}
+
+CompiledStatementPtr PlanCache::Find(std::string_view query,
+                                     std::span<const types::Oid> parameter_types,
+                                     const catalog::Catalog& catalog) {
+  if (query.size() > kMaxQueryBytes) return nullptr;
+  SetKey(query, parameter_types);
+  return FindEntry(key_, catalog);
+}
+
+Result<CompiledStatementPtr> PlanCache::Compile(const sql::ParsedStatement& parsed,
+                                                bool is_whole_query,
+                                                std::span<const types::Oid> parameter_types,
+                                                const catalog::Catalog& catalog) {
+  const bool has_key =
+      is_whole_query && parsed.node != nullptr && parsed.query->size() <= kMaxQueryBytes;
+  if (has_key) {
+    if (CompiledStatementPtr cached = Find(*parsed.query, parameter_types, catalog)) return cached;
+  }
+  compilation_count_.Add();
+  ASSIGN_OR_RETURN(CompiledStatementPtr statement,
+                   CompileStatement(parsed, is_whole_query, parameter_types, catalog));
+  if (has_key && IsWorthCaching(*statement)) AddEntry(key_, statement);
+  return statement;
+}
+
+CompiledStatementPtr PlanCache::FindTemplate(std::string_view query,
+                                             const catalog::Catalog& catalog,
+                                             const types::EvaluationContext& context,
+                                             std::vector<types::Value>& parameters) {
+  if (query.size() > kMaxQueryBytes || !sql::ScanLiterals(query, &scan_)) return nullptr;
+  CompiledStatementPtr statement = FindEntry(scan_.key, catalog);
+  if (statement == nullptr) {
+    const auto parsed = sql::ParseQuery(query);
+    if (!parsed.ok() || parsed->size() != 1) return nullptr;
+    compilation_count_.Add();
+    Result<CompiledStatementPtr> compiled = CompileLiteralTemplate(parsed->front(), scan_, catalog);
+    if (!compiled.ok()) return nullptr;
+    statement = *std::move(compiled);
+    AddEntry(scan_.key, statement);
+  }
+  if (!sql::BindLiterals(statement->body, scan_, context, &parameters)) return nullptr;
+  return statement;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/metrics.h"
+#include "coordinator/session/compiled_statement.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+
+// The compiled statements of one event loop, by query text. Entries of another catalog version are
+// misses. It keeps two generations, and drops the older one when the newer one is full.
+class PlanCache {
+ public:
+  explicit PlanCache(MetricRegistry& metrics);
+
+  // Returns null on a miss.
+  CompiledStatementPtr Find(std::string_view query, std::span<const types::Oid> parameter_types,
+                            const catalog::Catalog& catalog);
+  // Like CompileStatement, but shares the result if the statement is a whole query.
+  Result<CompiledStatementPtr> Compile(const sql::ParsedStatement& parsed, bool is_whole_query,
+                                       std::span<const types::Oid> parameter_types,
+                                       const catalog::Catalog& catalog);
+  // Returns a plan shared by the queries that differ from `query` only in their literals, and those
+  // literals in `parameters`. Returns null if `query` needs a plan of its own or is invalid.
+  CompiledStatementPtr FindTemplate(std::string_view query, const catalog::Catalog& catalog,
+                                    const types::EvaluationContext& context,
+                                    std::vector<types::Value>& parameters);
+
+ private:
+  using Generation = std::unordered_map<std::string, CompiledStatementPtr>;
+
+  void SetKey(std::string_view query, std::span<const types::Oid> parameter_types);
+  CompiledStatementPtr FindEntry(const std::string& key, const catalog::Catalog& catalog);
+  void AddEntry(const std::string& key, CompiledStatementPtr statement);
+
+  Generation newer_;
+  Generation older_;
+  size_t newer_key_bytes_ = 0;
+  std::string key_;
+  sql::LiteralScan scan_;
+  Metric& compilation_count_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,127 @@
+#include "coordinator/session/portal.h"
+
+#include <algorithm>
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxPreparedStatementCount = 10000;
+constexpr size_t kMaxPortalCount = 1000;
+
+void MarkClosed(Portal& portal) {
+  portal.state = Portal::State::kClosed;
+  portal.pending_rows = nullptr;
+}
+
+}  // namespace
+
+Status PreparedStatementTable::Add(std::string_view name, CompiledStatementPtr compiled) {
+  auto statement = std::make_shared<PreparedStatement>(PreparedStatement{std::move(compiled)});
+  if (name.empty()) {
+    unnamed_ = std::move(statement);
+    return {};
+  }
+  if (named_.size() >= kMaxPreparedStatementCount) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "a session can have at most {} prepared statements",
+                     kMaxPreparedStatementCount);
+  }
+  if (named_.emplace(name, std::move(statement)).second) return {};
+  return MakeError(sqlstate::kDuplicatePreparedStatement,
+                   "prepared statement \"{}\" already exists", name);
+}
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatementTable::Find(
+    std::string_view name) const {
+  if (name.empty()) {
+    if (unnamed_ != nullptr) return unnamed_;
+    return MakeError(sqlstate::kInvalidSqlStatementName,
+                     "unnamed prepared statement does not exist");
+  }
+  if (const auto entry = named_.find(name); entry != named_.end()) return entry->second;
+  return MakeError(sqlstate::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
+                   name);
+}
+
+void PreparedStatementTable::Remove(std::string_view name) {
+  if (name.empty()) {
+    unnamed_ = nullptr;
+  } else if (const auto entry = named_.find(name); entry != named_.end()) {
+    named_.erase(entry);
+  }
+}
+
+void PreparedStatementTable::RemoveNamed() { named_.clear(); }
+
+Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name, size_t savepoint_count) {
+  std::shared_ptr<Portal> portal;
+  if (name.empty()) {
+    portal = unnamed_;
+    MarkClosed(*portal);
+  } else if (named_.size() >= kMaxPortalCount) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "a session can have at most {} portals and cursors", kMaxPortalCount);
+  } else {
+    portal = std::make_shared<Portal>();
+    if (!named_.emplace(name, portal).second) {
+      return MakeError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    }
+  }
+  portal->state = Portal::State::kReady;
+  portal->savepoint_count = savepoint_count;
+  return portal;
+}
+
+Result<std::shared_ptr<Portal>> PortalTable::Find(std::string_view name,
+                                                  std::string_view kind) const {
+  if (name.empty() && unnamed_->state != Portal::State::kClosed) return unnamed_;
+  if (const auto entry = named_.find(name); entry != named_.end()) return entry->second;
+  return MakeError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", kind, name);
+}
+
+void PortalTable::Close(std::string_view name) {
+  if (name.empty()) {
+    MarkClosed(*unnamed_);
+  } else if (const auto entry = named_.find(name); entry != named_.end()) {
+    MarkClosed(*entry->second);
+    named_.erase(entry);
+  }
+}
+
+template <typename Predicate>
+void PortalTable::CloseIf(Predicate predicate) {
+  if (predicate(*unnamed_)) MarkClosed(*unnamed_);
+  for (auto entry = named_.begin(); entry != named_.end();) {
+    if (predicate(*entry->second)) {
+      MarkClosed(*entry->second);
+      entry = named_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+void PortalTable::CloseAll() {
+  CloseIf([](const Portal&) { return true; });
+}
+
+void PortalTable::EndTransaction(bool is_committed) {
+  for (const auto& [name, portal] : named_) {
+    portal->is_held |= is_committed && portal->is_holdable;
+    portal->savepoint_count = 0;
+  }
+  CloseIf([](const Portal& portal) { return !portal.is_held; });
+}
+
+void PortalTable::ReleaseSavepoint(size_t index) {
+  unnamed_->savepoint_count = std::min(unnamed_->savepoint_count, index);
+  for (const auto& [name, portal] : named_) {
+    portal->savepoint_count = std::min(portal->savepoint_count, index);
+  }
+}
+
+void PortalTable::RollBackToSavepoint(size_t index) {
+  CloseIf([index](const Portal& portal) { return portal.savepoint_count > index; });
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "coordinator/session/compiled_statement.h"
+#include "coordinator/session/result_writer.h"
+
+namespace kintsugi::coordinator {
+
+// `compiled` is replaced after a catalog change; its parameter and result types never change.
+struct PreparedStatement {
+  CompiledStatementPtr compiled;
+};
+
+struct Portal {
+  enum class State { kClosed, kReady, kSuspended, kDone };
+
+  State state = State::kClosed;
+  std::shared_ptr<PreparedStatement> statement;  // Null for a cursor.
+  std::vector<types::Value> parameters;
+  std::string result_formats;                 // As pgwire::FormatCodes encodes them.
+  std::shared_ptr<PendingRows> pending_rows;  // Set while suspended.
+  // The number of savepoints at creation, less those released since.
+  size_t savepoint_count = 0;
+  bool is_holdable = false;
+  bool is_held = false;  // Holdable, and its transaction has committed.
+};
+
+// A session's prepared statements. "" names the unnamed one.
+class PreparedStatementTable {
+ public:
+  // Fails with 42P05 for a name in use, and with 54000 above the limit.
+  Status Add(std::string_view name, CompiledStatementPtr compiled);
+  // Fails with 26000.
+  Result<std::shared_ptr<PreparedStatement>> Find(std::string_view name) const;
+  void Remove(std::string_view name);
+  void RemoveNamed();
+
+ private:
+  std::shared_ptr<PreparedStatement> unnamed_;
+  std::map<std::string, std::shared_ptr<PreparedStatement>, std::less<>> named_;
+};
+
+// A session's portals and cursors. "" names the unnamed portal, whose memory is reused. Closing a
+// portal does not invalidate its statement or parameters, since that statement may be running.
+class PortalTable {
+ public:
+  // Returns a portal in the state kReady. Fails with 42P03 for a name in use, and with 54000 above
+  // the limit.
+  Result<std::shared_ptr<Portal>> Open(std::string_view name, size_t savepoint_count);
+  // Fails with 34000. `kind` is "portal" or "cursor".
+  Result<std::shared_ptr<Portal>> Find(std::string_view name, std::string_view kind) const;
+  void Close(std::string_view name);
+  void CloseAll();
+
+  void EndTransaction(bool is_committed);
+  // For the savepoint with the 0-based `index`.
+  void ReleaseSavepoint(size_t index);
+  void RollBackToSavepoint(size_t index);
+
+ private:
+  template <typename Predicate>
+  void CloseIf(Predicate predicate);
+
+  std::shared_ptr<Portal> unnamed_ = std::make_shared<Portal>();
+  std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_;
+};
+
+}  // namespace kintsugi::coordinator

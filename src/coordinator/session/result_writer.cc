@@ -1,0 +1,126 @@
+#include "coordinator/session/result_writer.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "pgwire/server_messages.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+
+Status MakeMalformedRowError() {
+  return MakeError(sqlstate::kDataCorrupted, "a result row is malformed");
+}
+
+Result<RowBatchView> TakeRows(uint64_t row_count, RowBatchView& batch) {
+  types::RowReader reader(batch.rows);
+  if (!reader.SkipValues(row_count * batch.column_count)) return MakeMalformedRowError();
+  const RowBatchView taken{batch.rows.substr(0, batch.rows.size() - reader.remaining().size()),
+                           row_count, batch.column_count};
+  batch.rows = reader.remaining();
+  batch.row_count -= row_count;
+  return taken;
+}
+
+void DescribeColumns(std::span<const sql::ResultColumn> columns, pgwire::FormatCodes formats,
+                     std::string& output) {
+  absl::InlinedVector<pgwire::FieldDescription, 16> fields;
+  for (const sql::ResultColumn& column : columns) {
+    fields.push_back({column.name, column.type, column.table_id,
+                      static_cast<int16_t>(column.column_id), formats.GetFormat(fields.size())});
+  }
+  pgwire::AppendRowDescription({fields.data(), fields.size()}, output);
+}
+
+Status CheckResultFormats(pgwire::FormatCodes formats, size_t column_count) {
+  if (formats.Covers(column_count)) return {};
+  return MakeError(sqlstate::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns", formats.size(),
+                   column_count);
+}
+
+Status ResultWriter::Start(std::span<const sql::ResultColumn> columns, bool can_stop_early) {
+  columns_ = columns;
+  is_description_due_ = options_.sends_description;
+  can_stop_early_ = can_stop_early;
+  return CheckResultFormats(options_.formats, columns.size());
+}
+
+void ResultWriter::SendDescription() {
+  if (std::exchange(is_description_due_, false)) {
+    DescribeColumns(columns_, options_.formats, stream_.output());
+  }
+}
+
+Status ResultWriter::EncodeRows(uint64_t row_count, RowBatchView& batch) {
+  std::string& output = stream_.output();
+  types::RowReader reader(batch.rows);
+  for (uint64_t row = 0; row < row_count; ++row) {
+    const size_t row_offset = output.size();
+    bool is_valid = batch.column_count >= columns_.size();
+    {
+      const pgwire::MessageScope message('D', output);
+      pgwire::AppendInt16(static_cast<int16_t>(columns_.size()), output);
+      for (size_t i = 0; i < columns_.size() && is_valid; ++i) {
+        types::ValueView value;
+        is_valid = reader.ReadValue(&value);
+        pgwire::AppendField(columns_[i].type.oid, options_.formats.GetFormat(i), value, context_,
+                            output);
+      }
+    }
+    if (!is_valid || !reader.SkipValues(batch.column_count - columns_.size())) {
+      output.resize(row_offset);
+      return MakeMalformedRowError();
+    }
+    stream_.FlushIfLarge();
+  }
+  batch.rows = reader.remaining();
+  batch.row_count -= row_count;
+  row_count_ += row_count;
+  return {};
+}
+
+Status ResultWriter::AppendRows(RowBatchView batch) {
+  if (batch.row_count == 0) return {};
+  SendDescription();
+  RETURN_IF_ERROR(EncodeRows(std::min(batch.row_count, options_.max_row_count - row_count_), batch));
+  if (!has_reached_limit()) return {};
+  if (options_.is_last_fetch) {
+    if (batch.row_count == 0 || !can_stop_early_) return {};
+    return MakeError(kRowLimitReached, "the portal's row limit was reached");
+  }
+  if (excess_rows_ == nullptr) excess_rows_ = std::make_shared<PendingRows>(loop_context_, columns_);
+  return batch.row_count == 0 ? Status() : excess_rows_->spool.AppendRows(batch);
+}
+
+bool ResultWriter::IsFull() const {
+  return excess_rows_ != nullptr ? excess_rows_->spool.IsFull() : stream_.IsOutputFull();
+}
+
+Task<Status> ResultWriter::WaitUntilWritable(Cancellation* cancellation) {
+  if (excess_rows_ != nullptr) return excess_rows_->spool.WaitUntilWritable(cancellation);
+  return stream_.WaitUntilWritable(cancellation);
+}
+
+Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows> rows,
+                                                     uint64_t max_row_count, bool skips_rows) {
+  uint64_t moved_row_count = 0;
+  while (moved_row_count < max_row_count) {
+    if (rows->unread.row_count == 0) {
+      if (rows->next_batch_index == rows->spool.GetBatchCount()) break;
+      if (moved_row_count > 0) co_await Sleep(loop_context_.loop(), 0);
+      CO_ASSIGN_OR_RETURN(rows->batch, co_await rows->spool.ReadBatch(rows->next_batch_index++));
+      rows->unread = rows->batch.view();
+    }
+    const uint64_t count = std::min(rows->unread.row_count, max_row_count - moved_row_count);
+    CO_ASSIGN_OR_RETURN(const RowBatchView taken, TakeRows(count, rows->unread));
+    moved_row_count += count;
+    if (skips_rows) continue;
+    CO_RETURN_IF_ERROR(AppendRows(taken));
+    if (IsFull()) CO_RETURN_IF_ERROR(co_await WaitUntilWritable(nullptr));
+  }
+  co_return moved_row_count;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/execution/row_spool.h"
+#include "coordinator/session/client_stream.h"
+#include "pgwire/client_messages.h"
+#include "sql/plan.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+
+inline constexpr uint64_t kNoRowLimit = std::numeric_limits<uint64_t>::max();
+// The SQLSTATE with which a ResultWriter stops a query whose other rows nobody can fetch. No client
+// sees it.
+inline constexpr std::string_view kRowLimitReached = "KS010";
+
+// Appends a RowDescription.
+void DescribeColumns(std::span<const sql::ResultColumn> columns, pgwire::FormatCodes formats,
+                     std::string& output);
+// Fails with 08P01 unless `formats` fits the number of columns.
+Status CheckResultFormats(pgwire::FormatCodes formats, size_t column_count);
+
+// The rows of a suspended portal or of a cursor that the client has not fetched.
+struct PendingRows {
+  PendingRows(LoopContext& context, std::span<const sql::ResultColumn> result_columns)
+      : columns(result_columns.begin(), result_columns.end()), spool(context) {}
+
+  std::vector<sql::ResultColumn> columns;
+  RowSpool spool;
+  size_t next_batch_index = 0;
+  RowBatch batch;
+  RowBatchView unread;  // The rest of `batch`.
+};
+
+// Sends one statement's rows to the client as DataRow messages.
+class ResultWriter final : public RowSink {
+ public:
+  struct Options {
+    pgwire::FormatCodes formats;
+    bool sends_description = false;
+    uint64_t max_row_count = kNoRowLimit;
+    bool is_last_fetch = false;  // The portal ends after this fetch.
+  };
+
+  ResultWriter(LoopContext& loop_context, ClientStream& stream,
+               const types::EvaluationContext& context, Options options)
+      : loop_context_(loop_context), stream_(stream), context_(context), options_(options) {}
+
+  // Declares the result. It sends nothing, so a recompiled statement may call it again. `columns`
+  // stays valid while rows are appended. With `can_stop_early`, rows that nobody can fetch fail the
+  // statement with kRowLimitReached.
+  Status Start(std::span<const sql::ResultColumn> columns, bool can_stop_early = false);
+  // Sends the description if no row has done so.
+  void Finish() { SendDescription(); }
+
+  Status AppendRows(RowBatchView batch) override;
+  bool IsFull() const override;
+  Task<Status> WaitUntilWritable(Cancellation* cancellation) override;
+
+  // Moves up to `max_row_count` of `rows` to the client, or nowhere if `skips_rows`. Returns how
+  // many it moved.
+  Task<Result<uint64_t>> SendPendingRows(std::shared_ptr<PendingRows> rows, uint64_t max_row_count,
+                                         bool skips_rows);
+
+  uint64_t row_count() const { return row_count_; }
+  bool has_reached_limit() const { return row_count_ == options_.max_row_count; }
+  // The rows beyond the limit. Not null once the limit is reached, unless this is the last fetch.
+  std::shared_ptr<PendingRows> TakeExcessRows() { return std::move(excess_rows_); }
+
+ private:
+  void SendDescription();
+  Status EncodeRows(uint64_t row_count, RowBatchView& batch);
+
+  LoopContext& loop_context_;
+  ClientStream& stream_;
+  const types::EvaluationContext& context_;
+  const Options options_;
+  std::span<const sql::ResultColumn> columns_;
+  bool is_description_due_ = false;
+  bool can_stop_early_ = false;
+  uint64_t row_count_ = 0;
+  std::shared_ptr<PendingRows> excess_rows_;
+};
+
+// Removes the first `row_count` rows from `batch` and returns them.
+Result<RowBatchView> TakeRows(uint64_t row_count, RowBatchView& batch);
+Status MakeMalformedRowError();
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,188 @@
+#include "coordinator/session/session.h"
+
+#include "coordinator/admin/functions.h"
+#include "coordinator/session/statement_runner.h"
+#include "sql/lexer.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// A pipeline of statements that never wait yields to other clients after this many messages.
+constexpr int kMessagesPerYield = 128;
+constexpr std::string_view kIdleSessionTimeout = "57P05";
+
+}  // namespace
+
+Status MakeCatalogContentionError() {
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the schema changed during each of {} attempts to run the statement",
+                   kMaxCompilationAttemptCount);
+}
+
+SessionMetrics::SessionMetrics(MetricRegistry& registry)
+    : statement_count(
+          registry.AddCounter("kintsugi_sql_statements_total", "Statements that clients ran.")),
+      error_count(registry.AddCounter("kintsugi_sql_errors_total", "Errors sent to clients.")) {}
+
+Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
+                 SessionMetrics& metrics, const catalog::Role& role, int32_t process_id,
+                 Function<void(Status)> on_timeout)
+    : state_(context, stream, plan_cache, role, process_id),
+      metrics_(metrics),
+      on_timeout_(std::move(on_timeout)),
+      idle_timer_(context.loop()) {}
+
+Status Session::ApplyStartupSettings(
+    const std::vector<std::pair<std::string, std::string>>& settings) {
+  for (const auto& [name, value] : settings) {
+    RETURN_IF_ERROR(types::ValidateUtf8(value));
+    RETURN_IF_ERROR(state_.settings.Set(name, value, Settings::Scope::kSession, *state_.catalog));
+  }
+  state_.settings.AdoptAsDefaults();
+  state_.settings.AppendChanges(state_.stream.output());
+  return {};
+}
+
+Task<Status> Session::Run() {
+  ClientStream& stream = state_.stream;
+  SendReadyForQuery();
+  for (int message_count = 0;;) {
+    if (!stop_reason_.ok() && IsBetweenTransactions()) co_return stop_reason_;
+    if (stream.IsOutputFull()) CO_RETURN_IF_ERROR(co_await stream.WaitUntilWritable(nullptr));
+    if (++message_count % kMessagesPerYield == 0) co_await Sleep(state_.context.loop(), 0);
+    pgwire::Frame frame;
+    CO_RETURN_IF_ERROR(stream.PeekFrame(frame));
+    if (frame.size == 0) {
+      stream.Flush();
+      co_await stream.WaitForInput();
+      message_count = 0;
+      continue;
+    }
+    stream.ConsumeFrame(frame);
+    if (frame.type == 'X') co_return Status();
+    // The remains of a failed COPY.
+    if (frame.type == 'd' || frame.type == 'c' || frame.type == 'f') continue;
+    if (is_skipping_ && frame.type != 'S') continue;
+    is_idle_ = false;
+    idle_timer_.Cancel();
+
+    Status status;
+    switch (frame.type) {
+      case 'B':
+        status = HandleBind(frame.payload);
+        break;
+      case 'C':
+        status = HandleClose(frame.payload);
+        break;
+      case 'D':
+        status = HandleDescribe(frame.payload);
+        break;
+      case 'E':
+        status = co_await HandleExecute(frame.payload);
+        break;
+      case 'F':
+        status = sql::MakeUnsupportedError("the function call message");
+        break;
+      case 'H':
+        stream.Flush();
+        break;
+      case 'P':
+        status = co_await HandleParse(frame.payload);
+        break;
+      case 'Q':
+        status = co_await HandleQuery(frame.payload);
+        break;
+      case 'S':
+        if (state_.transaction.state() == TransactionBlock::State::kImplicit) {
+          status = co_await state_.transaction.Commit();
+        }
+        break;
+      default:
+        co_return MakeError(sqlstate::kProtocolViolation, "invalid frontend message type {}",
+                            static_cast<int>(frame.type));
+    }
+    if (!status.ok()) ReportError(status);
+    const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
+    is_skipping_ = !status.ok() && !ends_request;
+    if (ends_request) SendReadyForQuery();
+    stream.FlushIfLarge();
+  }
+}
+
+void Session::Cancel() {
+  state_.Cancel(MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
+}
+
+bool Session::RequestStop(Status reason) {
+  stop_reason_ = std::move(reason);
+  return IsBetweenTransactions() && !state_.stream.IsOutputFull();
+}
+
+bool Session::IsBetweenTransactions() const {
+  return is_idle_ && state_.transaction.state() == TransactionBlock::State::kNone;
+}
+
+void Session::StartIdleTimer() {
+  const EffectiveSettings& settings = state_.settings.effective();
+  const bool is_in_block = state_.transaction.is_in_block();
+  const int64_t timeout_ms =
+      is_in_block ? settings.idle_in_transaction_timeout_ms : settings.idle_session_timeout_ms;
+  if (timeout_ms == 0) return;
+  idle_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this, is_in_block] {
+    on_timeout_(MakeError(is_in_block ? sqlstate::kIdleInTransactionTimeout : kIdleSessionTimeout,
+                          "terminating connection due to idle-{} timeout",
+                          is_in_block ? "in-transaction" : "session"));
+  });
+}
+
+void Session::ReportError(const Status& status) {
+  metrics_.error_count.Add();
+  state_.transaction.Fail();
+  const Error& error = status.error();
+  // JDBC and asyncpg identify this error by the name of the PostgreSQL routine that raises it.
+  const std::string_view routine =
+      error.message == kResultTypeChangedMessage ? "RevalidateCachedQuery" : "";
+  pgwire::AppendDiagnostic(pgwire::Severity::kError, error, state_.stream.output(), routine);
+}
+
+void Session::SendReadyForQuery() {
+  if (state_.transaction.state() == TransactionBlock::State::kNone) {
+    state_.transaction.EndAutocommit();
+  }
+  std::string& output = state_.stream.output();
+  state_.settings.AppendChanges(output);
+  pgwire::AppendReadyForQuery(state_.transaction.GetStatus(), output);
+  state_.stream.Flush();
+  is_idle_ = true;
+  StartIdleTimer();
+}
+
+void Session::SendCommandTag(const CommandTag& tag) {
+  std::string& output = state_.stream.output();
+  if (tag.row_count) {
+    pgwire::AppendCommandComplete(tag.name, *tag.row_count, output);
+  } else if (tag.name.empty()) {
+    pgwire::AppendSignal(pgwire::Signal::kEmptyQueryResponse, output);
+  } else {
+    pgwire::AppendCommandComplete(tag.name, output);
+  }
+}
+
+// A client can always end its transaction, and an operator can always call the functions that
+// restore a majority. The executor decides what the statement itself may do.
+bool Session::MustWaitForLease(std::string_view query) const {
+  if (state_.context.is_serving()) return false;
+  sql::Lexer lexer(query);
+  sql::Token token = lexer.ReadToken();
+  for (const std::string_view keyword : {"rollback", "abort", "commit", "end", "begin", "set"}) {
+    if (token.IsKeyword(keyword) && query.find(';') >= query.size() - 1) return false;
+  }
+  for (; token.kind != sql::Token::Kind::kEnd; token = lexer.ReadToken()) {
+    for (const AdminFunction& function : GetAdminFunctions()) {
+      if (function.runs_without_lease && token.IsKeyword(function.name)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/metrics.h"
+#include "coordinator/session/session_state.h"
+#include "pgwire/client_messages.h"
+
+namespace kintsugi::coordinator {
+
+// The counters of one event loop's sessions.
+struct SessionMetrics {
+  explicit SessionMetrics(MetricRegistry& registry);
+
+  Metric& statement_count;
+  Metric& error_count;
+};
+
+// The simple and extended query protocols of one authenticated client.
+class Session {
+ public:
+  // `on_timeout` receives the error that ends an idle session, and may destroy the session.
+  Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
+          SessionMetrics& metrics, const catalog::Role& role, int32_t process_id,
+          Function<void(Status)> on_timeout);
+
+  // Applies the run-time parameters of the startup packet, and appends ParameterStatus for all.
+  Status ApplyStartupSettings(const std::vector<std::pair<std::string, std::string>>& settings);
+  // Serves the client until it terminates, or until the returned fatal error.
+  Task<Status> Run();
+
+  // Whether the session waits for the next request.
+  bool is_idle() const { return is_idle_; }
+  // Cancels the running statement, if there is one.
+  void Cancel();
+  // Makes Run() return `reason` once the session is outside a transaction. Returns true if it is so
+  // already, in which case the caller ends the session.
+  bool RequestStop(Status reason);
+
+ private:
+  bool IsBetweenTransactions() const;
+  void StartIdleTimer();
+  void ReportError(const Status& status);
+  void SendReadyForQuery();
+  void SendCommandTag(const CommandTag& tag);
+  // Whether the catalog may be stale for `query`, so that the session must wait before compiling.
+  bool MustWaitForLease(std::string_view query) const;
+
+  // simple_query.cc
+  Task<Status> HandleQuery(std::string_view payload);
+  Task<Status> RunSimpleStatement(CompiledStatementPtr statement, bool is_last);
+  Task<Status> RunParsedStatements(std::string_view query);
+
+  // extended_query.cc
+  Task<Status> HandleParse(std::string_view payload);
+  Status HandleBind(std::string_view payload);
+  Status BindParameters(const sql::Plan& plan, Portal& portal);
+  Status HandleDescribe(std::string_view payload);
+  Status HandleClose(std::string_view payload);
+  Task<Status> HandleExecute(std::string_view payload);
+  Task<Status> ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_row_count);
+
+  SessionState state_;
+  SessionMetrics& metrics_;
+  Function<void(Status)> on_timeout_;
+  Timer idle_timer_;
+  Status stop_reason_;
+  // Set from ReadyForQuery until the next message.
+  bool is_idle_ = false;
+  // After an error in the extended protocol, messages are skipped until Sync.
+  bool is_skipping_ = false;
+
+  // Reused between messages.
+  pgwire::BindMessage bind_;
+  std::vector<types::Value> literals_;
+  std::string scratch_;
+};
+
+// How often a statement is recompiled before it fails with MakeCatalogContentionError().
+inline constexpr int kMaxCompilationAttemptCount = 100;
+Status MakeCatalogContentionError();
+
+}  // namespace kintsugi::coordinator

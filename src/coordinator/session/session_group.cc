@@ -1,0 +1,164 @@
+#include "coordinator/session/session_group.h"
+
+#include <limits>
+#include <optional>
+
+#include "common/log.h"
+#include "coordinator/session/authentication.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kAuthenticationTimeoutUs = 60 * kMicrosecondsPerSecond;
+
+Status MakeShutdownError() {
+  return MakeError(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
+}
+
+}  // namespace
+
+struct SessionGroup::Client {
+  Client(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close)
+      : stream(loop, std::move(connection), std::move(on_close)), authentication_timer(loop) {}
+
+  int32_t process_id = 0;
+  int32_t secret_key = 0;
+  bool is_counted_as_session = false;
+  ClientStream stream;
+  Timer authentication_timer;
+  std::optional<Session> session;
+  TaskScope task;
+};
+
+SessionGroup::SessionGroup(LoopContext& context, ServerState& server, size_t index)
+    : context_(context),
+      server_(server),
+      index_(index),
+      plan_cache_(context.loop().metrics()),
+      session_metrics_(context.loop().metrics()),
+      client_count_(
+          context.loop().metrics().AddGauge("kintsugi_sql_connections", "Connected SQL clients.")),
+      shutdown_timer_(context.loop()) {}
+
+SessionGroup::~SessionGroup() = default;
+
+// The remainder of a process id by the number of groups is the group's index.
+int32_t SessionGroup::AllocateProcessId() {
+  const size_t group_count = server_.groups.size();
+  const size_t id_count = std::numeric_limits<int32_t>::max() / group_count - 1;
+  while (true) {
+    const auto id = static_cast<int32_t>((1 + accepted_count_++ % id_count) * group_count + index_);
+    if (!clients_.contains(id)) return id;
+  }
+}
+
+void SessionGroup::AddClient(std::unique_ptr<Connection> connection) {
+  if (is_shutting_down_) {
+    --server_.socket_count;
+    return;
+  }
+  const int32_t id = AllocateProcessId();
+  Client& client = *(clients_[id] = std::make_unique<Client>(
+                         loop(), std::move(connection), [this, id] { RemoveClient(id, {}); }));
+  client_count_.Add();
+  client.process_id = id;
+  loop().FillSecureRandom({reinterpret_cast<char*>(&client.secret_key), sizeof(client.secret_key)});
+  client.authentication_timer.Start(kAuthenticationTimeoutUs, [this, id] {
+    RemoveClient(id, MakeError(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
+  });
+  client.task.Spawn(RunClient(client));
+}
+
+Task<> SessionGroup::RunClient(Client& client) {
+  const Status status = co_await ServeClient(client);
+  loop().Defer(
+      lifetime_.Guard([this, id = client.process_id, status] { RemoveClient(id, status); }));
+}
+
+Task<Status> SessionGroup::ServeClient(Client& client) {
+  CO_ASSIGN_OR_RETURN(const Startup startup,
+                      co_await ReadStartup(client.stream, server_.tls_context));
+  if (startup.packet.kind == pgwire::StartupPacket::Kind::kCancelRequest) {
+    // The client takes the end of this connection as the sign that the request has been delivered;
+    // closing earlier could cancel its next statement.
+    const Promise<> delivery(loop());
+    ForwardCancelRequest(startup.packet.process_id, startup.packet.secret_key, delivery);
+    co_await delivery.GetFuture();
+    co_return Status();
+  }
+  client.is_counted_as_session = true;
+  if (const int64_t limit = context_.config().max_connections; ++server_.session_count > limit) {
+    co_return Error{.sqlstate = std::string(sqlstate::kTooManyConnections),
+                    .message = "sorry, too many clients already",
+                    .detail = fmt::format("This coordinator's max_connections is {}.", limit)};
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Login login,
+      co_await Authenticate(client.stream, context_, startup, server_.tls_context.get()));
+  client.authentication_timer.Cancel();
+  Session& session = client.session.emplace(
+      context_, client.stream, plan_cache_, session_metrics_, login.role, client.process_id,
+      [this, id = client.process_id](Status reason) { RemoveClient(id, std::move(reason)); });
+  CO_RETURN_IF_ERROR(session.ApplyStartupSettings(login.settings));
+  pgwire::AppendBackendKeyData(client.process_id, client.secret_key, client.stream.output());
+  co_return co_await session.Run();
+}
+
+void SessionGroup::ForwardCancelRequest(int32_t process_id, int32_t secret_key,
+                                        Promise<> delivery) {
+  SessionGroup* owner = server_.groups[static_cast<uint32_t>(process_id) % server_.groups.size()];
+  owner->loop().Post([this, owner, process_id, secret_key, delivery]() mutable {
+    owner->CancelStatement(process_id, secret_key);
+    loop().Post([delivery = std::move(delivery)] { delivery.Set(); });
+  });
+}
+
+void SessionGroup::CancelStatement(int32_t process_id, int32_t secret_key) {
+  const auto entry = clients_.find(process_id);
+  if (entry == clients_.end()) return;
+  Client& client = *entry->second;
+  if (client.secret_key == secret_key && client.session) client.session->Cancel();
+}
+
+void SessionGroup::RemoveClient(int32_t process_id, Status reason) {
+  const auto entry = clients_.find(process_id);
+  if (entry == clients_.end()) return;
+  Client& client = *entry->second;
+  if (!reason.ok()) {
+    if (!is_shutting_down_) {
+      LOG_INFO("client connection ended", "peer", client.stream.connection().GetPeerAddress(),
+               "reason", reason.ToString());
+    }
+    pgwire::AppendDiagnostic(pgwire::Severity::kFatal, reason.error(), client.stream.output());
+  }
+  client.stream.Flush();
+  server_.session_count -= client.is_counted_as_session ? 1 : 0;
+  --server_.socket_count;
+  client_count_.Add(-1);
+  clients_.erase(entry);
+  if (clients_.empty() && on_shutdown_ != nullptr) std::exchange(on_shutdown_, nullptr)();
+}
+
+void SessionGroup::Shutdown(Callback done) {
+  is_shutting_down_ = true;
+  if (clients_.empty()) return done();
+  on_shutdown_ = std::move(done);
+  const int64_t timeout_us = context_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond / 2;
+  shutdown_timer_.Start(timeout_us, [this] {
+    // A statement that is cut off may still commit, so its client gets no error code.
+    while (!clients_.empty()) {
+      const Client& client = *clients_.begin()->second;
+      const bool is_idle = client.session && client.session->is_idle();
+      RemoveClient(client.process_id, is_idle ? MakeShutdownError() : Status());
+    }
+  });
+  std::vector<int32_t> idle_ids;
+  for (const auto& [id, client] : clients_) {
+    if (!client->session || client->session->RequestStop(MakeShutdownError())) {
+      idle_ids.push_back(id);
+    }
+  }
+  for (const int32_t id : idle_ids) RemoveClient(id, MakeShutdownError());
+}
+
+}  // namespace kintsugi::coordinator

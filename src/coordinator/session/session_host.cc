@@ -1,0 +1,172 @@
+#include "coordinator/session/session_host.h"
+
+#include <algorithm>
+
+#include "coordinator/admin/functions.h"
+#include "coordinator/session/session_state.h"
+#include "coordinator/session/setting_commands.h"
+#include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/system_catalog.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using types::Value;
+using types::ValueView;
+
+Value MakeVoid() { return Value::Text(""); }
+
+bool HasNull(std::span<const ValueView> values) {
+  return std::any_of(values.begin(), values.end(), [](ValueView value) { return value.is_null(); });
+}
+
+}  // namespace
+
+SystemContext SessionHost::GetSystemContext() const {
+  return {.catalog = *session_.catalog,
+          .config = session_.context.config(),
+          .settings = *this,
+          .role_id = session_.role_id(),
+          .session_role_id = session_.settings.session_role_id(),
+          .process_id = session_.process_id};
+}
+
+Result<std::string> SessionHost::GetSetting(std::string_view name) const {
+  return session_.settings.Get(name);
+}
+
+std::vector<std::string_view> SessionHost::ListSettingNames() const {
+  std::vector<std::string_view> names;
+  for (const SettingDefinition& definition : GetSettingDefinitions()) {
+    names.push_back(definition.name);
+  }
+  return names;
+}
+
+Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
+  return ReadSystemRows(relation_id, GetSystemContext(), session_.context);
+}
+
+Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView> arguments) {
+  return CallHostFunction(name, arguments, GetSystemContext());
+}
+
+Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
+  if (const AdminFunction* function = FindAdminRoutine(routine_id)) {
+    AdminCall call{.context = session_.context,
+                   .role_id = session_.role_id(),
+                   .cancellation = &session_.executor.cancellation()};
+    for (const ValueView argument : arguments) call.arguments.emplace_back(argument);
+    co_return co_await CallAdminFunction(*function, std::move(call));
+  }
+  CO_ASSIGN_OR_RETURN(const Value value, co_await CallScalarRoutine(routine_id, arguments));
+  RowBatch batch{.row_count = 1, .column_count = 1};
+  types::AppendValue(value, &batch.rows);
+  co_return batch;
+}
+
+Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Arguments arguments) {
+  switch (static_cast<SessionRoutine>(routine_id)) {
+    case SessionRoutine::kDistributeTable:
+      co_return co_await DistributeTable(arguments);
+    case SessionRoutine::kSetConfig:
+      co_return SetConfig(arguments);
+    case SessionRoutine::kSetSequenceValue:
+      co_return co_await SetSequenceValue(arguments);
+    case SessionRoutine::kGetSequenceValue:
+      co_return GetSequenceValue(arguments);
+    case SessionRoutine::kSleep:
+      co_return co_await SleepFor(arguments[0]);
+    case SessionRoutine::kFirstAdminFunction:
+      break;
+  }
+  co_return MakeError(sqlstate::kInternalError, "unknown routine id {}", routine_id);
+}
+
+// The arguments are those of create_distributed_table, or of create_reference_table.
+Task<Result<Value>> SessionHost::DistributeTable(Arguments arguments) {
+  if (HasNull(arguments.first(std::min<size_t>(arguments.size(), 4)))) co_return Value::Null();
+  CO_RETURN_IF_ERROR(session_.CheckWritable("a distribution function"));
+  sql::DistributionRequest request{.table_name = std::string(arguments[0].bytes())};
+  if (arguments.size() > 1) {
+    request.column_name = arguments[1].bytes();
+    request.distribution_type = arguments[2].bytes();
+    request.colocate_with = arguments[3].bytes();
+    if (!arguments[4].is_null()) request.shard_count = arguments[4].integer();
+  }
+  CO_ASSIGN_OR_RETURN(const DdlResult result,
+                      co_await session_.executor.DistributeTable(
+                          std::move(request), session_.role_id(),
+                          session_.settings.session_role_id()));
+  for (const Error& notice : result.notices) session_.SendNotice(pgwire::Severity::kNotice, notice);
+  co_return MakeVoid();
+}
+
+Status SessionHost::CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const {
+  const catalog::Catalog& catalog = *session_.catalog;
+  const catalog::Sequence* sequence = catalog.FindSequence(sequence_id);
+  if (sequence == nullptr) {
+    return MakeError(sqlstate::kWrongObjectType, "relation with OID {} is not a sequence",
+                     sequence_id);
+  }
+  for (uint32_t privilege = 1; privilege <= any_of_privileges; privilege <<= 1) {
+    if ((privilege & any_of_privileges) != 0 &&
+        catalog.HasPrivileges(session_.role_id(), sequence->access(), privilege)) {
+      return {};
+    }
+  }
+  return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}",
+                   sequence->name());
+}
+
+Task<Result<Value>> SessionHost::SetSequenceValue(Arguments arguments) {
+  if (HasNull(arguments)) co_return Value::Null();
+  CO_RETURN_IF_ERROR(CheckSequenceAccess(arguments[0].integer(), catalog::PRIVILEGE_UPDATE));
+  CO_RETURN_IF_ERROR(session_.CheckWritable("setval()"));
+  CO_RETURN_IF_ERROR(co_await session_.executor.SetSequenceValue(
+      arguments[0].integer(), arguments[1].integer(), arguments[2].integer() != 0));
+  co_return Value(arguments[1]);
+}
+
+// The arguments are those of currval, or of lastval.
+Result<Value> SessionHost::GetSequenceValue(Arguments arguments) const {
+  if (HasNull(arguments)) return Value::Null();
+  if (arguments.empty()) {
+    ASSIGN_OR_RETURN(const int64_t value, session_.executor.GetLastSequenceValue());
+    return Value::Integer(value);
+  }
+  const int64_t sequence_id = arguments[0].integer();
+  RETURN_IF_ERROR(
+      CheckSequenceAccess(sequence_id, catalog::PRIVILEGE_SELECT | catalog::PRIVILEGE_USAGE));
+  ASSIGN_OR_RETURN(const int64_t value, session_.executor.GetCurrentSequenceValue(sequence_id));
+  return Value::Integer(value);
+}
+
+Result<Value> SessionHost::SetConfig(Arguments arguments) {
+  if (arguments[0].is_null()) {
+    return MakeError(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
+  }
+  std::optional<std::string_view> value;
+  if (!arguments[1].is_null()) value = arguments[1].bytes();
+  const bool is_local = !arguments[2].is_null() && arguments[2].integer() != 0;
+  RETURN_IF_ERROR(ChangeSetting(session_, arguments[0].bytes(), value, is_local));
+  ASSIGN_OR_RETURN(std::string result, session_.settings.Get(arguments[0].bytes()));
+  return Value::Text(std::move(result));
+}
+
+Task<Result<Value>> SessionHost::SleepFor(ValueView seconds) {
+  if (seconds.is_null()) co_return Value::Null();
+  constexpr double kMaxSeconds = 1e9;
+  if (seconds.storage_class() != types::StorageClass::kReal || seconds.real() <= 0) {
+    co_return MakeVoid();
+  }
+  const auto duration_us =
+      static_cast<int64_t>(std::min(seconds.real(), kMaxSeconds) * kMicrosecondsPerSecond) + 1;
+  const Promise<> unset_signal(session_.context.loop());
+  CO_RETURN_IF_ERROR(
+      co_await WaitForSignal(unset_signal, &session_.executor.cancellation(), duration_us));
+  co_return MakeVoid();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "coordinator/execution/statement_host.h"
+#include "coordinator/system/system_context.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+
+struct SessionState;
+
+// Gives a session's plans the system relations, the catalog functions and the routines.
+class SessionHost final : public StatementHost, public types::HostFunctions, private SettingSource {
+ public:
+  explicit SessionHost(SessionState& session) : session_(session) {}
+
+  Task<Result<RowBatch>> ReadSystemRelation(uint32_t relation_id) override;
+  Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
+                                     std::span<const types::ValueView> arguments) override;
+  types::HostFunctions* GetHostFunctions() override { return this; }
+  Result<types::Value> Call(std::string_view name,
+                            std::span<const types::ValueView> arguments) override;
+
+ private:
+  using Arguments = std::span<const types::ValueView>;
+
+  Result<std::string> GetSetting(std::string_view name) const override;
+  std::vector<std::string_view> ListSettingNames() const override;
+  SystemContext GetSystemContext() const;
+
+  Task<Result<types::Value>> CallScalarRoutine(uint32_t routine_id, Arguments arguments);
+  Task<Result<types::Value>> DistributeTable(Arguments arguments);
+  Task<Result<types::Value>> SetSequenceValue(Arguments arguments);
+  Task<Result<types::Value>> SleepFor(types::ValueView seconds);
+  Result<types::Value> GetSequenceValue(Arguments arguments) const;
+  Result<types::Value> SetConfig(Arguments arguments);
+  Status CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const;
+
+  SessionState& session_;
+};
+
+}  // namespace kintsugi::coordinator

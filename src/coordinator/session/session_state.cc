@@ -1,0 +1,84 @@
+#include "coordinator/session/session_state.h"
+
+namespace kintsugi::coordinator {
+
+SessionState::SessionState(LoopContext& loop_context, ClientStream& client_stream,
+                           PlanCache& loop_plan_cache, const catalog::Role& role,
+                           int32_t session_process_id)
+    : context(loop_context),
+      stream(client_stream),
+      plan_cache(loop_plan_cache),
+      process_id(session_process_id),
+      settings(role, loop_context.config().max_connections),
+      host(*this),
+      executor(loop_context, host),
+      transaction(executor, settings, portals) {
+  evaluation.host_functions = &host;
+  catalog = executor.GetCatalog();
+}
+
+void SessionState::PrepareForStatement() {
+  if (catalog->version() != executor.GetCatalogVersion()) catalog = executor.GetCatalog();
+  if (applied_settings_version != settings.version()) ApplySettings();
+  evaluation.statement_timestamp = types::ConvertUnixToTimestamp(context.loop().GetWallTimeUs());
+  evaluation.transaction_timestamp = executor.is_in_transaction() ? executor.transaction_timestamp()
+                                                                  : evaluation.statement_timestamp;
+}
+
+void SessionState::ApplySettings() {
+  const EffectiveSettings& effective = settings.effective();
+  evaluation.time_zone = effective.time_zone;
+  evaluation.extra_float_digits = effective.extra_float_digits;
+  executor.settings() = {
+      .time_zone = effective.time_zone_name == "UTC" ? "" : effective.time_zone_name,
+      .extra_float_digits = effective.extra_float_digits,
+      .statement_timeout_ms = effective.statement_timeout_ms,
+      .lock_timeout_ms = effective.lock_timeout_ms,
+  };
+  applied_settings_version = settings.version();
+}
+
+Task<Status> SessionState::WaitUntilServing() {
+  lease_wait_cancellation.Reset();
+  Timer timer(context.loop());
+  if (const int64_t timeout_ms = settings.effective().statement_timeout_ms; timeout_ms > 0) {
+    timer.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
+      lease_wait_cancellation.Cancel(
+          MakeError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout"));
+    });
+  }
+  co_return co_await context.WaitUntilServing(&lease_wait_cancellation);
+}
+
+void SessionState::Cancel(const Status& reason) {
+  lease_wait_cancellation.Cancel(reason);
+  executor.Cancel(reason);
+}
+
+Status SessionState::CheckTransactionUsable(const CompiledStatement* statement) const {
+  if (transaction.state() != TransactionBlock::State::kFailed ||
+      (statement != nullptr && statement->IsTransactionExit())) {
+    return {};
+  }
+  return MakeError(
+      sqlstate::kInFailedSqlTransaction,
+      "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+Status SessionState::CheckWritable(std::string_view write_name) const {
+  if (!settings.effective().is_read_only) return {};
+  return MakeError(sqlstate::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", write_name);
+}
+
+void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
+  if (severity < settings.effective().min_severity) return;
+  pgwire::AppendDiagnostic(severity, notice, stream.output());
+}
+
+void SessionState::SendWarning(std::string_view sqlstate, std::string message) {
+  SendNotice(pgwire::Severity::kWarning,
+             {.sqlstate = std::string(sqlstate), .message = std::move(message)});
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "coordinator/execution/executor.h"
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/session/client_stream.h"
+#include "coordinator/session/plan_cache.h"
+#include "coordinator/session/portal.h"
+#include "coordinator/session/session_host.h"
+#include "coordinator/session/settings.h"
+#include "coordinator/session/transaction_block.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+
+// The tag of CommandComplete: `name`, followed by `row_count` if there is one.
+struct CommandTag {
+  std::string name;
+  std::optional<uint64_t> row_count;
+};
+
+// What the statements of one authenticated session act on.
+struct SessionState {
+  SessionState(LoopContext& loop_context, ClientStream& client_stream, PlanCache& loop_plan_cache,
+               const catalog::Role& role, int32_t session_process_id);
+
+  catalog::RoleId role_id() const { return settings.effective().role_id; }
+  // Brings `catalog`, `evaluation` and the executor's settings up to date. Call it before a
+  // statement is compiled, bound or run, and never while one is running.
+  void PrepareForStatement();
+  void ApplySettings();
+  // Waits, cancellably, until the loop's catalog has every acknowledged change.
+  Task<Status> WaitUntilServing();
+  void Cancel(const Status& reason);
+
+  // Fails with 25P02 in a failed transaction block, unless the statement can end the failure.
+  Status CheckTransactionUsable(const CompiledStatement* statement) const;
+  // Fails with 25006 in a READ ONLY transaction. `write_name` is a command such as "INSERT".
+  Status CheckWritable(std::string_view write_name) const;
+
+  // Honours client_min_messages.
+  void SendNotice(pgwire::Severity severity, const Error& notice);
+  void SendWarning(std::string_view sqlstate, std::string message);
+
+  LoopContext& context;
+  ClientStream& stream;
+  PlanCache& plan_cache;
+  const int32_t process_id;
+
+  Settings settings;
+  uint64_t applied_settings_version = 0;
+  // The catalog of the current statement. Host functions read it from background threads.
+  catalog::CatalogPtr catalog;
+  // For the conversion of parameters and results.
+  types::EvaluationContext evaluation;
+  Cancellation lease_wait_cancellation;
+  PreparedStatementTable prepared_statements;
+  PortalTable portals;
+  SessionHost host;
+  Executor executor;
+  TransactionBlock transaction;
+};
+
+}  // namespace kintsugi::coordinator

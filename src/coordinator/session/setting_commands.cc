@@ -1,0 +1,139 @@
+#include "coordinator/session/setting_commands.h"
+
+#include "coordinator/session/setting_definitions.h"
+#include "types/io.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+Result<std::string> FormatArgument(const pg_query::Node& node, bool quotes_names) {
+  if (!node.has_a_const()) return sql::MakeUnsupportedError("SET TIME ZONE INTERVAL");
+  const pg_query::A_Const& constant = node.a_const();
+  if (constant.has_ival()) return std::to_string(constant.ival().ival());
+  if (constant.has_fval()) return constant.fval().fval();
+  return quotes_names ? types::QuoteIdentifier(constant.sval().sval()) : constant.sval().sval();
+}
+
+Result<std::string> FormatArguments(const pg_query::VariableSetStmt& statement) {
+  const SettingDefinition* definition = FindSettingDefinition(statement.name());
+  const bool is_search_path = definition != nullptr && definition->name == "search_path";
+  const bool is_list = is_search_path || (definition != nullptr && definition->name == "DateStyle");
+  if (statement.args_size() > 1 && !is_list) {
+    return MakeError(sqlstate::kInvalidParameterValue, "SET {} takes only one argument",
+                     statement.name());
+  }
+  std::string value;
+  for (const pg_query::Node& argument : statement.args()) {
+    ASSIGN_OR_RETURN(const std::string text, FormatArgument(argument, is_search_path));
+    value.append(value.empty() ? "" : ", ").append(text);
+  }
+  return value;
+}
+
+Status CheckCharacteristicChange(const SessionState& session, std::string_view name,
+                                 std::string_view old_value) {
+  const std::string new_value = *session.settings.Get(name);
+  if (new_value == old_value) return {};
+  const bool is_too_late =
+      session.transaction.has_run_query() || session.transaction.savepoint_count() > 0;
+  if (!is_too_late || (name == "transaction_read_only" && new_value == "on")) return {};
+  return MakeError(sqlstate::kActiveSqlTransaction, "{} must be set before any query or savepoint",
+                   name);
+}
+
+void WarnOutsideTransaction(SessionState& session, std::string_view command) {
+  if (session.transaction.state() != TransactionBlock::State::kNone) return;
+  session.SendWarning(sqlstate::kNoActiveSqlTransaction,
+                      fmt::format("{} can only be used in transaction blocks", command));
+}
+
+}  // namespace
+
+Status ChangeSetting(SessionState& session, std::string_view name,
+                     std::optional<std::string_view> value, bool is_local) {
+  const SettingDefinition* definition = FindSettingDefinition(name);
+  const bool is_characteristic =
+      definition != nullptr && definition->name.starts_with("transaction_");
+  const std::string old_value = is_characteristic ? *session.settings.Get(name) : "";
+  const auto scope = is_local ? Settings::Scope::kTransaction : Settings::Scope::kSession;
+  RETURN_IF_ERROR(session.settings.Set(name, value, scope, *session.catalog));
+  return is_characteristic ? CheckCharacteristicChange(session, definition->name, old_value)
+                           : Status();
+}
+
+Status SetTransactionOptions(SessionState& session, const sql::NodeList& options,
+                             std::string_view name_prefix) {
+  for (const pg_query::Node& node : options) {
+    const pg_query::DefElem& option = node.def_elem();
+    ASSIGN_OR_RETURN(const std::string value, FormatArgument(option.arg(), false));
+    const std::string name = fmt::format("{}{}", name_prefix, option.defname());
+    RETURN_IF_ERROR(ChangeSetting(session, name, value, /*is_local=*/false));
+  }
+  return {};
+}
+
+Result<CommandTag> ExecuteSet(SessionState& session, const pg_query::VariableSetStmt& statement) {
+  const std::string& name = statement.name();
+  if (statement.is_local()) WarnOutsideTransaction(session, "SET LOCAL");
+  switch (statement.kind()) {
+    case pg_query::VAR_RESET_ALL:
+      session.settings.ResetAll();
+      return CommandTag{"RESET"};
+    case pg_query::VAR_RESET:
+    case pg_query::VAR_SET_DEFAULT:
+      RETURN_IF_ERROR(ChangeSetting(session, name, std::nullopt, statement.is_local()));
+      return CommandTag{statement.kind() == pg_query::VAR_RESET ? "RESET" : "SET"};
+    case pg_query::VAR_SET_MULTI:
+      if (name == "TRANSACTION") {
+        WarnOutsideTransaction(session, "SET TRANSACTION");
+        RETURN_IF_ERROR(SetTransactionOptions(session, statement.args()));
+      } else if (name == "SESSION CHARACTERISTICS" && !statement.is_local()) {
+        RETURN_IF_ERROR(SetTransactionOptions(session, statement.args(), "default_"));
+      } else {
+        return sql::MakeUnsupportedError(
+            fmt::format("SET {}{}", statement.is_local() ? "LOCAL " : "", name));
+      }
+      return CommandTag{"SET"};
+    default:
+      break;
+  }
+  ASSIGN_OR_RETURN(const std::string value, statement.kind() == pg_query::VAR_SET_CURRENT
+                                                ? session.settings.Get(name)
+                                                : FormatArguments(statement));
+  RETURN_IF_ERROR(ChangeSetting(session, name, value, statement.is_local()));
+  return CommandTag{"SET"};
+}
+
+std::vector<sql::ResultColumn> DescribeShow(const pg_query::VariableShowStmt& statement) {
+  constexpr types::Type kText = types::oid::kText;
+  if (statement.name() == "all") {
+    return {{"name", kText}, {"setting", kText}, {"description", kText}};
+  }
+  const SettingDefinition* definition = FindSettingDefinition(statement.name());
+  return {{definition != nullptr ? std::string(definition->name) : statement.name(), kText}};
+}
+
+Result<CommandTag> ExecuteShow(SessionState& session, const pg_query::VariableShowStmt& statement,
+                               ResultWriter& writer) {
+  const std::vector<sql::ResultColumn> columns = DescribeShow(statement);
+  RowBatch batch{.column_count = columns.size()};
+  if (statement.name() == "all") {
+    for (const SettingDefinition& definition : GetSettingDefinitions()) {
+      const std::string value = *session.settings.Get(definition.name);
+      const types::ValueView row[] = {types::ValueView::Text(definition.name),
+                                      types::ValueView::Text(value), types::ValueView::Null()};
+      types::AppendRow(row, &batch.rows);
+      ++batch.row_count;
+    }
+  } else {
+    ASSIGN_OR_RETURN(const std::string value, session.settings.Get(statement.name()));
+    types::AppendValue(types::ValueView::Text(value), &batch.rows);
+    batch.row_count = 1;
+  }
+  RETURN_IF_ERROR(writer.Start(columns));
+  RETURN_IF_ERROR(writer.AppendRows(batch.view()));
+  return CommandTag{"SHOW"};
+}
+
+}  // namespace kintsugi::coordinator

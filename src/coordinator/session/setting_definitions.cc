@@ -1,0 +1,259 @@
+#include "coordinator/session/setting_definitions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <vector>
+
+#include "coordinator/system/version.h"
+#include "pgwire/encoding.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using Definition = SettingDefinition;
+
+struct TimeUnit {
+  std::string_view name;
+  double milliseconds;
+};
+constexpr TimeUnit kTimeUnits[] = {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000},
+                                   {"s", 1000},       {"ms", 1},        {"us", 0.001}};
+
+std::string ConvertToLowerCase(std::string_view text) {
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+std::vector<std::string> SplitList(std::string_view list) {
+  return absl::StrSplit(ConvertToLowerCase(list), absl::ByAnyChar(", \""), absl::SkipEmpty());
+}
+
+Status MakeInvalidValueError(std::string_view name, std::string_view value) {
+  return MakeError(sqlstate::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"",
+                   name, value);
+}
+
+Status MakeUnsupportedValueError(const Definition& definition, std::string_view value) {
+  return MakeError(sqlstate::kFeatureNotSupported, "{} = '{}' is not supported", definition.name,
+                   value);
+}
+
+Result<std::string> NormalizeChoice(const Definition& definition, std::string_view value,
+                                    std::initializer_list<std::string_view> choices) {
+  std::string choice = ConvertToLowerCase(value);
+  if (std::find(choices.begin(), choices.end(), choice) != choices.end()) return choice;
+  return MakeInvalidValueError(definition.name, value);
+}
+
+Result<std::string> NormalizeText(const Definition&, std::string_view value) {
+  return std::string(value);
+}
+
+Result<std::string> NormalizeApplicationName(const Definition&, std::string_view value) {
+  constexpr size_t kMaxNameBytes = 63;
+  std::string name(value.substr(0, kMaxNameBytes));
+  std::replace_if(
+      name.begin(), name.end(), [](char byte) { return !absl::ascii_isprint(byte); }, '?');
+  return name;
+}
+
+Result<std::string> NormalizeBoolean(const Definition& definition, std::string_view value) {
+  ASSIGN_OR_RETURN(const bool is_on, ParseBooleanSetting(definition.name, value));
+  return std::string(is_on ? "on" : "off");
+}
+
+// Accepts the default alone.
+Result<std::string> NormalizeFixed(const Definition& definition, std::string_view value) {
+  const Result<std::string> boolean = NormalizeBoolean(definition, value);
+  if (ConvertToLowerCase(value) == ConvertToLowerCase(definition.default_value) ||
+      (boolean.ok() && *boolean == definition.default_value)) {
+    return std::string(definition.default_value);
+  }
+  return MakeUnsupportedValueError(definition, value);
+}
+
+Result<std::string> NormalizeDuration(const Definition& definition, std::string_view value) {
+  ASSIGN_OR_RETURN(const int64_t duration_ms, ParseDurationMs(definition.name, value));
+  if (duration_ms == 0) return std::string("0");
+  const TimeUnit* unit = kTimeUnits;
+  while (duration_ms % static_cast<int64_t>(unit->milliseconds) != 0) ++unit;
+  return fmt::format("{}{}", duration_ms / static_cast<int64_t>(unit->milliseconds), unit->name);
+}
+
+Result<std::string> NormalizeFloatDigits(const Definition& definition, std::string_view value) {
+  int digits = 0;
+  if (!absl::SimpleAtoi(std::string(value), &digits) || digits < -15 || digits > 3) {
+    return MakeInvalidValueError(definition.name, value);
+  }
+  return std::to_string(digits);
+}
+
+Result<std::string> NormalizeTimeZone(const Definition&, std::string_view value) {
+  std::string name;
+  RETURN_IF_ERROR(types::FindTimeZone(value, &name).status());
+  return name;
+}
+
+Result<std::string> NormalizeDateStyle(const Definition& definition, std::string_view value) {
+  for (const std::string& word : SplitList(value)) {
+    if (word == "iso" || word == "mdy" || word == "us" || word == "default") continue;
+    RETURN_IF_ERROR(NormalizeChoice(definition, word,
+                                    {"sql", "postgres", "german", "dmy", "ymd", "euro", "european"})
+                        .status());
+    return MakeUnsupportedValueError(definition, value);
+  }
+  return std::string(definition.default_value);
+}
+
+Result<std::string> NormalizeClientEncoding(const Definition& definition, std::string_view value) {
+  ASSIGN_OR_RETURN(const auto encoding, pgwire::FileEncoding::Find(value));
+  if (encoding != nullptr) return MakeUnsupportedValueError(definition, value);
+  return std::string(pgwire::NormalizeEncodingName(value) == "sqlascii" ? "SQL_ASCII" : "UTF8");
+}
+
+// Names resolve in pg_catalog and then in public, so only equivalent paths are accepted.
+Result<std::string> NormalizeSearchPath(const Definition& definition, std::string_view value) {
+  const std::vector<std::string> schemas = SplitList(value);
+  const auto contains = [&](std::string_view name) {
+    return std::find(schemas.begin(), schemas.end(), name) != schemas.end();
+  };
+  if (!contains("public") || contains("kintsugi") || contains("information_schema")) {
+    return MakeUnsupportedValueError(definition, value);
+  }
+  return std::string(value);
+}
+
+Result<std::string> NormalizeIsolation(const Definition& definition, std::string_view value) {
+  ASSIGN_OR_RETURN(std::string level, NormalizeChoice(definition, value,
+                                                      {"read uncommitted", "read committed",
+                                                       "repeatable read", "serializable"}));
+  if (level.starts_with("read ")) return level;
+  return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),
+               .message = fmt::format("isolation level {} is not supported",
+                                      absl::AsciiStrToUpper(level)),
+               .hint = "Use READ COMMITTED, with SELECT ... FOR UPDATE where rows must not change."};
+}
+
+Result<std::string> NormalizeMessageLevel(const Definition& definition, std::string_view value) {
+  return NormalizeChoice(definition, value,
+                         {"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info",
+                          "notice", "warning", "error"});
+}
+
+// Every commit is durable on all active placements, which satisfies each of these levels.
+Result<std::string> NormalizeSynchronousCommit(const Definition& definition,
+                                               std::string_view value) {
+  Result<std::string> boolean = NormalizeBoolean(definition, value);
+  if (boolean.ok()) return boolean;
+  return NormalizeChoice(definition, value, {"local", "remote_write", "remote_apply"});
+}
+
+// The enable_*, jit and *work_mem parameters tune PostgreSQL's planner, and cannot change a result.
+constexpr Definition kDefinitions[] = {
+    {"application_name", "", NormalizeApplicationName, true},
+    {"array_nulls", "on", NormalizeFixed},
+    {"bytea_output", "hex", NormalizeFixed},
+    {"check_function_bodies", "on", NormalizeBoolean},
+    {"client_encoding", "UTF8", NormalizeClientEncoding, true},
+    {"client_min_messages", "notice", NormalizeMessageLevel},
+    {"DateStyle", "ISO, MDY", NormalizeDateStyle, true},
+    {"default_table_access_method", "heap", NormalizeFixed},
+    {"default_tablespace", "", NormalizeFixed},
+    {"default_transaction_deferrable", "off", NormalizeBoolean},
+    {"default_transaction_isolation", "read committed", NormalizeIsolation},
+    {"default_transaction_read_only", "off", NormalizeBoolean, true},
+    {"enable_bitmapscan", "on", NormalizeBoolean},
+    {"enable_hashjoin", "on", NormalizeBoolean},
+    {"enable_indexscan", "on", NormalizeBoolean},
+    {"enable_mergejoin", "on", NormalizeBoolean},
+    {"enable_nestloop", "on", NormalizeBoolean},
+    {"enable_seqscan", "on", NormalizeBoolean},
+    {"escape_string_warning", "on", NormalizeBoolean},
+    {"extra_float_digits", "1", NormalizeFloatDigits},
+    {"idle_in_transaction_session_timeout", "0", NormalizeDuration},
+    {"idle_session_timeout", "0", NormalizeDuration},
+    {"in_hot_standby", "off", nullptr, true},
+    {"integer_datetimes", "on", nullptr, true},
+    {"IntervalStyle", "postgres", NormalizeFixed, true},
+    {"is_superuser", "off", nullptr, true},
+    {"jit", "off", NormalizeBoolean},
+    {"lc_collate", "C.UTF-8", nullptr},
+    {"lc_ctype", "C.UTF-8", nullptr},
+    {"lc_messages", "C", NormalizeText},
+    {"lock_timeout", "0", NormalizeDuration},
+    {"maintenance_work_mem", "64MB", NormalizeText},
+    {"max_connections", "0", nullptr},
+    {"max_identifier_length", "63", nullptr},
+    {"max_index_keys", "32", nullptr},
+    {"max_prepared_transactions", "0", nullptr},
+    {"password_encryption", "scram-sha-256", NormalizeFixed},
+    {"role", "none", NormalizeText},
+    {"row_security", "on", NormalizeBoolean},
+    {"search_path", "\"$user\", public", NormalizeSearchPath},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", kServerVersion, nullptr, true},
+    {"server_version_num", kServerVersionNumber, nullptr},
+    {"session_authorization", "", NormalizeText, true},
+    {"session_replication_role", "origin", NormalizeFixed},
+    {"standard_conforming_strings", "on", NormalizeFixed, true},
+    {"statement_timeout", "0", NormalizeDuration},
+    {"synchronous_commit", "on", NormalizeSynchronousCommit},
+    {"TimeZone", "UTC", NormalizeTimeZone, true},
+    {"transaction_deferrable", "off", NormalizeBoolean},
+    {"transaction_isolation", "read committed", NormalizeIsolation},
+    {"transaction_read_only", "off", NormalizeBoolean},
+    {"transform_null_equals", "off", NormalizeFixed},
+    {"work_mem", "4MB", NormalizeText},
+    {"xmloption", "content", NormalizeFixed},
+};
+
+}  // namespace
+
+std::span<const SettingDefinition> GetSettingDefinitions() { return kDefinitions; }
+
+const SettingDefinition* FindSettingDefinition(std::string_view name) {
+  for (const Definition& definition : kDefinitions) {
+    if (absl::EqualsIgnoreCase({name.data(), name.size()},
+                               {definition.name.data(), definition.name.size()})) {
+      return &definition;
+    }
+  }
+  return nullptr;
+}
+
+Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value) {
+  const std::string word = ConvertToLowerCase(value);
+  const auto is_prefix_of = [&](std::string_view full) {
+    return !word.empty() && full.starts_with(word);
+  };
+  if (word == "on" || word == "1" || is_prefix_of("true") || is_prefix_of("yes")) return true;
+  if (word == "off" || word == "0" || is_prefix_of("false") || is_prefix_of("no")) return false;
+  return MakeError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
+                   name);
+}
+
+Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value) {
+  const size_t unit_offset = std::min(value.find_first_of("dhmsu"), value.size());
+  std::string unit_name(value.substr(unit_offset));
+  absl::StripAsciiWhitespace(&unit_name);
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(value.substr(0, unit_offset)), &number)) {
+    return MakeInvalidValueError(name, value);
+  }
+  for (const TimeUnit& unit : kTimeUnits) {
+    if (unit.name != (unit_name.empty() ? "ms" : unit_name)) continue;
+    const double duration_ms = std::rint(number * unit.milliseconds);
+    if (duration_ms >= 0 && duration_ms <= std::numeric_limits<int32_t>::max()) {
+      return static_cast<int64_t>(duration_ms);
+    }
+  }
+  return MakeInvalidValueError(name, value);
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace kintsugi::coordinator {
+
+// One of PostgreSQL's run-time parameters.
+struct SettingDefinition {
+  std::string_view name;
+  std::string_view default_value;
+  // Validates a value and returns it as SHOW prints it. Null for a read-only parameter. A value
+  // whose behaviour Kintsugi does not implement fails with 0A000.
+  Result<std::string> (*normalize)(const SettingDefinition& definition, std::string_view value);
+  bool is_reported = false;  // Sent in ParameterStatus.
+};
+
+// Sorted by name, ignoring case.
+std::span<const SettingDefinition> GetSettingDefinitions();
+// Ignores case. Returns null for an unknown name.
+const SettingDefinition* FindSettingDefinition(std::string_view name);
+
+// These fail with 22023 and a message that contains `name`.
+Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value);
+Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,190 @@
+#include "coordinator/session/settings.h"
+
+#include <absl/strings/ascii.h>
+
+#include "coordinator/session/setting_definitions.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxValueCount = 1000;
+constexpr size_t kMaxValueBytes = size_t{64} << 10;
+// A key that no client can name, since it is neither defined nor qualified.
+constexpr std::string_view kRoleIdKey = "role id";
+constexpr std::string_view kCharacteristicPrefix = "transaction_";
+
+Result<std::string> GetKey(std::string_view name, const SettingDefinition* definition) {
+  if (definition != nullptr) return std::string(definition->name);
+  if (name.find('.') != std::string_view::npos) return absl::AsciiStrToLower(std::string(name));
+  return MakeError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+}
+
+}  // namespace
+
+struct Settings::State {
+  Values session_values;
+  Values transaction_values;
+  EffectiveSettings effective;
+};
+
+Settings::Settings(const catalog::Role& role, int64_t max_connections)
+    : session_role_id_(role.id()),
+      defaults_{{"is_superuser", role.is_superuser() ? "on" : "off"},
+                {"max_connections", std::to_string(max_connections)},
+                {"session_authorization", role.name()},
+                {std::string(kRoleIdKey), std::to_string(role.id())}},
+      committed_(std::make_shared<State>()) {
+  Publish({});
+  committed_ = current_;
+}
+
+std::optional<std::string_view> Settings::Find(const State& state, std::string_view name) const {
+  for (const Values* values : {&state.transaction_values, &state.session_values, &defaults_}) {
+    if (const auto entry = values->find(name); entry != values->end()) return entry->second;
+  }
+  const SettingDefinition* definition = FindSettingDefinition(name);
+  if (definition == nullptr) return std::nullopt;
+  if (name.starts_with(kCharacteristicPrefix)) {
+    return Find(*committed_, fmt::format("default_{}", name));
+  }
+  return definition->default_value;
+}
+
+Result<std::string> Settings::Get(std::string_view name) const {
+  ASSIGN_OR_RETURN(const std::string key, GetKey(name, FindSettingDefinition(name)));
+  if (const auto value = Find(*current_, key)) return std::string(*value);
+  return MakeError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+}
+
+Status Settings::Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
+                     const catalog::Catalog& catalog) {
+  const SettingDefinition* definition = FindSettingDefinition(name);
+  ASSIGN_OR_RETURN(const std::string key, GetKey(name, definition));
+  std::string text(value ? *value : Find(State(), key).value_or(""));
+  if (text.size() + key.size() > kMaxValueBytes) {
+    return MakeError(sqlstate::kProgramLimitExceeded, "parameter exceeds the limit of {} bytes",
+                     kMaxValueBytes);
+  }
+  if (definition == nullptr) {
+    // PostgreSQL keeps a custom parameter defined, as an empty string, after a rollback or reset.
+    if (defaults_.size() < kMaxValueCount) defaults_.try_emplace(key);
+  } else if (definition->normalize == nullptr) {
+    return MakeError(sqlstate::kCannotChangeParameter, "parameter \"{}\" cannot be changed", key);
+  } else {
+    ASSIGN_OR_RETURN(text, definition->normalize(*definition, text));
+  }
+  Values changes = {{key, text}};
+  if (key == "session_authorization") {
+    if (text != defaults_.at(key)) {
+      return MakeError(sqlstate::kFeatureNotSupported,
+                       "SET SESSION AUTHORIZATION to another role is not supported");
+    }
+    RETURN_IF_ERROR(SetRole("none", catalog, changes));
+  } else if (key == "role") {
+    RETURN_IF_ERROR(SetRole(text, catalog, changes));
+  }
+  const bool is_characteristic = definition != nullptr && key.starts_with(kCharacteristicPrefix);
+  return Apply(changes, is_characteristic ? Scope::kTransaction : scope);
+}
+
+Status Settings::SetRole(std::string_view role_name, const catalog::Catalog& catalog,
+                         Values& changes) const {
+  const catalog::Role* role =
+      role_name == "none" ? catalog.FindRole(session_role_id_) : catalog.FindRole(role_name);
+  if (role == nullptr) {
+    return MakeError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", role_name);
+  }
+  if (!catalog.HasPrivilegesOfRole(session_role_id_, role->id())) {
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied to set role \"{}\"",
+                     role_name);
+  }
+  changes["role"] = role_name;
+  changes["is_superuser"] = role->is_superuser() ? "on" : "off";
+  changes[std::string(kRoleIdKey)] = std::to_string(role->id());
+  return {};
+}
+
+Status Settings::Apply(const Values& changes, Scope scope) {
+  State state = *current_;
+  for (const auto& [key, value] : changes) {
+    state.transaction_values.erase(key);
+    (scope == Scope::kSession ? state.session_values : state.transaction_values)[key] = value;
+  }
+  if (state.session_values.size() + state.transaction_values.size() > kMaxValueCount) {
+    return MakeError(sqlstate::kProgramLimitExceeded, "a session can set at most {} parameters",
+                     kMaxValueCount);
+  }
+  Publish(std::move(state));
+  return {};
+}
+
+void Settings::ResetAll() {
+  State state = *current_;
+  const auto is_reset = [](const Values::value_type& entry) {
+    const std::string& key = entry.first;
+    return key != "role" && key != "is_superuser" && key != kRoleIdKey &&
+           !key.starts_with(kCharacteristicPrefix);
+  };
+  std::erase_if(state.session_values, is_reset);
+  std::erase_if(state.transaction_values, is_reset);
+  Publish(std::move(state));
+}
+
+void Settings::AdoptAsDefaults() {
+  for (const auto& [key, value] : current_->session_values) defaults_[key] = value;
+  Publish({});
+  committed_ = current_;
+}
+
+void Settings::Commit() {
+  if (current_ == committed_) return;
+  State state{.session_values = current_->session_values};
+  committed_ = current_;
+  Publish(std::move(state));
+  committed_ = current_;
+}
+
+void Settings::RollBackTo(const Savepoint& savepoint) {
+  if (current_ == savepoint) return;
+  current_ = savepoint;
+  effective_ = &current_->effective;
+  ++version_;
+}
+
+// Every stored value has been normalized, so none of these conversions fails.
+void Settings::Publish(State state) {
+  const auto get_text = [&](std::string_view name) { return std::string(*Find(state, name)); };
+  const auto get_duration = [&](std::string_view name) {
+    return *ParseDurationMs(name, get_text(name));
+  };
+  const std::string level = get_text("client_min_messages");
+  state.effective = {
+      .time_zone_name = get_text("TimeZone"),
+      .time_zone = *types::FindTimeZone(get_text("TimeZone")),
+      .extra_float_digits = std::stoi(get_text("extra_float_digits")),
+      .statement_timeout_ms = get_duration("statement_timeout"),
+      .lock_timeout_ms = get_duration("lock_timeout"),
+      .idle_in_transaction_timeout_ms = get_duration("idle_in_transaction_session_timeout"),
+      .idle_session_timeout_ms = get_duration("idle_session_timeout"),
+      .is_read_only = get_text("transaction_read_only") == "on",
+      .min_severity = level == "error"     ? pgwire::Severity::kError
+                      : level == "warning" ? pgwire::Severity::kWarning
+                                           : pgwire::Severity::kNotice,
+      .role_id = static_cast<catalog::RoleId>(std::stoul(get_text(kRoleIdKey))),
+  };
+  RollBackTo(std::make_shared<const State>(std::move(state)));
+}
+
+void Settings::AppendChanges(std::string& output) {
+  if (reported_ == current_) return;
+  for (const SettingDefinition& definition : GetSettingDefinitions()) {
+    if (!definition.is_reported) continue;
+    const std::string_view value = *Find(*current_, definition.name);
+    if (reported_ == nullptr || value != Find(*reported_, definition.name)) {
+      pgwire::AppendParameterStatus(definition.name, value, output);
+    }
+  }
+  reported_ = current_;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,69 @@
+#include "coordinator/session/sql_server.h"
+
+#include "coordinator/session/server_state.h"
+#include "coordinator/session/session_group.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Sockets beyond max_connections, for cancel requests and for clients that are being refused.
+constexpr int64_t kSpareSocketCount = 256;
+
+}  // namespace
+
+SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts)
+    : config_(config), state_(std::make_unique<ServerState>()) {
+  for (LoopContext* context : contexts) {
+    groups_.push_back(std::make_unique<SessionGroup>(*context, *state_, groups_.size()));
+    state_->groups.push_back(groups_.back().get());
+  }
+}
+
+SqlServer::~SqlServer() = default;
+
+Status SqlServer::Start() {
+  if (!config_.tls_certificate_file.empty()) {
+    // Clients prove their identity with passwords, so no certificate is requested from them.
+    ASSIGN_OR_RETURN(state_->tls_context,
+                     TlsContext::Load(config_.tls_certificate_file, config_.tls_key_file, ""));
+  }
+  ASSIGN_OR_RETURN(listener_, groups_.front()->loop().Listen(
+                                  config_.sql_listen_address,
+                                  [this](std::unique_ptr<Connection> connection) {
+                                    Accept(std::move(connection));
+                                  }));
+  return {};
+}
+
+void SqlServer::Accept(std::unique_ptr<Connection> connection) {
+  if (state_->socket_count >= config_.max_connections + kSpareSocketCount) {
+    const Status error =
+        MakeError(sqlstate::kTooManyConnections, "sorry, too many clients already");
+    pgwire::AppendDiagnostic(pgwire::Severity::kFatal, error.error(),
+                             connection->GetOutputBuffer());
+    return;
+  }
+  ++state_->socket_count;
+  SessionGroup* group = groups_[next_group_index_++ % groups_.size()].get();
+  EventLoop& listening_loop = groups_.front()->loop();
+  if (&group->loop() == &listening_loop) return group->AddClient(std::move(connection));
+  listening_loop.TransferConnection(
+      std::move(connection), group->loop(),
+      [group](std::unique_ptr<Connection> moved) { group->AddClient(std::move(moved)); });
+}
+
+void SqlServer::Shutdown(Callback done) {
+  listener_ = nullptr;
+  on_shutdown_ = std::move(done);
+  running_group_count_ = groups_.size();
+  const auto report_stopped = [this] {
+    groups_.front()->loop().Post([this] {
+      if (--running_group_count_ == 0) std::exchange(on_shutdown_, nullptr)();
+    });
+  };
+  for (SessionGroup* group : state_->groups) {
+    group->loop().Post([group, report_stopped] { group->Shutdown(report_stopped); });
+  }
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,213 @@
+#include "coordinator/session/statement_runner.h"
+
+#include <algorithm>
+
+#include "coordinator/session/copy_commands.h"
+#include "coordinator/session/cursor_commands.h"
+#include "coordinator/session/prepare_commands.h"
+#include "coordinator/session/setting_commands.h"
+#include "coordinator/session/transaction_commands.h"
+#include "sql/ddl/statement.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using Kind = CompiledStatement::Kind;
+
+Task<Result<CommandTag>> RunPlan(SessionState& session, const CompiledStatement& statement,
+                                 std::span<const types::Value> parameters, ResultWriter& writer) {
+  const sql::Plan& plan = statement.plan();
+  CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
+  if (plan.returns_rows) {
+    const bool has_no_effect = statement.write_name.empty() && !statement.calls_routine;
+    CO_RETURN_IF_ERROR(writer.Start(plan.result_columns, has_no_effect));
+  }
+  const Result<uint64_t> row_count =
+      co_await session.executor.Execute(plan, statement.catalog_version, parameters, writer);
+  if (!row_count.ok() && !row_count.status().HasCode(kRowLimitReached)) {
+    co_return row_count.status();
+  }
+  writer.Finish();
+  co_return MakePlanTag(plan.command, row_count.ok() ? *row_count : writer.row_count());
+}
+
+Task<Result<CommandTag>> RunDdl(SessionState& session, const sql::ParsedStatement& statement) {
+  if (!statement.node->has_vacuum_stmt()) {
+    CO_RETURN_IF_ERROR(session.CheckWritable(sql::GetDdlCommandTag(*statement.node)));
+  }
+  session.transaction.MarkQueryRun();
+  CO_ASSIGN_OR_RETURN(DdlResult result,
+                      co_await session.executor.ExecuteDdl(statement, session.role_id(),
+                                                           session.settings.session_role_id()));
+  for (const Error& notice : result.notices) {
+    const bool is_warning = !notice.sqlstate.empty() && notice.sqlstate.starts_with("01");
+    session.SendNotice(is_warning ? pgwire::Severity::kWarning : pgwire::Severity::kNotice, notice);
+  }
+  co_return CommandTag{std::move(result.command_tag)};
+}
+
+Result<CommandTag> ExecuteDiscard(SessionState& session, const pg_query::DiscardStmt& statement) {
+  switch (statement.target()) {
+    case pg_query::DISCARD_SEQUENCES:
+      session.executor.DiscardSequenceValues();
+      return CommandTag{"DISCARD SEQUENCES"};
+    case pg_query::DISCARD_PLANS:  // A plan depends on the catalog alone, so none can be stale.
+      return CommandTag{"DISCARD PLANS"};
+    case pg_query::DISCARD_TEMP:  // There are no temporary tables.
+      return CommandTag{"DISCARD TEMP"};
+    default:
+      break;
+  }
+  if (session.transaction.is_in_block()) {
+    return MakeError(sqlstate::kActiveSqlTransaction,
+                     "DISCARD ALL cannot run inside a transaction block");
+  }
+  RETURN_IF_ERROR(ChangeSetting(session, "role", std::nullopt, /*is_local=*/false));
+  session.settings.ResetAll();
+  session.portals.CloseAll();
+  session.prepared_statements.RemoveNamed();
+  session.executor.DiscardSequenceValues();
+  return CommandTag{"DISCARD ALL"};
+}
+
+Task<Result<CommandTag>> RunUtility(SessionState& session, const CompiledStatement& statement,
+                                    ResultWriter& writer) {
+  if (statement.kind == Kind::kEmpty) co_return CommandTag();
+  const pg_query::Node& node = *statement.parsed.node;
+  switch (node.node_case()) {
+    case pg_query::Node::kTransactionStmt:
+      co_return co_await ExecuteTransactionCommand(session, node.transaction_stmt());
+    case pg_query::Node::kVariableSetStmt:
+      co_return ExecuteSet(session, node.variable_set_stmt());
+    case pg_query::Node::kVariableShowStmt:
+      co_return ExecuteShow(session, node.variable_show_stmt(), writer);
+    case pg_query::Node::kDiscardStmt:
+      co_return ExecuteDiscard(session, node.discard_stmt());
+    case pg_query::Node::kPrepareStmt:
+      co_return ExecutePrepare(session, statement.parsed);
+    case pg_query::Node::kExecuteStmt:
+      co_return co_await ExecutePrepared(session, statement.parsed, writer);
+    case pg_query::Node::kDeallocateStmt:
+      co_return ExecuteDeallocate(session, node.deallocate_stmt());
+    case pg_query::Node::kFetchStmt:
+      co_return co_await ExecuteFetch(session, node.fetch_stmt(), writer);
+    case pg_query::Node::kClosePortalStmt:
+      co_return ExecuteCloseCursor(session, node.close_portal_stmt());
+    case pg_query::Node::kCopyStmt:
+      co_return co_await ExecuteCopy(session, statement.parsed);
+    case pg_query::Node::kUnlistenStmt:  // LISTEN is refused, so there is never a subscription.
+      co_return CommandTag{"UNLISTEN"};
+    default:
+      break;
+  }
+  if (sql::IsDdlStatement(node)) co_return co_await RunDdl(session, statement.parsed);
+  co_return sql::MakeUnsupportedError(sql::DescribeNode(node));
+}
+
+bool HaveSameResult(const sql::Plan& left, const sql::Plan& right) {
+  return left.returns_rows == right.returns_rows &&
+         std::equal(left.result_columns.begin(), left.result_columns.end(),
+                    right.result_columns.begin(), right.result_columns.end(),
+                    [](const sql::ResultColumn& first, const sql::ResultColumn& second) {
+                      return first.name == second.name && first.type == second.type;
+                    });
+}
+
+Status AppendDescription(SessionState& session, std::span<const sql::ResultColumn> columns,
+                         pgwire::FormatCodes formats) {
+  RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
+  RETURN_IF_ERROR(CheckResultFormats(formats, columns.size()));
+  DescribeColumns(columns, formats, session.stream.output());
+  return {};
+}
+
+}  // namespace
+
+CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
+  switch (command) {
+    case sql::Command::kInsert:
+      return {"INSERT 0 ", row_count};
+    case sql::Command::kUpdate:
+      return {"UPDATE ", row_count};
+    case sql::Command::kDelete:
+      return {"DELETE ", row_count};
+    case sql::Command::kExplain:
+      return {"EXPLAIN"};
+    case sql::Command::kSelect:
+      break;
+  }
+  return {"SELECT ", row_count};
+}
+
+Task<Result<CommandTag>> RunStatement(SessionState& session, const CompiledStatement& statement,
+                                      std::span<const types::Value> parameters,
+                                      ResultWriter& writer) {
+  if (statement.kind == Kind::kPlan) return RunPlan(session, statement, parameters, writer);
+  if (statement.kind == Kind::kCursor) return ExecuteDeclareCursor(session, statement, parameters);
+  return RunUtility(session, statement, writer);
+}
+
+Status AuthorizePlan(SessionState& session, const CompiledStatement& statement) {
+  if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
+  session.transaction.MarkQueryRun();
+  return CheckPrivileges(statement, *session.catalog, session.role_id());
+}
+
+Status Revalidate(SessionState& session, PreparedStatement& statement) {
+  const CompiledStatement& stale = *statement.compiled;
+  if (stale.IsCurrent(*session.catalog)) return {};
+  std::vector<types::Oid> parameter_types;
+  for (const types::Type type : stale.plan().parameter_types) parameter_types.push_back(type.oid);
+  ASSIGN_OR_RETURN(CompiledStatementPtr fresh,
+                   CompileForSession(session, stale.parsed, stale.is_whole_query, parameter_types));
+  if (stale.kind == Kind::kPlan && !HaveSameResult(stale.plan(), fresh->plan())) {
+    return MakeError(sqlstate::kFeatureNotSupported, "{}", kResultTypeChangedMessage);
+  }
+  statement.compiled = std::move(fresh);
+  return {};
+}
+
+Result<CompiledStatementPtr> CompileForSession(SessionState& session,
+                                               const sql::ParsedStatement& parsed,
+                                               bool is_whole_query,
+                                               std::span<const types::Oid> parameter_types) {
+  if (parsed.node != nullptr && !parsed.node->has_transaction_stmt()) {
+    RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
+  }
+  return session.plan_cache.Compile(parsed, is_whole_query, parameter_types, *session.catalog);
+}
+
+Status CheckNoParameters(const CompiledStatement& statement) {
+  const size_t count = statement.plan().parameter_types.size();
+  if (count == 0) return {};
+  return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}", count);
+}
+
+Status DescribeResult(SessionState& session, const CompiledStatement& statement,
+                      pgwire::FormatCodes formats) {
+  if (statement.kind == Kind::kPlan && statement.plan().returns_rows) {
+    return AppendDescription(session, statement.plan().result_columns, formats);
+  }
+  if (statement.kind == Kind::kUtility) {
+    const pg_query::Node& node = *statement.parsed.node;
+    if (node.has_variable_show_stmt()) {
+      return AppendDescription(session, DescribeShow(node.variable_show_stmt()), formats);
+    }
+    if (node.has_execute_stmt()) {
+      const auto prepared = session.prepared_statements.Find(node.execute_stmt().name());
+      if (prepared.ok() && (*prepared)->compiled->kind == Kind::kPlan) {
+        return DescribeResult(session, *(*prepared)->compiled, formats);
+      }
+    }
+    if (node.has_fetch_stmt() && !node.fetch_stmt().ismove()) {
+      const auto cursor = session.portals.Find(node.fetch_stmt().portalname(), "cursor");
+      if (cursor.ok() && (*cursor)->pending_rows != nullptr) {
+        return AppendDescription(session, (*cursor)->pending_rows->columns, formats);
+      }
+    }
+  }
+  pgwire::AppendSignal(pgwire::Signal::kNoData, session.stream.output());
+  return {};
+}
+
+}  // namespace kintsugi::coordinator

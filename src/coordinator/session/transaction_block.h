@@ -1,0 +1,72 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "coordinator/execution/executor.h"
+#include "coordinator/session/portal.h"
+#include "coordinator/session/settings.h"
+#include "pgwire/server_messages.h"
+
+namespace kintsugi::coordinator {
+
+// PostgreSQL's transaction state machine. It keeps the executor, the settings and the portals in
+// step with each other.
+class TransactionBlock {
+ public:
+  enum class State {
+    kNone,      // Each statement commits by itself.
+    kImplicit,  // Several statements of one Query message, or before one Sync.
+    kExplicit,
+    kFailed,
+  };
+
+  TransactionBlock(Executor& executor, Settings& settings, PortalTable& portals)
+      : executor_(executor), settings_(settings), portals_(portals) {}
+
+  State state() const { return state_; }
+  bool is_in_block() const { return state_ == State::kExplicit || state_ == State::kFailed; }
+  size_t savepoint_count() const { return savepoints_.size(); }
+  pgwire::TransactionStatus GetStatus() const;
+
+  // Whether a plan has run in this transaction, after which its characteristics are fixed.
+  bool has_run_query() const { return has_run_query_; }
+  void MarkQueryRun() { has_run_query_ = true; }
+
+  // No effect inside a transaction.
+  void BeginImplicit();
+  // An implicit transaction becomes explicit.
+  void BeginExplicit();
+  // Requires that the state is not kFailed. Ends the transaction whatever the result.
+  Task<Status> Commit();
+  void Rollback();
+  // Requires the state kNone. Commits the effects on settings and portals.
+  void EndAutocommit() { End(/*is_committed=*/true); }
+  // Applies the effect of an error.
+  void Fail();
+
+  // These require is_in_block(), and fail with 3B001 for an unknown name.
+  Status CreateSavepoint(std::string name);
+  Status ReleaseSavepoint(std::string_view name);
+  Task<Status> RollBackToSavepoint(std::string name);
+
+ private:
+  struct Savepoint {
+    std::string name;
+    Settings::Savepoint settings;
+  };
+
+  Result<size_t> FindSavepoint(std::string_view name) const;
+  void End(bool is_committed);
+
+  Executor& executor_;
+  Settings& settings_;
+  PortalTable& portals_;
+  State state_ = State::kNone;
+  bool has_run_query_ = false;
+  std::vector<Savepoint> savepoints_;  // Parallel to the executor's stack.
+};
+
+}  // namespace kintsugi::coordinator

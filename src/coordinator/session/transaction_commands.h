@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/session/session_state.h"
+#include "sql/parser.h"
+
+namespace kintsugi::coordinator {
+
+// BEGIN, COMMIT, ROLLBACK and the savepoint commands.
+Task<Result<CommandTag>> ExecuteTransactionCommand(SessionState& session,
+                                                   const pg_query::TransactionStmt& statement);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "coordinator/admin/functions.h"
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/system/system_context.h"
+#include "sql/system_catalog.h"
+#include "types/value.h"
+
+// The relations of pg_catalog, information_schema and kintsugi, and the functions that need the
+// catalog or the session.
+namespace kintsugi::coordinator {
+
+// The routine ids of the functions that the session implements.
+enum class SessionRoutine : uint32_t {
+  kDistributeTable = 1,  // create_distributed_table and create_reference_table
+  kSetConfig,
+  kSetSequenceValue,
+  kGetSequenceValue,  // currval and lastval
+  kSleep,
+  kFirstAdminFunction,
+};
+
+// Immutable and thread-safe.
+const sql::SystemCatalog& GetSystemCatalog();
+
+// Returns null for a SessionRoutine.
+const AdminFunction* FindAdminRoutine(uint32_t routine_id);
+
+// Returns the current rows of a relation of GetSystemCatalog().
+Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext context,
+                                      LoopContext& loop_context);
+
+// Implements types::HostFunctions. It only reads `context`, so it may run on any thread.
+Result<types::Value> CallHostFunction(std::string_view name,
+                                      std::span<const types::ValueView> arguments,
+                                      const SystemContext& context);
+
+}  // namespace kintsugi::coordinator

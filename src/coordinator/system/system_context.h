@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/config.h"
+#include "common/status.h"
+
+namespace kintsugi::coordinator {
+
+// A session's run-time parameters.
+class SettingSource {
+ public:
+  virtual Result<std::string> GetSetting(std::string_view name) const = 0;
+  virtual std::vector<std::string_view> ListSettingNames() const = 0;
+
+ protected:
+  ~SettingSource() = default;
+};
+
+// What system relations and catalog functions read. It is constant during a statement.
+struct SystemContext {
+  const catalog::Catalog& catalog;
+  const NodeConfig& config;
+  const SettingSource& settings;
+  catalog::RoleId role_id = 0;
+  catalog::RoleId session_role_id = 0;
+  int32_t process_id = 0;
+};
+
+}  // namespace kintsugi::coordinator
