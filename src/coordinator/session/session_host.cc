@@ -52,6 +52,11 @@ Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView
   return CallHostFunction(name, arguments, GetSystemContext());
 }
 
+bool SessionHost::RunsWithoutLease(uint32_t routine_id) const {
+  const AdminFunction* function = FindAdminRoutine(routine_id);
+  return function != nullptr && function->runs_without_lease;
+}
+
 Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
   if (const AdminFunction* function = FindAdminRoutine(routine_id)) {
     AdminCall call{.context = session_.context,

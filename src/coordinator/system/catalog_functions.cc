@@ -1,0 +1,327 @@
+#include "coordinator/system/catalog_functions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "coordinator/system/object_definitions.h"
+#include "coordinator/system/object_names.h"
+#include "coordinator/system/relation.h"
+#include "coordinator/system/version.h"
+#include "types/array.h"
+#include "types/io.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using types::Value;
+using types::ValueView;
+using Arguments = std::span<const ValueView>;
+using Context = const SystemContext&;
+
+Value MakeText(std::string_view text) { return Value::Text(std::string(text)); }
+Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value() : MakeText(text); }
+types::Oid GetOid(ValueView value) { return static_cast<types::Oid>(value.integer()); }
+
+bool GetFlag(Arguments arguments, size_t index) {
+  return index < arguments.size() && arguments[index].integer() != 0;
+}
+
+Result<Value> MakeOid(const Result<types::Oid>& oid) {
+  if (!oid.ok()) return oid.status();
+  return Value::Integer(*oid);
+}
+
+// A reg* value that names no object prints as its number.
+Value FormatOid(ValueView oid, const std::optional<std::string>& name) {
+  if (name) return Value::Text(*name);
+  return Value::Text(oid.integer() == 0 ? "-" : std::to_string(oid.integer()));
+}
+
+Result<Value> GetNull(Arguments, Context) { return Value::Null(); }
+Result<Value> GetFalse(Arguments, Context) { return Value::Boolean(false); }
+
+// Session information.
+
+Result<Value> GetRoleName(Context context, catalog::RoleId id) {
+  if (const catalog::Role* role = context.catalog.FindRole(id)) return MakeText(role->name());
+  return MakeError(sqlstate::kUndefinedObject, "invalid role OID: {}", id);
+}
+
+Result<Value> GetCurrentUser(Arguments, Context context) {
+  return GetRoleName(context, context.role_id);
+}
+
+Result<Value> GetSessionUser(Arguments, Context context) {
+  return GetRoleName(context, context.session_role_id);
+}
+
+Result<Value> GetCurrentDatabase(Arguments, Context context) {
+  return MakeText(context.config.database_name);
+}
+
+Result<Value> GetCurrentSchema(Arguments, Context) { return MakeText(kPublicSchema.name); }
+
+Result<Value> GetCurrentSchemas(Arguments arguments, Context) {
+  const ValueView path[] = {ValueView::Text(kCatalogSchema.name),
+                            ValueView::Text(kPublicSchema.name)};
+  return types::MakeArray(types::oid::kName, Arguments(path).subspan(GetFlag(arguments, 0) ? 0 : 1));
+}
+
+Result<Value> GetCurrentSetting(Arguments arguments, Context context) {
+  const Result<std::string> value = context.settings.GetSetting(arguments[0].bytes());
+  if (value.ok()) return Value::Text(*value);
+  if (GetFlag(arguments, 1)) return Value::Null();
+  return value.status();
+}
+
+Result<Value> GetClientEncoding(Arguments, Context context) {
+  return Value::Text(*context.settings.GetSetting("client_encoding"));
+}
+
+Result<Value> GetEncodingName(Arguments arguments, Context) {
+  constexpr int64_t kUtf8Id = 6;
+  if (arguments[0].integer() == kUtf8Id) return MakeText("UTF8");
+  return MakeError(sqlstate::kFeatureNotSupported, "encoding {} is not supported",
+                   arguments[0].integer());
+}
+
+Result<Value> GetBackendPid(Arguments, Context context) {
+  return Value::Integer(context.process_id);
+}
+
+Result<Value> GetVersion(Arguments, Context) {
+  return Value::Text(fmt::format("PostgreSQL {} on Linux, 64-bit", kServerVersion));
+}
+
+// No function takes an advisory lock, so none is ever held.
+Result<Value> UnlockAdvisoryLocks(Arguments, Context) { return MakeText(""); }
+
+// Definitions.
+
+Result<Value> FormatTypeName(Arguments arguments, Context) {
+  if (arguments[0].is_null()) return Value::Null();
+  const types::Oid type = GetOid(arguments[0]);
+  if (types::FindType(type) == nullptr) return MakeText(type == 0 ? "-" : "???");
+  const auto modifier = static_cast<int32_t>(arguments[1].is_null() ? -1 : arguments[1].integer());
+  return Value::Text(types::FormatType({type, modifier}));
+}
+
+// A pg_node_tree holds the expression's text.
+Result<Value> GetExpression(Arguments arguments, Context) { return Value(arguments[0]); }
+
+Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
+  const catalog::TableIndex entry = context.catalog.FindIndex(GetOid(arguments[0]));
+  if (entry.index == nullptr) return Value::Null();
+  const int64_t number = arguments.size() > 1 ? arguments[1].integer() : 0;
+  if (number == 0) return Value::Text(FormatIndex(*entry.table, *entry.index, GetFlag(arguments, 2)));
+  const int64_t included_number = number - entry.index->keys_size();
+  if (number < 0 || included_number > entry.index->included_column_ids_size()) return MakeText("");
+  if (included_number <= 0) {
+    return Value::Text(FormatIndexKey(*entry.table, entry.index->keys(number - 1)));
+  }
+  const catalog::ColumnId id = entry.index->included_column_ids(included_number - 1);
+  return Value::Text(types::QuoteIdentifier(catalog::FindColumn(*entry.table, id)->name()));
+}
+
+Result<Value> GetConstraintDefinition(Arguments arguments, Context context) {
+  const catalog::TableConstraint entry = context.catalog.FindConstraint(GetOid(arguments[0]));
+  if (entry.constraint == nullptr) return Value::Null();
+  return Value::Text(
+      FormatConstraint(context.catalog, *entry.table, *entry.constraint, GetFlag(arguments, 1)));
+}
+
+Result<Value> GetUserById(Arguments arguments, Context context) {
+  const catalog::Role* role = context.catalog.FindRole(GetOid(arguments[0]));
+  if (role != nullptr) return MakeText(role->name());
+  return Value::Text(fmt::format("unknown (OID={})", arguments[0].integer()));
+}
+
+Result<Value> GetSerialSequence(Arguments arguments, Context context) {
+  ASSIGN_OR_RETURN(const types::Oid id, ResolveRelationName(context.catalog, arguments[0].bytes()));
+  const catalog::Table* table = context.catalog.FindTable(id);
+  if (table == nullptr) return Value::Null();
+  const catalog::Column* column = catalog::FindColumn(*table, arguments[1].bytes());
+  if (column == nullptr) {
+    return MakeError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                     arguments[1].bytes(), table->name());
+  }
+  for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
+    if (sequence.owner_table_id() == id && sequence.owner_column_id() == column->id()) {
+      return Value::Text("public." + types::QuoteIdentifier(sequence.name()));
+    }
+  }
+  return Value::Null();
+}
+
+// Object ids are unique across all kinds, so the catalog's name adds nothing.
+Result<Value> GetObjectDescription(Arguments arguments, Context context) {
+  const types::Oid id = GetOid(arguments[0]);
+  const catalog::Catalog& catalog = context.catalog;
+  if (const auto* table = catalog.FindTable(id)) return MakeTextOrNull(table->comment());
+  if (const auto* index = catalog.FindIndex(id).index) return MakeTextOrNull(index->comment());
+  const catalog::Constraint* constraint = catalog.FindConstraint(id).constraint;
+  return constraint == nullptr ? Value::Null() : MakeTextOrNull(constraint->comment());
+}
+
+Result<Value> GetColumnDescription(Arguments arguments, Context context) {
+  const catalog::Table* table = context.catalog.FindTable(GetOid(arguments[0]));
+  if (table == nullptr) return Value::Null();
+  const catalog::Column* column = catalog::FindColumn(*table, GetOid(arguments[1]));
+  return column == nullptr ? Value::Null() : MakeTextOrNull(column->comment());
+}
+
+Result<Value> IsTableVisible(Arguments arguments, Context context) {
+  const types::Oid id = GetOid(arguments[0]);
+  if (const Relation* relation = FindSystemRelation(id)) {
+    return Value::Boolean(relation->schema.oid == kCatalogSchema.oid);
+  }
+  return FormatRelationName(context.catalog, id) ? Value::Boolean(true) : Value::Null();
+}
+
+Result<Value> IsTypeVisible(Arguments arguments, Context) {
+  return types::FindType(GetOid(arguments[0])) != nullptr ? Value::Boolean(true) : Value::Null();
+}
+
+// Privileges.
+
+Result<uint32_t> ParsePrivilege(std::string name) {
+  absl::StripAsciiWhitespace(&name);
+  catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
+  if (catalog::Privilege_Parse("PRIVILEGE_" + absl::AsciiStrToUpper(name), &privilege) &&
+      privilege != catalog::PRIVILEGE_NONE) {
+    return static_cast<uint32_t>(privilege);
+  }
+  return MakeError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", name);
+}
+
+// The arguments are [role name,] table name or OID, and a list of privileges of which any suffices.
+Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
+  catalog::RoleId role_id = context.role_id;
+  if (arguments.size() == 3) {
+    ASSIGN_OR_RETURN(role_id,
+                     ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
+    arguments = arguments.subspan(1);
+  }
+  types::Oid id = GetOid(arguments[0]);
+  if (arguments[0].storage_class() == types::StorageClass::kText) {
+    ASSIGN_OR_RETURN(id, ResolveRelationName(context.catalog, arguments[0].bytes()));
+  }
+  const catalog::Table* table = context.catalog.FindTable(id);
+  if (table == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
+  bool has_any = false;
+  const std::vector<std::string> names = absl::StrSplit(std::string(arguments[1].bytes()), ',');
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const uint32_t privilege, ParsePrivilege(name));
+    has_any |= table == nullptr ? privilege == catalog::PRIVILEGE_SELECT
+                                : context.catalog.HasPrivileges(role_id, table->access(), privilege);
+  }
+  return Value::Boolean(has_any);
+}
+
+// Conversions of the reg* types.
+
+Result<Value> ReadRegclass(Arguments arguments, Context context) {
+  return MakeOid(ResolveRelationName(context.catalog, arguments[0].bytes()));
+}
+
+Result<Value> ConvertToRegclass(Arguments arguments, Context context) {
+  Result<Value> oid = ReadRegclass(arguments, context);
+  if (oid.status().HasCode(sqlstate::kUndefinedTable)) return Value::Null();
+  return oid;
+}
+
+Result<Value> WriteRegclass(Arguments arguments, Context context) {
+  return FormatOid(arguments[0], FormatRelationName(context.catalog, GetOid(arguments[0])));
+}
+
+Result<Value> ReadRegnamespace(Arguments arguments, Context) {
+  return MakeOid(ResolveSchemaName(arguments[0].bytes()));
+}
+
+Result<Value> WriteRegnamespace(Arguments arguments, Context) {
+  for (const Schema& schema : kSchemas) {
+    if (schema.oid == GetOid(arguments[0])) return MakeText(schema.name);
+  }
+  return FormatOid(arguments[0], std::nullopt);
+}
+
+Result<Value> ReadRegrole(Arguments arguments, Context context) {
+  return MakeOid(ResolveRoleName(context.catalog, arguments[0].bytes()));
+}
+
+Result<Value> WriteRegrole(Arguments arguments, Context context) {
+  const catalog::Role* role = context.catalog.FindRole(GetOid(arguments[0]));
+  if (role != nullptr) return Value::Text(types::QuoteIdentifier(role->name()));
+  return FormatOid(arguments[0], std::nullopt);
+}
+
+Result<Value> ReadRegproc(Arguments arguments, Context) {
+  return MakeOid(ResolveFunctionName(arguments[0].bytes()));
+}
+
+Result<Value> WriteRegproc(Arguments arguments, Context) {
+  if (GetOid(arguments[0]) == kArrayInputFunctionOid) return MakeText("array_in");
+  return FormatOid(arguments[0], std::nullopt);
+}
+
+Result<Value> ConvertToRegtype(Arguments arguments, Context) {
+  Result<Value> oid = types::ParseText(types::oid::kRegtype, arguments[0].bytes(), {});
+  if (oid.status().HasCode(sqlstate::kUndefinedObject)) return Value::Null();
+  return oid;
+}
+
+// GetNull and GetFalse answer for the kinds of object that cannot exist.
+constexpr CatalogFunction kFunctions[] = {
+    {"col_description", "text oid int4", GetColumnDescription},
+    {"current_database", "name", GetCurrentDatabase},
+    {"current_schema", "name", GetCurrentSchema},
+    {"current_schemas", "_name bool", GetCurrentSchemas},
+    {"current_setting", "text text;text text bool", GetCurrentSetting},
+    {"current_user", "name", GetCurrentUser},
+    {"format_type", "text oid int4", FormatTypeName, /*is_strict=*/false},
+    {"has_table_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
+     HasTablePrivilege},
+    {"obj_description", "text oid;text oid name", GetObjectDescription},
+    {"pg_advisory_unlock_all", "void", UnlockAdvisoryLocks},
+    {"pg_backend_pid", "int4", GetBackendPid},
+    {"pg_client_encoding", "name", GetClientEncoding},
+    {"pg_encoding_to_char", "name int4", GetEncodingName},
+    {"pg_get_constraintdef", "text oid;text oid bool", GetConstraintDefinition},
+    {"pg_get_expr", "text pg_node_tree oid;text pg_node_tree oid bool", GetExpression},
+    {"pg_get_indexdef", "text oid;text oid int4 bool", GetIndexDefinition},
+    {"pg_get_partkeydef", "text oid", GetNull},
+    {"pg_get_serial_sequence", "text text text", GetSerialSequence},
+    {"pg_get_statisticsobjdef_columns", "text oid", GetNull},
+    {"pg_get_triggerdef", "text oid;text oid bool", GetNull},
+    {"pg_get_userbyid", "name oid", GetUserById},
+    {"pg_get_viewdef", "text oid;text oid bool", GetNull},
+    {"pg_is_in_recovery", "bool", GetFalse},
+    {"pg_relation_is_publishable", "bool regclass", GetFalse},
+    {"pg_table_is_visible", "bool oid", IsTableVisible},
+    {"pg_type_is_visible", "bool oid", IsTypeVisible},
+    {"regclassin", "", ReadRegclass},
+    {"regclassout", "", WriteRegclass},
+    {"regnamespacein", "", ReadRegnamespace},
+    {"regnamespaceout", "", WriteRegnamespace},
+    {"regprocin", "", ReadRegproc},
+    {"regprocout", "", WriteRegproc},
+    {"regrolein", "", ReadRegrole},
+    {"regroleout", "", WriteRegrole},
+    {"session_user", "name", GetSessionUser},
+    {"shobj_description", "text oid name", GetNull},
+    {"to_regclass", "regclass text", ConvertToRegclass},
+    {"to_regtype", "regtype text", ConvertToRegtype},
+    {"version", "text", GetVersion},
+};
+static_assert(std::is_sorted(std::begin(kFunctions), std::end(kFunctions),
+                             [](const auto& left, const auto& right) {
+                               return left.name < right.name;
+                             }));
+
+}  // namespace
+
+std::span<const CatalogFunction> GetCatalogFunctions() { return kFunctions; }
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,133 @@
+// The relations of pg_catalog that describe types, roles, settings and the database, and the empty
+// ones of features that Kintsugi lacks.
+
+#include "coordinator/system/object_definitions.h"
+#include "coordinator/system/object_names.h"
+#include "coordinator/system/relation.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+void ReadNamespaces(const SystemContext&, RowBuilder& rows) {
+  for (const Schema& schema : kSchemas) rows.Add({schema.oid, schema.name});
+}
+
+void ReadTypes(const SystemContext&, RowBuilder& rows) {
+  for (const types::TypeInfo& type : types::GetAllTypes()) {
+    const char category = static_cast<char>(type.category);
+    const bool is_pseudo =
+        type.category == types::Category::kPseudo || type.category == types::Category::kUnknown;
+    rows.Add({type.oid, type.name, type.length, type.length > 0 && type.length <= 8,
+              is_pseudo ? "p" : "b", std::string_view(&category, 1), type.is_preferred,
+              type.element_type, type.array_type,
+              type.name.starts_with('_') ? kArrayInputFunctionOid : 0,
+              type.length < 0 ? "x" : "p", GetCollationOid(type.oid)});
+  }
+}
+
+void ReadAccessMethods(const SystemContext&, RowBuilder& rows) {
+  rows.Add({2, "heap", "t"});
+  rows.Add({403, "btree", "i"});
+}
+
+void ReadCollations(const SystemContext&, RowBuilder& rows) {
+  rows.Add({kDefaultCollationOid, "default", "d", nullptr, nullptr});
+  rows.Add({kCCollationOid, "C", "c", "C", "C"});
+}
+
+void ReadDatabases(const SystemContext& context, RowBuilder& rows) {
+  rows.Add({context.config.database_name});
+}
+
+void ReadRoles(const SystemContext& context, RowBuilder& rows) {
+  for (const catalog::Role& role : context.catalog.data().roles()) {
+    rows.Add({role.name(), role.is_superuser(), role.is_superuser(), role.can_login(), role.id()});
+  }
+}
+
+void ReadUsers(const SystemContext& context, RowBuilder& rows) {
+  for (const catalog::Role& role : context.catalog.data().roles()) {
+    if (role.can_login()) rows.Add({role.name(), role.id(), role.is_superuser()});
+  }
+}
+
+void ReadMemberships(const SystemContext& context, RowBuilder& rows) {
+  for (const catalog::Role& role : context.catalog.data().roles()) {
+    for (const catalog::RoleId group : role.member_of_role_ids()) rows.Add({group, role.id()});
+  }
+}
+
+void ReadSettings(const SystemContext& context, RowBuilder& rows) {
+  for (const std::string_view name : context.settings.ListSettingNames()) {
+    rows.Add({name, *context.settings.GetSetting(name)});
+  }
+}
+
+void ReadTablespaces(const SystemContext&, RowBuilder& rows) { rows.Add({}); }
+
+constexpr RelationDefinition kRelations[] = {
+    {2615, "pg_namespace", "oid oid, nspname name, nspowner oid=10", ReadNamespaces},
+    {1247, "pg_type",
+     "oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool, "
+     "typtype char, typcategory char, typispreferred bool, typisdefined bool=t, typdelim char=,, "
+     "typrelid oid=0, typelem oid, typarray oid, typinput regproc, typstorage char, "
+     "typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, "
+     "typdefault text=null",
+     ReadTypes},
+    {2601, "pg_am", "oid oid, amname name, amtype char", ReadAccessMethods},
+    {3456, "pg_collation",
+     "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char, "
+     "collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text",
+     ReadCollations},
+    {1262, "pg_database",
+     "oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, "
+     "datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, "
+     "datcollate text=C.UTF-8, datctype text=C.UTF-8, daticulocale text=null, datacl _text=null",
+     ReadDatabases},
+    {1213, "pg_tablespace", "oid oid=1663, spcname name=pg_default, spcowner oid=10",
+     ReadTablespaces},
+    {12000, "pg_roles",
+     "rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f, "
+     "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, "
+     "rolvaliduntil timestamptz=null, rolbypassrls bool=f, rolconfig _text=null, oid oid",
+     ReadRoles},
+    {12014, "pg_user",
+     "usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, "
+     "usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text=null",
+     ReadUsers},
+    {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
+     ReadMemberships},
+    {12104, "pg_settings", "name text, setting text", ReadSettings},
+
+    {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
+    {3079, "pg_extension",
+     "oid oid, extname name, extowner oid, extnamespace oid, extversion text"},
+    {2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
+    {12038, "pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
+    {3350, "pg_partitioned_table",
+     "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector"},
+    {3256, "pg_policy",
+     "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
+     "polqual pg_node_tree, polwithcheck pg_node_tree"},
+    {6104, "pg_publication",
+     "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
+     "pubdelete bool, pubtruncate bool, pubviaroot bool"},
+    {6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"},
+    {6106, "pg_publication_rel",
+     "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector"},
+    {3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"},
+    {3381, "pg_statistic_ext",
+     "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
+     "stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"},
+    {2620, "pg_trigger",
+     "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
+     "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, "
+     "tgdeferrable bool, tginitdeferred bool"},
+    {12028, "pg_views", "schemaname name, viewname name, viewowner name, definition text"},
+};
+
+}  // namespace
+
+std::span<const RelationDefinition> GetCatalogServerRelations() { return kRelations; }
+
+}  // namespace kintsugi::coordinator

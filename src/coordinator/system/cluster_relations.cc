@@ -1,0 +1,113 @@
+// The views of the schema kintsugi.
+
+#include <absl/strings/ascii.h>
+
+#include "coordinator/system/relation.h"
+#include "metadata/snapshot.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using metadata::Snapshot;
+
+Cell MakeTimestamp(int64_t unix_time_us) {
+  return KeepIf(unix_time_us != 0, types::ConvertUnixToTimestamp(unix_time_us));
+}
+
+void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
+  snapshot.nodes.Visit([&](const metadata::Node& node) {
+    const bool is_worker = node.role == NodeRole::kWorker;
+    if (is_worker && node.membership == metadata::REMOVED) return;
+    const auto* disk = snapshot.observations.free_disk.Find(node.id);
+    rows.Add({node.name, is_worker ? "worker" : "coordinator", node.rack, node.is_up,
+              node.id == snapshot.primary_node_id, node.address,
+              absl::AsciiStrToLower(metadata::Membership_Name(node.membership)), node.is_stopping,
+              disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation});
+  });
+}
+
+void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
+              snapshot.GetShardSize(shard.id), shard.is_distrusted});
+  });
+}
+
+void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    for (const NodeId node_id : {shard.leader.node_id, shard.follower.node_id}) {
+      if (node_id == 0) continue;
+      rows.Add({shard.id, snapshot.GetNodeName(node_id), "active", shard.epoch,
+                node_id == shard.leader.node_id});
+    }
+    for (const NodeId node_id : snapshot.ListInactiveNodeIds(shard)) {
+      rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false});
+    }
+  });
+}
+
+void ReadRepairs(const Snapshot& snapshot, RowBuilder& rows) {
+  snapshot.repairs.Visit([&](const metadata::Repair& repair) {
+    const metadata::RepairStatus status = snapshot.GetRepairStatus(repair);
+    const types::Value cutover_wait_ms =
+        types::Value::Real(static_cast<double>(repair.cutover_wait_us) / 1000);
+    rows.Add({repair.id, repair.shard_id, snapshot.GetNodeName(repair.source_node_id),
+              snapshot.GetNodeName(repair.target.node_id), metadata::GetPhaseName(status.phase),
+              status.bytes_copied, status.bytes_total, cutover_wait_ms,
+              MakeTimestamp(repair.started_at_us), MakeTimestamp(repair.ended_at_us),
+              KeepIfNotEmpty(repair.end_reason),
+              KeepIfNotEmpty(snapshot.GetNodeName(repair.replaced_node_id))});
+  });
+}
+
+void ReadLocks(const Snapshot& snapshot, RowBuilder& rows) {
+  for (const metadata::LockDescription& lock : snapshot.DescribeLocks()) {
+    rows.Add({lock.resource, lock.mode, snapshot.GetNodeName(lock.owner_node_id), lock.is_granted,
+              MakeTimestamp(lock.acquired_at_us), KeepIf(lock.repair_id != 0, lock.repair_id)});
+  }
+}
+
+void ReadTables(const SystemContext& context, RowBuilder& rows) {
+  for (const catalog::Table& table : context.catalog.data().tables()) {
+    const catalog::Column* column = catalog::FindColumn(table, table.distribution_column_id());
+    const catalog::ColocationGroup* group = context.catalog.FindGroup(table.colocation_id());
+    const char* kind = table.kind() == catalog::TABLE_PLAIN         ? "plain"
+                       : table.kind() == catalog::TABLE_DISTRIBUTED ? "distributed"
+                                                                    : "reference";
+    rows.Add({table.name(), kind, column == nullptr ? Cell(nullptr) : Cell(column->name()),
+              KeepIf(group != nullptr, table.colocation_id()),
+              group == nullptr ? Cell(nullptr) : Cell(group->shard_count())});
+  }
+}
+
+constexpr RelationDefinition kRelations[] = {
+    {13100, "nodes",
+     "node_name text, role text, rack text, is_up bool, is_primary bool, address text, "
+     "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8",
+     nullptr, ReadNodes},
+    {13101, "shards",
+     "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "
+     "is_distrusted bool",
+     nullptr, ReadShards},
+    {13102, "placements", "shard_id int8, node_name text, state text, epoch int8, is_leader bool",
+     nullptr, ReadPlacements},
+    {13103, "repairs",
+     "repair_id int8, shard_id int8, source_node_name text, target_node_name text, phase text, "
+     "bytes_copied int8, bytes_total int8, cutover_wait_ms float8, started_at timestamptz, "
+     "ended_at timestamptz, end_reason text, replaced_node_name text",
+     nullptr, ReadRepairs},
+    {13104, "locks",
+     "resource text, mode text, owner_node_name text, is_granted bool, acquired_at timestamptz, "
+     "repair_id int8",
+     nullptr, ReadLocks},
+    {13105, "tables",
+     "table_name text, kind text, distribution_column text, colocation_id int4, shard_count int4",
+     ReadTables},
+};
+
+}  // namespace
+
+std::span<const RelationDefinition> GetClusterRelations() { return kRelations; }
+
+}  // namespace kintsugi::coordinator

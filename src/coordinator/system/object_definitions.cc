@@ -1,0 +1,127 @@
+#include "coordinator/system/object_definitions.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "types/io.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using ColumnIds = google::protobuf::RepeatedField<uint32_t>;
+
+std::string FormatColumn(const catalog::Table& table, catalog::ColumnId id) {
+  const catalog::Column* column = catalog::FindColumn(table, id);
+  KINTSUGI_CHECK(column != nullptr);
+  return types::QuoteIdentifier(column->name());
+}
+
+std::string FormatColumns(const catalog::Table& table, const ColumnIds& ids) {
+  std::vector<std::string> names;
+  for (const catalog::ColumnId id : ids) names.push_back(FormatColumn(table, id));
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string FormatIncludedColumns(const catalog::Table& table, const catalog::Index* index) {
+  if (index == nullptr || index->included_column_ids().empty()) return {};
+  return " INCLUDE " + FormatColumns(table, index->included_column_ids());
+}
+
+std::string FormatForeignKey(const catalog::Catalog& catalog, const catalog::Table& table,
+                             const catalog::Constraint& constraint) {
+  const catalog::Table* referenced = catalog.FindTable(constraint.referenced_table_id());
+  KINTSUGI_CHECK(referenced != nullptr);
+  std::string text =
+      fmt::format("FOREIGN KEY {} REFERENCES {}{}", FormatColumns(table, constraint.column_ids()),
+                  types::QuoteIdentifier(referenced->name()),
+                  FormatColumns(*referenced, constraint.referenced_column_ids()));
+  if (constraint.is_match_full()) text.append(" MATCH FULL");
+  if (constraint.on_update() != catalog::ACTION_NO_ACTION) {
+    text.append(" ON UPDATE ").append(GetActionName(constraint.on_update()));
+  }
+  if (constraint.on_delete() != catalog::ACTION_NO_ACTION) {
+    text.append(" ON DELETE ").append(GetActionName(constraint.on_delete()));
+  }
+  return text;
+}
+
+}  // namespace
+
+types::Type GetColumnType(const catalog::Column& column) {
+  return {column.type_oid(), column.type_modifier()};
+}
+
+types::Oid GetCollationOid(types::Oid type) {
+  const types::TypeInfo& info = types::GetTypeInfo(type);
+  if (info.element_type != types::oid::kInvalid) return GetCollationOid(info.element_type);
+  if (type == types::oid::kName) return kCCollationOid;
+  return info.category == types::Category::kString ? kDefaultCollationOid : 0;
+}
+
+std::string_view GetDefaultSource(const catalog::Column& column) {
+  if (column.identity() != catalog::IDENTITY_NONE) return {};
+  return column.default_value().source();
+}
+
+std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key) {
+  if (key.column_id() != 0) return FormatColumn(table, key.column_id());
+  // Only a function call needs no parentheses of its own in CREATE INDEX.
+  const std::string& source = key.expression().source();
+  const size_t name_end = source.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_");
+  const bool is_call = name_end > 0 && name_end != std::string::npos && source[name_end] == '(' &&
+                       source.find(')') == source.size() - 1;
+  return is_call ? source : fmt::format("({})", source);
+}
+
+std::string FormatIndex(const catalog::Table& table, const catalog::Index& index, bool is_pretty) {
+  std::vector<std::string> keys;
+  for (const catalog::IndexKey& key : index.keys()) {
+    std::string& text = keys.emplace_back(FormatIndexKey(table, key));
+    if (key.is_descending()) text.append(" DESC");
+    if (key.is_nulls_first() != key.is_descending()) {
+      text.append(key.is_nulls_first() ? " NULLS FIRST" : " NULLS LAST");
+    }
+  }
+  std::string text = fmt::format(
+      "CREATE {}INDEX {} ON {}{} USING btree ({}){}", index.is_unique() ? "UNIQUE " : "",
+      types::QuoteIdentifier(index.name()), is_pretty ? "" : "public.",
+      types::QuoteIdentifier(table.name()), fmt::join(keys, ", "),
+      FormatIncludedColumns(table, &index));
+  const std::string& predicate = index.predicate().source();
+  if (predicate.empty()) return text;
+  return is_pretty ? fmt::format("{} WHERE {}", text, predicate)
+                   : fmt::format("{} WHERE ({})", text, predicate);
+}
+
+std::string FormatConstraint(const catalog::Catalog& catalog, const catalog::Table& table,
+                             const catalog::Constraint& constraint, bool is_pretty) {
+  std::string text;
+  if (constraint.kind() == catalog::CONSTRAINT_CHECK) {
+    const std::string& source = constraint.check().source();
+    text = is_pretty ? fmt::format("CHECK ({})", source) : fmt::format("CHECK (({}))", source);
+  } else if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
+    text = FormatForeignKey(catalog, table, constraint);
+  } else {
+    text = fmt::format(
+        "{} {}{}", constraint.kind() == catalog::CONSTRAINT_UNIQUE ? "UNIQUE" : "PRIMARY KEY",
+        FormatColumns(table, constraint.column_ids()),
+        FormatIncludedColumns(table, catalog::FindIndex(table, constraint.index_id())));
+  }
+  return constraint.is_not_valid() ? text + " NOT VALID" : text;
+}
+
+std::string_view GetActionName(catalog::ReferentialAction action) {
+  switch (action) {
+    case catalog::ACTION_RESTRICT:
+      return "RESTRICT";
+    case catalog::ACTION_CASCADE:
+      return "CASCADE";
+    case catalog::ACTION_SET_NULL:
+      return "SET NULL";
+    default:
+      return "NO ACTION";
+  }
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "types/type.h"
+
+// Catalog objects as PostgreSQL prints them.
+namespace kintsugi::coordinator {
+
+inline constexpr types::Oid kDefaultCollationOid = 100;
+inline constexpr types::Oid kCCollationOid = 950;
+
+types::Type GetColumnType(const catalog::Column& column);
+// The OID in pg_collation, or 0 for a type that is not collatable.
+types::Oid GetCollationOid(types::Oid type);
+// Empty if the column has no default, or is an identity column.
+std::string_view GetDefaultSource(const catalog::Column& column);
+
+// The column name, or the expression.
+std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key);
+// pg_get_indexdef. The pretty form omits the schema.
+std::string FormatIndex(const catalog::Table& table, const catalog::Index& index, bool is_pretty);
+// pg_get_constraintdef.
+std::string FormatConstraint(const catalog::Catalog& catalog, const catalog::Table& table,
+                             const catalog::Constraint& constraint, bool is_pretty);
+// "NO ACTION", "CASCADE" and so on.
+std::string_view GetActionName(catalog::ReferentialAction action);
+
+}  // namespace kintsugi::coordinator

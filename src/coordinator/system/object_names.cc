@@ -1,0 +1,123 @@
+#include "coordinator/system/object_names.h"
+
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
+#include "coordinator/system/relation.h"
+#include "types/io.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+std::optional<types::Oid> ParseOid(std::string_view text) {
+  if (text == "-") return 0;
+  types::Oid oid = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return oid;
+}
+
+void SkipSpaces(std::string_view& text) {
+  while (!text.empty() && absl::ascii_isspace(text[0])) text.remove_prefix(1);
+}
+
+// Returns "" if `text` does not start with an identifier.
+std::string ReadIdentifier(std::string_view& text) {
+  std::string name;
+  if (!text.starts_with('"')) {
+    for (; !text.empty() && text[0] != '.' && !absl::ascii_isspace(text[0]); text.remove_prefix(1)) {
+      name.push_back(absl::ascii_tolower(text[0]));
+    }
+    return name;
+  }
+  while (true) {
+    const size_t end = text.find('"', 1);
+    if (end == std::string_view::npos) return {};
+    name.append(text.substr(1, end - 1));
+    text.remove_prefix(end + 1);
+    if (!text.starts_with('"')) return name;
+    name.push_back('"');
+  }
+}
+
+Result<std::string> ParseSimpleName(std::string_view text) {
+  ASSIGN_OR_RETURN(std::vector<std::string> names, ParseQualifiedName(text));
+  if (names.size() != 1) return MakeError(sqlstate::kInvalidName, "invalid name syntax");
+  return std::move(names[0]);
+}
+
+std::optional<types::Oid> FindUserRelation(const catalog::Catalog& catalog, std::string_view name) {
+  if (const catalog::Table* table = catalog.FindTable(name)) return table->id();
+  if (const catalog::Index* index = catalog.FindIndex(name).index) return index->id();
+  if (const catalog::Sequence* sequence = catalog.FindSequence(name)) return sequence->id();
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
+  std::vector<std::string> names;
+  while (true) {
+    SkipSpaces(text);
+    if (names.emplace_back(ReadIdentifier(text)).empty()) break;
+    SkipSpaces(text);
+    if (text.empty()) return names;
+    if (text[0] != '.') break;
+    text.remove_prefix(1);
+  }
+  return MakeError(sqlstate::kInvalidName, "invalid name syntax");
+}
+
+Result<types::Oid> ResolveRelationName(const catalog::Catalog& catalog, std::string_view text) {
+  if (const auto oid = ParseOid(text)) return *oid;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ParseQualifiedName(text));
+  const std::string& name = names.back();
+  const bool is_qualified = names.size() > 1;
+  const std::string_view schema = is_qualified ? names[names.size() - 2] : kCatalogSchema.name;
+  if (const Relation* relation = FindSystemRelation(schema, name)) return relation->definition.oid;
+  if (!is_qualified || schema == kPublicSchema.name) {
+    if (const auto oid = FindUserRelation(catalog, name)) return *oid;
+  }
+  return MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist",
+                   is_qualified ? schema : "", is_qualified ? "." : "", name);
+}
+
+Result<types::Oid> ResolveRoleName(const catalog::Catalog& catalog, std::string_view text) {
+  if (const auto oid = ParseOid(text)) return *oid;
+  ASSIGN_OR_RETURN(const std::string name, ParseSimpleName(text));
+  if (const catalog::Role* role = catalog.FindRole(name)) return role->id();
+  return MakeError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
+}
+
+Result<types::Oid> ResolveSchemaName(std::string_view text) {
+  if (const auto oid = ParseOid(text)) return *oid;
+  ASSIGN_OR_RETURN(const std::string name, ParseSimpleName(text));
+  for (const Schema& schema : kSchemas) {
+    if (schema.name == name) return schema.oid;
+  }
+  return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+Result<types::Oid> ResolveFunctionName(std::string_view text) {
+  if (const auto oid = ParseOid(text)) return *oid;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ParseQualifiedName(text));
+  if (names.back() == "array_in") return kArrayInputFunctionOid;
+  return MakeError(sqlstate::kFeatureNotSupported, "the OID of function \"{}\" is not supported",
+                   text);
+}
+
+std::optional<std::string> FormatRelationName(const catalog::Catalog& catalog, types::Oid oid) {
+  if (const Relation* relation = FindSystemRelation(oid)) {
+    if (relation->schema.oid == kCatalogSchema.oid) return std::string(relation->definition.name);
+    return fmt::format("{}.{}", relation->schema.name, relation->definition.name);
+  }
+  if (const auto* table = catalog.FindTable(oid)) return types::QuoteIdentifier(table->name());
+  if (const auto* index = catalog.FindIndex(oid).index) return types::QuoteIdentifier(index->name());
+  if (const auto* sequence = catalog.FindSequence(oid)) {
+    return types::QuoteIdentifier(sequence->name());
+  }
+  return std::nullopt;
+}
+
+}  // namespace kintsugi::coordinator

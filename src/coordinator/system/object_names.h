@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "types/type.h"
+
+// Conversions between object names and OIDs, for the reg* types.
+namespace kintsugi::coordinator {
+
+// array_in, by which drivers recognize array types.
+inline constexpr types::Oid kArrayInputFunctionOid = 750;
+
+// Splits a dotted name, and unquotes or folds each part. Fails with 42602.
+Result<std::vector<std::string>> ParseQualifiedName(std::string_view text);
+
+// These accept a name or a number, and fail with PostgreSQL's error for an unknown name.
+Result<types::Oid> ResolveRelationName(const catalog::Catalog& catalog, std::string_view text);
+Result<types::Oid> ResolveRoleName(const catalog::Catalog& catalog, std::string_view text);
+Result<types::Oid> ResolveSchemaName(std::string_view text);
+Result<types::Oid> ResolveFunctionName(std::string_view text);
+
+// The quoted name, with its schema unless the search path finds it.
+std::optional<std::string> FormatRelationName(const catalog::Catalog& catalog, types::Oid oid);
+
+}  // namespace kintsugi::coordinator

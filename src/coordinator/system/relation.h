@@ -1,0 +1,96 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/system/system_context.h"
+#include "sql/system_catalog.h"
+#include "types/value.h"
+
+namespace kintsugi::metadata {
+struct Snapshot;
+}  // namespace kintsugi::metadata
+
+namespace kintsugi::coordinator {
+
+struct Schema {
+  types::Oid oid = 0;
+  std::string_view name;
+};
+inline constexpr Schema kCatalogSchema = {11, "pg_catalog"};
+inline constexpr Schema kPublicSchema = {2200, "public"};
+inline constexpr Schema kInformationSchema = {13000, "information_schema"};
+inline constexpr Schema kKintsugiSchema = {13001, "kintsugi"};
+inline constexpr Schema kSchemas[] = {kCatalogSchema, kPublicSchema, kInformationSchema,
+                                      kKintsugiSchema};
+
+class RowBuilder;
+
+// A relation with neither function has no rows.
+struct RelationDefinition {
+  types::Oid oid = 0;
+  std::string_view name;
+  // "name type, ..." with the names of pg_type.typname. "name type=text" is a constant column, and
+  // "name type=null" is always NULL.
+  std::string_view columns;
+  void (*read_catalog)(const SystemContext& context, RowBuilder& rows) = nullptr;
+  // May run on a background thread.
+  void (*read_cluster)(const metadata::Snapshot& snapshot, RowBuilder& rows) = nullptr;
+};
+
+std::span<const RelationDefinition> GetCatalogObjectRelations();
+std::span<const RelationDefinition> GetCatalogServerRelations();
+std::span<const RelationDefinition> GetInformationSchemaRelations();
+std::span<const RelationDefinition> GetClusterRelations();
+
+struct Relation {
+  RelationDefinition definition;
+  Schema schema;
+  sql::SystemRelation declaration;
+  std::vector<std::optional<types::Value>> constants;  // One for each column.
+};
+
+// Every system relation. Immutable and thread-safe. The lookups return null if nothing matches.
+std::span<const Relation> GetSystemRelations();
+const Relation* FindSystemRelation(types::Oid oid);
+const Relation* FindSystemRelation(std::string_view schema, std::string_view name);
+
+// One value of a row. It does not own its bytes.
+struct Cell {
+  Cell(std::nullptr_t) {}
+  template <std::integral T>
+  Cell(T number) : value(types::ValueView::Integer(static_cast<int64_t>(number))) {}
+  Cell(std::string_view text) : value(types::ValueView::Text(text)) {}
+  Cell(const std::string& text) : value(types::ValueView::Text(text)) {}
+  Cell(const char* text) : value(types::ValueView::Text(text)) {}
+  Cell(const types::Value& other) : value(other) {}
+
+  types::ValueView value;
+};
+
+// Returns NULL unless `is_present`.
+inline Cell KeepIf(bool is_present, Cell cell) { return is_present ? cell : Cell(nullptr); }
+inline Cell KeepIfNotEmpty(std::string_view text) { return KeepIf(!text.empty(), text); }
+
+class RowBuilder {
+ public:
+  explicit RowBuilder(const Relation& relation)
+      : relation_(relation), batch_{.column_count = relation.constants.size()} {}
+
+  // `cells` are the columns that are not constant, in order.
+  void Add(std::initializer_list<Cell> cells);
+  RowBatch TakeRows() { return std::move(batch_); }
+
+ private:
+  const Relation& relation_;
+  RowBatch batch_;
+};
+
+}  // namespace kintsugi::coordinator

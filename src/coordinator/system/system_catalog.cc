@@ -1,0 +1,157 @@
+#include "coordinator/system/system_catalog.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <map>
+
+#include "coordinator/system/catalog_functions.h"
+#include "coordinator/system/relation.h"
+#include "io/future.h"
+#include "metadata/snapshot.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+namespace oid = types::oid;
+
+// With more shards than this, a view takes long enough to delay the loop's other clients.
+constexpr size_t kMaxInlineShardCount = 1024;
+constexpr auto kFirstAdminRoutineId = static_cast<uint32_t>(SessionRoutine::kFirstAdminFunction);
+
+class BuiltInCatalog final : public sql::SystemCatalog {
+ public:
+  BuiltInCatalog() {
+    for (const CatalogFunction& function : GetCatalogFunctions()) AddHostFunction(function);
+    AddSessionRoutines();
+    uint32_t routine_id = kFirstAdminRoutineId;
+    for (const AdminFunction& function : GetAdminFunctions()) {
+      Add(function.schema, function.name, function.declaration).routine_id = routine_id++;
+    }
+    // No table is a partition, so the set is always empty.
+    Add(kCatalogSchema.name, "pg_partition_ancestors",
+        {.arguments = {{"partitionid", oid::kRegclass}},
+         .result_columns = {{"relid", oid::kRegclass}},
+         .expression = "unnest('{}'::regclass[])",
+         .returns_set = true});
+  }
+
+  const sql::SystemRelation* FindRelation(std::string_view schema,
+                                          std::string_view name) const override {
+    const Relation* relation = FindSystemRelation(schema, name);
+    return relation == nullptr ? nullptr : &relation->declaration;
+  }
+
+  std::vector<const sql::SystemFunction*> FindFunctions(std::string_view schema,
+                                                        std::string_view name) const override {
+    std::vector<const sql::SystemFunction*> overloads;
+    const auto [first, last] = functions_.equal_range(fmt::format("{}.{}", schema, name));
+    for (auto entry = first; entry != last; ++entry) overloads.push_back(&entry->second);
+    return overloads;
+  }
+
+ private:
+  sql::SystemFunction& Add(std::string_view schema, std::string_view name,
+                           sql::SystemFunction function) {
+    return functions_.emplace(fmt::format("{}.{}", schema, name), std::move(function))->second;
+  }
+
+  void AddHostFunction(const CatalogFunction& function) {
+    const std::vector<std::string> signatures =
+        absl::StrSplit(std::string(function.signatures), ';', absl::SkipEmpty());
+    for (const std::string& signature : signatures) {
+      sql::SystemFunction& overload =
+          Add(kCatalogSchema.name, function.name, {.host_function = std::string(function.name)});
+      const std::vector<std::string> type_names = absl::StrSplit(signature, ' ');
+      for (const std::string& type_name : type_names) {
+        const types::TypeInfo* type = types::FindTypeByName(type_name);
+        KINTSUGI_CHECK(type != nullptr);
+        if (overload.result_columns.empty()) {
+          overload.result_columns.push_back({"", type->oid});
+        } else {
+          overload.arguments.push_back({"", type->oid});
+        }
+      }
+    }
+  }
+
+  void AddRoutine(std::string_view name, SessionRoutine routine, types::Oid result_type,
+                  std::vector<sql::SystemArgument> arguments) {
+    Add(kCatalogSchema.name, name,
+        {.arguments = std::move(arguments),
+         .result_columns = {{"", result_type}},
+         .routine_id = static_cast<uint32_t>(routine)});
+  }
+
+  void AddSessionRoutines() {
+    AddRoutine("create_distributed_table", SessionRoutine::kDistributeTable, oid::kVoid,
+               {{"table_name", oid::kUnknown},
+                {"distribution_column", oid::kText},
+                {"distribution_type", oid::kText, "'hash'"},
+                {"colocate_with", oid::kText, "'default'"},
+                {"shard_count", oid::kInt4, "NULL"}});
+    AddRoutine("create_reference_table", SessionRoutine::kDistributeTable, oid::kVoid,
+               {{"table_name", oid::kUnknown}});
+    AddRoutine("set_config", SessionRoutine::kSetConfig, oid::kText,
+               {{"", oid::kText}, {"", oid::kText}, {"", oid::kBool}});
+    AddRoutine("setval", SessionRoutine::kSetSequenceValue, oid::kInt8,
+               {{"", oid::kRegclass}, {"", oid::kInt8}, {"", oid::kBool, "true"}});
+    AddRoutine("currval", SessionRoutine::kGetSequenceValue, oid::kInt8, {{"", oid::kRegclass}});
+    AddRoutine("lastval", SessionRoutine::kGetSequenceValue, oid::kInt8, {});
+    AddRoutine("pg_sleep", SessionRoutine::kSleep, oid::kVoid, {{"", oid::kFloat8}});
+  }
+
+  std::multimap<std::string, sql::SystemFunction> functions_;
+};
+
+}  // namespace
+
+const sql::SystemCatalog& GetSystemCatalog() {
+  static const BuiltInCatalog catalog;
+  return catalog;
+}
+
+const AdminFunction* FindAdminRoutine(uint32_t routine_id) {
+  const size_t index = routine_id - kFirstAdminRoutineId;
+  return index < GetAdminFunctions().size() ? &GetAdminFunctions()[index] : nullptr;
+}
+
+Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext context,
+                                      LoopContext& loop_context) {
+  const Relation* relation = FindSystemRelation(relation_id);
+  KINTSUGI_CHECK(relation != nullptr);
+  if (relation->definition.read_cluster == nullptr) {
+    RowBuilder rows(*relation);
+    if (relation->definition.read_catalog != nullptr) {
+      relation->definition.read_catalog(context, rows);
+    }
+    co_return rows.TakeRows();
+  }
+  auto read = [relation, snapshot = loop_context.snapshot()] {
+    RowBuilder rows(*relation);
+    relation->definition.read_cluster(*snapshot, rows);
+    return rows.TakeRows();
+  };
+  if (loop_context.snapshot()->shards.size() <= kMaxInlineShardCount) co_return read();
+  const Future<RowBatch> rows = RunInBackground(loop_context.loop(), Lane::kGeneral, std::move(read));
+  co_return co_await rows;
+}
+
+Result<types::Value> CallHostFunction(std::string_view name,
+                                      std::span<const types::ValueView> arguments,
+                                      const SystemContext& context) {
+  const std::span<const CatalogFunction> functions = GetCatalogFunctions();
+  const auto function = std::lower_bound(
+      functions.begin(), functions.end(), name,
+      [](const CatalogFunction& entry, std::string_view other) { return entry.name < other; });
+  if (function == functions.end() || function->name != name) {
+    return MakeError(sqlstate::kFeatureNotSupported, "function {} is not supported", name);
+  }
+  const auto is_null = [](types::ValueView value) { return value.is_null(); };
+  if (function->is_strict && std::any_of(arguments.begin(), arguments.end(), is_null)) {
+    return types::Value::Null();
+  }
+  return function->evaluate(arguments, context);
+}
+
+}  // namespace kintsugi::coordinator
