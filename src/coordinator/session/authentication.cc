@@ -160,8 +160,8 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
       nonce, startup.has_tls ? tls_context->certificate_hash() : "");
   const Status status = co_await RunScramExchange(stream, std::move(exchange));
   if (status.HasCode(sqlstate::kInvalidPassword)) {
-    co_return MakeError(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"",
-                        request.user_name);
+    co_return MakeError(sqlstate::kInvalidPassword,
+                        "password authentication failed for user \"{}\"", request.user_name);
   }
   CO_RETURN_IF_ERROR(status);
   pgwire::AppendAuthentication(pgwire::Authentication::kOk, "", stream.output());

@@ -50,7 +50,8 @@ class ClientStream {
   Task<Result<pgwire::Frame>> ReadFrame(Cancellation* cancellation);
   bool HasUnreadInput() const { return offset_ < input_.size() || !incoming_.empty(); }
 
-  // Output is held back until Flush(), so that the replies to Bind, Execute and Sync share a packet.
+  // Output is held back until Flush(), so that the replies to Bind, Execute and Sync share a
+  // packet.
   std::string& output() { return output_; }
   void Flush();
   void FlushIfLarge() {

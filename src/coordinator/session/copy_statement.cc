@@ -156,8 +156,8 @@ Status MarkColumns(const OptionList& list, const std::string& name, bool is_allo
   if (option == nullptr) return {};
   const bool is_force_quote = flag == &CopyColumn::force_quote;
   if (!is_allowed) {
-    return MakeRefusal(fmt::format("COPY {} only available using COPY {}", name,
-                                   is_force_quote ? "TO" : "FROM"));
+    return MakeRefusal(
+        fmt::format("COPY {} only available using COPY {}", name, is_force_quote ? "TO" : "FROM"));
   }
   if (is_force_quote && option->arg().has_a_star()) {
     for (CopyColumn& column : columns) column.*flag = true;

@@ -115,7 +115,8 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   CO_ASSIGN_OR_RETURN(const pgwire::ExecuteMessage message, pgwire::DecodeExecute(payload));
   CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(message.portal_name, "portal"));
   const uint64_t max_row_count = message.max_row_count == 0 ? kNoRowLimit : message.max_row_count;
-  if (portal->state != Portal::State::kReady) co_return co_await ResumePortal(portal, max_row_count);
+  if (portal->state != Portal::State::kReady)
+    co_return co_await ResumePortal(portal, max_row_count);
   PreparedStatement& prepared = *portal->statement;
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(prepared.compiled.get()));
 
@@ -169,8 +170,8 @@ Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_
     ResultWriter writer(state_.context, state_.stream, state_.evaluation,
                         {.formats = pgwire::FormatCodes(portal->result_formats)});
     CO_RETURN_IF_ERROR(writer.Start(portal->pending_rows->columns));
-    CO_ASSIGN_OR_RETURN(row_count,
-                        co_await writer.SendPendingRows(portal->pending_rows, max_row_count, false));
+    CO_ASSIGN_OR_RETURN(
+        row_count, co_await writer.SendPendingRows(portal->pending_rows, max_row_count, false));
   } else if (plan == nullptr || !plan->returns_rows) {
     co_return MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
   }

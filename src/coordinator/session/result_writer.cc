@@ -84,13 +84,15 @@ Status ResultWriter::EncodeRows(uint64_t row_count, RowBatchView& batch) {
 Status ResultWriter::AppendRows(RowBatchView batch) {
   if (batch.row_count == 0) return {};
   SendDescription();
-  RETURN_IF_ERROR(EncodeRows(std::min(batch.row_count, options_.max_row_count - row_count_), batch));
+  RETURN_IF_ERROR(
+      EncodeRows(std::min(batch.row_count, options_.max_row_count - row_count_), batch));
   if (!has_reached_limit()) return {};
   if (options_.is_last_fetch) {
     if (batch.row_count == 0 || !can_stop_early_) return {};
     return MakeError(kRowLimitReached, "the portal's row limit was reached");
   }
-  if (excess_rows_ == nullptr) excess_rows_ = std::make_shared<PendingRows>(loop_context_, columns_);
+  if (excess_rows_ == nullptr)
+    excess_rows_ = std::make_shared<PendingRows>(loop_context_, columns_);
   return batch.row_count == 0 ? Status() : excess_rows_->spool.AppendRows(batch);
 }
 

@@ -58,13 +58,14 @@ void SessionGroup::AddClient(std::unique_ptr<Connection> connection) {
     return;
   }
   const int32_t id = AllocateProcessId();
-  Client& client = *(clients_[id] = std::make_unique<Client>(
-                         loop(), std::move(connection), [this, id] { RemoveClient(id, {}); }));
+  Client& client = *(clients_[id] = std::make_unique<Client>(loop(), std::move(connection),
+                                                             [this, id] { RemoveClient(id, {}); }));
   client_count_.Add();
   client.process_id = id;
   loop().FillSecureRandom({reinterpret_cast<char*>(&client.secret_key), sizeof(client.secret_key)});
   client.authentication_timer.Start(kAuthenticationTimeoutUs, [this, id] {
-    RemoveClient(id, MakeError(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
+    RemoveClient(id,
+                 MakeError(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
   });
   client.task.Spawn(RunClient(client));
 }
@@ -92,9 +93,8 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
                     .message = "sorry, too many clients already",
                     .detail = fmt::format("This coordinator's max_connections is {}.", limit)};
   }
-  CO_ASSIGN_OR_RETURN(
-      const Login login,
-      co_await Authenticate(client.stream, context_, startup, server_.tls_context.get()));
+  CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
+                                                               server_.tls_context.get()));
   client.authentication_timer.Cancel();
   Session& session = client.session.emplace(
       context_, client.stream, plan_cache_, session_metrics_, login.role, client.process_id,
@@ -143,7 +143,8 @@ void SessionGroup::Shutdown(Callback done) {
   is_shutting_down_ = true;
   if (clients_.empty()) return done();
   on_shutdown_ = std::move(done);
-  const int64_t timeout_us = context_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond / 2;
+  const int64_t timeout_us =
+      context_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond / 2;
   shutdown_timer_.Start(timeout_us, [this] {
     // A statement that is cut off may still commit, so its client gets no error code.
     while (!clients_.empty()) {

@@ -100,10 +100,9 @@ Task<Result<Value>> SessionHost::DistributeTable(Arguments arguments) {
     request.colocate_with = arguments[3].bytes();
     if (!arguments[4].is_null()) request.shard_count = arguments[4].integer();
   }
-  CO_ASSIGN_OR_RETURN(const DdlResult result,
-                      co_await session_.executor.DistributeTable(
-                          std::move(request), session_.role_id(),
-                          session_.settings.session_role_id()));
+  CO_ASSIGN_OR_RETURN(const DdlResult result, co_await session_.executor.DistributeTable(
+                                                  std::move(request), session_.role_id(),
+                                                  session_.settings.session_role_id()));
   for (const Error& notice : result.notices) session_.SendNotice(pgwire::Severity::kNotice, notice);
   co_return MakeVoid();
 }

@@ -134,10 +134,10 @@ Result<std::string> NormalizeIsolation(const Definition& definition, std::string
                                                       {"read uncommitted", "read committed",
                                                        "repeatable read", "serializable"}));
   if (level.starts_with("read ")) return level;
-  return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),
-               .message = fmt::format("isolation level {} is not supported",
-                                      absl::AsciiStrToUpper(level)),
-               .hint = "Use READ COMMITTED, with SELECT ... FOR UPDATE where rows must not change."};
+  return Error{
+      .sqlstate = std::string(sqlstate::kFeatureNotSupported),
+      .message = fmt::format("isolation level {} is not supported", absl::AsciiStrToUpper(level)),
+      .hint = "Use READ COMMITTED, with SELECT ... FOR UPDATE where rows must not change."};
 }
 
 Result<std::string> NormalizeMessageLevel(const Definition& definition, std::string_view value) {

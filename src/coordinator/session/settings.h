@@ -65,7 +65,8 @@ class Settings {
   using Values = std::map<std::string, std::string, std::less<>>;
 
   std::optional<std::string_view> Find(const State& state, std::string_view name) const;
-  Status SetRole(std::string_view role_name, const catalog::Catalog& catalog, Values& changes) const;
+  Status SetRole(std::string_view role_name, const catalog::Catalog& catalog,
+                 Values& changes) const;
   Status Apply(const Values& changes, Scope scope);
   void Publish(State state);
 

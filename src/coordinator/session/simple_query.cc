@@ -13,7 +13,8 @@ Task<Status> Session::HandleQuery(std::string_view payload) {
   state_.PrepareForStatement();
   CompiledStatementPtr statement;
   if (state_.transaction.state() != TransactionBlock::State::kFailed) {
-    statement = state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
+    statement =
+        state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
   }
   if (statement == nullptr) {
     literals_.clear();

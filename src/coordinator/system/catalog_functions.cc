@@ -66,7 +66,8 @@ Result<Value> GetCurrentSchema(Arguments, Context) { return MakeText(kPublicSche
 Result<Value> GetCurrentSchemas(Arguments arguments, Context) {
   const ValueView path[] = {ValueView::Text(kCatalogSchema.name),
                             ValueView::Text(kPublicSchema.name)};
-  return types::MakeArray(types::oid::kName, Arguments(path).subspan(GetFlag(arguments, 0) ? 0 : 1));
+  return types::MakeArray(types::oid::kName,
+                          Arguments(path).subspan(GetFlag(arguments, 0) ? 0 : 1));
 }
 
 Result<Value> GetCurrentSetting(Arguments arguments, Context context) {
@@ -115,7 +116,8 @@ Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
   const catalog::TableIndex entry = context.catalog.FindIndex(GetOid(arguments[0]));
   if (entry.index == nullptr) return Value::Null();
   const int64_t number = arguments.size() > 1 ? arguments[1].integer() : 0;
-  if (number == 0) return Value::Text(FormatIndex(*entry.table, *entry.index, GetFlag(arguments, 2)));
+  if (number == 0)
+    return Value::Text(FormatIndex(*entry.table, *entry.index, GetFlag(arguments, 2)));
   const int64_t included_number = number - entry.index->keys_size();
   if (number < 0 || included_number > entry.index->included_column_ids_size()) return MakeText("");
   if (included_number <= 0) {
@@ -200,8 +202,8 @@ Result<uint32_t> ParsePrivilege(std::string name) {
 Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
   catalog::RoleId role_id = context.role_id;
   if (arguments.size() == 3) {
-    ASSIGN_OR_RETURN(role_id,
-                     ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
+    ASSIGN_OR_RETURN(
+        role_id, ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
     arguments = arguments.subspan(1);
   }
   types::Oid id = GetOid(arguments[0]);
@@ -214,8 +216,9 @@ Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
   const std::vector<std::string> names = absl::StrSplit(std::string(arguments[1].bytes()), ',');
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const uint32_t privilege, ParsePrivilege(name));
-    has_any |= table == nullptr ? privilege == catalog::PRIVILEGE_SELECT
-                                : context.catalog.HasPrivileges(role_id, table->access(), privilege);
+    has_any |= table == nullptr
+                   ? privilege == catalog::PRIVILEGE_SELECT
+                   : context.catalog.HasPrivileges(role_id, table->access(), privilege);
   }
   return Value::Boolean(has_any);
 }

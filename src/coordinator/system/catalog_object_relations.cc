@@ -82,10 +82,9 @@ void AddAttribute(types::Oid relation, std::string_view name, types::Type type, 
   const char* identity = source.identity() == catalog::IDENTITY_ALWAYS       ? "a"
                          : source.identity() == catalog::IDENTITY_BY_DEFAULT ? "d"
                                                                              : "";
-  rows.Add({relation, name, type.oid, info.length, number,
-            info.category == types::Category::kArray, type.typmod, info.length < 0 ? "x" : "p",
-            source.is_not_null(), !GetDefaultSource(source).empty(), identity,
-            GetCollationOid(type.oid)});
+  rows.Add({relation, name, type.oid, info.length, number, info.category == types::Category::kArray,
+            type.typmod, info.length < 0 ? "x" : "p", source.is_not_null(),
+            !GetDefaultSource(source).empty(), identity, GetCollationOid(type.oid)});
 }
 
 void AddIndexAttributes(const Table& table, const catalog::Index& index, RowBuilder& rows) {

@@ -39,10 +39,10 @@ void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
     for (const NodeId node_id : {shard.leader.node_id, shard.follower.node_id}) {
       if (node_id == 0) continue;
       rows.Add({shard.id, snapshot.GetNodeName(node_id), "active", shard.epoch,
-                node_id == shard.leader.node_id});
+                node_id == shard.leader.node_id, shard.is_distrusted});
     }
     for (const NodeId node_id : snapshot.ListInactiveNodeIds(shard)) {
-      rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false});
+      rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false, false});
     }
   });
 }
@@ -90,7 +90,8 @@ constexpr RelationDefinition kRelations[] = {
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "
      "is_distrusted bool",
      nullptr, ReadShards},
-    {13102, "placements", "shard_id int8, node_name text, state text, epoch int8, is_leader bool",
+    {13102, "placements",
+     "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool",
      nullptr, ReadPlacements},
     {13103, "repairs",
      "repair_id int8, shard_id int8, source_node_name text, target_node_name text, phase text, "

@@ -102,7 +102,8 @@ void ReadTableConstraints(const SystemContext& context, RowBuilder& rows) {
   const std::string& database = context.config.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
-      rows.Add({database, constraint.name(), database, table->name(), kKindNames[constraint.kind()]});
+      rows.Add(
+          {database, constraint.name(), database, table->name(), kKindNames[constraint.kind()]});
     }
   }
 }

@@ -83,11 +83,11 @@ std::string FormatIndex(const catalog::Table& table, const catalog::Index& index
       text.append(key.is_nulls_first() ? " NULLS FIRST" : " NULLS LAST");
     }
   }
-  std::string text = fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}", index.is_unique() ? "UNIQUE " : "",
-      types::QuoteIdentifier(index.name()), is_pretty ? "" : "public.",
-      types::QuoteIdentifier(table.name()), fmt::join(keys, ", "),
-      FormatIncludedColumns(table, &index));
+  std::string text =
+      fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+                  index.is_unique() ? "UNIQUE " : "", types::QuoteIdentifier(index.name()),
+                  is_pretty ? "" : "public.", types::QuoteIdentifier(table.name()),
+                  fmt::join(keys, ", "), FormatIncludedColumns(table, &index));
   const std::string& predicate = index.predicate().source();
   if (predicate.empty()) return text;
   return is_pretty ? fmt::format("{} WHERE {}", text, predicate)

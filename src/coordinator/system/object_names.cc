@@ -26,7 +26,8 @@ void SkipSpaces(std::string_view& text) {
 std::string ReadIdentifier(std::string_view& text) {
   std::string name;
   if (!text.starts_with('"')) {
-    for (; !text.empty() && text[0] != '.' && !absl::ascii_isspace(text[0]); text.remove_prefix(1)) {
+    for (; !text.empty() && text[0] != '.' && !absl::ascii_isspace(text[0]);
+         text.remove_prefix(1)) {
       name.push_back(absl::ascii_tolower(text[0]));
     }
     return name;
@@ -113,7 +114,8 @@ std::optional<std::string> FormatRelationName(const catalog::Catalog& catalog, t
     return fmt::format("{}.{}", relation->schema.name, relation->definition.name);
   }
   if (const auto* table = catalog.FindTable(oid)) return types::QuoteIdentifier(table->name());
-  if (const auto* index = catalog.FindIndex(oid).index) return types::QuoteIdentifier(index->name());
+  if (const auto* index = catalog.FindIndex(oid).index)
+    return types::QuoteIdentifier(index->name());
   if (const auto* sequence = catalog.FindSequence(oid)) {
     return types::QuoteIdentifier(sequence->name());
   }

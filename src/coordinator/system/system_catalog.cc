@@ -133,7 +133,8 @@ Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext contex
     return rows.TakeRows();
   };
   if (loop_context.snapshot()->shards.size() <= kMaxInlineShardCount) co_return read();
-  const Future<RowBatch> rows = RunInBackground(loop_context.loop(), Lane::kGeneral, std::move(read));
+  const Future<RowBatch> rows =
+      RunInBackground(loop_context.loop(), Lane::kGeneral, std::move(read));
   co_return co_await rows;
 }
 
