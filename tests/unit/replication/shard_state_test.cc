@@ -1,0 +1,72 @@
+#include "replication/shard_state.h"
+
+#include <gtest/gtest.h>
+
+namespace kintsugi::replication {
+namespace {
+
+rpc::LogEntry MakeWrite(Epoch epoch, uint64_t sequence, uint64_t sequence_floor) {
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::WRITE);
+  entry.set_epoch(epoch);
+  entry.set_origin(7);
+  entry.set_sequence(sequence);
+  entry.set_sequence_floor(sequence_floor);
+  return entry;
+}
+
+rpc::LogEntry MakeFragment(uint32_t index, uint32_t count, const std::string& bytes) {
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::FRAGMENT);
+  entry.set_epoch(1);
+  entry.set_fragment_index(index);
+  entry.set_fragment_count(count);
+  entry.set_fragment(bytes);
+  return entry;
+}
+
+TEST(ShardStateTest, KeepsResultsAcrossSerializationUntilTheFloorPassesThem) {
+  ShardState original;
+  original.Record(1, MakeWrite(1, 10, 10), {"row", 1, 3});
+  Result<ShardState> state = ShardState::Parse(original.Serialize());
+  ASSERT_TRUE(state.ok());
+  ASSERT_NE(state->FindResult(7, 10), nullptr);
+  EXPECT_EQ(state->FindResult(7, 10)->rows, "row");
+  EXPECT_EQ(state->FindResult(7, 10)->changed_row_count, 3U);
+  EXPECT_EQ(state->FindResult(8, 10), nullptr);
+
+  state->Record(2, MakeWrite(1, 12, 11), {});
+  EXPECT_EQ(state->FindResult(7, 10), nullptr);
+  EXPECT_TRUE(state->IsBelowFloor(7, 10));
+  EXPECT_FALSE(state->IsBelowFloor(7, 11));
+}
+
+TEST(ShardStateTest, KnowsTheEpochOfEachAppliedEntry) {
+  ShardState state;
+  state.Record(1, MakeWrite(1, 1, 1), {});
+  state.Record(2, MakeWrite(1, 2, 1), {});
+  // The leader records a fragmented entry once, at its last LSN.
+  state.Record(6, MakeWrite(4, 3, 1), {});
+  EXPECT_EQ(state.GetEpochAt(2), 1U);
+  EXPECT_EQ(state.GetEpochAt(3), 4U);
+  EXPECT_EQ(state.GetEpochAt(7), std::nullopt);
+}
+
+TEST(ShardStateTest, DropsFragmentsThatAFailoverCutShort) {
+  ShardState state;
+  EXPECT_EQ(state.RecordFragment(1, MakeFragment(0, 3, "lost")), std::nullopt);
+  EXPECT_TRUE(state.has_fragments());
+  EXPECT_EQ(state.RecordFragment(2, MakeFragment(0, 2, "who")), std::nullopt);
+  EXPECT_EQ(state.RecordFragment(3, MakeFragment(1, 2, "le")), "whole");
+  EXPECT_FALSE(state.has_fragments());
+}
+
+TEST(ShardStateTest, RefusesAnUnknownFormatVersion) {
+  rpc::ShardStateRecord record;
+  record.set_format_version(99);
+  EXPECT_TRUE(
+      ShardState::Parse(record.SerializeAsString()).status().HasCode(sqlstate::kDataCorrupted));
+}
+
+}  // namespace
+}  // namespace kintsugi::replication
