@@ -3,10 +3,13 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/bench/bench.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/manifest.h"
 #include "cli/cluster/process.h"
+#include "cli/demo.h"
 #include "cli/node/node_process.h"
+#include "cli/status.h"
 #include "common/function.h"
 #include "io/file_system.h"
 
@@ -111,6 +114,78 @@ void AddClusterCommands(CLI::App& app, Dispatcher& dispatcher) {
   });
 }
 
+CLI::Option* AddLocationOptions(CLI::App* command, ClusterLocation& location) {
+  command->add_option("--url", location.urls, "A server's PostgreSQL URL; repeatable")
+      ->default_str("");
+  return command->add_option("--dir", location.directory, "A local cluster's directory");
+}
+
+void AddStatusCommand(CLI::App& app, Dispatcher& dispatcher) {
+  auto location = std::make_shared<ClusterLocation>();
+  CLI::App* command = app.add_subcommand("status", "Shows nodes, redundancy and repairs");
+  AddLocationOptions(command, *location);
+  CLI::Option* watch = command->add_flag("--watch")->description("Refreshes every second");
+  dispatcher.SetAction(command, [=] { return PrintStatus(*location, watch->count() > 0); });
+}
+
+void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
+  auto options = std::make_shared<BenchOptions>();
+  CLI::App* command = app.add_subcommand("bench", "Runs the parcel mix and checks every answer");
+  CLI::Option* directory = AddLocationOptions(command, options->location);
+  auto add_number = [&](const char* name, auto& value, int minimum, const char* description) {
+    return command->add_option(name, value, description)
+        ->check(CLI::Range(minimum, 1 << 30).description(""));
+  };
+  CLI::Option* load = command->add_flag("--load", options->should_load, "Loads the data first");
+  add_number("--parcels", options->load.parcel_count, 1, "Parcels to load")->needs(load);
+  add_number("--shards", options->load.shard_count, 1, "Shards to create")->needs(load);
+  command->add_flag("!--no-foreign-keys", options->load.has_foreign_keys)->needs(load);
+
+  CLI::Option* rate =
+      add_number("--rate", options->rate, 0, "Operations/s, open loop; 0 measures saturation");
+  command
+      ->add_option("--saturation-fraction", options->saturation_fraction,
+                   "Measures saturation first, and offers this fraction of it")
+      ->check(CLI::Range(0.0, 10.0))
+      ->excludes(rate);
+  add_number("--saturation-duration", options->saturation_seconds, 1, "Seconds for that");
+  add_number("--warmup", options->warmup_seconds, 0, "Seconds of load that are not measured");
+  add_number("--duration", options->duration_seconds, 0, "Seconds to measure; 0 only loads");
+  add_number("--drift", options->drift_period_seconds, 0, "Seconds between moves of the hot set");
+  add_number("--threads", options->thread_count, 0, "0 chooses by the cores");
+  add_number("--connections", options->connection_count, 1, "In total, over all URLs");
+  add_number("--pipeline", options->pipeline_depth, 1, "The most requests on one connection");
+  add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
+
+  CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
+  CLI::Option* pause =
+      command->add_option("--pause", options->pause_names, "Racks or nodes to pause");
+  kill->needs(directory)->default_str("");
+  pause->needs(directory)->excludes(kill)->default_str("");
+  command->add_option("--fault-command", options->fault_command, "A shell command as the fault")
+      ->excludes(kill, pause);
+  add_number("--fault-at", options->fault_second, 0, "The second of the fault");
+  add_number("--restore-timeout", options->restore_timeout_seconds, 1,
+             "Seconds after the fault for which load continues while shards are degraded");
+
+  command->add_option("--server-pid", options->server_pids, "Counts a process tree's CPU time")
+      ->default_str("");
+  command->add_flag("!--no-verify-placements", options->should_verify_placements);
+  command->add_option("--json", options->json_file, "Writes the report to this file");
+  dispatcher.SetAction(command, [=] { return RunBench(*options); });
+}
+
+void AddDemoCommand(CLI::App& app, Dispatcher& dispatcher) {
+  auto options = std::make_shared<DemoOptions>();
+  CLI::App* command = app.add_subcommand("demo", "Loses a rack of a temporary cluster under load");
+  command->add_option("--base-port", options->base_port, "0 takes the first free ports from 5440")
+      ->check(CLI::Range(0, 65526));
+  command->add_option("--parcels", options->parcel_count)->check(CLI::Range(1, 1 << 30));
+  command->add_option("--rate", options->rate, "Operations/s; 0 chooses by the cores");
+  command->add_flag("--pause", options->should_pause, "Pauses the rack instead of killing it");
+  dispatcher.SetAction(command, [=] { return RunDemo(*options); });
+}
+
 }  // namespace
 
 int RunCommandLine(int argument_count, char** arguments) {
@@ -123,7 +198,10 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.set_version_flag("--version", KINTSUGI_VERSION);
   app.require_subcommand(1);
   Dispatcher dispatcher;
+  AddDemoCommand(app, dispatcher);
   AddClusterCommands(app, dispatcher);
+  AddStatusCommand(app, dispatcher);
+  AddBenchCommand(app, dispatcher);
   AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
   AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);
   try {

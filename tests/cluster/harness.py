@@ -270,3 +270,12 @@ class Postgres:
         self._run("pg_ctl", "stop", "--wait", "--mode=immediate")
         self._ports.release()
         shutil.rmtree(self._directory)
+
+
+def run_bench(*arguments, check=True):
+    """Runs `kintsugi bench`, and returns its JSON report with the key exit_code added."""
+    with tempfile.NamedTemporaryFile("r") as report_file:
+        result = run_kintsugi("bench", "--json", report_file.name, "--threads=2", "--warmup=0",
+                              "--connections=48", *arguments, check=check)
+        print(result.stdout, result.stderr)
+        return {**json.load(report_file), "exit_code": result.returncode}

@@ -176,15 +176,14 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
   for (int i = 0; i < options.coordinator_count; ++i) {
     config.coordinators.push_back({fmt::format("coordinator-{}", i + 1),
                                    FormatLoopbackAddress(kNodeNetwork, i, options.base_port)});
-    // Found now, a port conflict leaves no cluster behind that is bound to that port.
-    RETURN_IF_ERROR(loop->Listen(fmt::format("127.0.0.1:{}", options.base_port + i), {}).status());
   }
-  RETURN_IF_ERROR(loop->Listen(config.coordinators[0].address, {}).status());
   RETURN_IF_ERROR(ApplySettings(config, options.settings));
   return config;
 }
 
 Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
+  // Found now, a conflict leaves no cluster behind that is bound to those ports.
+  RETURN_IF_ERROR(CheckPortsAreFree(options));
   ASSIGN_OR_RETURN(const NodeConfig shared_config, BuildSharedConfig(options));
   for (int i = 0; i < options.coordinator_count; ++i) {
     NodeConfig config = shared_config;
@@ -332,6 +331,14 @@ Status StopCluster(const std::string& directory) {
   // nobody to hand leadership to, and everything that they acknowledged is durable.
   RETURN_IF_ERROR(StopNodes(cluster.nodes, "coordinator", SIGTERM));
   return StopNodes(cluster.nodes, "worker", SIGKILL);
+}
+
+Status CheckPortsAreFree(const ClusterOptions& options) {
+  const std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
+  for (int i = 0; i < options.coordinator_count; ++i) {
+    RETURN_IF_ERROR(loop->Listen(fmt::format("127.0.0.1:{}", options.base_port + i), {}).status());
+  }
+  return loop->Listen(FormatLoopbackAddress(kNodeNetwork, 0, options.base_port), {}).status();
 }
 
 Status ApplySettings(NodeConfig& config, const std::vector<std::string>& settings) {

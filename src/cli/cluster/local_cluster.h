@@ -33,6 +33,8 @@ Status StartNode(const ClusterOptions& options, const std::string& name);
 // Creates and starts one more worker, and returns its name.
 Result<std::string> AddWorker(const ClusterOptions& options, const std::string& rack);
 Status StopCluster(const std::string& directory);
+// Fails if another process uses a port that a new cluster would listen on.
+Status CheckPortsAreFree(const ClusterOptions& options);
 
 // Applies "key=value" pairs.
 Status ApplySettings(NodeConfig& config, const std::vector<std::string>& settings);

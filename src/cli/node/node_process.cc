@@ -110,6 +110,11 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   _exit(EXIT_SUCCESS);
 }
 
+[[noreturn]] void ExitOnFatalError(Status status) {
+  LOG_ERROR("node stopped by a fatal error", "error", status.ToString());
+  _exit(EXIT_FAILURE);
+}
+
 template <typename Node>
 [[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops, Node& node) {
   if (Status status = node.Start(); !status.ok()) {
@@ -145,6 +150,7 @@ Status RunNode(NodeConfig config) {
 
   if (config.role == NodeRole::kWorker) {
     worker::Worker node(config, *loops[0], file_system);
+    node.set_fatal_handler(ExitOnFatalError);
     StartAndServe(config, loops, node);
   }
   std::vector<EventLoop*> sql_loops;

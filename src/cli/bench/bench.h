@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "cli/bench/loader.h"
+#include "cli/cluster/local_cluster.h"
+
+namespace kintsugi::cli {
+
+struct BenchOptions {
+  ClusterLocation location;
+  bool should_load = false;
+  LoadOptions load;
+
+  double rate = 0;  // Operations per second. 0 measures saturation with a closed loop.
+  // If positive, saturation is measured first, and the rate is this fraction of it.
+  double saturation_fraction = 0;
+  int saturation_seconds = 5;
+  int warmup_seconds = 2;
+  int duration_seconds = 20;
+  int drift_period_seconds = 0;
+
+  int thread_count = 0;  // 0 chooses by the cores.
+  int connection_count = 256;
+  int pipeline_depth = 4;
+  int request_timeout_seconds = 30;
+
+  // At most one fault: racks or nodes of a local cluster to kill or to pause, or a shell command.
+  std::vector<std::string> kill_names;
+  std::vector<std::string> pause_names;
+  std::string fault_command;
+  int fault_second = 5;
+  // After a fault, the load continues beyond the duration until redundancy is restored.
+  int restore_timeout_seconds = 600;
+
+  std::vector<pid_t> server_pids;
+  bool should_verify_placements = true;
+  std::string json_file;
+};
+
+// Runs the parcel mix and prints a report. Fails on a wrong answer, a lost write, placements that
+// differ, or redundancy that is not restored in time.
+Status RunBench(const BenchOptions& options);
+
+}  // namespace kintsugi::cli

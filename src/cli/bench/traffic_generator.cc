@@ -1,0 +1,292 @@
+#include "cli/bench/traffic_generator.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cli/polling.h"
+
+namespace kintsugi::cli {
+namespace {
+
+// A flow with requests in flight and no answer for this long is stalled.
+constexpr int64_t kStallThresholdUs = 10000;
+// A request is pipelined only on a connection that has made progress within this time.
+constexpr int64_t kPipelineProgressUs = 2000;
+constexpr size_t kMaxSlotProbeCount = 8;
+constexpr int64_t kMaintenanceIntervalUs = 20000;
+constexpr int64_t kMaxRetryDelayUs = 32000;
+// Requests beyond this fail at once, which bounds memory when the server falls behind.
+constexpr int64_t kMaxUnfinishedCount = 2000000;
+constexpr std::string_view kUniqueViolation = "23505";
+
+size_t GetParameterCount(Operation operation) {
+  if (operation == Operation::kInsertEvent) return 3;
+  return operation == Operation::kUpdateParcel ? 2 : 1;
+}
+
+}  // namespace
+
+TrafficGenerator::TrafficGenerator(TrafficOptions options, Checker& checker,
+                                   const ShardMap& shard_map)
+    : options_(std::move(options)),
+      checker_(checker),
+      shard_map_(shard_map),
+      chooser_(checker.parcel_count(), options_.drift_period_us),
+      slots_(options_.connection_count),
+      flows_(shard_map.shard_count() * 2) {}
+
+Status TrafficGenerator::Connect() {
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    slots_[i].url_index = options_.first_url_index + i;
+    OpenConnection(slots_[i]);
+  }
+  Maintain();
+  // A coordinator that is down is skipped, so errors are final only once every URL has had a turn.
+  auto is_done = [this] {
+    return idle_slots_.size() == slots_.size() ||
+           std::any_of(slots_.begin(), slots_.end(), [this](const Slot& slot) {
+             return slot.url_index >
+                    options_.first_url_index + (&slot - slots_.data()) + options_.urls.size();
+           });
+  };
+  loop_->RunUntil(is_done, options_.request_timeout_us);
+  if (idle_slots_.size() == slots_.size()) return {};
+  return MakeError(sqlstate::kConnectionFailure, "could not open all of --connections: {}",
+                   connect_error_.ok() ? "timed out" : connect_error_.ToString());
+}
+
+void TrafficGenerator::OpenConnection(Slot& slot) {
+  slot.connection = std::make_unique<PostgresConnection>(
+      *loop_, options_.urls[slot.url_index % options_.urls.size()]);
+  slot.is_prepared = false;
+  slot.last_progress_time_us = GetTimeUs();
+  for (const PreparedStatement& statement : kParcelStatements) {
+    slot.connection->Prepare(statement.name, statement.sql, [this, &slot](Response& response) {
+      HandlePrepared(slot, response.status);
+    });
+  }
+}
+
+void TrafficGenerator::HandlePrepared(Slot& slot, const Status& status) {
+  if (!status.ok()) {
+    if (connect_error_.ok() || !IsOutcomeUnknown(status)) connect_error_ = status;
+    if (!slot.connection->is_closed()) slot.connection->Close(status);
+  } else if (slot.connection->pending_count() == 0) {
+    slot.is_prepared = true;
+    MarkIdle(slot);
+  }
+}
+
+void TrafficGenerator::MarkIdle(Slot& slot) {
+  if (!std::exchange(slot.is_listed_idle, true)) idle_slots_.push_back(&slot);
+}
+
+// Replaces failed connections, and enforces the request timeout where no response will.
+void TrafficGenerator::Maintain() {
+  const int64_t now_us = GetTimeUs();
+  for (Slot& slot : slots_) {
+    if (slot.connection->pending_count() > 0 &&
+        now_us - slot.last_progress_time_us > options_.request_timeout_us) {
+      slot.connection->Close(MakeError(sqlstate::kConnectionFailure, "the request timed out"));
+    }
+    if (slot.connection->is_closed()) {
+      if (!slot.is_prepared) ++slot.url_index;
+      OpenConnection(slot);
+    }
+    FillPipeline(slot, now_us);
+  }
+  Dispatch(now_us);
+  maintenance_timer_.Start(kMaintenanceIntervalUs, [this] { Maintain(); });
+}
+
+void TrafficGenerator::Run(double requests_per_second, int64_t time_origin_us,
+                           const std::atomic<bool>& should_stop) {
+  requests_per_second_ = requests_per_second;
+  time_origin_us_ = time_origin_us;
+  next_arrival_time_us_ = GetTimeUs();
+  max_schedule_lag_us_ = 0;
+  errors_.clear();
+  is_generating_ = true;
+  if (requests_per_second > 0) ScheduleArrivals();
+  Maintain();
+  loop_->RunUntil([&] { return should_stop.load(); }, INT64_MAX);
+  is_generating_ = false;
+  arrival_timer_.Cancel();
+  loop_->RunUntil([this] { return unfinished_count_ == 0; }, INT64_MAX);
+}
+
+std::vector<Sample> TrafficGenerator::TakeSamples() {
+  std::lock_guard lock(samples_mutex_);
+  return std::exchange(samples_, {});
+}
+
+void TrafficGenerator::ScheduleArrivals() {
+  const int64_t now_us = GetTimeUs();
+  if (now_us >= time_origin_us_) {
+    max_schedule_lag_us_ = std::max<int64_t>(max_schedule_lag_us_, now_us - next_arrival_time_us_);
+  }
+  while (next_arrival_time_us_ <= now_us) {
+    const Request request = CreateRequest(next_arrival_time_us_);
+    if (unfinished_count_ > kMaxUnfinishedCount) {
+      Finish(request, /*is_failed=*/true, now_us);
+    } else {
+      ready_.push_back(request);
+    }
+    const double uniform = ((loop_->GetRandom() >> 11) + 1) * 0x1p-53;
+    next_arrival_time_us_ -= std::log(uniform) * kMicrosecondsPerSecond / requests_per_second_;
+  }
+  Dispatch(now_us);
+  arrival_timer_.Start(std::ceil(next_arrival_time_us_ - GetTimeUs()),
+                       [this] { ScheduleArrivals(); });
+}
+
+Request TrafficGenerator::CreateRequest(int64_t scheduled_time_us) {
+  Request request = chooser_.Choose(*loop_, scheduled_time_us);
+  if (IsWrite(request.operation)) checker_.Begin(request);
+  ++unfinished_count_;
+  return request;
+}
+
+TrafficGenerator::Flow& TrafficGenerator::GetFlow(const Request& request) {
+  return flows_[shard_map_.GetShardIndex(request.parcel_id) * 2 + IsWrite(request.operation)];
+}
+
+void TrafficGenerator::Dispatch(int64_t now_us) {
+  DispatchQueue(ready_, /*may_pipeline=*/true, now_us);
+  DispatchQueue(backlog_, /*may_pipeline=*/false, now_us);
+}
+
+void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, bool may_pipeline,
+                                     int64_t now_us) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const Request& request = queue.front();
+    Flow& flow = GetFlow(request);
+    if (now_us - request.scheduled_time_us > options_.request_timeout_us) {
+      RecordError(MakeError("57014", "the request timed out in the client's queue"));
+      Finish(request, /*is_failed=*/true, now_us);
+    } else if (shard_map_.is_kintsugi() && flow.in_flight_count > 0 &&
+               now_us - flow.last_progress_time_us > kStallThresholdUs) {
+      flow.held.push_back(request);
+    } else if (Slot* slot = FindSlot(may_pipeline, now_us)) {
+      Send(*slot, request, now_us);
+    } else {
+      return;
+    }
+  }
+}
+
+TrafficGenerator::Slot* TrafficGenerator::FindSlot(bool may_pipeline, int64_t now_us) {
+  while (!idle_slots_.empty()) {
+    Slot* slot = idle_slots_.front();
+    idle_slots_.pop_front();
+    slot->is_listed_idle = false;
+    if (slot->IsUsable() && slot->in_flight.empty()) return slot;
+  }
+  for (size_t i = 0; may_pipeline && i < kMaxSlotProbeCount; ++i) {
+    Slot& slot = slots_[next_slot_index_++ % slots_.size()];
+    if (slot.IsUsable() && slot.in_flight.size() < options_.pipeline_depth &&
+        now_us - slot.last_progress_time_us < kPipelineProgressUs) {
+      return &slot;
+    }
+  }
+  return nullptr;
+}
+
+void TrafficGenerator::FillPipeline(Slot& slot, int64_t now_us) {
+  if (!is_generating_ || requests_per_second_ > 0 || !slot.IsUsable()) return;
+  while (slot.in_flight.size() < options_.pipeline_depth) {
+    std::deque<Request>& queue = ready_.empty() ? backlog_ : ready_;
+    if (queue.empty()) queue.push_back(CreateRequest(now_us));
+    Send(slot, queue.front(), now_us);
+    queue.pop_front();
+  }
+}
+
+void TrafficGenerator::Send(Slot& slot, Request request, int64_t now_us) {
+  if (!IsWrite(request.operation)) checker_.Begin(request);
+  Flow& flow = GetFlow(request);
+  if (flow.in_flight_count++ == 0) flow.last_progress_time_us = now_us;
+  if (slot.in_flight.empty()) slot.last_progress_time_us = now_us;
+  slot.in_flight.push_back(request);
+  const int64_t parameters[] = {request.parcel_id, request.depot_id, request.event_id};
+  slot.connection->Execute(kParcelStatements[static_cast<size_t>(request.operation)].name,
+                           std::span(parameters, GetParameterCount(request.operation)),
+                           [this, &slot](Response& response) { HandleResponse(slot, response); });
+}
+
+void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
+  const int64_t now_us = GetTimeUs();
+  const Request request = slot.in_flight.front();
+  slot.in_flight.pop_front();
+  slot.last_progress_time_us = now_us;
+  Flow& flow = GetFlow(request);
+  --flow.in_flight_count;
+  flow.last_progress_time_us = now_us;
+  if (!flow.held.empty()) {
+    backlog_.insert(backlog_.end(), flow.held.begin(), flow.held.end());
+    flow.held = std::vector<Request>();
+  }
+
+  if (!response.status.ok()) {
+    HandleError(request, response.status, now_us);
+  } else {
+    if (!IsWrite(request.operation)) {
+      checker_.CheckRead(request, response);
+    } else if (response.command_tag !=
+               (request.operation == Operation::kInsertEvent ? "INSERT 0 1" : "UPDATE 1")) {
+      checker_.ReportWrongAnswer(request, "command tag " + response.command_tag);
+    }
+    Finish(request, /*is_failed=*/false, now_us);
+  }
+  FillPipeline(slot, now_us);
+  if (slot.in_flight.empty() && slot.IsUsable()) MarkIdle(slot);
+  Dispatch(now_us);
+}
+
+void TrafficGenerator::HandleError(Request request, const Status& status, int64_t now_us) {
+  if (request.has_unknown_attempt && status.HasCode(kUniqueViolation)) {
+    return Finish(request, /*is_failed=*/false, now_us);  // The earlier attempt inserted the row.
+  }
+  RecordError(status);
+  const std::string& code = status.error().sqlstate;
+  if (code.starts_with("22") || code.starts_with("23")) {
+    checker_.ReportWrongAnswer(request, status.ToString());  // No request breaks a constraint.
+  }
+  const bool is_unknown = IsOutcomeUnknown(status);
+  request.has_unknown_attempt |= is_unknown;
+  // An update is the only operation that is not idempotent.
+  const bool may_retry =
+      IsRetryable(status) || (is_unknown && request.operation != Operation::kUpdateParcel);
+  if (!may_retry || now_us - request.scheduled_time_us > options_.request_timeout_us) {
+    return Finish(request, /*is_failed=*/true, now_us);
+  }
+  const int64_t delay_us =
+      std::min(int64_t{1000} << std::min(request.retry_count++, 10), kMaxRetryDelayUs);
+  loop_->AddTimer(delay_us, [this, request] {
+    ready_.push_back(request);
+    Dispatch(GetTimeUs());
+  });
+}
+
+void TrafficGenerator::RecordError(const Status& status) {
+  ErrorSummary& summary = errors_[status.error().sqlstate];
+  if (summary.count++ == 0) summary.first_message = status.error().message;
+}
+
+void TrafficGenerator::Finish(const Request& request, bool is_failed, int64_t now_us) {
+  using Outcome = Checker::Outcome;
+  --unfinished_count_;
+  if (IsWrite(request.operation)) {
+    const Outcome failure = request.has_unknown_attempt ? Outcome::kUnknown : Outcome::kRefused;
+    checker_.EndWrite(request, is_failed ? failure : Outcome::kApplied);
+  }
+  std::lock_guard lock(samples_mutex_);
+  samples_.push_back({.scheduled_time_us = request.scheduled_time_us - time_origin_us_,
+                      .latency_us = static_cast<uint32_t>(now_us - request.scheduled_time_us),
+                      .shard_index = shard_map_.GetShardIndex(request.parcel_id),
+                      .is_write = IsWrite(request.operation),
+                      .is_failed = is_failed,
+                      .was_retried = request.retry_count > 0});
+}
+
+}  // namespace kintsugi::cli

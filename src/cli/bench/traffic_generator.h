@@ -1,0 +1,117 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "cli/bench/checker.h"
+#include "cli/bench/sample.h"
+#include "cli/bench/shard_map.h"
+
+namespace kintsugi::cli {
+
+struct TrafficOptions {
+  std::vector<DatabaseUrl> urls;
+  size_t first_url_index = 0;
+  size_t connection_count = 0;
+  size_t pipeline_depth = 0;
+  int64_t request_timeout_us = 0;
+  int64_t drift_period_us = 0;
+};
+
+// Failed attempts with one SQLSTATE.
+struct ErrorSummary {
+  int64_t count = 0;
+  std::string first_message;
+};
+
+// One thread's share of the load.
+//
+// A connection answers in order, so a request to a stalled shard would delay whatever is sent
+// behind it, and enough of them would occupy every connection. Reads, or writes, of a shard that
+// has stopped answering therefore wait in the client, with their latency running, until it answers
+// again.
+class TrafficGenerator {
+ public:
+  TrafficGenerator(TrafficOptions options, Checker& checker, const ShardMap& shard_map);
+
+  // Opens all connections and prepares the statements.
+  Status Connect();
+  // Schedules Poisson arrivals until `should_stop`, and returns when all requests have ended. With
+  // `requests_per_second` 0 it keeps every connection's pipeline full instead.
+  void Run(double requests_per_second, int64_t time_origin_us,
+           const std::atomic<bool>& should_stop);
+  // Returns the requests that ended since the last call. Thread-safe.
+  std::vector<Sample> TakeSamples();
+
+  // These describe the last Run().
+  const std::map<std::string, ErrorSummary>& errors() const { return errors_; }
+  // The longest time by which this thread was late to start a request.
+  int64_t max_schedule_lag_us() const { return max_schedule_lag_us_; }
+
+ private:
+  struct Slot {
+    bool IsUsable() const { return is_prepared && !connection->is_closed(); }
+
+    std::unique_ptr<PostgresConnection> connection;
+    size_t url_index = 0;
+    std::deque<Request> in_flight;
+    int64_t last_progress_time_us = 0;
+    bool is_prepared = false;
+    bool is_listed_idle = false;
+  };
+
+  // The reads, or the writes, of one shard.
+  struct Flow {
+    int64_t in_flight_count = 0;
+    int64_t last_progress_time_us = 0;
+    std::vector<Request> held;
+  };
+
+  Flow& GetFlow(const Request& request);
+  void OpenConnection(Slot& slot);
+  void HandlePrepared(Slot& slot, const Status& status);
+  void MarkIdle(Slot& slot);
+  void Maintain();
+  void ScheduleArrivals();
+  Request CreateRequest(int64_t scheduled_time_us);
+  void Dispatch(int64_t now_us);
+  void DispatchQueue(std::deque<Request>& queue, bool may_pipeline, int64_t now_us);
+  Slot* FindSlot(bool may_pipeline, int64_t now_us);
+  void FillPipeline(Slot& slot, int64_t now_us);
+  void Send(Slot& slot, Request request, int64_t now_us);
+  void HandleResponse(Slot& slot, const Response& response);
+  void HandleError(Request request, const Status& status, int64_t now_us);
+  void RecordError(const Status& status);
+  void Finish(const Request& request, bool is_failed, int64_t now_us);
+
+  const TrafficOptions options_;
+  Checker& checker_;
+  const ShardMap& shard_map_;
+  const RequestChooser chooser_;
+  std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
+  Timer arrival_timer_{*loop_};
+  Timer maintenance_timer_{*loop_};
+
+  std::vector<Slot> slots_;
+  std::deque<Slot*> idle_slots_;
+  size_t next_slot_index_ = 0;
+  Status connect_error_;
+  std::vector<Flow> flows_;
+  std::deque<Request> ready_;
+  std::deque<Request> backlog_;  // Released by a flow. It yields to ready_.
+  int64_t unfinished_count_ = 0;
+
+  bool is_generating_ = false;
+  double requests_per_second_ = 0;
+  int64_t time_origin_us_ = 0;
+  double next_arrival_time_us_ = 0;
+  int64_t max_schedule_lag_us_ = 0;
+  std::map<std::string, ErrorSummary> errors_;
+  std::mutex samples_mutex_;
+  std::vector<Sample> samples_;
+};
+
+}  // namespace kintsugi::cli

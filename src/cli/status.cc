@@ -1,0 +1,150 @@
+#include "cli/status.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/cluster_state.h"
+#include "cli/polling.h"
+
+namespace kintsugi::cli {
+namespace {
+
+constexpr int64_t kQueryTimeoutUs = 3 * kMicrosecondsPerSecond;
+constexpr size_t kMaxRowCount = 20;
+
+struct Observation {
+  int64_t time_us = 0;
+  Response nodes;
+  Response placement_counts;
+  Response shard_totals;
+  size_t degraded_shard_count = 0;
+  std::vector<RepairState> repairs;
+};
+
+Result<Observation> Observe(SqlClient& client) {
+  Observation observation;
+  ASSIGN_OR_RETURN(
+      observation.nodes,
+      client.Read("SELECT node_name, role, rack, is_up, is_primary FROM kintsugi.nodes "
+                  "ORDER BY role, length(node_name), node_name"));
+  ASSIGN_OR_RETURN(observation.placement_counts,
+                   client.Read("SELECT node_name, count(*) FROM kintsugi.placements "
+                               "WHERE state = 'active' GROUP BY node_name"));
+  ASSIGN_OR_RETURN(observation.shard_totals,
+                   client.Read("SELECT count(*), sum(size_bytes) FROM kintsugi.shards"));
+  ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
+  observation.degraded_shard_count = degraded.size();
+  ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
+  observation.time_us = GetTimeUs();
+  return observation;
+}
+
+std::string FormatNodes(const Observation& observation) {
+  constexpr std::string_view kRow = "{:<18} {:<12} {:<12} {:<12} {:>10}\n";
+  std::map<std::string_view, int64_t> placement_counts;
+  for (size_t row = 0; row < observation.placement_counts.row_count(); ++row) {
+    placement_counts[observation.placement_counts.GetText(row, 0)] =
+        observation.placement_counts.GetInteger(row, 1);
+  }
+  const Response& nodes = observation.nodes;
+  std::string text = fmt::format(kRow, "NODE", "ROLE", "RACK", "STATE", "PLACEMENTS");
+  size_t hidden_count = 0;
+  for (size_t row = 0; row < nodes.row_count(); ++row) {
+    const bool is_worker = nodes.GetText(row, 1) == "worker";
+    const bool is_up = nodes.GetText(row, 3) == "t";
+    if (is_worker && is_up && nodes.row_count() > 2 * kMaxRowCount) {
+      ++hidden_count;
+      continue;
+    }
+    const char* up_state = nodes.GetText(row, 4) == "t" ? "up, primary" : "up";
+    text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1),
+                        is_worker ? nodes.GetText(row, 2) : "", is_up ? up_state : "DOWN",
+                        is_worker ? std::to_string(placement_counts[nodes.GetText(row, 0)]) : "");
+  }
+  if (hidden_count > 0) text += fmt::format("and {} workers that are up\n", hidden_count);
+  return text;
+}
+
+std::string FormatTimeLeft(double remaining_bytes, double bytes_per_second) {
+  if (bytes_per_second <= 0) return "unknown";
+  const int64_t seconds = std::max(remaining_bytes, 0.0) / bytes_per_second + 1;
+  return seconds < 60 ? fmt::format("{} s", seconds)
+                      : fmt::format("{} min {} s", seconds / 60, seconds % 60);
+}
+
+// Rates come from the progress since `previous`.
+std::string FormatRepairs(const Observation& current, const Observation& previous) {
+  constexpr std::string_view kRow = "{:>8} {:>8} {:<14} {:<14} {:<9} {:>21} {:>12}\n";
+  std::map<int64_t, int64_t> previous_bytes;
+  for (const RepairState& repair : previous.repairs) {
+    previous_bytes[repair.repair_id] = repair.bytes_copied;
+  }
+  const double seconds = (current.time_us - previous.time_us) / 1e6;
+  const double mean_shard_bytes = std::max<double>(current.shard_totals.GetInteger(0, 1), 0) /
+                                  std::max<int64_t>(current.shard_totals.GetInteger(0, 0), 1);
+  std::string rows;
+  size_t running_count = 0;
+  double total_rate = 0, remaining_bytes = 0;
+  for (const RepairState& repair : current.repairs) {
+    const double rate = (repair.bytes_copied - previous_bytes[repair.repair_id]) / seconds;
+    total_rate += std::max(rate, 0.0);
+    if (repair.has_ended() || repair.phase == "queued") continue;
+    remaining_bytes += repair.bytes_total - repair.bytes_copied;
+    if (++running_count > kMaxRowCount) continue;
+    rows += fmt::format(kRow, repair.repair_id, repair.shard_id, repair.source_node_name,
+                        repair.target_node_name, repair.phase,
+                        FormatBytes(repair.bytes_copied) + " / " + FormatBytes(repair.bytes_total),
+                        FormatTimeLeft(repair.bytes_total - repair.bytes_copied, rate));
+  }
+  const size_t waiting_count =
+      current.degraded_shard_count - std::min(running_count, current.degraded_shard_count);
+  if (running_count + waiting_count == 0) return "Repairs: none running\n";
+  std::string text =
+      fmt::format("Repairs: {} running, {} waiting, {}/s, time left: {}\n", running_count,
+                  waiting_count, FormatBytes(total_rate),
+                  FormatTimeLeft(remaining_bytes + waiting_count * mean_shard_bytes, total_rate));
+  if (rows.empty()) return text;
+  return text + "\n" +
+         fmt::format(kRow, "REPAIR", "SHARD", "SOURCE", "TARGET", "PHASE", "COPIED", "TIME LEFT") +
+         rows;
+}
+
+std::string FormatStatus(const Observation& current, const Observation& previous) {
+  const int64_t shard_count = current.shard_totals.GetInteger(0, 0);
+  const std::string redundancy =
+      current.degraded_shard_count == 0
+          ? fmt::format("all {} shards have two active placements", shard_count)
+          : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
+                        current.degraded_shard_count, shard_count);
+  return fmt::format("{}\nRedundancy: {}\nData: {}\n{}", FormatNodes(current), redundancy,
+                     FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
+                     FormatRepairs(current, previous));
+}
+
+}  // namespace
+
+Status PrintStatus(const ClusterLocation& location, bool should_watch) {
+  ASSIGN_OR_RETURN(std::vector<DatabaseUrl> urls, location.ResolveUrls());
+  SqlClient client(std::move(urls), kQueryTimeoutUs);
+  ASSIGN_OR_RETURN(Observation previous, Observe(client));
+  const char* separator = isatty(STDOUT_FILENO) ? "\033[H\033[2J" : "\n";
+  bool must_wait = !std::all_of(previous.repairs.begin(), previous.repairs.end(),
+                                std::mem_fn(&RepairState::has_ended));
+  while (true) {
+    if (std::exchange(must_wait, true)) SleepForUs(kMicrosecondsPerSecond);
+    Result<Observation> current = Observe(client);
+    if (!should_watch) {
+      RETURN_IF_ERROR(current.status());
+      fmt::print("{}", FormatStatus(*current, previous));
+      return {};
+    }
+    fmt::print("{}{}", separator,
+               current.ok() ? FormatStatus(*current, previous)
+                            : "No coordinator answers: " + current.status().ToString() + "\n");
+    if (current.ok()) previous = *std::move(current);
+  }
+}
+
+}  // namespace kintsugi::cli

@@ -1,0 +1,56 @@
+"""`kintsugi bench` against a real PostgreSQL, where each fault's effect is known."""
+
+import shlex
+
+import pytest
+
+from harness import run_bench
+
+
+def run_with_sql_fault(url, sql, check=True):
+    command = shlex.join(["psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", url, "--command", sql])
+    return run_bench("--url", url, "--load", "--parcels=1000", "--rate=1000", "--duration=4",
+                     "--fault-at=2", "--fault-command", command, check=check)
+
+
+@pytest.mark.sanitizers
+def test_correct_server_passes_repeatedly_on_the_same_data(postgres_url):
+    report = run_bench("--url", postgres_url, "--load", "--parcels=1000", "--rate=1000",
+                       "--duration=3")
+    groups = report["windows"]["whole_run"]
+    assert groups["all"]["request_count"] == pytest.approx(3000, rel=0.1)
+    assert groups["writes"]["request_count"] == pytest.approx(750, rel=0.2)
+    assert groups["all"]["failed_count"] == 0
+
+    report = run_bench("--url", postgres_url, "--saturation-fraction=0.5", "--drift=1",
+                       "--saturation-duration=1", "--duration=2")
+    assert report["offered_rate"] == pytest.approx(report["saturation_rate"] / 2)
+    assert report["acknowledged_write_count"] > 0
+
+
+@pytest.mark.parametrize("sql, counters", [
+    ("DELETE FROM parcel_events WHERE event_id > 10", ["lost_write_count", "wrong_answer_count"]),
+    ("UPDATE parcels SET scan_count = 0", ["lost_write_count", "wrong_answer_count"]),
+    ("DELETE FROM parcel_events WHERE event_id = 1 AND parcel_id = 7", ["lost_write_count"]),
+    ("UPDATE parcels SET scan_count = scan_count + 1 WHERE scan_count > 0", ["wrong_answer_count"]),
+])
+def test_checker_reports_damage(postgres_url, sql, counters):
+    report = run_with_sql_fault(postgres_url, sql, check=False)
+    assert report["exit_code"] == 1
+    assert all(report[counter] > 0 for counter in counters)
+
+
+def test_stall_is_measured_from_the_scheduled_time(postgres_url):
+    report = run_with_sql_fault(postgres_url, "LOCK parcels; SELECT pg_sleep(1)")
+    assert report["disruption_seconds"] > 0.7
+    assert report["windows"]["incident"]["all"]["max_ms"] > 900
+
+
+def test_lost_connections_are_replaced_and_cause_no_false_alarm(postgres_url):
+    report = run_with_sql_fault(postgres_url, """
+        LOCK parcels; SELECT pg_sleep(0.2);
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND pid <> pg_backend_pid()""")
+    groups = report["windows"]["whole_run"]
+    assert groups["all"]["retried_count"] > 0
+    assert groups["reads"]["failed_count"] == 0

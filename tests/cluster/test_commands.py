@@ -1,0 +1,118 @@
+"""The cluster, node, status and demo commands."""
+
+import shutil
+import stat
+import urllib.error
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import PortBlock, has_exited, run_kintsugi, wait_until
+
+
+def test_manifest_describes_the_running_cluster(cluster):
+    assert stat.S_IMODE((cluster.directory / "cluster.json").stat().st_mode) == 0o600
+    assert [node.get("rack") for node in cluster.nodes] == [None] * 3 + [
+        "rack-1", "rack-2", "rack-3"] * 2
+    for node in cluster.nodes:
+        assert not has_exited(node["pid"])
+        assert Path(node["data_directory"]) == cluster.directory / node["name"]
+    for coordinator in range(3):
+        assert cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE is_up",
+                                   coordinator=coordinator) == 9
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(cluster.url, password="wrong")
+
+
+@pytest.mark.sanitizers
+def test_stop_ends_paused_nodes_too_and_start_keeps_the_data(cluster):
+    cluster.load_parcels(6, 200)
+    cluster.pause("worker-1")
+    cluster.stop()
+    assert all(has_exited(node["pid"]) for node in cluster.nodes)
+    cluster.start()
+    assert cluster.query_value("SELECT count(*) FROM parcel_events") == 2000
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("name", ["worker-1", "coordinator-2"])
+@pytest.mark.parametrize("is_missing", [False, True], ids=["empty", "missing"])
+def test_start_node_accepts_a_lost_data_directory(cluster, name, is_missing):
+    cluster.load_parcels(6, 200)
+    node = cluster.get_node(name)
+    cluster.kill(name)
+    shutil.rmtree(node["data_directory"])
+    if not is_missing:
+        Path(node["data_directory"]).mkdir()
+    cluster.start_node(name)
+    assert cluster.get_node(name)["pid"] != node["pid"]
+    assert cluster.query_value("SELECT count(*) FROM parcel_events", coordinator=1) == 2000
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+def test_commands_refuse_conflicts_with_a_running_cluster(cluster, tmp_path):
+    worker = cluster.get_node("worker-1")
+    port = psycopg.conninfo.conninfo_to_dict(cluster.url)["port"]
+    for arguments, message in [
+        (["cluster", "start-node", "--dir", cluster.directory, "worker-1"], "already running"),
+        (["cluster", "start-node", "--dir", cluster.directory, "worker-9"], 'no node "worker-9"'),
+        (["cluster", "start", "--dir", tmp_path, "--base-port", port], "already in use"),
+        (["worker", "--config", worker["config_file"]], "in use by another process"),
+    ]:
+        result = run_kintsugi(*arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert not (tmp_path / "cluster.json").exists()
+    assert not has_exited(worker["pid"])
+
+
+def test_bad_setting_is_named(tmp_path):
+    config_file = tmp_path / "node.toml"
+    config_file.write_text("rack = 'a'\nrepair_concurrency = -1\n")
+    for arguments, message in [
+        (["--config", config_file], 'node.toml:2: invalid value "-1" for setting "repair_conc'),
+        (["--repair-mode=fast"], 'setting "repair_mode": expected online or block_writes'),
+        (["--set=colour=red"], 'unknown setting "colour"'),
+        (["--name=worker-1"], 'setting "data_directory" is required'),
+    ]:
+        result = run_kintsugi("worker", *arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+
+
+def test_status_shows_lost_redundancy_and_repair_progress(start_cluster):
+    cluster = start_cluster(repair_bytes_per_second=100_000)
+    cluster.load_parcels(3, 5000)
+
+    def get_status():
+        return run_kintsugi("status", "--dir", cluster.directory).stdout
+
+    assert "shards have two active placements" in get_status()
+    cluster.kill("rack-1")
+    wait_until(lambda: " copy " in get_status(), description="a repair in phase copy")
+    status = get_status()
+    assert "DEGRADED" in status and status.count("DOWN") == 2 and "time left" in status
+
+
+def test_health_reports_a_coordinator_without_a_majority(cluster):
+    def is_healthy(name):
+        try:
+            return cluster.fetch_http(name, "/health") == "ready\n"
+        except urllib.error.HTTPError as error:
+            assert error.code == 503
+            return False
+
+    wait_until(lambda: all(map(is_healthy, cluster.get_node_names())), description="health")
+    assert cluster.get_metrics("worker-1")["kintsugi_ready"] == 1
+    cluster.kill("coordinator-2", "coordinator-3")
+    wait_until(lambda: not is_healthy("coordinator-1"), description="status 503")
+
+
+def test_demo_repairs_a_rack_and_cleans_up(tmp_path):
+    ports = PortBlock()
+    result = run_kintsugi("demo", "--parcels=20000", "--rate=1000", "--base-port", ports.base_port,
+                          env={"TMPDIR": str(tmp_path)})
+    ports.release()
+    assert "shards degraded" in result.stdout and "Time to restore" in result.stdout
+    assert list(tmp_path.iterdir()) == []
