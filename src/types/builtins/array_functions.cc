@@ -104,10 +104,12 @@ std::vector<ValueView> FindSubscripts(const Call& call) {
 }
 
 ValueView FindFirstSubscript(const Call& call) {
-  if (call.size() == 3 && call[2].is_null() && !DecodeArray(call[0]).elements.empty()) {
+  const std::vector<ValueView> subscripts = FindSubscripts(call);
+  if (subscripts.empty() && (call[1].is_null() || DecodeArray(call[0]).elements.empty())) return {};
+  if (call.size() == 3 && call[2].is_null()) {
     ThrowFailure(sqlstate::kNullValueNotAllowed, "initial position must not be null");
   }
-  for (ValueView subscript : FindSubscripts(call)) {
+  for (ValueView subscript : subscripts) {
     if (call.size() == 2 || subscript.integer() >= call[2].integer()) return subscript;
   }
   return {};
@@ -230,6 +232,7 @@ void RegisterArrayFunctions(Registry& registry) {
   registry.Add("&&", {kAnyArray, kAnyArray}, kBool,
                [](const ArrayView& a, const ArrayView& b) { return HasElement(a, b, true); });
   AddDimensionFunctions(registry);
+  registry.Declare("unnest", {kUnsupportedUserType}, kRecord, FunctionKind::kSetReturning);
   registry.AddSetFunction("unnest", {kAnyArray}, kAnyElement, GenerateElements);
   registry.AddSetFunction("generate_subscripts", {kAnyArray, kInt4}, kInt4, GenerateSubscripts);
   registry.AddSetFunction("generate_subscripts", {kAnyArray, kInt4, kBool}, kInt4,

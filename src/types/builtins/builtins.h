@@ -24,6 +24,10 @@ void RegisterPatternFunctions(Registry& registry);
 void RegisterStatisticalAggregates(Registry& registry);
 void RegisterStringFunctions(Registry& registry);
 
+// Stands for macaddr or tsvector in overloads that only make a call with an untyped literal
+// ambiguous, as it is in PostgreSQL. It has their category.
+inline constexpr Oid kUnsupportedUserType = oid::kXid;
+
 // Advances the statement's random sequence.
 uint64_t DrawRandomBits(EvaluationContext* context);
 

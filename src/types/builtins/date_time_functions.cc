@@ -49,9 +49,10 @@ Interval SubtractTimestamps(int64_t left, int64_t right) {
 
 // Subtracts field by field, and borrows days from the month of the earlier timestamp.
 Interval ComputeAge(int64_t left, int64_t right, const TimeZone& zone) {
+  if (!IsFiniteTimestamp(left) || !IsFiniteTimestamp(right)) FailUnsupported("the age of infinity");
   if (left < right) return -ComputeAge(right, left, zone);
-  const int64_t later = GetLocalTime(CheckTimestampRange(left), zone);
-  const int64_t earlier = GetLocalTime(CheckTimestampRange(right), zone);
+  const int64_t later = GetLocalTime(left, zone);
+  const int64_t earlier = GetLocalTime(right, zone);
   const CivilDate to = ConvertDateToCivil(GetDate(later));
   const CivilDate from = ConvertDateToCivil(GetDate(earlier));
   const int64_t time = GetTimeOfDay(later) - GetTimeOfDay(earlier);
@@ -100,9 +101,17 @@ int64_t MakeTimestampWithZone(const Call& call, int64_t year, int month, int day
 Interval MakeInterval(const Call& call) {
   const auto get_field = [&](size_t i) { return Int128{i < call.size() ? call[i].integer() : 0}; };
   const double fraction = call.size() == 7 ? std::rint(DecodeFloat(call[6]) * 1e6) : 0;
-  if (!(std::fabs(fraction) < 0x1p63)) FailOverflow("interval out of range");
+  if (call.size() == 7 && !std::isfinite(DecodeFloat(call[6])))
+    FailOverflow("interval out of range");
+  const Int128 months = get_field(0) * 12 + get_field(1);
+  const Int128 days = get_field(2) * 7 + get_field(3);
+  // PostgreSQL 15 wraps around in these cases.
+  if (std::fabs(fraction) >= 0x1p60 || static_cast<int32_t>(months) != months ||
+      static_cast<int32_t>(days) != days) {
+    FailUnsupported("make_interval with a field that overflows");
+  }
   return Interval::Make(
-      get_field(0) * 12 + get_field(1), get_field(2) * 7 + get_field(3),
+      months, days,
       (get_field(4) * 60 + get_field(5)) * kMicrosecondsPerMinute + static_cast<int64_t>(fraction));
 }
 
@@ -278,6 +287,7 @@ void RegisterDateTimeFunctions(Registry& registry) {
   AddDateAndTimeOperators(registry);
   AddIntervalFunctions(registry);
   AddCurrentTimeFunctions(registry);
+  registry.Declare("age", {kXid}, kInt4);
   registry.Add("make_date", {kInt4, kInt4, kInt4}, kDate, MakeDate);
   registry.Add("make_time", {kInt4, kInt4, kFloat8}, kTime, MakeTime);
   registry.Add("make_timestamp", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8}, kTimestamp,

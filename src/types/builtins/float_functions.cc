@@ -72,7 +72,7 @@ int64_t FindBucket(double value, double first, double last, int64_t bucket_count
     return CheckIntegerRange<int32_t>(bucket_count + 1);
   }
   const double bucket = static_cast<double>(bucket_count) * (value - first) / (last - first) + 1;
-  if (!std::isfinite(bucket)) FailFloatOverflow();
+  if (!std::isfinite(bucket)) FailUnsupported("width_bucket with bounds this far apart");
   return static_cast<int64_t>(bucket);
 }
 
@@ -139,6 +139,7 @@ void RegisterFloatFunctions(Registry& registry) {
   }
   registry.Add("atan2", {kFloat8, kFloat8}, kFloat8,
                [](double y, double x) { return std::atan2(y, x); });
+  registry.Declare("trunc", {kUnsupportedUserType}, kUnsupportedUserType);
   registry.Add("pi", {}, kFloat8, [] { return std::numbers::pi; });
   registry.Add("width_bucket", {kFloat8, kFloat8, kFloat8, kInt4}, kInt4, FindBucket);
   registry

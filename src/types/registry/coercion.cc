@@ -25,7 +25,7 @@ Volatility GetTextConversionVolatility(Oid type) {
 }
 
 Value ApplyTypmod(Value value, Type type, bool is_explicit) {
-  if (type.typmod < 0) return value;
+  if (type.typmod < 0 || value.is_null()) return value;
   std::string scratch;
   switch (type.oid) {
     case oid::kNumeric:

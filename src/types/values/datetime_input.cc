@@ -87,6 +87,9 @@ class DateTimeParser {
   int64_t Parse() {
     const std::optional<std::vector<DateToken>> tokens = SplitDateTokens(errors_.input());
     if (!tokens) errors_.FailSyntax();
+    allows_date_ = type_ != oid::kTime ||
+                   (tokens->size() >= 2 && ((*tokens)[1].kind == DateTokenKind::kTime ||
+                                            tokens->back().kind == DateTokenKind::kDate));
     for (const DateToken& token : *tokens) ParseToken(token);
     if (is_after_time_marker_) errors_.FailSyntax();
     if (special_timestamp_) {
@@ -124,7 +127,7 @@ class DateTimeParser {
         if (expects_time || type_ == oid::kTime) return ParseCompactTime(token.text);
         return ParseNumber(token.text);
       case DateTokenKind::kDate:
-        if (expects_time || (month_ && day_) || (type_ == oid::kTime && time_)) {
+        if (expects_time || !allows_date_ || (month_ && day_) || (type_ == oid::kTime && time_)) {
           return ParseZoneOrCompactTime(token.text);
         }
         return ParseDateFields(token.text);
@@ -353,6 +356,7 @@ class DateTimeParser {
   std::optional<bool> is_afternoon_;
   std::optional<bool> is_bc_;
   std::optional<int64_t> special_timestamp_;
+  bool allows_date_ = true;
   bool has_two_digit_year_ = false;
   bool has_month_name_ = false;
   bool is_after_time_marker_ = false;

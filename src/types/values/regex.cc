@@ -31,8 +31,10 @@ constexpr std::pair<std::string_view, std::string_view> kClasses[] = {
 
 class Translator {
  public:
-  Translator(std::string_view pattern, Regex::Features* features)
-      : rest_(pattern), features_(*features) {}
+  Translator(std::string_view pattern, bool ignores_case, Regex::Features* features)
+      : rest_(pattern),
+        ignores_case_(ignores_case || pattern.starts_with("(?i)")),
+        features_(*features) {}
 
   std::string Translate() {
     if (rest_.starts_with("***")) FailConstruct("a director prefix");
@@ -82,8 +84,10 @@ class Translator {
     }
     const bool is_lazy = Accept("?");
     if (is_lazy) output_ += '?';
-    if (!is_exact) (is_lazy ? features_.has_lazy_quantifier : features_.has_greedy_quantifier) = true;
-    if (operand_ == Operand::kGroup && !is_exact && first != '?') features_.has_repeated_group = true;
+    if (!is_exact)
+      (is_lazy ? features_.has_lazy_quantifier : features_.has_greedy_quantifier) = true;
+    if (operand_ == Operand::kGroup && !is_exact && first != '?')
+      features_.has_repeated_group = true;
     operand_ = Operand::kNone;
     return true;
   }
@@ -99,7 +103,8 @@ class Translator {
       case '(':
         operand_ = Operand::kNone;
         output_ += Accept("?:") ? "(?:" : "(";
-        if (output_.back() == '(' && rest_.starts_with('?')) FailConstruct("lookaround or an option");
+        if (output_.back() == '(' && rest_.starts_with('?'))
+          FailConstruct("lookaround or an option");
         return;
       case ')':
         operand_ = Operand::kGroup;
@@ -120,6 +125,7 @@ class Translator {
   }
 
   void AppendClass(std::string_view name) {
+    if (ignores_case_ && (name == "upper" || name == "lower")) name = "alpha";
     for (const auto& [class_name, members] : kClasses) {
       if (class_name != name) continue;
       output_ += members;
@@ -211,6 +217,7 @@ class Translator {
   }
 
   std::string_view rest_;
+  const bool ignores_case_;
   Regex::Features& features_;
   Operand operand_ = Operand::kNone;  // What a quantifier at this position would apply to.
   std::string output_;
@@ -229,7 +236,7 @@ std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignor
 }
 
 Regex::Regex(std::string_view pattern, bool ignores_case) {
-  const std::string translated = Translator(pattern, &features_).Translate();
+  const std::string translated = Translator(pattern, ignores_case, &features_).Translate();
   RE2::Options options(RE2::Quiet);
   options.set_dot_nl(true);
   options.set_case_sensitive(!ignores_case);
@@ -273,7 +280,8 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
       if (groups[i].data() != nullptr) match[i].emplace(groups[i].data(), groups[i].size());
     }
     offset = groups[0].end() - text.data();
-    if (groups[0].empty()) offset += std::max<size_t>(1, FindCharacterOffset(text.substr(offset), 1));
+    if (groups[0].empty())
+      offset += std::max<size_t>(1, FindCharacterOffset(text.substr(offset), 1));
   }
   return matches;
 }

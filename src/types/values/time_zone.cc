@@ -137,6 +137,9 @@ std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name) {
 
 TimeZone GetZoneOrAbbreviation(std::string_view name) {
   const std::optional<TimeZone> zone = FindZoneOrAbbreviation(name);
+  if (!zone && name.find_first_of("0123456789") != std::string_view::npos) {
+    FailUnsupported(fmt::format("POSIX time zone specification \"{}\"", name));
+  }
   if (!zone) Fail(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
   return *zone;
 }

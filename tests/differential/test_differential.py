@@ -1,0 +1,54 @@
+"""A short differential run against PostgreSQL. run_differential does long ones."""
+
+import psycopg
+import pytest
+
+from comparison import compare_statements, run_seed
+from harness import Cluster, Postgres
+from statement import Statement
+
+# A regression that refuses what it used to answer must not pass as "no difference".
+MAX_REFUSED_SHARE = 0.15
+
+
+@pytest.fixture(scope="module")
+def urls():
+    postgres = Postgres()
+    cluster = Cluster(workers=3, default_shard_count=4)
+    try:
+        cluster.start()
+        yield cluster.url, postgres.create_database()
+    finally:
+        postgres.destroy()
+        cluster.destroy()
+
+
+@pytest.mark.parametrize("seed", [
+    pytest.param(seed, marks=[pytest.mark.sanitizers] if seed < 4 else []) for seed in range(40)])
+def test_outcomes_equal_those_of_postgres(urls, seed):
+    report = run_seed(seed, *urls)
+    print(report.format_summary())
+    assert not report.differences, "\n".join(report.differences[:10])
+    assert report.refused_counts.total() < MAX_REFUSED_SHARE * report.statement_counts.total()
+
+
+@pytest.mark.parametrize("kintsugi_query, postgres_query", [
+    ("SELECT 1.0 AS a", "SELECT 1.00 AS a"),
+    ("SELECT 1 AS a", "SELECT 1 AS b"),
+    ("SELECT 1 AS a", "SELECT 1::bigint AS a"),
+    ("SELECT '' AS a", "SELECT NULL AS a"),
+    ("VALUES (1), (1)", "VALUES (1)"),
+    ("VALUES (1), (2)", "VALUES (2), (1)"),
+    ("SELECT 1 / 0", "SELECT 2147483647 + 1"),
+])
+def test_comparison_detects_a_different_outcome(urls, kintsugi_query, postgres_query):
+    class DivergingStatement(Statement):
+        """Kintsugi executes a statement first."""
+
+        queries = iter([kintsugi_query, postgres_query, "diverging statement"])
+        sql = property(lambda self: next(self.queries), lambda self, value: None)
+
+    with psycopg.connect(urls[0], autocommit=True) as kintsugi, \
+            psycopg.connect(urls[1], autocommit=True) as postgres:
+        statement = DivergingStatement("query", "", is_ordered=True)
+        assert len(compare_statements(0, [statement], kintsugi, postgres).differences) == 1
