@@ -179,21 +179,21 @@ std::span<const TableConstraint> Catalog::GetReferencingConstraints(TableId id) 
   return GetSpan(referencing_constraints_, id);
 }
 
-bool Catalog::IsSuperuser(RoleId role_id) const {
-  const Role* role = FindRole(role_id);
+bool IsSuperuser(const CatalogData& data, RoleId role_id) {
+  const Role* role = FindById(data.roles(), role_id);
   return role != nullptr && role->is_superuser();
 }
 
-bool Catalog::HasPrivilegesOfRole(RoleId role_id, RoleId other_role_id) const {
-  return role_id == other_role_id || IsSuperuser(role_id) ||
-         IsMemberOfRole(data_, role_id, other_role_id);
+bool HasPrivilegesOfRole(const CatalogData& data, RoleId role_id, RoleId other_role_id) {
+  return role_id == other_role_id || IsSuperuser(data, role_id) ||
+         IsMemberOfRole(data, role_id, other_role_id);
 }
 
-bool Catalog::HasPrivileges(RoleId role_id, const AccessControl& access,
-                            uint32_t privileges) const {
-  if (HasPrivilegesOfRole(role_id, access.owner_role_id())) return true;
+bool HasPrivileges(const CatalogData& data, RoleId role_id, const AccessControl& access,
+                            uint32_t privileges) {
+  if (HasPrivilegesOfRole(data, role_id, access.owner_role_id())) return true;
   for (const Grant& grant : access.grants()) {
-    if (grant.role_id() == kPublicRoleId || IsMemberOfRole(data_, role_id, grant.role_id())) {
+    if (grant.role_id() == kPublicRoleId || IsMemberOfRole(data, role_id, grant.role_id())) {
       privileges &= ~grant.privileges();
     }
   }

@@ -41,6 +41,15 @@ const Constraint* FindConstraint(const Table& table, std::string_view name);
 // The catalog of a new cluster: version 1, the plain tables' group and one superuser.
 CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view password_verifier);
 
+bool IsSuperuser(const CatalogData& data, RoleId role_id);
+// Whether `role_id` is `group_role_id` or a direct or indirect member of it.
+bool IsMemberOfRole(const CatalogData& data, RoleId role_id, RoleId group_role_id);
+// Whether `role_id` is a member of `other_role_id` or a superuser.
+bool HasPrivilegesOfRole(const CatalogData& data, RoleId role_id, RoleId other_role_id);
+// Whether the role has every bit of `privileges`, a mask of Privilege, on an object.
+bool HasPrivileges(const CatalogData& data, RoleId role_id, const AccessControl& access,
+                   uint32_t privileges);
+
 struct TableIndex {
   const Table* table = nullptr;
   const Index* index = nullptr;
@@ -80,11 +89,13 @@ class Catalog {
   // The foreign keys that reference a table, in id order.
   std::span<const TableConstraint> GetReferencingConstraints(TableId id) const;
 
-  bool IsSuperuser(RoleId role_id) const;
-  // Whether `role_id` is `other_role_id`, a direct or indirect member of it, or a superuser.
-  bool HasPrivilegesOfRole(RoleId role_id, RoleId other_role_id) const;
-  // Whether the role has every bit of `privileges`, a mask of Privilege, on an object.
-  bool HasPrivileges(RoleId role_id, const AccessControl& access, uint32_t privileges) const;
+  bool IsSuperuser(RoleId role_id) const { return catalog::IsSuperuser(data_, role_id); }
+  bool HasPrivilegesOfRole(RoleId role_id, RoleId other_role_id) const {
+    return catalog::HasPrivilegesOfRole(data_, role_id, other_role_id);
+  }
+  bool HasPrivileges(RoleId role_id, const AccessControl& access, uint32_t privileges) const {
+    return catalog::HasPrivileges(data_, role_id, access, privileges);
+  }
 
  private:
   void IndexTable(const Table& table);
@@ -102,8 +113,5 @@ class Catalog {
 };
 
 using CatalogPtr = std::shared_ptr<const Catalog>;
-
-// Whether `role_id` is `group_role_id` or a direct or indirect member of it.
-bool IsMemberOfRole(const CatalogData& data, RoleId role_id, RoleId group_role_id);
 
 }  // namespace kintsugi::catalog

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "sql/ddl/statement.h"
+#include "sql/parser.h"
+#include "types/context.h"
+
+// Statements as edits of a private copy of the catalog. Everything here is pure: equal statements
+// and contexts on equal catalogs give equal drafts, so a transaction can be replayed on a newer one.
+namespace kintsugi::sql::ddl {
+
+// The edited catalog, and the effects on data that a comparison with the original does not show.
+struct Draft {
+  catalog::CatalogData catalog;
+  std::set<TableId> truncated_table_ids;
+  // Tables whose change is supported only if they are empty, with the name of the construct.
+  std::map<TableId, std::string> required_empty_tables;
+  // Unchanged tables that the result depends on.
+  std::set<TableId> dependency_table_ids;
+  // The next value of each restarted sequence.
+  std::map<catalog::ObjectId, int64_t> sequence_restarts;
+  // Ids that new groups take, in order, before any is drawn from the catalog's counter.
+  std::vector<ColocationId> reserved_colocation_ids;
+  std::vector<ColocationId> created_colocation_ids;
+};
+
+struct EditContext {
+  catalog::RoleId role_id = 0;
+  catalog::RoleId session_role_id = 0;
+  types::EvaluationContext evaluation;
+  bool is_in_transaction_block = false;
+  int64_t default_shard_count = 32;
+  // Returns `password` itself if it already is a SCRAM verifier.
+  std::function<std::string(std::string_view password)> make_password_verifier;
+  // Evaluates a SQLite expression that names no column.
+  std::function<Result<types::Value>(const std::string& sql)> evaluate_constant;
+};
+
+// These return the notices for the client. After a failure, `*draft` must be discarded.
+Result<std::vector<Error>> ApplyStatement(const ParsedStatement& statement,
+                                          const EditContext& context, Draft* draft);
+Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
+                                             const EditContext& context, Draft* draft);
+
+// Checks the rules for foreign keys between kinds of tables. They apply only to a transaction's
+// final catalog, so that it can distribute related tables in any order.
+Status CheckForeignKeyDistribution(const catalog::Catalog& catalog);
+
+// Removes the groups that neither a table nor a pending operation uses, and sorts the rest.
+void RemoveUnusedGroups(catalog::CatalogData* catalog);
+
+}  // namespace kintsugi::sql::ddl

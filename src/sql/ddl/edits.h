@@ -1,0 +1,88 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "sql/ddl/editor.h"
+#include "sql/parser.h"
+
+// The edits that statements are made of, by the file that implements them.
+namespace kintsugi::sql::ddl {
+
+// tables.cc
+Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement);
+Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement);
+// Checks the statement and does nothing else: there are no dead rows or statistics to maintain.
+Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement);
+
+// alter_table.cc
+Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement);
+
+// columns.cc
+// Appends the column's checks, keys and foreign keys to `*constraints`, as table constraints.
+Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
+                                   const pg_query::ColumnDef& definition,
+                                   std::vector<pg_query::Constraint>* constraints);
+// Gives the existing rows the default of `column`, which was just added.
+Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Column* column);
+Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* column,
+                  const pg_query::Node& expression);
+Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column* column,
+                   const pg_query::Constraint& identity);
+Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
+                        const pg_query::ColumnDef& definition);
+Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& old_name,
+                    const std::string& new_name);
+std::string FormatSequenceDefault(const catalog::Sequence& sequence);
+
+// constraints.cc
+// Adds checks, then keys, then foreign keys, as PostgreSQL does.
+Status AddConstraints(Editor& editor, catalog::Table* table,
+                      std::vector<pg_query::Constraint> constraints);
+Status CheckConstraintNameIsFree(const catalog::Table& table, const std::string& name);
+Status CheckForeignKeyTypes(const catalog::Table& table, const catalog::Constraint& constraint,
+                            const catalog::Table& referenced_table);
+
+// indexes.cc
+Status CreateIndex(Editor& editor, const pg_query::IndexStmt& statement);
+Status AddKeyConstraint(Editor& editor, catalog::Table* table,
+                        const pg_query::Constraint& definition);
+// A distributed table's unique indexes must include its distribution column.
+Status CheckUniqueIndexDistribution(const catalog::Table& table);
+
+// sequences.cc
+Status CreateSequence(Editor& editor, const pg_query::CreateSeqStmt& statement);
+Status AlterSequence(Editor& editor, const pg_query::AlterSeqStmt& statement);
+// For a serial or identity column.
+Result<catalog::Sequence*> CreateOwnedSequence(Editor& editor, const catalog::Table& table,
+                                               const catalog::Column& column,
+                                               const NodeList& option_nodes);
+// Returns the identity column that the sequence belongs to, or null.
+const catalog::Column* FindIdentityColumn(Editor& editor, const catalog::Sequence& sequence);
+
+// drop.cc
+Status DropSequence(Editor& editor, const catalog::Sequence& sequence, bool cascades);
+Status DropObjects(Editor& editor, const pg_query::DropStmt& statement);
+Status DropColumn(Editor& editor, catalog::Table* table, const catalog::Column& column,
+                  bool cascades);
+Status DropConstraint(Editor& editor, catalog::Table* table, const catalog::Constraint& constraint,
+                      bool cascades);
+
+// rename.cc
+Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement);
+Status SetComment(Editor& editor, const pg_query::CommentStmt& statement);
+
+// roles.cc
+Status CreateRole(Editor& editor, const pg_query::CreateRoleStmt& statement);
+Status AlterRole(Editor& editor, const pg_query::AlterRoleStmt& statement);
+Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement);
+Status RenameRole(Editor& editor, const std::string& old_name, const std::string& new_name);
+Status GrantRoles(Editor& editor, const pg_query::GrantRoleStmt& statement);
+
+// privileges.cc
+Status GrantPrivileges(Editor& editor, const pg_query::GrantStmt& statement);
+Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::RoleSpec& owner);
+
+}  // namespace kintsugi::sql::ddl

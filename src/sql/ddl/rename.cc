@@ -1,0 +1,117 @@
+#include <utility>
+
+#include "sql/ddl/edits.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+Result<catalog::Constraint*> ResolveConstraint(catalog::Table* table, const std::string& name) {
+  for (catalog::Constraint& constraint : *table->mutable_constraints()) {
+    if (constraint.name() == name) return &constraint;
+  }
+  return MakeError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                   name, table->name());
+}
+
+Status RenameRelation(Editor& editor, const Relation& relation, const std::string& new_name) {
+  RETURN_IF_ERROR(editor.CheckRelationNameIsFree(new_name));
+  if (relation.is_table()) {
+    relation.table->set_name(new_name);
+  } else if (relation.index != nullptr) {
+    if (relation.index->constraint_id() != 0) {
+      RETURN_IF_ERROR(CheckConstraintNameIsFree(*relation.table, new_name));
+      (*ResolveConstraint(relation.table, relation.index->name()))->set_name(new_name);
+    }
+    relation.index->set_name(new_name);
+  } else {
+    relation.sequence->set_name(new_name);
+    for (catalog::Table& table : *editor.data().mutable_tables()) {
+      for (catalog::Column& column : *table.mutable_columns()) {
+        if (column.sequence_id() != relation.sequence->id() || !column.has_default_value()) continue;
+        column.mutable_default_value()->set_source(FormatSequenceDefault(*relation.sequence));
+      }
+    }
+  }
+  return {};
+}
+
+Status RenameConstraint(Editor& editor, catalog::Table* table, const std::string& old_name,
+                        const std::string& new_name) {
+  ASSIGN_OR_RETURN(catalog::Constraint * constraint, ResolveConstraint(table, old_name));
+  if (constraint->kind() == catalog::CONSTRAINT_PRIMARY_KEY ||
+      constraint->kind() == catalog::CONSTRAINT_UNIQUE) {
+    return RenameRelation(editor, editor.FindRelation(old_name), new_name);
+  }
+  RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, new_name));
+  constraint->set_name(new_name);
+  return {};
+}
+
+}  // namespace
+
+Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
+  const pg_query::ObjectType type = statement.rename_type();
+  if (type == pg_query::OBJECT_ROLE) {
+    return RenameRole(editor, statement.subname(), statement.newname());
+  }
+  const bool is_table_part =
+      type == pg_query::OBJECT_TABCONSTRAINT ||
+      (type == pg_query::OBJECT_COLUMN && statement.relation_type() == pg_query::OBJECT_TABLE);
+  if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
+      type != pg_query::OBJECT_SEQUENCE) {
+    return MakeUnsupportedError("renaming a " + DescribeObjectType(type));
+  }
+  ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.relation()));
+  if (statement.missing_ok() && !editor.FindRelation(name).exists()) {
+    editor.AddNotice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
+    return {};
+  }
+  ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
+  RETURN_IF_ERROR(editor.CheckOwnership(relation));
+  if (!is_table_part) {
+    if (type == pg_query::OBJECT_SEQUENCE) {
+      RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
+    }
+    return RenameRelation(editor, relation, statement.newname());
+  }
+  RETURN_IF_ERROR(CheckRelationKind(relation, name.name, pg_query::OBJECT_TABLE));
+  if (type == pg_query::OBJECT_COLUMN) {
+    return RenameColumn(editor, relation.table, statement.subname(), statement.newname());
+  }
+  return RenameConstraint(editor, relation.table, statement.subname(), statement.newname());
+}
+
+Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
+  const pg_query::ObjectType type = statement.objtype();
+  const bool is_table_part =
+      type == pg_query::OBJECT_COLUMN || type == pg_query::OBJECT_TABCONSTRAINT;
+  if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX) {
+    return MakeUnsupportedError("COMMENT on a " + DescribeObjectType(type));
+  }
+  std::vector<std::string> parts = GetNames(statement.object().list().items());
+  std::string part_name;
+  if (is_table_part) {
+    if (parts.size() < 2) return MakeError(sqlstate::kSyntaxError, "column name must be qualified");
+    part_name = std::move(parts.back());
+    parts.pop_back();
+  }
+  ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(parts));
+  ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
+  RETURN_IF_ERROR(
+      CheckRelationKind(relation, name.name, is_table_part ? pg_query::OBJECT_TABLE : type));
+  RETURN_IF_ERROR(editor.CheckOwnership(relation));
+  if (type == pg_query::OBJECT_COLUMN) {
+    ASSIGN_OR_RETURN(catalog::Column * column, ResolveColumn(relation.table, part_name));
+    column->set_comment(statement.comment());
+  } else if (type == pg_query::OBJECT_TABCONSTRAINT) {
+    ASSIGN_OR_RETURN(catalog::Constraint * constraint, ResolveConstraint(relation.table, part_name));
+    constraint->set_comment(statement.comment());
+  } else if (type == pg_query::OBJECT_INDEX) {
+    relation.index->set_comment(statement.comment());
+  } else {
+    relation.table->set_comment(statement.comment());
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,150 @@
+#include "sql/ddl/statement.h"
+
+#include <charconv>
+
+#include "sql/ddl/draft.h"
+#include "sql/ddl/editor.h"
+#include "sql/ddl/edits.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using pg_query::Node;
+
+std::string GetObjectKeyword(pg_query::ObjectType type) {
+  switch (type) {
+    case pg_query::OBJECT_INDEX:
+      return "INDEX";
+    case pg_query::OBJECT_SEQUENCE:
+      return "SEQUENCE";
+    case pg_query::OBJECT_ROLE:
+      return "ROLE";
+    default:
+      return "TABLE";
+  }
+}
+
+Status DispatchStatement(ddl::Editor& editor, const Node& node) {
+  switch (node.node_case()) {
+    case Node::kCreateStmt:
+      return ddl::CreateTable(editor, node.create_stmt());
+    case Node::kAlterTableStmt:
+      return ddl::AlterTable(editor, node.alter_table_stmt());
+    case Node::kIndexStmt:
+      return ddl::CreateIndex(editor, node.index_stmt());
+    case Node::kDropStmt:
+      return ddl::DropObjects(editor, node.drop_stmt());
+    case Node::kTruncateStmt:
+      return ddl::TruncateTables(editor, node.truncate_stmt());
+    case Node::kRenameStmt:
+      return ddl::RenameObject(editor, node.rename_stmt());
+    case Node::kCommentStmt:
+      return ddl::SetComment(editor, node.comment_stmt());
+    case Node::kCreateSeqStmt:
+      return ddl::CreateSequence(editor, node.create_seq_stmt());
+    case Node::kAlterSeqStmt:
+      return ddl::AlterSequence(editor, node.alter_seq_stmt());
+    case Node::kCreateRoleStmt:
+      return ddl::CreateRole(editor, node.create_role_stmt());
+    case Node::kAlterRoleStmt:
+      return ddl::AlterRole(editor, node.alter_role_stmt());
+    case Node::kDropRoleStmt:
+      return ddl::DropRoles(editor, node.drop_role_stmt());
+    case Node::kGrantRoleStmt:
+      return ddl::GrantRoles(editor, node.grant_role_stmt());
+    case Node::kGrantStmt:
+      return ddl::GrantPrivileges(editor, node.grant_stmt());
+    case Node::kVacuumStmt:
+      return ddl::CheckVacuum(editor, node.vacuum_stmt());
+    default:
+      return MakeUnsupportedError(DescribeNode(node));
+  }
+}
+
+// Returns the number that follows the first `prefix` in `text`, or 0.
+uint32_t ParseIdAfter(std::string_view text, std::string_view prefix) {
+  const size_t offset = text.find(prefix);
+  uint32_t id = 0;
+  if (offset == std::string_view::npos) return id;
+  std::from_chars(text.data() + offset + prefix.size(), text.data() + text.size(), id);
+  return id;
+}
+
+// SQLite names an index that has expressions ("index 'i7'"), and else its columns ("t5.c1, t5.c2").
+catalog::TableIndex FindViolatedIndex(std::string_view message, const catalog::Catalog& catalog) {
+  if (const uint32_t index_id = ParseIdAfter(message, "index 'i")) {
+    return catalog.FindIndex(index_id);
+  }
+  const catalog::Table* table = catalog.FindTable(ParseIdAfter(message, ": t"));
+  if (table == nullptr) return {};
+  for (const catalog::Index& index : table->indexes()) {
+    std::string columns;
+    for (const catalog::IndexKey& key : index.keys()) {
+      columns += fmt::format("{} t{}.c{}", columns.empty() ? ":" : ",", table->id(), key.column_id());
+    }
+    if (index.is_unique() && message.ends_with(columns)) return {table, &index};
+  }
+  return {};
+}
+
+}  // namespace
+
+bool IsDdlStatement(const Node& statement) { return !GetDdlCommandTag(statement).empty(); }
+
+std::string GetDdlCommandTag(const Node& statement) {
+  switch (statement.node_case()) {
+    case Node::kCreateStmt:
+      return "CREATE TABLE";
+    case Node::kAlterTableStmt:
+      return "ALTER " + GetObjectKeyword(statement.alter_table_stmt().objtype());
+    case Node::kIndexStmt:
+      return "CREATE INDEX";
+    case Node::kDropStmt:
+      return "DROP " + GetObjectKeyword(statement.drop_stmt().remove_type());
+    case Node::kTruncateStmt:
+      return "TRUNCATE TABLE";
+    case Node::kRenameStmt:
+      return "ALTER " + GetObjectKeyword(statement.rename_stmt().rename_type());
+    case Node::kCommentStmt:
+      return "COMMENT";
+    case Node::kCreateSeqStmt:
+      return "CREATE SEQUENCE";
+    case Node::kAlterSeqStmt:
+      return "ALTER SEQUENCE";
+    case Node::kCreateRoleStmt:
+      return "CREATE ROLE";
+    case Node::kAlterRoleStmt:
+      return "ALTER ROLE";
+    case Node::kDropRoleStmt:
+      return "DROP ROLE";
+    case Node::kGrantRoleStmt:
+      return statement.grant_role_stmt().is_grant() ? "GRANT ROLE" : "REVOKE ROLE";
+    case Node::kGrantStmt:
+      return statement.grant_stmt().is_grant() ? "GRANT" : "REVOKE";
+    case Node::kVacuumStmt:
+      return statement.vacuum_stmt().is_vacuumcmd() ? "VACUUM" : "ANALYZE";
+    default:
+      return "";
+  }
+}
+
+Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& catalog) {
+  if (!status.HasCode(sqlstate::kUniqueViolation)) return status;
+  const catalog::TableIndex match = FindViolatedIndex(status.error().detail, catalog);
+  if (match.index == nullptr) return status;
+  return Error{.sqlstate = std::string(sqlstate::kUniqueViolation),
+               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
+                                      match.index->name()),
+               .context = status.error().context,
+               .table_name = match.table->name(),
+               .constraint_name = match.index->name()};
+}
+
+Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
+                                               const EditContext& context, Draft* draft) {
+  Editor editor(draft, context);
+  RETURN_IF_ERROR(DispatchStatement(editor, *statement.node));
+  return editor.TakeNotices();
+}
+
+}  // namespace kintsugi::sql

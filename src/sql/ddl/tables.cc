@@ -1,0 +1,128 @@
+#include <array>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "sql/ddl/edits.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+bool ReferencesAny(const catalog::Table& table, const std::set<TableId>& table_ids,
+                   TableId* referenced_table_id) {
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    *referenced_table_id = constraint.referenced_table_id();
+    if (table_ids.contains(*referenced_table_id)) return true;
+  }
+  return false;
+}
+
+Status CheckTruncatePrivilege(Editor& editor, const catalog::Table& table) {
+  if (editor.HasPrivileges(table.access(), catalog::PRIVILEGE_TRUNCATE)) return {};
+  return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for table {}",
+                   table.name());
+}
+
+Status AddReferencingTables(Editor& editor, bool cascades, std::set<TableId>* table_ids) {
+  for (size_t previous_count = 0; previous_count != table_ids->size();) {
+    previous_count = table_ids->size();
+    for (const catalog::Table& table : editor.data().tables()) {
+      TableId referenced_id = 0;
+      if (table_ids->contains(table.id()) || !ReferencesAny(table, *table_ids, &referenced_id)) {
+        continue;
+      }
+      if (!cascades) {
+        return AddErrorDetail(
+            MakeError(sqlstate::kFeatureNotSupported,
+                      "cannot truncate a table referenced in a foreign key constraint"),
+            fmt::format("Table \"{}\" references \"{}\".", table.name(),
+                        editor.FindTable(referenced_id)->name()),
+            fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                        table.name()));
+      }
+      RETURN_IF_ERROR(CheckTruncatePrivilege(editor, table));
+      editor.AddNotice(fmt::format("truncate cascades to table \"{}\"", table.name()));
+      table_ids->insert(table.id());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
+  RETURN_IF_ERROR(
+      CheckHandledFields(statement, {"relation", "table_elts", "options", "if_not_exists"}));
+  ASSIGN_OR_RETURN(const bool is_created,
+                   editor.CheckCreation(statement.relation(), statement.if_not_exists()));
+  if (!is_created) return {};
+  RETURN_IF_ERROR(CheckStorageOptions(statement.options()));
+
+  catalog::Table* table = editor.data().add_tables();
+  table->set_id(editor.AllocateId());
+  table->set_name(statement.relation().relname());
+  table->set_colocation_id(catalog::kPlainColocationId);
+  table->set_is_unwritten(true);
+  table->mutable_access()->set_owner_role_id(editor.context().role_id);
+
+  std::vector<pg_query::Constraint> constraints;
+  for (const pg_query::Node& element : statement.table_elts()) {
+    if (element.has_constraint()) {
+      constraints.push_back(element.constraint());
+      constraints.back().set_skip_validation(false);
+    } else if (!element.has_column_def()) {
+      return MakeUnsupportedError("CREATE TABLE ... LIKE");
+    } else if (catalog::FindColumn(*table, element.column_def().colname()) != nullptr) {
+      return MakeError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
+                       element.column_def().colname());
+    } else {
+      RETURN_IF_ERROR(AddColumn(editor, table, element.column_def(), &constraints).status());
+    }
+  }
+  if (table->columns().empty()) return MakeUnsupportedError("a table with no columns");
+  return AddConstraints(editor, table, std::move(constraints));
+}
+
+Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement) {
+  std::set<TableId> table_ids;
+  for (const pg_query::Node& relation : statement.relations()) {
+    ASSIGN_OR_RETURN(const catalog::Table* table, editor.ResolveTable(relation.range_var()));
+    RETURN_IF_ERROR(CheckTruncatePrivilege(editor, *table));
+    table_ids.insert(table->id());
+  }
+  RETURN_IF_ERROR(
+      AddReferencingTables(editor, statement.behavior() == pg_query::DROP_CASCADE, &table_ids));
+  editor.draft().truncated_table_ids.insert(table_ids.begin(), table_ids.end());
+  if (!statement.restart_seqs()) return {};
+  for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
+    if (!table_ids.contains(sequence.owner_table_id())) continue;
+    RETURN_IF_ERROR(editor.CheckOwnership({.sequence = &sequence}));
+    editor.draft().sequence_restarts[sequence.id()] = sequence.start();
+  }
+  return {};
+}
+
+Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement) {
+  static constexpr std::array<std::string_view, 10> kOptions = {
+      "analyze",  "disable_page_skipping", "freeze",      "full",     "index_cleanup",
+      "parallel", "process_toast",         "skip_locked", "truncate", "verbose"};
+  for (const pg_query::Node& option : statement.options()) {
+    if (Contains(kOptions, option.def_elem().defname())) continue;
+    return MakeError(sqlstate::kSyntaxError, "unrecognized {} option \"{}\"",
+                     statement.is_vacuumcmd() ? "VACUUM" : "ANALYZE", option.def_elem().defname());
+  }
+  if (statement.is_vacuumcmd() && editor.context().is_in_transaction_block) {
+    return MakeError(sqlstate::kActiveSqlTransaction,
+                     "VACUUM cannot run inside a transaction block");
+  }
+  for (const pg_query::Node& node : statement.rels()) {
+    ASSIGN_OR_RETURN(catalog::Table * table,
+                     editor.ResolveTable(node.vacuum_relation().relation()));
+    for (const std::string& column_name : GetNames(node.vacuum_relation().va_cols())) {
+      RETURN_IF_ERROR(ResolveColumn(table, column_name).status());
+    }
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql::ddl
