@@ -69,7 +69,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       shard_runner_(MakeShardRunner(*this)) {
   // This listener comes first, so that the others can send requests under the new session.
   metadata.AddListener(lifetime_.Guard([this] { OnMetadataChanged(); }));
-  schema_service_ = std::make_unique<SchemaService>(loop(), metadata, *shard_runner_);
+  schema_service_ = std::make_unique<SchemaService>(loop(), metadata, *shard_runner_, config());
 }
 
 LoopContext::~LoopContext() = default;

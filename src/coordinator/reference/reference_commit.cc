@@ -1,0 +1,243 @@
+#include "coordinator/reference/reference_commit.h"
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "common/probe.h"
+#include "coordinator/reference/rows.h"
+#include "sql/ddl/triggers.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// A removal's constraint is absent if the same transaction has added it.
+bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  const catalog::Table* child = catalog.FindConstraint(removal.constraint_id).table;
+  return child != nullptr && !child->is_unwritten();
+}
+
+class ReferenceCommit {
+ public:
+  ReferenceCommit(SchemaService& service, SchemaLocks& locks, Interruption& interruption,
+                  std::span<const ReferenceEffect> effects)
+      : service_(service),
+        locks_(locks),
+        interruption_(interruption),
+        effects_(effects),
+        change_(MergeEffects(effects)) {}
+
+  Task<Status> Run() {
+    if (change_.deleted_rows().empty() && change_.upserted_rows().empty()) co_return Status();
+    while (true) {
+      const metadata::SnapshotPtr snapshot = service_.metadata().snapshot();
+      const bool is_staged = RemovesReferencedKeys(*snapshot->catalog, effects_);
+      metadata::SchemaChange command = is_staged ? MakeRetirement(*snapshot) : MakeWrite(*snapshot);
+      locks_.AddTo(&command, !is_staged);
+      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(command));
+      if (status.HasCode(metadata::kCatalogVersionConflict)) continue;
+      if (status.ok() && is_staged) co_return co_await FinishOperation();
+      co_return !is_staged && status.HasCode(sqlstate::kOutcomeUnknown) ? status
+                                                                        : ConvertStageError(status);
+    }
+  }
+
+ private:
+  metadata::SchemaChange MakeWrite(const metadata::Snapshot& snapshot) const {
+    metadata::SchemaChange command;
+    *command.mutable_reference_change() = change_;
+    // The referencing tables must still be unwritten.
+    if (std::any_of(effects_.begin(), effects_.end(),
+                    [](const ReferenceEffect& effect) { return !effect.removals.empty(); })) {
+      command.set_expected_catalog_version(snapshot.catalog->version());
+    }
+    return command;
+  }
+
+  // Marks the rows that unwritten tables reference too: those may be written during the operation.
+  metadata::SchemaChange MakeRetirement(const metadata::Snapshot& snapshot) {
+    const catalog::Catalog& catalog = *snapshot.catalog;
+    catalog::CatalogData data = catalog.data();
+    catalog::PendingOperation& operation = *data.add_pending_operations();
+    operation.set_id(operation_id_ = catalog.version());
+    operation.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
+    statements_.clear();
+    std::set<catalog::ObjectId> cascading_ids;
+    std::map<std::pair<TableId, uint64_t>, const rpc::ReferenceRow*> retiring_rows;
+    for (const ReferenceEffect& effect : effects_) {
+      for (const KeyRemoval& removal : effect.removals) {
+        const TableId parent_id =
+            catalog.FindConstraint(removal.constraint_id).constraint->referenced_table_id();
+        for (uint64_t row_id : removal.row_ids) {
+          const rpc::ReferenceRow* row = snapshot.references->FindRow(parent_id, row_id);
+          if (row != nullptr) retiring_rows[{parent_id, row_id}] = row;
+        }
+        if (!IsReferenced(catalog, removal)) continue;
+        RemovalStatements statements = CompileRemoval(catalog, removal);
+        if (statements.is_cascading) cascading_ids.insert(removal.constraint_id);
+        writes_new_keys_ |= statements.writes_new_keys;
+        statements_[statements.colocation_id].push_back(std::move(statements));
+      }
+    }
+    operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
+    is_cascading_ = !cascading_ids.empty();
+    for (const auto& [group_id, statements] : statements_) {
+      operation.add_colocation_ids(group_id);
+      if (!is_cascading_) continue;
+      catalog::StagedObject& table = *operation.add_objects();
+      table.set_colocation_id(group_id);
+      table.set_name(sql::ddl::GetCascadeTableName(operation_id_));
+      table.set_create_sql("CREATE TABLE " + table.name() + " (is_running)");
+    }
+
+    // Every retiring row is among the changed ones, so the commit clears the marks too.
+    rpc::ReferenceChange marks;
+    for (const auto& [key, row] : retiring_rows) *marks.add_upserted_rows() = *row;
+    operation.set_rollback_changes(marks.SerializeAsString());
+    operation.set_commit_changes(change_.SerializeAsString());
+    for (rpc::ReferenceRow& row : *marks.mutable_upserted_rows()) row.set_is_retiring(true);
+    metadata::SchemaChange command = MakeSchemaChange(catalog, std::move(data));
+    *command.mutable_reference_change() = std::move(marks);
+    return command;
+  }
+
+  Task<Status> FinishOperation() {
+    KINTSUGI_PROBE("reference.keys_retiring");
+    Status status = co_await interruption_.Run(ApplyActions());
+    if (status.ok() && transaction_ != nullptr) {
+      KINTSUGI_PROBE("reference.cascade_executed");
+      status = CheckOwnership();
+      if (status.ok()) co_return co_await CommitCascade();
+    }
+    transaction_.reset();
+    if (status.ok()) co_return co_await Publish();
+    // If this fails, recovery finds no record of a cascade and rolls back too.
+    (void)co_await service_.EndOperation(operation_id_, false);
+    co_return ConvertStageError(status);
+  }
+
+  Task<Status> CommitCascade() {
+    const Status status = co_await transaction_->Commit();
+    transaction_.reset();
+    KINTSUGI_PROBE("reference.cascade_decided");
+    if (status.HasCode(sqlstate::kOutcomeUnknown)) {
+      const Result<bool> is_committed = co_await service_.ResolveOperation(operation_id_);
+      co_return is_committed.ok() && *is_committed ? Status() : status;
+    }
+    const Status end_status = co_await service_.EndOperation(operation_id_, status.ok());
+    if (!status.ok() || end_status.ok()) co_return status;
+    co_return MakeError(sqlstate::kOutcomeUnknown, "the reference write is not published yet: {}",
+                        end_status.error().message);
+  }
+
+  // With no cascade, this command is the decision, and recovery would roll back.
+  Task<Status> Publish() {
+    KINTSUGI_PROBE("reference.keys_checked");
+    while (true) {
+      CO_RETURN_IF_ERROR(CheckOwnership());
+      const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+      catalog::CatalogData data = catalog->data();
+      RemoveOperation(operation_id_, &data);
+      metadata::SchemaChange command = MakeSchemaChange(*catalog, std::move(data));
+      *command.mutable_reference_change() = change_;
+      locks_.AddTo(&command, true);
+      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(command));
+      if (status.HasCode(metadata::kCatalogVersionConflict)) continue;
+      co_return status.HasCode(metadata::kLockLost) ? ConvertStageError(status) : status;
+    }
+  }
+
+  Status CheckOwnership() const {
+    const catalog::PendingOperation* operation =
+        FindOperation(service_.metadata().snapshot()->catalog->data(), operation_id_);
+    if (operation != nullptr && operation->attempt() == 0) return {};
+    return MakeError(sqlstate::kSerializationFailure,
+                     "the reference write was rolled back after its coordinator lost its session");
+  }
+
+  // Leaves the cascade, if any, in `transaction_`.
+  Task<Status> ApplyActions() {
+    for (const auto& entry : statements_) {
+      const ColocationId group_id = entry.first;
+      CO_RETURN_IF_ERROR(co_await service_.FenceGroup(group_id));
+      Task<Status> search = service_.VisitShards(
+          service_.ListShards(group_id), [this, group_id](ShardId id) { return Search(group_id, id); });
+      CO_RETURN_IF_ERROR(co_await search);
+    }
+    if (referencing_shards_.empty()) co_return Status();
+    // Joins would otherwise see rows with new keys before the keys themselves.
+    if (writes_new_keys_) CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids()));
+    transaction_ = service_.shard_runner().BeginTransaction();
+    std::vector<ShardId> shard_ids;
+    for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);
+    Task<Status> cascade =
+        service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Cascade(id); });
+    co_return co_await cascade;
+  }
+
+  Task<Status> Search(ColocationId group_id, ShardId shard_id) {
+    for (const RemovalStatements& statements : statements_[group_id]) {
+      // After the first cascade with rows, the later statements run only in its transaction, because
+      // it may remove the rows that would refuse them.
+      const rpc::Statement& query = statements.is_cascading ? statements.probe : statements.action;
+      CO_ASSIGN_OR_RETURN(const std::string rows,
+                          co_await service_.shard_runner().Read(shard_id, query));
+      if (rows.empty()) continue;
+      referencing_shards_[shard_id] = group_id;
+      break;
+    }
+    co_return Status();
+  }
+
+  Task<Status> Cascade(ShardId shard_id) {
+    const std::string table_name = sql::ddl::GetCascadeTableName(operation_id_);
+    std::vector<rpc::Statement> writes(1);
+    writes.back().set_sql("INSERT INTO " + table_name + " VALUES (1)");
+    for (const RemovalStatements& statements : statements_[referencing_shards_[shard_id]]) {
+      writes.push_back(statements.action);
+    }
+    writes.emplace_back().set_sql("UPDATE " + table_name + " SET is_running = 0");
+    for (rpc::Statement& write : writes) {
+      const Result<std::string> rows = co_await transaction_->Write(shard_id, std::move(write));
+      CO_RETURN_IF_ERROR(rows.status());
+    }
+    co_return Status();
+  }
+
+  SchemaService& service_;
+  SchemaLocks& locks_;
+  Interruption& interruption_;
+  const std::span<const ReferenceEffect> effects_;
+  const rpc::ReferenceChange change_;
+
+  uint64_t operation_id_ = 0;
+  bool is_cascading_ = false;
+  bool writes_new_keys_ = false;
+  std::map<ColocationId, std::vector<RemovalStatements>> statements_;  // In statement order.
+  std::map<ShardId, ColocationId> referencing_shards_;
+  std::unique_ptr<ShardRunner::Transaction> transaction_;
+};
+
+}  // namespace
+
+bool RemovesReferencedKeys(const catalog::Catalog& catalog,
+                           std::span<const ReferenceEffect> effects) {
+  for (const ReferenceEffect& effect : effects) {
+    for (const KeyRemoval& removal : effect.removals) {
+      if (IsReferenced(catalog, removal)) return true;
+    }
+  }
+  return false;
+}
+
+Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
+                                   Interruption& interruption,
+                                   std::span<const ReferenceEffect> effects) {
+  ReferenceCommit commit(service, locks, interruption, effects);
+  co_return co_await commit.Run();
+}
+
+}  // namespace kintsugi::coordinator

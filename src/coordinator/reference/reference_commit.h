@@ -1,0 +1,29 @@
+#pragma once
+
+#include <span>
+
+#include "common/status.h"
+#include "coordinator/reference/key_removal.h"
+#include "coordinator/schema/interruption.h"
+#include "coordinator/schema/schema_locks.h"
+#include "coordinator/schema/schema_service.h"
+#include "io/task.h"
+
+namespace kintsugi::coordinator {
+
+// Whether shards may hold rows that reference a key that the effects remove.
+bool RemovesReferencedKeys(const catalog::Catalog& catalog, std::span<const ReferenceEffect> effects);
+
+// Publishes a transaction's reference writes. `locks` covers their tables. That is one command,
+// unless they remove keys that shards may reference:
+//
+// 1. A pending operation marks the rows as retiring, which makes new references to them fail.
+// 2. Every shard is fenced, and searched for references.
+// 3. One transaction applies the referential actions on the shards that have some, and leaves a
+//    record on each. Its commit is the decision.
+// 4. The operation ends with the row changes, or without the marks.
+Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
+                                   Interruption& interruption,
+                                   std::span<const ReferenceEffect> effects);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "coordinator/reference/key_removal.h"
+#include "rpc/data.pb.h"
+#include "storage/reference_snapshot.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+
+// A transaction's reference rows travel in one Raft entry.
+inline constexpr size_t kMaxReferenceChangeBytes = 32 << 20;
+
+// Fails with 54000 above kMaxReferenceChangeBytes.
+Status CheckReferenceChangeSize(size_t size_bytes);
+
+// Returns the bytes of the next `value_count` values.
+Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count);
+
+// Returns one change with the result of all the effects, in order.
+rpc::ReferenceChange MergeEffects(std::span<const ReferenceEffect> effects);
+
+// Extends a row that predates some of the table's columns with their initial values.
+void PadRow(const catalog::Table& table, std::string* values);
+
+// Returns the table's rows, with one column for each column id.
+rpc::RowSet ExportRows(const catalog::Table& table, const storage::ReferenceSnapshot& references);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "coordinator/reference/key_removal.h"
+#include "coordinator/schema/interruption.h"
+#include "coordinator/schema/schema_edit.h"
+#include "coordinator/schema/schema_locks.h"
+#include "coordinator/schema/schema_service.h"
+#include "io/task.h"
+
+namespace kintsugi::coordinator {
+
+struct SchemaCommitRequest {
+  std::span<const SchemaEdit> edits;
+  // The transaction's reference writes, and the private catalog that it ended with.
+  std::span<const ReferenceEffect> effects;
+  catalog::CatalogPtr private_catalog;
+  rpc::StatementContext statement_context;  // For validation queries.
+};
+
+// Publishes a transaction's schema edits in one command, by replaying them on the current catalog:
+//
+// 1. It takes the schema locks of the tables that the result changes or depends on.
+// 2. If rows on shards must be validated or moved, a pending operation installs guard triggers. It
+//    fences the shards, and then moves and validates. Recovery rolls such an operation back.
+// 3. It takes the exclusive locks, and swaps the catalog.
+//
+// Any concurrent catalog change causes another replay, which repeats step 2 only if the work differs.
+Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
+                               Interruption& interruption, SchemaCommitRequest request);
+
+}  // namespace kintsugi::coordinator

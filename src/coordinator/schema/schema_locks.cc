@@ -1,0 +1,84 @@
+#include "coordinator/schema/schema_locks.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
+constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+bool SchemaLocks::Covers(const std::set<TableId>& table_ids) const {
+  return std::includes(table_ids_.begin(), table_ids_.end(), table_ids.begin(), table_ids.end());
+}
+
+bool SchemaLocks::CoversExclusively(const std::set<TableId>& table_ids) const {
+  return std::includes(exclusive_table_ids_.begin(), exclusive_table_ids_.end(), table_ids.begin(),
+                       table_ids.end());
+}
+
+bool SchemaLocks::HasWaiter() const {
+  for (const auto& lock : service_.metadata().snapshot()->locks) {
+    if (lock->mode != metadata::LOCK_SCHEMA || lock->grant_index != 0) continue;
+    for (TableId id : lock->table_ids) {
+      if (table_ids_.contains(id)) return true;
+    }
+  }
+  return false;
+}
+
+Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
+  std::vector<TableId> missing_ids;
+  std::set_difference(table_ids.begin(), table_ids.end(), table_ids_.begin(), table_ids_.end(),
+                      std::back_inserter(missing_ids));
+  if (!missing_ids.empty()) {
+    const int64_t timeout_us =
+        handles_.empty() ? 0 : kDeadlockTimeoutUs + service_.loop().GetRandom() % kDeadlockTimeoutUs;
+    Result<metadata::LockHandle> handle =
+        co_await service_.metadata().AcquireLocks(metadata::LOCK_SCHEMA, missing_ids, timeout_us);
+    if (handle.status().HasCode(sqlstate::kLockNotAvailable)) {
+      co_return MakeError(sqlstate::kDeadlockDetected,
+                          "deadlock suspected: the transaction waited {} ms for a schema lock while "
+                          "holding another",
+                          timeout_us / kMicrosecondsPerMillisecond);
+    }
+    CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
+    handles_.push_back(*std::move(handle));
+    table_ids_.insert(missing_ids.begin(), missing_ids.end());
+  }
+  co_return co_await service_.ResolveOperations(std::move(table_ids));
+}
+
+Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids) {
+  ReleaseExclusive();
+  const std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
+  Result<metadata::LockHandle> handle =
+      co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, 0);
+  CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
+  exclusive_handle_ = *std::move(handle);
+  exclusive_table_ids_ = std::move(table_ids);
+  co_return Status();
+}
+
+void SchemaLocks::AddTo(metadata::SchemaChange* change, bool releases) const {
+  for (const metadata::LockHandle& handle : handles_) change->add_required_lock_ids(handle.id());
+  if (exclusive_handle_.id() != 0) change->add_required_lock_ids(exclusive_handle_.id());
+  if (releases) *change->mutable_released_lock_ids() = change->required_lock_ids();
+}
+
+void SchemaLocks::ReleaseExclusive() {
+  exclusive_handle_.Release();
+  exclusive_table_ids_.clear();
+}
+
+void SchemaLocks::Release() {
+  ReleaseExclusive();
+  handles_.clear();
+  table_ids_.clear();
+}
+
+}  // namespace kintsugi::coordinator

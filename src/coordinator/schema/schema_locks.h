@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "common/status.h"
+#include "coordinator/schema/schema_service.h"
+#include "io/task.h"
+#include "metadata/client.h"
+
+namespace kintsugi::coordinator {
+
+// The metadata locks of one transaction. It asks for its schema locks in one request while it holds
+// nothing, and for exclusive locks only on tables whose schema locks it holds, so transactions
+// cannot deadlock. The exception is a transaction that writes reference tables in several
+// statements, whose later requests time out with 40P01.
+class SchemaLocks {
+ public:
+  explicit SchemaLocks(SchemaService& service) : service_(service) {}
+
+  const std::set<TableId>& table_ids() const { return table_ids_; }
+  bool Covers(const std::set<TableId>& table_ids) const;
+  bool CoversExclusively(const std::set<TableId>& table_ids) const;
+  // Whether another transaction waits for one of the schema locks.
+  bool HasWaiter() const;
+
+  // Takes the missing schema locks, and resolves abandoned operations on their tables.
+  Task<Status> Acquire(std::set<TableId> table_ids);
+  // Replaces the exclusive lock.
+  Task<Status> AcquireExclusive(std::set<TableId> table_ids);
+
+  // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
+  void AddTo(metadata::SchemaChange* change, bool releases) const;
+  void ReleaseExclusive();
+  void Release();
+
+ private:
+  SchemaService& service_;
+  std::set<TableId> table_ids_;
+  std::vector<metadata::LockHandle> handles_;
+  std::set<TableId> exclusive_table_ids_;
+  metadata::LockHandle exclusive_handle_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,284 @@
+#include "coordinator/schema/schema_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "coordinator/reference/workspace.h"
+#include "io/future.h"
+#include "sql/ddl/draft.h"
+#include "storage/database.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxCachedWorkspaceCount = 4;
+constexpr size_t kMaxConcurrentShardCount = 2048;
+constexpr int64_t kRecoveryIntervalUs = 500 * kMicrosecondsPerMillisecond;
+
+struct ShardVisit {
+  std::vector<ShardId> shard_ids;
+  std::function<Task<Status>(ShardId)> visit;
+  Promise<Status> result;
+  size_t started_count = 0;
+  size_t finished_count = 0;
+};
+
+Task<> VisitRemainingShards(ShardVisit* state) {
+  while (state->started_count < state->shard_ids.size() && !state->result.is_set()) {
+    Task<Status> task = state->visit(state->shard_ids[state->started_count++]);
+    const Status status = co_await task;
+    if (!status.ok() || ++state->finished_count == state->shard_ids.size()) {
+      state->result.Set(status);
+    }
+  }
+}
+
+Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id) {
+  rpc::Statement statement;
+  statement.set_sql("SELECT 1");
+  const Result<std::string> rows = co_await runner->Write(shard_id, std::move(statement));
+  co_return rows.status();
+}
+
+Task<Status> FindAnyRow(ShardRunner* runner, ShardId shard_id, std::string sql, bool* is_found) {
+  rpc::Statement statement;
+  statement.set_sql(std::move(sql));
+  CO_ASSIGN_OR_RETURN(const std::string rows, co_await runner->Write(shard_id, std::move(statement)));
+  *is_found |= !rows.empty();
+  co_return Status();
+}
+
+bool IsConflict(const Status& status) { return status.HasCode(metadata::kCatalogVersionConflict); }
+
+bool UsesAnyTable(const catalog::PendingOperation& operation, const std::set<TableId>& table_ids) {
+  return std::any_of(operation.table_ids().begin(), operation.table_ids().end(),
+                     [&](TableId id) { return table_ids.contains(id); });
+}
+
+// Returns a table of a pending operation that has lost its driver, or 0.
+TableId FindAbandonedTable(const metadata::Snapshot& snapshot) {
+  for (const catalog::PendingOperation& operation : snapshot.catalog->data().pending_operations()) {
+    for (TableId id : operation.table_ids()) {
+      if (!snapshot.IsTableLocked(id, metadata::LOCK_SCHEMA)) return id;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+SchemaService::SchemaService(EventLoop& loop, metadata::Client& metadata, ShardRunner& shard_runner,
+                             const NodeConfig& config)
+    : loop_(loop), metadata_(metadata), shard_runner_(shard_runner), config_(config) {
+  tasks_.Spawn(RunRecovery());
+}
+
+SchemaService::~SchemaService() = default;
+
+Result<types::Value> SchemaService::EvaluateConstant(const std::string& sql,
+                                                     const rpc::StatementContext& context) {
+  if (constant_database_ == nullptr) {
+    ASSIGN_OR_RETURN(constant_database_, storage::Database::OpenLocal());
+  }
+  rpc::Statement statement;
+  statement.set_sql("SELECT " + sql);
+  *statement.mutable_context() = context;
+  const storage::ExecuteResult result = constant_database_->Execute(statement);
+  RETURN_IF_ERROR(result.status);
+  ASSIGN_OR_RETURN(std::vector<types::Value> values, types::DecodeValues(result.rows));
+  return std::move(values.front());
+}
+
+std::shared_ptr<ReferenceWorkspace> SchemaService::TakeWorkspace(TableId table_id) {
+  auto entry = workspaces_.extract(table_id);
+  return entry.empty() ? std::make_shared<ReferenceWorkspace>() : std::move(entry.mapped());
+}
+
+void SchemaService::ReturnWorkspace(TableId table_id, std::shared_ptr<ReferenceWorkspace> workspace) {
+  if (workspaces_.size() >= kMaxCachedWorkspaceCount) workspaces_.erase(workspaces_.begin());
+  workspaces_[table_id] = std::move(workspace);
+}
+
+Task<Status> SchemaService::MarkTableWritten(TableId table_id) {
+  // One session of this loop proposes the change, and the others wait for it.
+  while (marking_table_ids_.contains(table_id)) {
+    co_await metadata_.WaitForChange(10 * kMicrosecondsPerMillisecond);
+  }
+  marking_table_ids_.insert(table_id);
+  const auto unmark = [table_id](std::set<TableId>* ids) { ids->erase(table_id); };
+  const std::unique_ptr<std::set<TableId>, decltype(unmark)> guard(&marking_table_ids_, unmark);
+  co_return ConvertStageError(co_await ClearUnwrittenFlag(table_id));
+}
+
+Task<Status> SchemaService::ClearUnwrittenFlag(TableId table_id) {
+  while (true) {
+    const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
+    const catalog::Table* current_table = catalog->FindTable(table_id);
+    if (current_table == nullptr || !current_table->is_unwritten()) co_return Status();
+    metadata::Command command;
+    metadata::SchemaChange& change = *command.mutable_schema_change();
+    change.set_expected_catalog_version(catalog->version());
+    *change.mutable_catalog() = catalog->data();
+    for (catalog::Table& table : *change.mutable_catalog()->mutable_tables()) {
+      if (table.id() == table_id) table.clear_is_unwritten();
+    }
+    // Other coordinators need not have applied it: a schema change that relied on the flag fails
+    // its compare-and-swap.
+    const Result<metadata::CommandResult> result = co_await metadata_.Propose(std::move(command));
+    if (!IsConflict(result.status())) co_return result.status();
+  }
+}
+
+Task<Status> SchemaService::VisitShards(std::vector<ShardId> shard_ids,
+                                        std::function<Task<Status>(ShardId)> visit) {
+  if (shard_ids.empty()) co_return Status();
+  ShardVisit state{std::move(shard_ids), std::move(visit), Promise<Status>(loop_)};
+  TaskScope scope;
+  for (size_t i = 0; i < std::min(state.shard_ids.size(), kMaxConcurrentShardCount); ++i) {
+    scope.Spawn(VisitRemainingShards(&state));
+  }
+  const Future<Status> future = state.result.GetFuture();
+  co_return co_await future;
+}
+
+std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
+  const metadata::Group* group = metadata_.snapshot()->FindGroup(group_id);
+  return group != nullptr ? group->ListShardIds() : std::vector<ShardId>();
+}
+
+Task<Status> SchemaService::FenceGroup(ColocationId group_id) {
+  return VisitShards(ListShards(group_id),
+                     [this](ShardId shard_id) { return FenceShard(&shard_runner_, shard_id); });
+}
+
+Task<Status> SchemaService::EndOperation(uint64_t operation_id, bool commits) {
+  while (true) {
+    const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
+    const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
+    if (operation == nullptr) co_return Status();
+    catalog::CatalogData data = catalog->data();
+    RemoveOperation(operation_id, &data);
+    metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
+    const std::string& rows = commits ? operation->commit_changes() : operation->rollback_changes();
+    if (!rows.empty()) KINTSUGI_CHECK(change.mutable_reference_change()->ParseFromString(rows));
+    const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
+    if (!IsConflict(status)) co_return status;
+  }
+}
+
+Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
+  KINTSUGI_PROBE("schema.operation_resolved");
+  bool is_committed = false;
+  while (true) {
+    const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
+    const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
+    if (operation == nullptr || operation->cascading_constraint_ids().empty()) break;
+    // The driver commits a cascade only if it sees no later attempt while it holds the shards' locks.
+    catalog::CatalogData data = catalog->data();
+    for (catalog::PendingOperation& candidate : *data.mutable_pending_operations()) {
+      if (candidate.id() == operation_id) candidate.set_attempt(candidate.attempt() + 1);
+    }
+    metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
+    const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
+    if (IsConflict(status)) continue;
+    CO_RETURN_IF_ERROR(status);
+    const Result<bool> cascade = co_await FindCommittedCascade(*operation);
+    // Another resolver may have ended the operation, and dropped its tables.
+    if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
+    CO_RETURN_IF_ERROR(cascade.status());
+    is_committed = *cascade;
+    break;
+  }
+  LOG_INFO("resolving pending operation", "operation_id", operation_id, "is_committed", is_committed);
+  CO_RETURN_IF_ERROR(co_await EndOperation(operation_id, is_committed));
+  co_return is_committed;
+}
+
+Task<Result<bool>> SchemaService::FindCommittedCascade(catalog::PendingOperation operation) {
+  const std::string sql = "SELECT 1 FROM " + sql::ddl::GetCascadeTableName(operation.id());
+  bool is_found = false;
+  const auto visit = [&](ShardId id) { return FindAnyRow(&shard_runner_, id, sql, &is_found); };
+  for (ColocationId group_id : operation.colocation_ids()) {
+    Task<Status> search = VisitShards(ListShards(group_id), visit);
+    CO_RETURN_IF_ERROR(co_await search);
+  }
+  co_return is_found;
+}
+
+Task<Status> SchemaService::ResolveOperations(std::set<TableId> table_ids,
+                                              uint64_t own_operation_id) {
+  const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
+  for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
+    if (operation.id() == own_operation_id || !UsesAnyTable(operation, table_ids)) continue;
+    const Result<bool> result = co_await ResolveOperation(operation.id());
+    CO_RETURN_IF_ERROR(ConvertStageError(result.status()));
+  }
+  co_return Status();
+}
+
+Task<> SchemaService::RunRecovery() {
+  while (true) {
+    // The jitter lets one loop of one coordinator take the lock before the others look.
+    co_await Sleep(loop_, kRecoveryIntervalUs + loop_.GetRandom() % kRecoveryIntervalUs);
+    const TableId table_id = metadata_.HasLease() ? FindAbandonedTable(*metadata_.snapshot()) : 0;
+    if (table_id == 0) continue;
+    const std::vector<TableId> lock_ids = {table_id};
+    const Result<metadata::LockHandle> lock =
+        co_await metadata_.AcquireLocks(metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs);
+    if (!lock.ok()) continue;
+    const std::set<TableId> table_ids = {table_id};
+    const Status status = co_await ResolveOperations(table_ids);
+    if (!status.ok()) LOG_WARNING("pending operation not resolved", "reason", status.ToString());
+  }
+}
+
+metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
+                                        catalog::CatalogData new_data,
+                                        const sql::ddl::MigrationOptions& options) {
+  sql::ddl::RemoveUnusedGroups(&new_data);
+  const catalog::Catalog new_catalog(std::move(new_data));
+  auto migrations = sql::ddl::GenerateMigrations(old_catalog, new_catalog, options);
+  for (const catalog::PendingOperation& operation : new_catalog.data().pending_operations()) {
+    const catalog::PendingOperation* previous = FindOperation(old_catalog.data(), operation.id());
+    if (previous != nullptr && previous->attempt() == operation.attempt()) continue;
+    for (ColocationId group_id : operation.colocation_ids()) migrations.try_emplace(group_id);
+  }
+  metadata::SchemaChange change;
+  change.set_expected_catalog_version(old_catalog.version());
+  *change.mutable_catalog() = new_catalog.data();
+  for (auto& [group_id, statements] : migrations) {
+    metadata::GroupChange* group_change = change.add_group_changes();
+    group_change->set_colocation_id(group_id);
+    for (std::string& statement : statements) group_change->add_statements(std::move(statement));
+  }
+  return change;
+}
+
+const catalog::PendingOperation* FindOperation(const catalog::CatalogData& data, uint64_t id) {
+  for (const catalog::PendingOperation& operation : data.pending_operations()) {
+    if (operation.id() == id) return &operation;
+  }
+  return nullptr;
+}
+
+void RemoveOperation(uint64_t id, catalog::CatalogData* data) {
+  auto& operations = *data->mutable_pending_operations();
+  operations.erase(std::remove_if(operations.begin(), operations.end(),
+                                  [id](const auto& operation) { return operation.id() == id; }),
+                   operations.end());
+}
+
+Status ConvertStageError(const Status& status) {
+  if (!status.HasCode(sqlstate::kOutcomeUnknown) && !status.HasCode(metadata::kLockLost)) {
+    return status;
+  }
+  return MakeError(sqlstate::kSerializationFailure, "the transaction was not applied: {}",
+                   status.error().message);
+}
+
+}  // namespace kintsugi::coordinator

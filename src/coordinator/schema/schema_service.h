@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+#include "common/status.h"
+#include "coordinator/schema/shard_runner.h"
+#include "io/event_loop.h"
+#include "io/task.h"
+#include "metadata/client.h"
+#include "sql/ddl/shard_schema.h"
+
+namespace kintsugi::storage {
+class Database;
+}  // namespace kintsugi::storage
+
+namespace kintsugi::coordinator {
+
+class ReferenceWorkspace;
+
+// What the schema transactions of one SQL loop share. It also resolves the pending operations whose
+// drivers are gone.
+class SchemaService {
+ public:
+  SchemaService(EventLoop& loop, metadata::Client& metadata, ShardRunner& shard_runner,
+                const NodeConfig& config);
+  ~SchemaService();
+
+  EventLoop& loop() const { return loop_; }
+  metadata::Client& metadata() const { return metadata_; }
+  ShardRunner& shard_runner() const { return shard_runner_; }
+  const NodeConfig& config() const { return config_; }
+
+  uint64_t AllocatePrivateCatalogVersion() { return ++last_private_catalog_version_; }
+  // Evaluates a SQLite expression that names no column.
+  Result<types::Value> EvaluateConstant(const std::string& sql, const rpc::StatementContext& context);
+
+  // A cache of workspaces, by the lowest id of their tables.
+  std::shared_ptr<ReferenceWorkspace> TakeWorkspace(TableId table_id);
+  void ReturnWorkspace(TableId table_id, std::shared_ptr<ReferenceWorkspace> workspace);
+
+  // Clears Table.is_unwritten. snapshot() shows that on return.
+  Task<Status> MarkTableWritten(TableId table_id);
+
+  // Runs `visit` for the shards, a bounded number at a time, and stops at the first failure.
+  Task<Status> VisitShards(std::vector<ShardId> shard_ids,
+                           std::function<Task<Status>(ShardId)> visit);
+  // Empty if the group has been dropped.
+  std::vector<ShardId> ListShards(ColocationId group_id) const;
+  // Ends when every shard of the group has the current schema version, so that it refuses older
+  // requests, and has ended the transactions that were open before.
+  Task<Status> FenceGroup(ColocationId group_id);
+
+  // Removes a pending operation, if it still exists, and applies its commit or rollback changes.
+  Task<Status> EndOperation(uint64_t operation_id, bool commits);
+  // Ends an operation whose driver is gone or does not know the outcome of its cascade. Requires a
+  // schema lock on one of its tables. Returns whether this call found it committed.
+  Task<Result<bool>> ResolveOperation(uint64_t operation_id);
+  // Resolves every operation but `own_operation_id` on the tables, whose schema locks the caller
+  // holds.
+  Task<Status> ResolveOperations(std::set<TableId> table_ids, uint64_t own_operation_id = 0);
+
+ private:
+  Task<> RunRecovery();
+  Task<Result<bool>> FindCommittedCascade(catalog::PendingOperation operation);
+  Task<Status> ClearUnwrittenFlag(TableId table_id);
+
+  EventLoop& loop_;
+  metadata::Client& metadata_;
+  ShardRunner& shard_runner_;
+  const NodeConfig& config_;
+  uint64_t last_private_catalog_version_ = uint64_t{1} << 63;
+  std::unique_ptr<storage::Database> constant_database_;
+  std::map<TableId, std::shared_ptr<ReferenceWorkspace>> workspaces_;
+  std::set<TableId> marking_table_ids_;
+  TaskScope tasks_;
+};
+
+// Returns the command that replaces `old_catalog` with `new_data` and migrates the shards. It also
+// raises the schema version of the groups of every pending operation that it adds or changes.
+metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
+                                        catalog::CatalogData new_data,
+                                        const sql::ddl::MigrationOptions& options = {});
+
+const catalog::PendingOperation* FindOperation(const catalog::CatalogData& data, uint64_t id);
+void RemoveOperation(uint64_t id, catalog::CatalogData* data);
+
+// For a command that is only a stage of a transaction, which its failure leaves unapplied: turns an
+// unknown outcome and a lost lock into 40001.
+Status ConvertStageError(const Status& status);
+
+}  // namespace kintsugi::coordinator

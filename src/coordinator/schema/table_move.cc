@@ -1,0 +1,112 @@
+#include "coordinator/schema/table_move.h"
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "common/probe.h"
+#include "coordinator/reference/rows.h"
+#include "types/hash.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Reading goes on until this much is buffered, so that each shard's insert has many rows.
+constexpr size_t kInsertBatchBytes = 4 << 20;
+
+class TableCopy {
+ public:
+  TableCopy(SchemaService& service, const sql::ddl::TableMove& move,
+            rpc::ReferenceChange* reference_rows)
+      : service_(service), move_(move), reference_rows_(reference_rows) {}
+
+  Task<Status> Run() {
+    rpc::Statement read;
+    read.set_sql(move_.first_read_sql);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::string rows,
+                          co_await service_.shard_runner().Read(metadata::kPlainShardId, read));
+      if (rows.empty()) co_return co_await Flush();
+      CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(rows));
+      read.set_sql(move_.next_read_sql);
+      read.set_parameters(std::string(last_key));
+      if (move_.colocation_id == 0) {
+        CO_RETURN_IF_ERROR(CheckReferenceChangeSize(buffered_bytes_));
+      } else if (buffered_bytes_ >= kInsertBatchBytes) {
+        CO_RETURN_IF_ERROR(co_await Flush());
+      }
+    }
+  }
+
+ private:
+  // Returns the key of the last row.
+  Result<std::string_view> AddRows(std::string_view rows) {
+    const metadata::Group* group = service_.metadata().snapshot()->FindGroup(move_.colocation_id);
+    if (group == nullptr && move_.colocation_id != 0) {
+      return MakeError(sqlstate::kSerializationFailure, "the schema change was rolled back");
+    }
+    std::string_view key;
+    for (types::RowReader reader(rows); !reader.at_end();) {
+      ASSIGN_OR_RETURN(const std::string_view values, ReadEncodedValues(reader, move_.column_count));
+      ASSIGN_OR_RETURN(key, ReadEncodedValues(reader, move_.key_count));
+      buffered_bytes_ += values.size();
+      if (group != nullptr) {
+        AddShardRow(*group, values);
+        continue;
+      }
+      rpc::ReferenceRow* row = reference_rows_->add_upserted_rows();
+      row->set_table_id(move_.table_id);
+      row->set_row_id(++last_row_id_);
+      row->set_values(std::string(values));
+    }
+    return key;
+  }
+
+  void AddShardRow(const metadata::Group& group, std::string_view values) {
+    types::RowReader reader(values);
+    types::ValueView key;
+    KINTSUGI_CHECK(reader.SkipValues(move_.distribution_column_id - 1) && reader.ReadValue(&key));
+    rpc::RowSet& batch = batches_[group.GetShardId(types::HashValue(move_.distribution_type_oid, key))];
+    batch.set_column_count(move_.column_count);
+    batch.set_row_count(batch.row_count() + 1);
+    batch.mutable_rows()->append(values);
+  }
+
+  Task<Status> Flush() {
+    std::vector<ShardId> shard_ids;
+    for (const auto& entry : batches_) shard_ids.push_back(entry.first);
+    Task<Status> inserts =
+        service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Insert(id); });
+    CO_RETURN_IF_ERROR(co_await inserts);
+    KINTSUGI_PROBE("schema.rows_moved");
+    batches_.clear();
+    buffered_bytes_ = 0;
+    co_return Status();
+  }
+
+  Task<Status> Insert(ShardId shard_id) {
+    rpc::Statement insert;
+    insert.set_sql(move_.insert_sql);
+    *insert.add_inputs() = std::move(batches_[shard_id]);
+    const Result<std::string> rows = co_await service_.shard_runner().Write(shard_id, std::move(insert));
+    co_return rows.status();
+  }
+
+  SchemaService& service_;
+  const sql::ddl::TableMove& move_;
+  rpc::ReferenceChange* reference_rows_;
+  std::map<ShardId, rpc::RowSet> batches_;
+  size_t buffered_bytes_ = 0;
+  uint64_t last_row_id_ = 0;
+};
+
+}  // namespace
+
+Task<Status> MoveTable(SchemaService& service, const sql::ddl::TableMove& move,
+                       rpc::ReferenceChange* reference_rows) {
+  TableCopy copy(service, move, reference_rows);
+  co_return co_await copy.Run();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,416 @@
+#include "sql/ddl/change_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "sql/ddl/foreign_key.h"
+#include "sql/ddl/shard_schema.h"
+#include "sql/ddl/sqlite_text.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+// The new table's columns over a row of the old one, whose columns have the prefix `prefix`.
+std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId last_old_column_id,
+                             std::string_view prefix) {
+  std::vector<std::string> columns;
+  for (const catalog::Column& column : new_table.columns()) {
+    const std::string name = catalog::GetPhysicalColumnName(column.id());
+    const std::string value =
+        column.id() <= last_old_column_id
+            ? std::string(prefix) + name
+            : types::RenderLiteral(GetInitialValue(column)) + RenderCollation(column.type_oid());
+    columns.push_back(fmt::format("{} AS {}", value, name));
+  }
+  return Join(columns);
+}
+
+// Everything about an index that existing rows can violate.
+std::string DescribeIndexRules(const catalog::Index& index) {
+  std::string rules = index.predicate().sql();
+  for (const catalog::IndexKey& key : index.keys()) rules += key.expression().sql();
+  return index.is_unique() ? "unique " + rules : rules;
+}
+
+class ChangePlanner {
+ public:
+  ChangePlanner(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                uint64_t operation_id)
+      : old_catalog_(old_catalog),
+        new_catalog_(new_catalog),
+        draft_(draft),
+        changed_reference_table_ids_(changed_reference_table_ids) {
+    plan_.operation.set_id(operation_id);
+  }
+
+  ChangePlan Run() {
+    const std::set<TableId> changed_ids = FindChangedTables(old_catalog_, new_catalog_);
+    std::set<TableId> related_ids = changed_ids;
+    for (TableId id : changed_ids) {
+      const catalog::Table* table = new_catalog_.FindTable(id);
+      if (table == nullptr) continue;
+      AddRelatedTables(new_catalog_, *table, &related_ids);
+      if (HasOldRows(*table) && IsMoved(*table)) PlanMove(*table);
+      if (!IsEmpty(*table)) PlanTable(*table);
+    }
+    for (TableId id : related_ids) {
+      const catalog::Table* table = new_catalog_.FindTable(id);
+      if (table == nullptr || IsEmpty(*table)) continue;
+      for (const catalog::Constraint& constraint : table->constraints()) {
+        if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+        PlanForeignKey(ForeignKey(new_catalog_, *table, constraint));
+      }
+    }
+    for (ColocationId id : group_ids_) plan_.operation.add_colocation_ids(id);
+    return std::move(plan_);
+  }
+
+ private:
+  // A new table has the definition of an empty one.
+  const catalog::Table& GetOldTable(const catalog::Table& table) const {
+    const catalog::Table* old_table = old_catalog_.FindTable(table.id());
+    return old_table != nullptr ? *old_table : catalog::Table::default_instance();
+  }
+
+  bool IsMoved(const catalog::Table& table) const { return GetOldTable(table).kind() != table.kind(); }
+
+  bool HasOldRows(const catalog::Table& table) const {
+    const catalog::Table& old_table = GetOldTable(table);
+    return old_table.id() != 0 && !draft_.truncated_table_ids.contains(table.id()) &&
+           (old_table.kind() == catalog::TABLE_REFERENCE || !old_table.is_unwritten());
+  }
+
+  bool IsEmpty(const catalog::Table& table) const {
+    return !HasOldRows(table) && !changed_reference_table_ids_.contains(table.id());
+  }
+
+  // Whether clients can write the rows on shards while they are validated.
+  bool IsWritable(const catalog::Table& table) const {
+    return table.kind() != catalog::TABLE_REFERENCE && HasOldRows(table) && !IsMoved(table);
+  }
+
+  std::string GetStagedName(const catalog::Table& table) const {
+    return fmt::format("staged{}_{}", plan_.operation.id(), table.id());
+  }
+
+  std::string RenderOldRows(const catalog::Table& table) const {
+    return fmt::format("(SELECT {} FROM {})",
+                       RenderProjection(table, GetOldTable(table).last_column_id(), ""),
+                       catalog::GetPhysicalTableName(table.id()));
+  }
+
+  // The table's rows, with its new columns, where the validation runs.
+  std::string RenderRows(const catalog::Table& table) const {
+    if (IsEmpty(table)) return RenderNoRows(table);
+    if (table.kind() == catalog::TABLE_REFERENCE) {
+      return RenderRowSet(table.id(), table.last_column_id());
+    }
+    return IsMoved(table) ? GetStagedName(table) : RenderOldRows(table);
+  }
+
+  static std::string RenderNoRows(const catalog::Table& table) {
+    return fmt::format("(SELECT {} WHERE 0)", RenderProjection(table, 0, ""));
+  }
+
+  void AddValidation(const catalog::Table& table, std::string sql, TableId input_table_id = 0) {
+    plan_.validations.push_back({table.colocation_id(), std::move(sql), input_table_id});
+    if (table.colocation_id() != 0) group_ids_.insert(table.colocation_id());
+  }
+
+  // `violation` is over "r", which is the trigger's `row`. Without one, every row is refused.
+  void AddGuard(const catalog::Table& table, std::string_view event, const std::string& violation,
+                std::string_view row = "NEW.") {
+    const catalog::Table& old_table = GetOldTable(table);
+    std::string sql =
+        "SELECT " + RenderRaise({.sqlstate = std::string(sqlstate::kSerializationFailure),
+                                 .message = fmt::format("could not serialize access due to a "
+                                                        "concurrent schema change of table \"{}\"",
+                                                        old_table.name())});
+    if (!violation.empty()) {
+      sql += fmt::format(
+          " FROM (SELECT {}) AS r WHERE {}",
+          RenderProjection(table, old_table.last_column_id(), row),
+          violation);
+    }
+    const SchemaObject trigger = MakeTrigger(
+        fmt::format("guard{}_{}", plan_.operation.id(), plan_.operation.objects_size()), table.id(),
+        fmt::format("AFTER {}", event), {sql});
+    AddStagedObject(old_table.colocation_id(), trigger);
+  }
+
+  void AddStagedObject(ColocationId group_id, const SchemaObject& object) {
+    catalog::StagedObject* staged = plan_.operation.add_objects();
+    staged->set_colocation_id(group_id);
+    staged->set_name(object.name);
+    staged->set_create_sql(object.create_sql);
+    staged->set_is_trigger(object.kind == SchemaObject::Kind::kTrigger);
+    group_ids_.insert(group_id);
+  }
+
+  // Statements wait on their coordinators. The guards stop cascades and open transactions.
+  void BlockWrites(const catalog::Table& table) {
+    const auto& blocked_ids = plan_.operation.blocked_table_ids();
+    if (std::find(blocked_ids.begin(), blocked_ids.end(), table.id()) != blocked_ids.end()) return;
+    plan_.operation.add_blocked_table_ids(table.id());
+    for (std::string_view event : {"INSERT", "UPDATE", "DELETE"}) AddGuard(table, event, "");
+  }
+
+  // A rule that each row satisfies by itself, so that other writes can go on during validation.
+  void AddRowRule(const catalog::Table& table, const std::string& violation,
+                  const std::string& raise) {
+    AddValidation(table, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table),
+                                     violation));
+    if (!IsWritable(table)) return;
+    AddGuard(table, "INSERT", violation);
+    AddGuard(table, "UPDATE", violation);
+  }
+
+  void PlanMove(const catalog::Table& table) {
+    BlockWrites(table);
+    const catalog::Table& old_table = GetOldTable(table);
+    Key key = RenderColumns(GetPrimaryKeyColumnIds(old_table));
+    if (key.empty()) key = {"rowid"};
+    std::vector<std::string> values(table.last_column_id(), "NULL");
+    for (const catalog::Column& column : table.columns()) {
+      values[column.id() - 1] = column.id() <= old_table.last_column_id()
+                                    ? catalog::GetPhysicalColumnName(column.id())
+                                    : types::RenderLiteral(GetInitialValue(column));
+    }
+    const std::string select = fmt::format("SELECT {}, {} FROM {}", Join(values), Join(key),
+                                           catalog::GetPhysicalTableName(table.id()));
+    const std::string order = fmt::format("ORDER BY {} LIMIT {}", Join(key), kMoveBatchRowCount);
+    TableMove& move = plan_.moves.emplace_back(TableMove{
+        .table_id = table.id(),
+        .first_read_sql = fmt::format("{} {}", select, order),
+        .next_read_sql = fmt::format("{} WHERE ({}) > ({}) {}", select, Join(key),
+                                     Join(RenderParameters(key.size())), order),
+        .column_count = values.size(),
+        .key_count = key.size()});
+    if (table.kind() == catalog::TABLE_REFERENCE) return;
+
+    move.colocation_id = table.colocation_id();
+    move.shard_count = new_catalog_.FindGroup(table.colocation_id())->shard_count();
+    move.distribution_column_id = table.distribution_column_id();
+    move.distribution_type_oid =
+        catalog::FindColumn(table, table.distribution_column_id())->type_oid();
+    move.staged_table_name = GetStagedName(table);
+    move.insert_sql = fmt::format("INSERT INTO {} SELECT {} FROM {}", move.staged_table_name,
+                                  Join(RenderColumns(GetColumnIds(table))),
+                                  RenderRowSet(-1, values.size()));
+    AddStagedObject(
+        move.colocation_id,
+        {.name = move.staged_table_name,
+         .create_sql = RenderCreateTable(MakeStagedTable(old_table, table), move.staged_table_name)});
+  }
+
+  void PlanTable(const catalog::Table& table) {
+    const catalog::Table& old_table = GetOldTable(table);
+    if (const auto construct = draft_.required_empty_tables.find(table.id());
+        construct != draft_.required_empty_tables.end()) {
+      AddRowRule(table, "1",
+                 RenderRaise(MakeUnsupportedError(construct->second + " to a table with rows").error()));
+    }
+    for (const catalog::Column& column : table.columns()) {
+      const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
+      const bool has_no_nulls =
+          old_column != nullptr ? old_column->is_not_null()
+                                : HasOldRows(table) && !column.initial_value().empty();
+      if (!column.is_not_null() || has_no_nulls) continue;
+      AddRowRule(table, catalog::GetPhysicalColumnName(column.id()) + " IS NULL",
+                 RenderRaise({.sqlstate = std::string(sqlstate::kNotNullViolation),
+                              .message = fmt::format(
+                                  "column \"{}\" of relation \"{}\" contains null values",
+                                  column.name(), table.name()),
+                              .table_name = table.name(),
+                              .column_name = column.name()}));
+    }
+    for (const catalog::Constraint& constraint : table.constraints()) {
+      if (constraint.kind() != catalog::CONSTRAINT_CHECK || !NeedsValidation(table, constraint)) {
+        continue;
+      }
+      AddRowRule(table, "NOT " + constraint.check().sql(),
+                 RenderRaise({.sqlstate = std::string(sqlstate::kCheckViolation),
+                              .message = fmt::format(
+                                  "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                                  constraint.name(), table.name()),
+                              .table_name = table.name(),
+                              .constraint_name = constraint.name()}));
+    }
+    for (const catalog::Index& index : table.indexes()) {
+      const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
+      const std::string rules = DescribeIndexRules(index);
+      if (rules != (old_index != nullptr ? DescribeIndexRules(*old_index) : "")) {
+        PlanIndex(table, index);
+      }
+    }
+  }
+
+  bool NeedsValidation(const catalog::Table& table, const catalog::Constraint& constraint) const {
+    const catalog::Constraint* old_constraint =
+        catalog::FindConstraint(GetOldTable(table), constraint.id());
+    return !constraint.is_not_valid() &&
+           (old_constraint == nullptr || old_constraint->is_not_valid() ||
+            old_constraint->check().sql() != constraint.check().sql());
+  }
+
+  // Uniqueness cannot be guarded cheaply without the index itself, so writes wait, as in PostgreSQL.
+  void PlanIndex(const catalog::Table& table, const catalog::Index& index) {
+    if (IsWritable(table)) BlockWrites(table);
+    std::vector<std::string> names;
+    std::vector<std::string> values;
+    std::vector<std::string> texts;
+    std::vector<std::string> groups;
+    Key aliases;
+    for (const catalog::IndexKey& key : index.keys()) {
+      const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+      const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
+      std::string value =
+          column != nullptr ? catalog::GetPhysicalColumnName(column->id()) : key.expression().sql();
+      if (index.has_predicate()) {
+        value = fmt::format("CASE WHEN {} THEN {} END", index.predicate().sql(), value);
+      }
+      aliases.push_back(fmt::format("k{}", aliases.size()));
+      names.push_back(column != nullptr ? column->name() : key.expression().source());
+      values.push_back(fmt::format("{} AS {}", value, aliases.back()));
+      texts.push_back(RenderValueText(aliases.back(), type));
+      groups.push_back(aliases.back() + RenderCollation(type));
+    }
+    const std::string keys = fmt::format("(SELECT {} FROM {})", Join(values), RenderRows(table));
+    if (!index.is_unique()) {
+      // Evaluates every key, which fails where the index build would.
+      return AddValidation(table,
+                           fmt::format("SELECT count({}) FROM {}", Join(aliases, "), count("), keys));
+    }
+    const std::string raise = RenderRaise(
+        {.sqlstate = std::string(sqlstate::kUniqueViolation),
+         .message = fmt::format("could not create unique index \"{}\"", index.name()),
+         .table_name = table.name(),
+         .constraint_name = index.name()},
+        fmt::format("{} || {} || ') is duplicated.'", RenderText("Key (" + Join(names) + ")=("),
+                    Join(texts, " || ', ' || ")));
+    // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
+    AddValidation(table,
+                  fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise,
+                              keys, Join(groups), RenderAllNotNull(aliases)));
+  }
+
+  bool HasOnlyNullKeys(const ForeignKey& foreign_key) const {
+    const catalog::Table& child = foreign_key.child;
+    const ColumnIdSpan ids = foreign_key.child_column_ids();
+    return !changed_reference_table_ids_.contains(child.id()) &&
+           std::all_of(ids.begin(), ids.end(), [&](catalog::ColumnId id) {
+             return id > GetOldTable(child).last_column_id() &&
+                    catalog::FindColumn(child, id)->initial_value().empty();
+           });
+  }
+
+  // Whether workers' copy of the reference table differs from its new rows.
+  bool HasUnpublishedRows(const catalog::Table& table) const {
+    return IsMoved(table) || changed_reference_table_ids_.contains(table.id()) ||
+           HasNewInitialValues(GetOldTable(table), table);
+  }
+
+  void PlanForeignKey(const ForeignKey& foreign_key) {
+    const catalog::Table& child = foreign_key.child;
+    const catalog::Table& parent = foreign_key.parent;
+    const Key child_key = RenderColumns(foreign_key.child_column_ids(), "r.");
+    if (HasOnlyNullKeys(foreign_key)) return;
+    if (foreign_key.GetScope() == ForeignKey::Scope::kUnenforceable) {
+      const bool is_new =
+          catalog::FindConstraint(GetOldTable(child), foreign_key.constraint.id()) == nullptr;
+      if (is_new || IsMoved(parent)) {
+        AddRowRule(child, foreign_key.RenderIsOrphan(RenderNoRows(parent), child_key),
+                   foreign_key.RenderUnenforceableError());
+      }
+      return;
+    }
+    if (!NeedsValidation(child, foreign_key.constraint)) return;
+    const std::string raise = foreign_key.RenderMissingParentError(child_key);
+    if (foreign_key.GetScope() == ForeignKey::Scope::kReference && !IsEmpty(parent) &&
+        HasUnpublishedRows(parent)) {
+      if (IsWritable(child)) BlockWrites(child);
+      const std::string violation =
+          foreign_key.RenderIsOrphan(RenderRowSet(-1, parent.last_column_id()), child_key);
+      return AddValidation(
+          child, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(child), violation),
+          parent.id());
+    }
+    AddRowRule(child, foreign_key.RenderIsOrphan(RenderRows(parent), child_key), raise);
+    if (!IsWritable(parent)) return;
+    const Key parent_key = RenderColumns(foreign_key.parent_column_ids(), "r.");
+    const std::string violation =
+        fmt::format("NOT {} AND {}", foreign_key.RenderParentExists(RenderRows(parent), parent_key),
+                    foreign_key.RenderChildExists(RenderRows(child), parent_key));
+    AddGuard(parent, "UPDATE", violation, "OLD.");
+    AddGuard(parent, "DELETE", violation, "OLD.");
+  }
+
+  const catalog::Catalog& old_catalog_;
+  const catalog::Catalog& new_catalog_;
+  const Draft& draft_;
+  const std::set<TableId>& changed_reference_table_ids_;
+  std::set<ColocationId> group_ids_;
+  ChangePlan plan_;
+};
+
+// The foreign keys of `table` that `other`, another version of it, does not have in the same state.
+void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* other,
+                             std::set<TableId>* table_ids) {
+  if (table == nullptr) return;
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    const catalog::Constraint* match =
+        other != nullptr ? catalog::FindConstraint(*other, constraint.id()) : nullptr;
+    if (match == nullptr || match->is_not_valid() != constraint.is_not_valid()) {
+      table_ids->insert(constraint.referenced_table_id());
+    }
+  }
+}
+
+}  // namespace
+
+bool ChangePlan::IsSameWork(const ChangePlan& other) const {
+  return moves == other.moves && validations == other.validations;
+}
+
+ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                      const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                      uint64_t operation_id) {
+  return ChangePlanner(old_catalog, new_catalog, draft, changed_reference_table_ids, operation_id)
+      .Run();
+}
+
+LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                   const Draft& draft) {
+  LockSet locks;
+  locks.exclusive_table_ids = FindChangedTables(old_catalog, new_catalog);
+  locks.exclusive_table_ids.insert(draft.truncated_table_ids.begin(),
+                                   draft.truncated_table_ids.end());
+  locks.schema_table_ids = draft.dependency_table_ids;
+  for (TableId id : locks.exclusive_table_ids) {
+    const catalog::Table* old_table = old_catalog.FindTable(id);
+    const catalog::Table* new_table = new_catalog.FindTable(id);
+    locks.schema_table_ids.insert(id);
+    AddParentsOfChangedKeys(old_table, new_table, &locks.schema_table_ids);
+    AddParentsOfChangedKeys(new_table, old_table, &locks.schema_table_ids);
+    if (old_table != nullptr && new_table != nullptr && old_table->kind() != new_table->kind()) {
+      AddRelatedTables(old_catalog, *old_table, &locks.schema_table_ids);
+    }
+  }
+  const auto is_new = [&](TableId id) { return old_catalog.FindTable(id) == nullptr; };
+  std::erase_if(locks.exclusive_table_ids, is_new);
+  std::erase_if(locks.schema_table_ids, is_new);
+  return locks;
+}
+
+bool HasNewInitialValues(const catalog::Table& old_table, const catalog::Table& new_table) {
+  return std::any_of(new_table.columns().begin(), new_table.columns().end(), [&](const auto& column) {
+    return column.id() > old_table.last_column_id() && !column.initial_value().empty();
+  });
+}
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sql/ddl/draft.h"
+
+// What must happen to the data before a catalog change can be published.
+namespace kintsugi::sql::ddl {
+
+// A query that raises PostgreSQL's error if a row violates the new definition.
+struct Validation {
+  bool operator==(const Validation&) const = default;
+
+  // It runs on every shard of the group. For 0 it runs once, on the new reference rows.
+  ColocationId colocation_id = 0;
+  std::string sql;
+  // A reference table whose new rows are the query's input, or 0.
+  TableId input_table_id = 0;
+};
+
+// The rows of a plain table that go to other shards, or become reference rows.
+struct TableMove {
+  bool operator==(const TableMove&) const = default;
+
+  TableId table_id = 0;
+  // Reads at most kMoveBatchRowCount rows on the plain shard. A row is the values of the column ids
+  // 1 to `column_count`, and then `key_count` values: the parameters of `next_read_sql`.
+  std::string first_read_sql;
+  std::string next_read_sql;
+  size_t column_count = 0;
+  size_t key_count = 0;
+
+  // The rest is unset for a reference table.
+  ColocationId colocation_id = 0;
+  uint32_t shard_count = 0;
+  catalog::ColumnId distribution_column_id = 0;
+  uint32_t distribution_type_oid = 0;
+  std::string staged_table_name;
+  std::string insert_sql;  // Its input has `column_count` columns.
+};
+
+inline constexpr size_t kMoveBatchRowCount = 4096;
+
+struct ChangePlan {
+  // Whether shards take part: `operation` must be published, and its groups fenced, first.
+  bool is_staged() const { return !operation.colocation_ids().empty(); }
+  bool IsSameWork(const ChangePlan& other) const;
+
+  // Its guard triggers refuse, with 40001, the writes that would invalidate the work below.
+  catalog::PendingOperation operation;
+  std::vector<TableMove> moves;
+  std::vector<Validation> validations;  // Run after the moves.
+};
+
+// `changed_reference_table_ids` are the reference tables that the transaction has written.
+ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                      const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                      uint64_t operation_id);
+
+struct LockSet {
+  // The existing tables whose definitions or rows change.
+  std::set<TableId> exclusive_table_ids;
+  // Those, and the tables whose definitions and reference rows must not change meanwhile.
+  std::set<TableId> schema_table_ids;
+};
+
+LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                   const Draft& draft);
+
+// Whether a column that `new_table` adds has a value in the existing rows.
+bool HasNewInitialValues(const catalog::Table& old_table, const catalog::Table& new_table);
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,252 @@
+#include "sql/ddl/shard_schema.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "sql/ddl/sqlite_text.h"
+#include "types/type.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+using Kind = SchemaObject::Kind;
+
+std::string RenderColumnDefinition(const catalog::Column& column) {
+  return fmt::format("{} {}", catalog::GetPhysicalColumnName(column.id()),
+                     types::RenderColumnType(column.type_oid()));
+}
+
+std::vector<catalog::ColumnId> GetClusteringColumnIds(const catalog::Table& table) {
+  if (table.kind() == catalog::TABLE_REFERENCE) return {};
+  return GetPrimaryKeyColumnIds(table);
+}
+
+// The migration of one group, restricted to the tables that can differ.
+class GroupMigration {
+ public:
+  GroupMigration(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                 const MigrationOptions& options, const std::set<TableId>& table_ids,
+                 ColocationId group_id)
+      : old_catalog_(old_catalog),
+        new_catalog_(new_catalog),
+        options_(options),
+        table_ids_(table_ids),
+        group_id_(group_id) {}
+
+  std::vector<std::string> Generate() {
+    const std::vector<SchemaObject> old_objects = ListObjects(old_catalog_);
+    const std::vector<SchemaObject> new_objects = ListObjects(new_catalog_);
+    const std::vector<SchemaObject> dropped_objects = Subtract(old_objects, new_objects);
+    for (const SchemaObject& object : dropped_objects) {
+      if (object.kind == Kind::kTable) continue;
+      Add("DROP {} {}", object.kind == Kind::kIndex ? "INDEX" : "TRIGGER", object.name);
+    }
+    for (TableId id : table_ids_) MigrateTable(id);
+    for (const SchemaObject& object : dropped_objects) {
+      // A staged table may have been renamed.
+      if (object.kind == Kind::kTable) Add("DROP TABLE IF EXISTS {}", object.name);
+    }
+    for (SchemaObject& object : Subtract(new_objects, old_objects)) {
+      statements_.push_back(std::move(object.create_sql));
+    }
+    return std::move(statements_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void Add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    statements_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  const catalog::Table* FindTable(const catalog::Catalog& catalog, TableId id) const {
+    const catalog::Table* table = catalog.FindTable(id);
+    return table != nullptr && table->colocation_id() == group_id_ ? table : nullptr;
+  }
+
+  // Everything but the catalog's own tables.
+  std::vector<SchemaObject> ListObjects(const catalog::Catalog& catalog) const {
+    std::vector<SchemaObject> objects;
+    for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
+      for (const catalog::StagedObject& object : operation.objects()) {
+        if (object.colocation_id() != group_id_) continue;
+        objects.push_back(
+            {object.is_trigger() ? Kind::kTrigger : Kind::kTable, object.name(), object.create_sql()});
+      }
+    }
+    for (TableId id : table_ids_) {
+      const catalog::Table* table = FindTable(catalog, id);
+      if (table == nullptr) continue;
+      for (SchemaObject& index : GenerateIndexes(*table)) objects.push_back(std::move(index));
+      for (SchemaObject& trigger : GenerateTriggers(catalog, *table)) {
+        objects.push_back(std::move(trigger));
+      }
+    }
+    return objects;
+  }
+
+  bool IsRecreated(TableId id) const {
+    const catalog::Table* old_table = FindTable(old_catalog_, id);
+    const catalog::Table* new_table = FindTable(new_catalog_, id);
+    if (old_table == nullptr || new_table == nullptr) return false;
+    return options_.truncated_table_ids.contains(id) ||
+           GetClusteringColumnIds(*old_table) != GetClusteringColumnIds(*new_table);
+  }
+
+  // The objects that do not survive as one of `others`.
+  std::vector<SchemaObject> Subtract(const std::vector<SchemaObject>& objects,
+                                     const std::vector<SchemaObject>& others) const {
+    std::set<std::string_view> other_definitions;
+    for (const SchemaObject& other : others) other_definitions.insert(other.create_sql);
+    std::vector<SchemaObject> difference;
+    for (const SchemaObject& object : objects) {
+      if (!other_definitions.contains(object.create_sql) || IsRecreated(object.table_id)) {
+        difference.push_back(object);
+      }
+    }
+    return difference;
+  }
+
+  void MigrateTable(TableId id) {
+    const std::string name = catalog::GetPhysicalTableName(id);
+    const catalog::Table* old_table = FindTable(old_catalog_, id);
+    const catalog::Table* new_table = FindTable(new_catalog_, id);
+    if (old_table != nullptr && (new_table == nullptr || options_.truncated_table_ids.contains(id))) {
+      Add("DROP TABLE {}", name);
+      old_table = nullptr;
+    }
+    if (new_table == nullptr) return;
+    if (old_table != nullptr) return AlterTable(*old_table, *new_table);
+    const auto staged_name = options_.staged_table_names.find(id);
+    if (staged_name == options_.staged_table_names.end()) {
+      return statements_.push_back(RenderCreateTable(*new_table, name));
+    }
+    Add("ALTER TABLE {} RENAME TO {}", staged_name->second, name);
+    AlterTable(MakeStagedTable(*old_catalog_.FindTable(id), *new_table), *new_table);
+  }
+
+  // A dropped column stays in the physical table until that is rebuilt.
+  void AlterTable(const catalog::Table& old_table, const catalog::Table& new_table) {
+    const std::string name = catalog::GetPhysicalTableName(new_table.id());
+    for (const catalog::Column& column : new_table.columns()) {
+      if (column.id() <= old_table.last_column_id()) continue;
+      Add("ALTER TABLE {} ADD COLUMN {} DEFAULT {}", name, RenderColumnDefinition(column),
+          types::RenderColumnDefault(GetInitialValue(column)));
+    }
+    const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
+    if (key_ids == GetClusteringColumnIds(old_table)) return;
+    Add("ALTER TABLE {0} RENAME TO {0}_old", name);
+    statements_.push_back(RenderCreateTable(new_table, name));
+    Add("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
+        Join(RenderColumns(GetColumnIds(new_table))),
+        key_ids.empty() ? "" : " ORDER BY " + Join(RenderColumns(key_ids)));
+    Add("DROP TABLE {}_old", name);
+  }
+
+  const catalog::Catalog& old_catalog_;
+  const catalog::Catalog& new_catalog_;
+  const MigrationOptions& options_;
+  const std::set<TableId>& table_ids_;
+  const ColocationId group_id_;
+  std::vector<std::string> statements_;
+};
+
+}  // namespace
+
+std::string RenderCreateTable(const catalog::Table& table, const std::string& name) {
+  std::vector<std::string> columns;
+  for (const catalog::Column& column : table.columns()) {
+    columns.push_back(RenderColumnDefinition(column));
+  }
+  const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(table);
+  if (key_ids.empty()) return fmt::format("CREATE TABLE {} ({})", name, Join(columns));
+  // An INTEGER PRIMARY KEY in a rowid table would turn a NULL key into a generated one.
+  return fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})) WITHOUT ROWID", name, Join(columns),
+                     Join(RenderColumns(key_ids)));
+}
+
+std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
+  std::vector<SchemaObject> indexes;
+  for (const catalog::Index& index : table.indexes()) {
+    if (index.is_primary() && table.kind() != catalog::TABLE_REFERENCE) continue;
+    std::vector<std::string> keys;
+    for (const catalog::IndexKey& key : index.keys()) {
+      keys.push_back(key.column_id() != 0 ? catalog::GetPhysicalColumnName(key.column_id())
+                                          : fmt::format("({}){}", key.expression().sql(),
+                                                        RenderCollation(key.expression().type_oid())));
+      if (key.is_descending()) keys.back() += " DESC";
+    }
+    const std::string name = catalog::GetPhysicalIndexName(index.id());
+    indexes.push_back(
+        {Kind::kIndex, name,
+         fmt::format("CREATE {}INDEX {} ON {} ({}){}", index.is_unique() ? "UNIQUE " : "", name,
+                     catalog::GetPhysicalTableName(table.id()), Join(keys),
+                     index.has_predicate() ? " WHERE " + index.predicate().sql() : ""),
+         table.id()});
+  }
+  return indexes;
+}
+
+catalog::Table MakeStagedTable(const catalog::Table& old_table, const catalog::Table& new_table) {
+  catalog::Table staged_table = new_table;
+  if (GetPrimaryKeyColumnIds(old_table) != GetPrimaryKeyColumnIds(new_table)) {
+    staged_table.clear_indexes();
+  }
+  return staged_table;
+}
+
+std::set<TableId> FindChangedTables(const catalog::Catalog& old_catalog,
+                                    const catalog::Catalog& new_catalog) {
+  std::set<TableId> table_ids;
+  for (const catalog::Table& table : old_catalog.data().tables()) {
+    if (new_catalog.FindTable(table.id()) == nullptr) table_ids.insert(table.id());
+  }
+  for (const catalog::Table& table : new_catalog.data().tables()) {
+    const catalog::Table* old_table = old_catalog.FindTable(table.id());
+    if (old_table == nullptr || old_table->SerializeAsString() != table.SerializeAsString()) {
+      table_ids.insert(table.id());
+    }
+  }
+  return table_ids;
+}
+
+void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& table,
+                      std::set<TableId>* table_ids) {
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.referenced_table_id() != 0) table_ids->insert(constraint.referenced_table_id());
+  }
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    table_ids->insert(entry.table->id());
+  }
+}
+
+std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
+    const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+    const MigrationOptions& options) {
+  const std::set<TableId> changed_ids = FindChangedTables(old_catalog, new_catalog);
+  std::set<TableId> table_ids = changed_ids;
+  table_ids.insert(options.truncated_table_ids.begin(), options.truncated_table_ids.end());
+  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
+    for (TableId id : changed_ids) {
+      if (const catalog::Table* table = catalog->FindTable(id)) {
+        AddRelatedTables(*catalog, *table, &table_ids);
+      }
+    }
+    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
+      for (catalog::ObjectId id : operation.cascading_constraint_ids()) {
+        if (const catalog::Table* table = catalog->FindConstraint(id).table) {
+          table_ids.insert(table->id());
+        }
+      }
+    }
+  }
+  std::map<ColocationId, std::vector<std::string>> migrations;
+  for (const catalog::ColocationGroup& group : new_catalog.data().groups()) {
+    std::vector<std::string> statements =
+        GroupMigration(old_catalog, new_catalog, options, table_ids, group.id()).Generate();
+    if (!statements.empty()) migrations[group.id()] = std::move(statements);
+  }
+  return migrations;
+}
+
+}  // namespace kintsugi::sql::ddl

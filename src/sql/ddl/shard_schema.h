@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sql/ddl/triggers.h"
+
+// A group's SQLite schema is a function of the catalog, pending operations included. A migration is
+// the difference between two of them, and cannot fail on data that has been validated.
+namespace kintsugi::sql::ddl {
+
+// A reference table always has a rowid, which is its row id.
+std::string RenderCreateTable(const catalog::Table& table, const std::string& name);
+std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table);
+
+// The definition of the table into which a moved table's rows are copied: the new columns, and the
+// primary key only if the rows are known to satisfy it.
+catalog::Table MakeStagedTable(const catalog::Table& old_table, const catalog::Table& new_table);
+
+// The tables that differ between the catalogs, or that only one of them has.
+std::set<TableId> FindChangedTables(const catalog::Catalog& old_catalog,
+                                    const catalog::Catalog& new_catalog);
+// Adds the tables that reference `table`, and those that it references.
+void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& table,
+                      std::set<TableId>* table_ids);
+
+struct MigrationOptions {
+  std::set<TableId> truncated_table_ids;
+  // The staged table that becomes each moved table. Without one, a moved table starts empty.
+  std::map<TableId, std::string> staged_table_names;
+};
+
+// Returns the statements for each group of `new_catalog` that needs any.
+std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
+    const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+    const MigrationOptions& options = {});
+
+}  // namespace kintsugi::sql::ddl

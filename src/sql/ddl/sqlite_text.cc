@@ -1,0 +1,143 @@
+#include "sql/ddl/sqlite_text.h"
+
+#include <fmt/format.h>
+
+#include "types/functions.h"
+#include "types/row.h"
+#include "types/type.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+constexpr size_t kNarrowRowSetColumnCount = 64;
+
+std::string CompareKeys(const catalog::Table& table, ColumnIdSpan column_ids, const Key& left,
+                        std::string_view comparison, const Key& right,
+                        std::string_view conjunction) {
+  std::vector<std::string> terms;
+  for (size_t i = 0; i < column_ids.size(); ++i) {
+    terms.push_back(
+        fmt::format("{} {} {}{}", left[i], comparison, right[i],
+                    RenderCollation(catalog::FindColumn(table, column_ids[i])->type_oid())));
+  }
+  return "(" + Join(terms, conjunction) + ")";
+}
+
+std::string RenderOptionalText(const std::string& text) {
+  return text.empty() ? "NULL" : RenderText(text);
+}
+
+}  // namespace
+
+std::string RenderText(std::string_view text) {
+  return types::RenderLiteral(types::ValueView::Text(text));
+}
+
+std::string Join(const std::vector<std::string>& parts, std::string_view separator) {
+  return fmt::format("{}", fmt::join(parts, separator));
+}
+
+std::string RenderCollation(uint32_t type_oid) {
+  const std::string_view collation = types::GetCollation(type_oid);
+  return collation.empty() ? "" : fmt::format(" COLLATE {}", collation);
+}
+
+types::Value GetInitialValue(const catalog::Column& column) {
+  types::ValueView value;
+  if (!types::RowReader(column.initial_value()).ReadValue(&value)) return {};
+  return types::Value(value);
+}
+
+std::vector<catalog::ColumnId> GetColumnIds(const catalog::Table& table) {
+  std::vector<catalog::ColumnId> ids;
+  for (const catalog::Column& column : table.columns()) ids.push_back(column.id());
+  return ids;
+}
+
+std::vector<catalog::ColumnId> GetPrimaryKeyColumnIds(const catalog::Table& table) {
+  std::vector<catalog::ColumnId> ids;
+  if (const catalog::Index* primary_key = catalog::FindPrimaryKey(table)) {
+    for (const catalog::IndexKey& key : primary_key->keys()) ids.push_back(key.column_id());
+  }
+  return ids;
+}
+
+Key RenderColumns(ColumnIdSpan column_ids, std::string_view prefix) {
+  Key key;
+  for (catalog::ColumnId id : column_ids) {
+    key.push_back(std::string(prefix) + catalog::GetPhysicalColumnName(id));
+  }
+  return key;
+}
+
+Key RenderParameters(size_t count, size_t first) {
+  Key key;
+  for (size_t i = 0; i < count; ++i) key.push_back(fmt::format("?{}", first + i));
+  return key;
+}
+
+std::string RenderRowSet(int64_t number, size_t column_count) {
+  return fmt::format("kintsugi_{}rows({})", column_count > kNarrowRowSetColumnCount ? "wide_" : "",
+                     number);
+}
+
+std::string RenderAllNotNull(const Key& key) {
+  return "(" + Join(key, " IS NOT NULL AND ") + " IS NOT NULL)";
+}
+
+std::string RenderAnyNotNull(const Key& key) {
+  return "(" + Join(key, " IS NOT NULL OR ") + " IS NOT NULL)";
+}
+
+std::string RenderKeyEquality(const catalog::Table& table, ColumnIdSpan column_ids, const Key& left,
+                              const Key& right) {
+  return CompareKeys(table, column_ids, left, "=", right, " AND ");
+}
+
+std::string RenderKeyDifference(const catalog::Table& table, ColumnIdSpan column_ids,
+                                const Key& left, const Key& right) {
+  return CompareKeys(table, column_ids, left, "IS NOT", right, " OR ");
+}
+
+std::string RenderKeyExists(std::string_view relation, const catalog::Table& table,
+                            ColumnIdSpan column_ids, const Key& key) {
+  return fmt::format("EXISTS (SELECT 1 FROM {} AS m WHERE {})", relation,
+                     RenderKeyEquality(table, column_ids, RenderColumns(column_ids, "m."), key));
+}
+
+std::string RenderValueText(const std::string& operand, uint32_t type_oid) {
+  if (type_oid == types::oid::kBool) {
+    return fmt::format("CASE {} WHEN 1 THEN 't' WHEN 0 THEN 'f' ELSE 'null' END", operand);
+  }
+  // These types' encodings print as PostgreSQL's output does, and a cast would trim char(n).
+  const bool prints_natively = type_oid == types::oid::kInt2 || type_oid == types::oid::kInt4 ||
+                               type_oid == types::oid::kInt8 || type_oid == types::oid::kNumeric ||
+                               types::GetTypeInfo(type_oid).category == types::Category::kString;
+  return fmt::format("ifnull({}, 'null')",
+                     prints_natively ? operand
+                                     : types::RenderCast(operand, type_oid, types::oid::kText,
+                                                         types::CoercionContext::kExplicit));
+}
+
+std::string RenderKeyDetail(const catalog::Table& table, ColumnIdSpan column_ids, const Key& key,
+                            std::string_view suffix) {
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (size_t i = 0; i < column_ids.size(); ++i) {
+    const catalog::Column& column = *catalog::FindColumn(table, column_ids[i]);
+    names.push_back(column.name());
+    values.push_back(RenderValueText(key[i], column.type_oid()));
+  }
+  return fmt::format("{} || {} || {}", RenderText("Key (" + Join(names) + ")=("),
+                     Join(values, " || ', ' || "), RenderText(")" + std::string(suffix)));
+}
+
+std::string RenderRaise(const Error& error, const std::string& detail_sql) {
+  return fmt::format("kintsugi_raise({}, {}, {}, {}, {}, {})", RenderText(error.sqlstate),
+                     RenderText(error.message),
+                     detail_sql.empty() ? RenderOptionalText(error.detail) : detail_sql,
+                     RenderOptionalText(error.table_name), RenderOptionalText(error.column_name),
+                     RenderOptionalText(error.constraint_name));
+}
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,231 @@
+#include "sql/ddl/triggers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "sql/ddl/foreign_key.h"
+#include "sql/ddl/sqlite_text.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+// Keeps the detail's expression well below SQLite's depth limit.
+constexpr int kMaxDetailColumnCount = 100;
+
+std::string RenderFailingRow(const catalog::Table& table) {
+  if (table.columns_size() > kMaxDetailColumnCount) return "NULL";
+  std::vector<std::string> values;
+  for (const catalog::Column& column : table.columns()) {
+    values.push_back(
+        RenderValueText("NEW." + catalog::GetPhysicalColumnName(column.id()), column.type_oid()));
+  }
+  return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
+}
+
+// Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation in PostgreSQL's order.
+void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>* triggers) {
+  std::vector<std::string> cases;
+  std::vector<std::string> errors;
+  const auto add_rule = [&](const std::string& violation, std::string_view code,
+                            const std::string& message, const std::string& column,
+                            const std::string& constraint) {
+    cases.push_back(fmt::format("WHEN {} THEN {}", violation, cases.size() + 1));
+    errors.push_back(fmt::format("({}, '{}', {}, {}, {})", cases.size(), code, RenderText(message),
+                                 column, constraint));
+  };
+  for (const catalog::Column& column : table.columns()) {
+    if (!column.is_not_null()) continue;
+    add_rule(fmt::format("NEW.{} IS NULL", catalog::GetPhysicalColumnName(column.id())),
+             sqlstate::kNotNullViolation,
+             fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                         column.name(), table.name()),
+             RenderText(column.name()), "NULL");
+  }
+  std::vector<const catalog::Constraint*> checks;
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.kind() == catalog::CONSTRAINT_CHECK) checks.push_back(&constraint);
+  }
+  std::sort(checks.begin(), checks.end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  for (const catalog::Constraint* check : checks) {
+    add_rule("NOT " + check->check().trigger_sql(), sqlstate::kCheckViolation,
+             fmt::format("new row for relation \"{}\" violates check constraint \"{}\"",
+                         table.name(), check->name()),
+             "NULL", RenderText(check->name()));
+  }
+  if (cases.empty()) return;
+
+  const std::string violation = fmt::format("CASE {} END", Join(cases, " "));
+  const std::string raise = fmt::format(
+      "SELECT kintsugi_raise(column2, column3, {}, {}, column4, column5) FROM (VALUES {}) "
+      "WHERE column1 = {}",
+      RenderFailingRow(table), RenderText(table.name()), Join(errors), violation);
+  const std::string name = catalog::GetPhysicalTableName(table.id());
+  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {raise}, violation));
+  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {raise}, violation));
+}
+
+std::string RenderDeferral(const std::string& sql, const Key& arguments) {
+  return fmt::format("kintsugi_defer({}, {})", RenderText(sql), Join(arguments));
+}
+
+// Returns the condition under which a cascade of a pending reference write updates the row.
+std::string RenderIsCascading(const catalog::Catalog& catalog, const ForeignKey& foreign_key) {
+  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
+    const auto& ids = operation.cascading_constraint_ids();
+    if (std::find(ids.begin(), ids.end(), foreign_key.constraint.id()) == ids.end()) continue;
+    return fmt::format("EXISTS (SELECT 1 FROM {} WHERE is_running)",
+                       GetCascadeTableName(operation.id()));
+  }
+  return "";
+}
+
+std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) {
+  const catalog::Table& parent = foreign_key.parent;
+  const Error retiring_error = {
+      .sqlstate = std::string(sqlstate::kSerializationFailure),
+      .message = fmt::format("could not serialize access: the referenced row of table \"{}\" is "
+                             "being deleted or updated",
+                             parent.name())};
+  return fmt::format(
+      "CASE (SELECT is_retiring FROM {} WHERE {}) WHEN 0 THEN NULL WHEN 1 THEN {} ELSE {} END",
+      RenderRowSet(parent.id(), parent.last_column_id()),
+      RenderKeyEquality(parent, foreign_key.parent_column_ids(),
+                        RenderColumns(foreign_key.parent_column_ids()), key),
+      RenderRaise(retiring_error),
+      RenderDeferral("SELECT " + foreign_key.RenderMissingParentError(RenderParameters(key.size())),
+                     key));
+}
+
+// The statement that checks a written child row. `conditions` restrict it to changed keys.
+std::string RenderChildCheck(const ForeignKey& foreign_key, std::vector<std::string> conditions) {
+  const Key key = RenderColumns(foreign_key.child_column_ids(), "NEW.");
+  const std::string has_key =
+      foreign_key.constraint.is_match_full() ? RenderAnyNotNull(key) : RenderAllNotNull(key);
+  std::string action;
+  if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
+    // The statement may yet insert the parent, or change the child again.
+    const std::string parent = catalog::GetPhysicalTableName(foreign_key.parent.id());
+    const Key parameters = RenderParameters(key.size());
+    const std::string recheck = fmt::format(
+        "SELECT {} WHERE NOT {} AND (NOT {} OR {})",
+        foreign_key.RenderMissingParentError(parameters),
+        foreign_key.RenderParentExists(parent, parameters), RenderAllNotNull(parameters),
+        foreign_key.RenderChildExists(catalog::GetPhysicalTableName(foreign_key.child.id()),
+                                      parameters));
+    conditions.push_back(foreign_key.RenderIsOrphan(parent, key));
+    action = RenderDeferral(recheck, key);
+  } else {
+    conditions.push_back(has_key);
+    action = foreign_key.GetScope() == ForeignKey::Scope::kReference
+                 ? RenderReferenceCheck(foreign_key, key)
+                 : foreign_key.RenderUnenforceableError();
+  }
+  return fmt::format("SELECT {} WHERE {}", action, Join(conditions, " AND "));
+}
+
+// The statement that applies the referential action for a deleted or updated parent row.
+std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
+  const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
+  const size_t column_count = foreign_key.column_count();
+  const Key old_key = RenderColumns(foreign_key.parent_column_ids(), "OLD.");
+  const Key new_key = RenderColumns(foreign_key.parent_column_ids(), "NEW.");
+  const Key parameters = RenderParameters(column_count);
+  const std::string is_child =
+      RenderKeyEquality(foreign_key.child, foreign_key.child_column_ids(),
+                        RenderColumns(foreign_key.child_column_ids()), parameters);
+  const catalog::ReferentialAction action =
+      is_update ? foreign_key.constraint.on_update() : foreign_key.constraint.on_delete();
+
+  Key arguments = old_key;
+  std::string sql;
+  if (action == catalog::ACTION_SET_NULL) {
+    sql = fmt::format("UPDATE {} SET {} WHERE {}", child, foreign_key.RenderAssignments({}), is_child);
+  } else if (action == catalog::ACTION_CASCADE && is_update) {
+    arguments.insert(arguments.end(), new_key.begin(), new_key.end());
+    sql = fmt::format("UPDATE {} SET {} WHERE {}", child,
+                      foreign_key.RenderAssignments(RenderParameters(column_count, column_count + 1)),
+                      is_child);
+  } else if (action == catalog::ACTION_CASCADE) {
+    sql = fmt::format("DELETE FROM {} WHERE {}", child, is_child);
+  } else {
+    sql = fmt::format("SELECT {} WHERE {}", foreign_key.RenderStillReferencedError(parameters),
+                      foreign_key.RenderChildExists(child, parameters));
+    if (action == catalog::ACTION_NO_ACTION) {
+      sql += " AND NOT " + foreign_key.RenderParentExists(
+                               catalog::GetPhysicalTableName(foreign_key.parent.id()), parameters);
+    }
+  }
+  std::string condition = foreign_key.RenderChildExists(child, old_key);
+  if (is_update) {
+    condition = fmt::format(
+        "{} AND {}",
+        RenderKeyDifference(foreign_key.parent, foreign_key.parent_column_ids(), old_key, new_key),
+        condition);
+  }
+  return fmt::format("SELECT {} WHERE {}", RenderDeferral(sql, arguments), condition);
+}
+
+void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table& table,
+                           std::vector<SchemaObject>* triggers) {
+  std::vector<std::string> after_insert;
+  std::vector<std::string> after_update;
+  std::vector<std::string> after_delete;
+  std::set<catalog::ColumnId> key_column_ids;
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    const ForeignKey foreign_key(catalog, *entry.table, *entry.constraint);
+    if (foreign_key.GetScope() != ForeignKey::Scope::kLocal) continue;
+    after_delete.push_back(RenderParentAction(foreign_key, false));
+    after_update.push_back(RenderParentAction(foreign_key, true));
+    key_column_ids.insert(foreign_key.parent_column_ids().begin(),
+                          foreign_key.parent_column_ids().end());
+  }
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    const ForeignKey foreign_key(catalog, table, constraint);
+    const ColumnIdSpan column_ids = foreign_key.child_column_ids();
+    std::vector<std::string> conditions = {RenderKeyDifference(
+        table, column_ids, RenderColumns(column_ids, "OLD."), RenderColumns(column_ids, "NEW."))};
+    const std::string is_cascading = RenderIsCascading(catalog, foreign_key);
+    if (!is_cascading.empty()) conditions.push_back("NOT " + is_cascading);
+    after_insert.push_back(RenderChildCheck(foreign_key, {}));
+    after_update.push_back(RenderChildCheck(foreign_key, conditions));
+    key_column_ids.insert(column_ids.begin(), column_ids.end());
+  }
+
+  const std::string name = catalog::GetPhysicalTableName(table.id());
+  const auto add_trigger = [&](const char* suffix, const std::string& event, const auto& body) {
+    if (!body.empty()) triggers->push_back(MakeTrigger(name + suffix, table.id(), event, body));
+  };
+  const std::vector<catalog::ColumnId> watched_ids(key_column_ids.begin(), key_column_ids.end());
+  add_trigger("_ai", "AFTER INSERT", after_insert);
+  add_trigger("_au", "AFTER UPDATE OF " + Join(RenderColumns(watched_ids)), after_update);
+  add_trigger("_ad", "AFTER DELETE", after_delete);
+}
+
+}  // namespace
+
+SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
+                         const std::vector<std::string>& statements, const std::string& condition) {
+  std::string sql = fmt::format("CREATE TRIGGER {} {} ON {}{}{} BEGIN {}; END", name, event,
+                                catalog::GetPhysicalTableName(table_id),
+                                condition.empty() ? "" : " WHEN ", condition, Join(statements, "; "));
+  return {SchemaObject::Kind::kTrigger, std::move(name), std::move(sql), table_id};
+}
+
+std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
+                                           const catalog::Table& table) {
+  std::vector<SchemaObject> triggers;
+  AddRowCheckTriggers(table, &triggers);
+  AddForeignKeyTriggers(catalog, table, &triggers);
+  return triggers;
+}
+
+std::string GetCascadeTableName(uint64_t operation_id) {
+  return fmt::format("cascade{}", operation_id);
+}
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+// Constraints are triggers because SQLite cannot add its own to an existing table, and because its
+// errors are not PostgreSQL's. NOT NULL and CHECK fire before the row is written. Foreign keys fire
+// after it and, unless one look-up settles the matter, queue a statement with kintsugi_defer, which
+// runs after the whole statement, as PostgreSQL's trigger queue does.
+namespace kintsugi::sql::ddl {
+
+// A table, an index or a trigger in SQLite.
+struct SchemaObject {
+  enum class Kind { kTable, kIndex, kTrigger };
+
+  Kind kind = Kind::kTable;
+  std::string name;
+  std::string create_sql;
+  TableId table_id = 0;  // 0 for a staged object.
+};
+
+// `event` is, for example, "AFTER UPDATE OF c2".
+SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
+                         const std::vector<std::string>& statements,
+                         const std::string& condition = "");
+
+// The triggers that enforce the table's constraints, and the foreign keys that reference it from
+// the same database.
+std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
+                                           const catalog::Table& table);
+
+// The table (is_running) in which a pending reference write records its cascade on a shard. While
+// is_running is 1, updated rows may reference keys that are not published yet.
+std::string GetCascadeTableName(uint64_t operation_id);
+
+}  // namespace kintsugi::sql::ddl
