@@ -40,9 +40,9 @@ std::span<const Element> GetSpan(const std::unordered_map<uint32_t, std::vector<
 
 }  // namespace
 
-std::string GetPhysicalTableName(TableId id) { return "t" + std::to_string(id); }
-std::string GetPhysicalColumnName(ColumnId id) { return "c" + std::to_string(id); }
-std::string GetPhysicalIndexName(ObjectId id) { return "i" + std::to_string(id); }
+std::string GetPhysicalTableName(TableId id) { return 't' + std::to_string(id); }
+std::string GetPhysicalColumnName(ColumnId id) { return 'c' + std::to_string(id); }
+std::string GetPhysicalIndexName(ObjectId id) { return 'i' + std::to_string(id); }
 
 const Column* FindColumn(const Table& table, ColumnId id) { return FindById(table.columns(), id); }
 
@@ -190,7 +190,7 @@ bool HasPrivilegesOfRole(const CatalogData& data, RoleId role_id, RoleId other_r
 }
 
 bool HasPrivileges(const CatalogData& data, RoleId role_id, const AccessControl& access,
-                            uint32_t privileges) {
+                   uint32_t privileges) {
   if (HasPrivilegesOfRole(data, role_id, access.owner_role_id())) return true;
   for (const Grant& grant : access.grants()) {
     if (grant.role_id() == kPublicRoleId || IsMemberOfRole(data, role_id, grant.role_id())) {

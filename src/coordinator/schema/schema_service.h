@@ -15,6 +15,7 @@
 #include "io/task.h"
 #include "metadata/client.h"
 #include "sql/ddl/shard_schema.h"
+#include "types/value.h"
 
 namespace kintsugi::storage {
 class Database;
@@ -39,7 +40,8 @@ class SchemaService {
 
   uint64_t AllocatePrivateCatalogVersion() { return ++last_private_catalog_version_; }
   // Evaluates a SQLite expression that names no column.
-  Result<types::Value> EvaluateConstant(const std::string& sql, const rpc::StatementContext& context);
+  Result<types::Value> EvaluateConstant(const std::string& sql,
+                                        const rpc::StatementContext& context);
 
   // A cache of workspaces, by the lowest id of their tables.
   std::shared_ptr<ReferenceWorkspace> TakeWorkspace(TableId table_id);
