@@ -1,0 +1,116 @@
+"""The database systems that a comparison starts, measures and destroys."""
+
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
+# One PostgreSQL server has no shards, so the workload's distribution calls do nothing there.
+DISTRIBUTION_FUNCTIONS = """
+CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE sql AS '';
+CREATE FUNCTION create_distributed_table(text, text, colocate_with text = '', shard_count int = 0)
+RETURNS void LANGUAGE sql AS '';
+"""
+
+
+def run_command(*arguments: object, cores: str | None = None, user: str | None = None) -> str:
+    """Returns the standard output of a program, which runs on `cores` if they are given."""
+    command = (["taskset", "--cpu-list", cores] if cores else []) + [str(a) for a in arguments]
+    result = subprocess.run(command, text=True, capture_output=True, user=user, cwd="/")
+    if result.returncode != 0:
+        raise RuntimeError(f"{command} exited with {result.returncode}:\n"
+                           f"{result.stdout[-3000:]}{result.stderr[-3000:]}")
+    return result.stdout
+
+
+def run_sql(url: str, sql: str) -> str:
+    return run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--command", sql, url).strip()
+
+
+class System:
+    """A server that someone else runs, at `urls`."""
+
+    def __init__(self, urls: list[str]) -> None:
+        self.urls = urls
+        self.bench_arguments = [f"--url={url}" for url in urls]
+        run_sql(urls[0], "DROP TABLE IF EXISTS parcel_events, parcels, depots")
+
+    def destroy(self) -> None:
+        pass
+
+
+class Postgres(System):
+    """One local PostgreSQL 15 server without a replica, with fsync on."""
+
+    def __init__(self, port: int, cores: str) -> None:
+        self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
+        self._user = "postgres" if os.geteuid() == 0 else None
+        if self._user:
+            shutil.chown(self._directory, self._user)
+        password = os.urandom(12).hex()
+        (self._directory / "password").write_text(password)
+        self._data = f"--pgdata={self._directory}/data"
+        run_command(POSTGRES_BINARIES / "initdb", self._data, "--locale=C.UTF-8", "--no-sync",
+                    "--username=postgres", "--auth=scram-sha-256",
+                    f"--pwfile={self._directory}/password", user=self._user)
+        run_command(POSTGRES_BINARIES / "pg_ctl", "start", self._data,
+                    f"--log={self._directory}/log", "--options",
+                    f"-p {port} -k '' -h 127.0.0.1 -c max_connections=600 -c shared_buffers=8GB "
+                    "-c max_wal_size=8GB -c timezone=UTC", cores=cores, user=self._user)
+        url = f"postgresql://postgres:{password}@127.0.0.1:{port}/postgres"
+        run_sql(url, DISTRIBUTION_FUNCTIONS)
+        super().__init__([url])
+        pid = (self._directory / "data/postmaster.pid").read_text().split()[0]
+        self.bench_arguments.append(f"--server-pid={pid}")
+
+    def destroy(self) -> None:
+        run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._data, "--mode=immediate",
+                    user=self._user)
+        shutil.rmtree(self._directory)
+
+
+class Kintsugi(System):
+    """A local cluster of 3 coordinators and 6 workers in 3 racks."""
+
+    def __init__(self, binary: Path, settings: list[str], port: int, cores: str) -> None:
+        self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
+        run_command(binary, "cluster", "start", "--dir", self._directory, "--base-port", port,
+                    *[f"--set={setting}" for setting in settings], cores=cores)
+        nodes = json.loads((self._directory / "cluster.json").read_text())["nodes"]
+        self._pids = [int(node["pid"]) for node in nodes]
+        super().__init__([node["url"] for node in nodes if "url" in node])
+        self.bench_arguments = [f"--dir={self._directory}"]
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the CPU time of all nodes so far."""
+        fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
+                  for pid in self._pids]
+        return sum(int(f[11]) + int(f[12]) for f in fields) / os.sysconf("SC_CLK_TCK")
+
+    def destroy(self) -> None:
+        for pid in self._pids:
+            try:
+                descriptor = os.pidfd_open(pid)
+                if str(self._directory) in Path(f"/proc/{pid}/cmdline").read_text():
+                    signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+                    select.select([descriptor], [], [])
+                os.close(descriptor)
+            except (FileNotFoundError, ProcessLookupError):
+                continue
+        shutil.rmtree(self._directory)
+
+
+def start_system(specification: str, port: int, cores: str) -> System:
+    """`specification` is "postgres", URLs separated by commas, or "BINARY[,KEY=VALUE...]"."""
+    parts = specification.split(",")
+    if specification == "postgres":
+        return Postgres(port, cores)
+    if "://" in specification:
+        return System(parts)
+    return Kintsugi(Path(parts[0]).resolve(), parts[1:], port, cores)
