@@ -73,7 +73,8 @@ class QueryGenerator:
         source, scope = self._generate_source(outer_scope)
         if self._chance(0.3):
             return self._generate_grouping(types, source, scope)
-        items = ", ".join(f"{self.generate_expression(type_name, [*scope, *outer_scope])} AS x{index}"
+        visible = [*scope, *outer_scope]
+        items = ", ".join(f"{self.generate_expression(type_name, visible)} AS x{index}"
                           for index, type_name in enumerate(types))
         return f"SELECT {'DISTINCT ' if self._chance(0.15) else ''}{items} {source}"
 

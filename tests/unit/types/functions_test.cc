@@ -69,7 +69,8 @@ TEST(FunctionsTest, RandomValuesDependOnlyOnTheSeed) {
 // Schemas and logs on disk contain this text.
 TEST(FunctionsTest, KeepsItsStoredText) {
   const std::vector<std::string> operands = {"a", "b"};
-  EXPECT_EQ(RenderCall(*ResolveOperator("+", std::vector{kInt4, kInt4}), operands), "ID");
+  EXPECT_EQ(RenderCall(*ResolveOperator("+", std::vector{kInt4, kInt4}), operands),
+            "kintsugi_call(a, b, 1845177731)");
 }
 
 }  // namespace
