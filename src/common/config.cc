@@ -141,6 +141,9 @@ const std::vector<Setting>& GetSettings() {
        "Every coordinator as name=host:port of its listen_address, in the same order on every "
        "node. Required.",
        ParseCoordinators, FormatCoordinators},
+      DefineText("lost_coordinator", &C::lost_coordinator,
+                 "The name of a coordinator that is gone for good. A restarting coordinator does "
+                 "not wait for it, which loses metadata changes if its own disk is old or empty."),
       DefineText("cluster_secret", &C::cluster_secret,
                  "The secret with which nodes authenticate each other, at least 16 characters. "
                  "Required."),
@@ -210,6 +213,8 @@ const std::vector<Setting>& GetSettings() {
                     "How long a lost placement may take to return before it is rebuilt elsewhere."),
       DefineInteger("copyset_width", &C::copyset_width, 1, 100000,
                     "The number of other workers with which a worker shares shards."),
+      DefineBoolean("balance_leaders", &C::balance_leaders,
+                    "Swaps the roles of placements until all workers lead about as many shards."),
       DefineText("log_level", &C::log_level, "debug, info, warning, error or off."),
   };
   return settings;

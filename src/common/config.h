@@ -35,6 +35,7 @@ struct NodeConfig {
   std::string metrics_listen_address;
   // All coordinators, in the same order on every node.
   std::vector<CoordinatorAddress> coordinators;
+  std::string lost_coordinator;
 
   std::string cluster_secret;
   std::string admin_user = "kintsugi";
@@ -72,6 +73,7 @@ struct NodeConfig {
   bool repair_compression = false;
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;
+  bool balance_leaders = true;
 
   std::string log_level = "info";
 };

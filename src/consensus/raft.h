@@ -58,6 +58,7 @@ class Raft {
   Index Propose(std::string data);
   // Asks the most up-to-date responsive follower to take over. False if there is none.
   bool TransferLeadership(Time now);
+  bool CanTransfer() const { return ChooseSuccessor() != 0; }
   // `data` is the state after the entry at `index`, which TakeCommittedEntry has returned.
   void Compact(Index index, std::shared_ptr<const std::string> data);
 
@@ -116,6 +117,7 @@ class Raft {
   void HandleVoteResponse(const Message& message);
   void CountVotes();
   void BecomeLeader();
+  PeerId ChooseSuccessor() const;
 
   // raft_replication.cc
   void AppendEntry(std::string data);

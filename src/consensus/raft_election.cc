@@ -207,22 +207,26 @@ void Raft::BecomeLeader() {
   term_start_ = last_index();
 }
 
-bool Raft::TransferLeadership(Time now) {
-  now_ = now;
-  if (role_ != Role::kLeader) return false;
-  if (transfer_target_id_ != 0) return true;
-  std::pair<Index, Time> best{0, Time::min()};
+PeerId Raft::ChooseSuccessor() const {
+  PeerId successor_id = 0;
+  std::pair<Index, Time> best{0, Time::max()};
   for (const auto& [peer_id, progress] : progress_) {
     std::pair<Index, Time> candidate{progress.match_index, progress.heard_at};
-    if (now_ - progress.heard_at < options_.election_timeout && progress.match_index > 0 &&
-        candidate > best) {
+    if (now_ - progress.heard_at < 4 * options_.heartbeat_interval && candidate > best) {
       best = candidate;
-      transfer_target_id_ = peer_id;
+      successor_id = peer_id;
     }
   }
+  return successor_id;
+}
+
+bool Raft::TransferLeadership(Time now) {
+  now_ = now;
+  if (transfer_target_id_ != 0) return true;
+  transfer_target_id_ = ChooseSuccessor();
   if (transfer_target_id_ == 0) return false;
   transfer_deadline_ = now_ + options_.election_timeout;
-  if (best.first == last_index()) {
+  if (progress_[transfer_target_id_].match_index == last_index()) {
     outbox_.emplace_back(MakeMessage(transfer_target_id_)).mutable_campaign_request();
   }
   return true;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -127,10 +126,12 @@ class Client {
   friend class Service;
 
   void Refresh();
-  Future<Result<CommandResult>> Submit(Command command);
-  Task<Result<LockHandle>> WaitForGrant(LockMode mode, std::vector<TableId> table_ids,
+  Task<Result<CommandResult>> Submit(Command command, int64_t deadline_us);
+  void ReportApplied();
+  Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us);
-  bool IsAcknowledgedEverywhere(const Lock& lock) const;
+  // Returns false if `deadline_us` passes first.
+  Task<Result<bool>> WaitUntilDrained(LockId lock_id, int64_t deadline_us);
 
   Service& service_;
   SharedState& shared_state_;
@@ -146,7 +147,8 @@ class Client {
   std::vector<LockId> acknowledged_lock_ids_;
 
   std::vector<Callback> listeners_;
-  std::vector<Promise<>> change_waiters_;
+  std::map<uint64_t, Promise<>> change_waiters_;
+  uint32_t lock_count_ = 0;
   uint64_t request_count_ = 0;
   std::map<uint64_t, Promise<Result<CommandResult>>> pending_results_;
 };

@@ -35,15 +35,20 @@ class Service {
 
  private:
   friend class Client;
+  friend class LockHandle;
 
   // Runs on the control loop.
   void NotifyClients();
+  // Thread-safe. `action` does not run if the service is destroyed first.
+  void PostToReplica(Function<void(Replica&)> action);
+  void PostToClient(size_t loop_index, Function<void(Client&)> action);
 
   const NodeConfig& config_;
   EventLoop& control_loop_;
   std::unique_ptr<SharedState> shared_state_;
   std::vector<std::unique_ptr<Client>> clients_;
   std::unique_ptr<Replica> replica_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::metadata

@@ -212,6 +212,10 @@ struct Snapshot {
   // repair_mode = 'block_writes': a write to such a table waits for a newer snapshot.
   bool AreWritesBlocked(TableId table_id) const;
 
+  // The limits that an operator has set at run time, or else the configured ones.
+  uint64_t GetRepairBytesPerSecond(const NodeConfig& config) const;
+  uint64_t GetRepairConcurrency(const NodeConfig& config) const;
+
   // For the system views.
   uint64_t GetShardSize(ShardId id) const;
   std::vector<NodeId> ListInactiveNodeIds(const Shard& shard) const;  // With the repair target.
@@ -219,6 +223,7 @@ struct Snapshot {
   std::vector<LockDescription> DescribeLocks() const;
 
   LogIndex index = 0;
+  uint64_t cluster_id = 0;  // Random.
   NodeId primary_node_id = 0;
   // Never null. Until the cluster is bootstrapped, an empty catalog of version 0.
   catalog::CatalogPtr catalog;

@@ -1,0 +1,125 @@
+// The functions that drain, remove and rebalance workers, and that give up on a coordinator.
+#include "common/log.h"
+#include "coordinator/admin/support.h"
+
+namespace kintsugi::coordinator::admin {
+namespace {
+
+using metadata::Node;
+namespace oid = types::oid;
+
+// A check visits every shard, so it does not run at each change of the metadata.
+constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+
+metadata::Command MakeMembershipChange(NodeId id, metadata::Membership membership) {
+  metadata::Command command;
+  command.mutable_membership_change()->set_node_id(id);
+  command.mutable_membership_change()->set_membership(membership);
+  return command;
+}
+
+size_t CountActivePlacements(const metadata::Snapshot& snapshot, NodeId id) {
+  size_t count = 0;
+  snapshot.shards.Visit([&](const metadata::Shard& shard) { count += shard.IsActiveOn(id); });
+  return count;
+}
+
+Task<Result<RowBatch>> DrainWorker(AdminCall call) {
+  CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
+  int remaining_count = 0;
+  call.context.snapshot()->nodes.Visit([&](const Node& other) {
+    remaining_count += other.role == NodeRole::kWorker && other.id != node.id && other.is_up &&
+                       other.membership == metadata::MEMBER;
+  });
+  if (remaining_count < 2) {
+    co_return MakeError(sqlstate::kInsufficientResources,
+                        "cannot drain {}: each shard needs two other workers, and {} can receive "
+                        "placements",
+                        node.name, remaining_count);
+  }
+  metadata::Command command = MakeMembershipChange(node.id, metadata::DRAINING);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  const bool waits = call.arguments[1].integer() != 0;
+  while (waits && CountActivePlacements(*call.context.snapshot(), node.id) > 0) {
+    if (call.context.snapshot()->FindNode(node.id)->membership == metadata::MEMBER) {
+      co_return MakeError(sqlstate::kQueryCanceled, "the drain of {} was undone", node.name);
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+  }
+  CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
+  co_return MakeVoidResult();
+}
+
+template <metadata::Membership NewMembership>
+Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
+  CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
+  metadata::Command command = MakeMembershipChange(node.id, NewMembership);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  co_return MakeVoidResult();
+}
+
+Task<Result<RowBatch>> Rebalance(AdminCall call) {
+  metadata::Command command;
+  command.set_is_rebalancing(true);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  while (call.arguments[0].integer() != 0 && call.context.snapshot()->is_rebalancing) {
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+  }
+  CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
+  co_return MakeVoidResult();
+}
+
+Task<Result<RowBatch>> StopRebalance(AdminCall call) {
+  metadata::Command command;
+  command.set_is_rebalancing(false);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  co_return MakeVoidResult();
+}
+
+Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
+  CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kCoordinator));
+  metadata::Client& client = call.context.metadata();
+  if (node.id == client.node_id() || (client.HasLease() && node.is_up)) {
+    co_return MakeError(sqlstate::kObjectInUse, "{} is running", node.name);
+  }
+  const std::string loss = fmt::format(
+      "A restarting coordinator stops waiting for {0}. If its own disk is old or empty, the schema "
+      "changes, reference writes and failovers that only it and {0} had stored are lost.",
+      node.name);
+  if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
+  // The waiver restores the majority, if it is missing, and the command then outlives this process.
+  client.WaiveCoordinator(node.id);
+  const int64_t deadline_us =
+      call.context.loop().GetMonotonicTimeUs() +
+      call.context.config().request_timeout_ms * kMicrosecondsPerMillisecond;
+  CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+  while (call.context.snapshot()->FindNode(node.id)->is_up &&
+         call.context.loop().GetMonotonicTimeUs() < deadline_us) {
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+  }
+  metadata::Command command = MakeMembershipChange(node.id, metadata::REMOVED);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  co_return MakeTextResult("Done. " + loss);
+}
+
+}  // namespace
+
+void AddNodeFunctions(std::vector<AdminFunction>& functions) {
+  const sql::SystemArgument node_name{"node_name", oid::kText};
+  const sql::SystemArgument wait{"wait", oid::kBool, "true"};
+  functions.push_back(DeclareFunction("drain_worker", {node_name, wait}, oid::kVoid, DrainWorker));
+  functions.push_back(DeclareFunction("undrain_worker", {node_name}, oid::kVoid,
+                                      SetWorkerMembership<metadata::MEMBER>));
+  functions.push_back(DeclareFunction("remove_worker", {node_name}, oid::kVoid,
+                                      SetWorkerMembership<metadata::REMOVED>));
+  functions.push_back(DeclareFunction("rebalance", {wait}, oid::kVoid, Rebalance));
+  functions.push_back(DeclareFunction("stop_rebalance", {}, oid::kVoid, StopRebalance));
+  functions.push_back(DeclareFunction("declare_coordinator_lost",
+                                      {node_name, {"confirm", oid::kBool, "false"}}, oid::kText,
+                                      DeclareCoordinatorLost));
+  functions.back().runs_without_lease = true;
+}
+
+}  // namespace kintsugi::coordinator::admin

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <initializer_list>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/admin/functions.h"
+#include "metadata/snapshot.h"
+
+// What the administration functions share.
+namespace kintsugi::coordinator::admin {
+
+inline constexpr std::string_view kCancellationReason = "an operator cancelled it";
+
+// Each file of functions appends its declarations.
+void AddPlacementFunctions(std::vector<AdminFunction>& functions);
+void AddNodeFunctions(std::vector<AdminFunction>& functions);
+void AddRepairControlFunctions(std::vector<AdminFunction>& functions);
+
+// A function of the schema kintsugi that returns one value.
+AdminFunction DeclareFunction(std::string name, std::vector<sql::SystemArgument> arguments,
+                              types::Oid result_type,
+                              decltype(AdminFunction::implementation) implementation);
+
+void AppendRow(std::initializer_list<types::ValueView> values, RowBatch& batch);
+RowBatch MakeTextResult(std::string_view text);
+inline RowBatch MakeVoidResult() { return MakeTextResult(""); }
+// The answer of a function that can lose data to a call without `confirm => true`.
+RowBatch MakeUnconfirmedResult(std::string_view effect);
+
+// These fail with 42704. They return copies, because the snapshot changes at each suspension.
+Result<metadata::Shard> FindShard(const AdminCall& call, const types::Value& shard_id);
+Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name, NodeRole role);
+
+// Ends when every coordinator with a live session shows the command's effect.
+Task<Status> CommitCommand(AdminCall& call, metadata::Command command);
+// Ends when every such coordinator shows what this loop's snapshot does.
+Task<Status> WaitUntilVisibleEverywhere(AdminCall& call);
+// Fails if the statement is cancelled.
+Task<Status> WaitForInterval(AdminCall& call, int64_t interval_us);
+
+}  // namespace kintsugi::coordinator::admin

@@ -1,0 +1,297 @@
+#include "metadata/client.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/probe.h"
+#include "metadata/placement.h"
+#include "metadata/replica.h"
+#include "metadata/service.h"
+#include "metadata/shared_state.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+// How long an exclusive lock may stop new statements while it waits for running ones.
+constexpr int64_t kFirstDrainTimeoutUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
+constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
+constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;
+
+Status MakeLockTimeoutError() {
+  return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
+Status MakeLockLostError() {
+  return MakeError(sqlstate::kSerializationFailure,
+                   "this coordinator's session ended while it waited for a lock");
+}
+
+bool Contains(const std::vector<LockId>& ids, LockId id) {
+  return std::find(ids.begin(), ids.end(), id) != ids.end();
+}
+
+Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, SchemaChange& change) {
+  for (const catalog::ColocationGroup& group : change.catalog().groups()) {
+    if (snapshot.FindGroup(group.id()) != nullptr) continue;
+    ASSIGN_OR_RETURN(
+        *change.add_placements(),
+        PlacementPolicy(snapshot, config).PlaceGroup(snapshot, group.id(), group.shard_count()));
+  }
+  return {};
+}
+
+}  // namespace
+
+// A lock id is the session id, the loop index and a counter, in 24, 8 and 32 bits.
+void LockHandle::Release() {
+  if (id_ == 0) return;
+  Command command;
+  command.set_session_id(static_cast<SessionId>(id_ >> 40));
+  command.set_released_lock_id(std::exchange(id_, 0));
+  client_->service_.PostToReplica(
+      [command = std::move(command)](Replica& replica) { replica.Submit(command, nullptr); });
+}
+
+Client::Client(Service& service, SharedState& shared_state, EventLoop& loop, size_t loop_index)
+    : service_(service),
+      shared_state_(shared_state),
+      loop_(loop),
+      loop_index_(loop_index),
+      snapshot_(shared_state.publication.snapshot),
+      unavailability_reason_(shared_state.publication.unavailability_reason) {}
+
+NodeId Client::node_id() const { return shared_state_.node_id; }
+
+void Client::Refresh() {
+  SharedState::Publication publication;
+  {
+    std::lock_guard lock(shared_state_.mutex);
+    publication = shared_state_.publication;
+  }
+  const bool has_applied = publication.snapshot->index != snapshot_->index;
+  const bool has_changed = publication.snapshot != snapshot_ ||
+                           publication.session_id != session_id_ ||
+                           publication.lease_expiry_us != lease_expiry_us_;
+  std::swap(snapshot_, publication.snapshot);
+  session_id_ = publication.session_id;
+  lease_expiry_us_ = publication.lease_expiry_us;
+  unavailability_reason_ = std::move(publication.unavailability_reason);
+  everywhere_applied_index_ = publication.everywhere_applied_index;
+  undrained_lock_ids_ = std::move(publication.undrained_lock_ids);
+  if (has_changed) {
+    for (Callback& listener : listeners_) listener();
+  }
+  if (has_applied) ReportApplied();
+  for (const auto& [id, waiter] : change_waiters_) waiter.Set();
+}
+
+void Client::ReportApplied() {
+  std::vector<LockId> drained_ids;
+  std::vector<LockId> undrained_ids;
+  for (const auto& lock : snapshot_->exclusive_locks) {
+    (Contains(acknowledged_lock_ids_, lock->id) ? drained_ids : undrained_ids).push_back(lock->id);
+  }
+  acknowledged_lock_ids_ = std::move(drained_ids);
+  SharedState::LoopState& state = shared_state_.loops[loop_index_];
+  {
+    std::lock_guard lock(state.mutex);
+    state.applied_index = snapshot_->index;
+    state.undrained_lock_ids = std::move(undrained_ids);
+  }
+  if (shared_state_.is_report_posted.exchange(true)) return;
+  service_.PostToReplica([&is_posted = shared_state_.is_report_posted](Replica& replica) {
+    is_posted = false;
+    replica.ReportApplied();
+  });
+}
+
+void Client::AcknowledgeLock(LockId lock_id) {
+  if (Contains(acknowledged_lock_ids_, lock_id)) return;
+  acknowledged_lock_ids_.push_back(lock_id);
+  ReportApplied();
+}
+
+Task<> Client::WaitForChange(int64_t timeout_us) {
+  const uint64_t id = ++request_count_;
+  Future<> future = change_waiters_.emplace(id, Promise<>(loop_)).first->second.GetFuture();
+  absl::Cleanup unregister = [this, id] { change_waiters_.erase(id); };
+  co_await future.WaitFor(std::clamp<int64_t>(timeout_us, 0, kMaxWaitUs));
+}
+
+Task<Status> Client::WaitForLease(int64_t timeout_us) {
+  const int64_t deadline_us = loop_.GetMonotonicTimeUs() + timeout_us;
+  while (!HasLease()) {
+    const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
+    if (remaining_us <= 0) {
+      co_return MakeError(sqlstate::kSerializationFailure, "{} is not serving: {}",
+                          service_.config_.name, unavailability_reason_);
+    }
+    co_await WaitForChange(remaining_us);
+  }
+  co_return Status();
+}
+
+Task<Result<CommandResult>> Client::Submit(Command command, int64_t deadline_us) {
+  const uint64_t id = ++request_count_;
+  Promise<Result<CommandResult>> promise(loop_);
+  pending_results_.emplace(id, promise);
+  absl::Cleanup unregister = [this, id] { pending_results_.erase(id); };
+  auto deliver = [&service = service_, index = loop_index_, id](Result<CommandResult> result) {
+    service.PostToClient(index, [id, result = std::move(result)](Client& client) {
+      client.Refresh();
+      auto pending = client.pending_results_.find(id);
+      if (pending != client.pending_results_.end()) pending->second.Set(result);
+    });
+  };
+  service_.PostToReplica([command = std::move(command), deliver](Replica& replica) mutable {
+    replica.Submit(std::move(command), deliver);
+  });
+  Future<Result<CommandResult>> future = promise.GetFuture();
+  std::optional<Result<CommandResult>> result =
+      co_await future.WaitFor(std::max<int64_t>(deadline_us - loop_.GetMonotonicTimeUs(), 0));
+  if (result) co_return *std::move(result);
+  co_return MakeError(sqlstate::kOutcomeUnknown,
+                      "no majority of the coordinators confirmed the change in time");
+}
+
+Task<Result<CommandResult>> Client::Propose(Command command) {
+  const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
+  command.set_session_id(session_id_);
+  co_return co_await Submit(std::move(command), loop_.GetMonotonicTimeUs() + timeout_us);
+}
+
+Task<Status> Client::WaitUntilAppliedEverywhere(LogIndex index) {
+  const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
+                              service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  while (everywhere_applied_index_ < index || snapshot_->index < index) {
+    const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
+    if (remaining_us <= 0) {
+      co_return MakeError(sqlstate::kOutcomeUnknown,
+                          "not every coordinator confirmed the change in time");
+    }
+    co_await WaitForChange(remaining_us);
+  }
+  co_return Status();
+}
+
+Task<Status> Client::CommitSchemaChange(SchemaChange change) {
+  if (change.has_catalog() && change.expected_catalog_version() == snapshot_->catalog->version()) {
+    CO_RETURN_IF_ERROR(PlaceNewGroups(*snapshot_, service_.config_, change));
+  }
+  Command command;
+  *command.mutable_schema_change() = std::move(change);
+  CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
+  co_return co_await WaitUntilAppliedEverywhere(result.index());
+}
+
+Task<Result<LockHandle>> Client::RequestLocks(LockMode mode, std::vector<TableId> table_ids,
+                                              int64_t deadline_us) {
+  const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
+  LockHandle handle(*this, LockId{session_id_} << 40 | LockId{loop_index_} << 32 | ++lock_count_);
+  Command command;
+  command.set_session_id(session_id_);
+  LockRequest& request = *command.mutable_lock_request();
+  request.set_lock_id(handle.id());
+  request.set_mode(mode);
+  request.mutable_table_ids()->Add(table_ids.begin(), table_ids.end());
+  Result<CommandResult> result =
+      co_await Submit(std::move(command), loop_.GetMonotonicTimeUs() + timeout_us);
+  // The handle releases a request whose outcome is unknown.
+  if (result.status().HasCode(sqlstate::kOutcomeUnknown)) co_return MakeLockLostError();
+  CO_RETURN_IF_ERROR(result.status());
+  while (true) {
+    const Lock* lock = snapshot_->FindLock(handle.id());
+    const int64_t now_us = loop_.GetMonotonicTimeUs();
+    if (lock == nullptr || now_us > lease_expiry_us_ + timeout_us) co_return MakeLockLostError();
+    if (lock->grant_index != 0) co_return std::move(handle);
+    if (now_us >= deadline_us) co_return MakeLockTimeoutError();
+    co_await WaitForChange(std::min(deadline_us - now_us, timeout_us));
+  }
+}
+
+Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us) {
+  while (true) {
+    const Lock* lock = snapshot_->FindLock(lock_id);
+    if (lock == nullptr) co_return MakeLockLostError();
+    if (everywhere_applied_index_ >= lock->grant_index && !Contains(undrained_lock_ids_, lock_id)) {
+      co_return true;
+    }
+    const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
+    if (remaining_us <= 0) co_return false;
+    co_await WaitForChange(remaining_us);
+  }
+}
+
+Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
+                                              int64_t timeout_us) {
+  const int64_t deadline_us =
+      timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us;
+  for (int64_t drain_timeout_us = kFirstDrainTimeoutUs;;
+       drain_timeout_us = std::min(2 * drain_timeout_us, kMaxDrainTimeoutUs)) {
+    CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
+    if (mode == LOCK_SCHEMA) {
+      KINTSUGI_PROBE("metadata.schema_lock_granted");
+      co_return std::move(handle);
+    }
+    KINTSUGI_PROBE("metadata.exclusive_lock_granted");
+    const int64_t drain_deadline_us =
+        std::min(deadline_us, loop_.GetMonotonicTimeUs() + drain_timeout_us);
+    CO_ASSIGN_OR_RETURN(bool is_drained, co_await WaitUntilDrained(handle.id(), drain_deadline_us));
+    if (is_drained) co_return std::move(handle);
+
+    KINTSUGI_PROBE("metadata.exclusive_lock_backed_off");
+    handle.Release();
+    const auto pause_us =
+        drain_timeout_us + static_cast<int64_t>(loop_.GetRandom() % drain_timeout_us);
+    const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
+    if (remaining_us <= 0) co_return MakeLockTimeoutError();
+    co_await Sleep(loop_, std::min(pause_us, remaining_us));
+  }
+}
+
+Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequence_id,
+                                                          uint64_t value_count) {
+  Command command;
+  command.mutable_sequence_reservation()->set_sequence_id(sequence_id);
+  command.mutable_sequence_reservation()->set_value_count(value_count);
+  Result<CommandResult> result = co_await Propose(std::move(command));
+  // A lost reservation is only a gap in the sequence.
+  if (result.status().HasCode(sqlstate::kOutcomeUnknown)) {
+    co_return MakeError(sqlstate::kSerializationFailure, "{}", result.status().error().message);
+  }
+  CO_RETURN_IF_ERROR(result.status());
+  co_return SequenceBlock{result->value(), result->increment(), result->value_count(),
+                          result->reset_count()};
+}
+
+Task<Status> Client::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
+                                      bool is_called) {
+  Command command;
+  SequenceReset& reset = *command.mutable_sequence_reset();
+  reset.set_sequence_id(sequence_id);
+  reset.set_value(value);
+  reset.set_is_called(is_called);
+  CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
+  co_return co_await WaitUntilAppliedEverywhere(result.index());
+}
+
+void Client::ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) {
+  SharedState::LoopState& state = shared_state_.loops[loop_index_];
+  std::lock_guard lock(state.mutex);
+  if (node_id >= state.positions.size()) state.positions.resize(node_id + 1);
+  SharedState::SeenPosition& seen = state.positions[node_id];
+  if (std::pair(incarnation, position) > std::pair(seen.incarnation, seen.position)) {
+    seen = {incarnation, position};
+  }
+}
+
+void Client::WaiveCoordinator(NodeId node_id) {
+  service_.PostToReplica([node_id](Replica& replica) { replica.WaiveCoordinator(node_id); });
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,161 @@
+#include "metadata/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace kintsugi::metadata {
+namespace {
+
+size_t GetNodeIdLimit(const Snapshot& snapshot) {
+  size_t limit = 1;
+  snapshot.nodes.Visit([&](const Node& node) { limit = node.id + 1; });
+  return limit;
+}
+
+bool AreInSameRack(const Snapshot& snapshot, NodeId left, NodeId right) {
+  return snapshot.FindNode(left)->rack == snapshot.FindNode(right)->rack;
+}
+
+// Spaces each rack's workers evenly around the ring.
+std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
+  std::map<std::string_view, std::vector<NodeId>> racks;
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && node.membership == MEMBER) {
+      racks[node.rack].push_back(node.id);
+    }
+  });
+  std::multimap<double, NodeId> positions;  // Equal positions stay in rack order.
+  for (const auto& [rack, ids] : racks) {
+    for (size_t i = 0; i < ids.size(); ++i) {
+      positions.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(ids.size()), ids[i]);
+    }
+  }
+  std::vector<NodeId> ring;
+  ring.reserve(positions.size());
+  for (const auto& [position, id] : positions) ring.push_back(id);
+  return ring;
+}
+
+}  // namespace
+
+PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config)
+    : min_free_disk_bytes_(config.min_free_disk_bytes),
+      ring_(BuildRing(snapshot)),
+      partner_ids_(GetNodeIdLimit(snapshot)) {
+  const size_t count = ring_.size();
+  const bool has_one_rack = std::all_of(
+      ring_.begin(), ring_.end(), [&](NodeId id) { return AreInSameRack(snapshot, id, ring_[0]); });
+  const size_t side_width = (config.copyset_width + 1) / 2;
+  for (size_t position = 0; position < count; ++position) {
+    std::vector<NodeId>& partners = partner_ids_[ring_[position]];
+    for (size_t step : {size_t{1}, count - 1}) {
+      const size_t limit = partners.size() + side_width;
+      for (size_t distance = 1; distance < count && partners.size() < limit; ++distance) {
+        NodeId id = ring_[(position + distance * step) % count];
+        if ((has_one_rack || !AreInSameRack(snapshot, id, ring_[position])) &&
+            std::find(partners.begin(), partners.end(), id) == partners.end()) {
+          partners.push_back(id);
+        }
+      }
+    }
+  }
+}
+
+WorkerLoads PlacementPolicy::ComputeLoads(const Snapshot& snapshot) {
+  WorkerLoads loads(GetNodeIdLimit(snapshot));
+  snapshot.shards.Visit([&](const Shard& shard) {
+    ++loads[shard.leader.node_id].leader_count;
+    ++loads[shard.leader.node_id].placement_count;
+    ++loads[shard.follower.node_id].placement_count;
+  });
+  return loads;
+}
+
+bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
+                                 uint64_t size_bytes) const {
+  const Node* node = snapshot.FindNode(node_id);
+  if (node == nullptr || node->role != NodeRole::kWorker || node->membership != MEMBER ||
+      !node->is_up || node->is_stopping) {
+    return false;
+  }
+  const Observations::FreeDisk* disk = snapshot.observations.free_disk.Find(node_id);
+  return disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes;
+}
+
+Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, ColocationId id,
+                                                   uint32_t shard_count) const {
+  std::vector<NodeId> usable_ids = ring_;
+  std::erase_if(usable_ids, [&](NodeId node_id) { return !CanReceive(snapshot, node_id, 0); });
+  if (usable_ids.empty()) {
+    return MakeError(sqlstate::kInsufficientResources,
+                     "no worker can receive shards: none is up, undrained and has "
+                     "min_free_disk_bytes ({}) free",
+                     min_free_disk_bytes_);
+  }
+  std::vector<std::vector<NodeId>> follower_choices(partner_ids_.size());
+  for (NodeId leader_id : usable_ids) {
+    auto collect = [&](const std::vector<NodeId>& ids, bool requires_other_rack) {
+      for (NodeId other : ids) {
+        if (other != leader_id && CanReceive(snapshot, other, 0) &&
+            !(requires_other_rack && AreInSameRack(snapshot, other, leader_id))) {
+          follower_choices[leader_id].push_back(other);
+        }
+      }
+      return !follower_choices[leader_id].empty();
+    };
+    if (!collect(partner_ids_[leader_id], false) && !collect(usable_ids, true)) {
+      collect(usable_ids, false);
+    }
+  }
+
+  // The workers that lead least get the remainder of an uneven division.
+  const WorkerLoads loads = ComputeLoads(snapshot);
+  std::stable_sort(usable_ids.begin(), usable_ids.end(), [&](NodeId left, NodeId right) {
+    return loads[left].leader_count < loads[right].leader_count;
+  });
+  GroupPlacement placement;
+  placement.set_colocation_id(id);
+  std::vector<uint32_t> counts(partner_ids_.size());
+  for (uint32_t i = 0; i < shard_count; ++i) {
+    placement.add_leader_node_ids(usable_ids[i % usable_ids.size()]);
+    ++counts[placement.leader_node_ids(static_cast<int>(i))];
+  }
+  for (uint32_t i = 0; i < shard_count; ++i) {
+    const std::vector<NodeId>& choices = follower_choices[usable_ids[i % usable_ids.size()]];
+    NodeId follower_id = 0;
+    // Each round starts at another partner, which spreads a leader's shards over all of them.
+    for (size_t k = 0; k < choices.size(); ++k) {
+      NodeId choice = choices[(i / usable_ids.size() + k) % choices.size()];
+      if (follower_id == 0 || counts[choice] < counts[follower_id]) follower_id = choice;
+    }
+    placement.add_follower_node_ids(follower_id);
+    ++counts[follower_id];
+  }
+  return placement;
+}
+
+NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
+                                     const TargetQuery& query) const {
+  const uint64_t size_bytes = snapshot.GetShardSize(query.shard.id);
+  NodeId best_id = 0;
+  std::tuple<bool, bool, int64_t> best_rank;
+  auto consider = [&](const std::vector<NodeId>& ids) {
+    for (size_t k = 0; k < ids.size(); ++k) {
+      NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
+      if (query.shard.IsActiveOn(id) || loads[id].placement_count > query.max_placement_count ||
+          !CanReceive(snapshot, id, size_bytes + loads[id].incoming_bytes)) {
+        continue;
+      }
+      bool is_in_same_rack = AreInSameRack(snapshot, id, query.source_id);
+      if (is_in_same_rack && query.requires_other_rack) continue;
+      std::tuple rank{id == query.excluded_id, is_in_same_rack, loads[id].placement_count};
+      if (best_id == 0 || rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);
+    }
+  };
+  if (query.source_id < partner_ids_.size()) consider(partner_ids_[query.source_id]);
+  if (best_id == 0 || best_id == query.excluded_id) consider(ring_);
+  return best_id;
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/config.h"
+#include "common/status.h"
+#include "metadata/snapshot.h"
+
+namespace kintsugi::metadata {
+
+// What each worker holds or is about to hold, indexed by node id.
+struct WorkerLoad {
+  int64_t placement_count = 0;
+  int64_t leader_count = 0;
+  int64_t incoming_bytes = 0;  // Of repairs that have not ended.
+};
+using WorkerLoads = std::vector<WorkerLoad>;
+
+// Chooses workers for placements. A shard's two placements go to different racks where possible,
+// and to partners: workers form a ring in which racks alternate, and each is a partner of about
+// copyset_width neighbours in other racks. Few partners make it unlikely that two failed workers
+// share a shard. More partners give a failed worker more repair sources.
+class PlacementPolicy {
+ public:
+  // O(worker count * copyset_width). Build a new one when workers join or leave.
+  PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config);
+
+  // O(shard count).
+  static WorkerLoads ComputeLoads(const Snapshot& snapshot);
+
+  // Whether the worker is an undrained member that is up and has room for `size_bytes` more.
+  bool CanReceive(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
+
+  // Spreads the leaders and the placements of a new group evenly. Fails with 53000 if no worker can
+  // receive a placement.
+  Result<GroupPlacement> PlaceGroup(const Snapshot& snapshot, ColocationId id,
+                                    uint32_t shard_count) const;
+
+  struct TargetQuery {
+    const Shard& shard;
+    NodeId source_id = 0;    // The placement that stays.
+    NodeId excluded_id = 0;  // Chosen only if there is no other.
+    bool requires_other_rack = false;
+    int64_t max_placement_count = INT64_MAX;  // Of the target, before it receives this one.
+  };
+  // Returns the least loaded partner of the source, or else the least loaded worker, or else 0.
+  NodeId ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
+                      const TargetQuery& query) const;
+
+  const std::vector<NodeId>& worker_ids() const { return ring_; }
+
+ private:
+  uint64_t min_free_disk_bytes_;
+  std::vector<NodeId> ring_;
+  std::vector<std::vector<NodeId>> partner_ids_;  // By node id.
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,214 @@
+#include "metadata/primary/balancer.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int64_t kRoundIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kIdleRoundIntervalUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kQuietPeriodUs = kMicrosecondsPerSecond;
+constexpr uint64_t kQueuedMovesPerSlot = 8;
+constexpr int kMaxSwapsPerWorker = 16;
+constexpr uint64_t kMaxRackMoves = 1024;
+constexpr int64_t kAnyDifference = -(int64_t{1} << 40);
+
+}  // namespace
+
+void Balancer::OnApplied(const Changes& changes) {
+  has_changes_ |=
+      !changes.shard_ids.empty() || !changes.node_ids.empty() || context_.state().is_rebalancing;
+  may_share_racks_ |= !changes.node_ids.empty();
+}
+
+std::vector<NodeId> Balancer::ListUsableWorkers() {
+  std::vector<NodeId> ids = context_.GetPolicy().worker_ids();
+  std::erase_if(ids, [&](NodeId id) {
+    const Node& node = *context_.state().FindNode(id);
+    return !node.is_up || node.is_stopping;
+  });
+  return ids;
+}
+
+bool Balancer::IsSettled(const Shard& shard) const {
+  if (shard.GetActiveCount() < 2 || shard.repair_id != 0 || shard.is_swap_requested ||
+      shard.evicted_node_id != 0 || decided_shard_ids_.contains(shard.id)) {
+    return false;
+  }
+  auto is_serving = [&](const Placement& placement) {
+    const Node& node = *context_.state().FindNode(placement.node_id);
+    return node.is_up && !node.is_stopping && node.incarnation == placement.incarnation;
+  };
+  return is_serving(shard.leader) && is_serving(shard.follower);
+}
+
+NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference) {
+  const State& state = context_.state();
+  const NodeId staying_id =
+      shard.leader.node_id == leaving_id ? shard.follower.node_id : shard.leader.node_id;
+  const Node& leaving = *state.FindNode(leaving_id);
+  bool spans_racks = leaving.rack != state.FindNode(staying_id)->rack;
+  return context_.GetPolicy().ChooseTarget(
+      state, loads_,
+      {.shard = shard,
+       .source_id = staying_id,
+       .requires_other_rack = spans_racks && leaving.membership == MEMBER,
+       .max_placement_count = loads_[leaving_id].placement_count - min_difference});
+}
+
+void Balancer::RequestMove(const Shard& shard, NodeId target_id) {
+  decided_shard_ids_.insert(shard.id);
+  --loads_[shard.follower.node_id].placement_count;
+  ++loads_[target_id].placement_count;
+  loads_[target_id].incoming_bytes += static_cast<int64_t>(context_.state().GetShardSize(shard.id));
+  Command command;
+  RepairRequest& request = *command.mutable_repair_request();
+  request.set_shard_id(shard.id);
+  request.set_expected_epoch(shard.epoch);
+  request.set_target_node_id(target_id);
+  request.set_replaced_node_id(shard.follower.node_id);
+  request.set_blocks_writes(context_.config.repair_mode == RepairMode::kBlockWrites);
+  ticket_ = context_.Propose(std::move(command));
+}
+
+void Balancer::RequestSwap(const Shard& shard) {
+  decided_shard_ids_.insert(shard.id);
+  --loads_[shard.leader.node_id].leader_count;
+  ++loads_[shard.follower.node_id].leader_count;
+  Command command;
+  command.mutable_swap_request()->set_shard_id(shard.id);
+  command.mutable_swap_request()->set_node_id(shard.leader.node_id);
+  ticket_ = context_.Propose(std::move(command));
+}
+
+// Only a follower can move, so a leader first swaps roles and moves in a later round.
+bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leaders) {
+  const State& state = context_.state();
+  const uint64_t limit = kQueuedMovesPerSlot * context_.GetRepairConcurrency();
+  const auto& shard_ids = context_.index.GetShardIds(node_id);
+  uint64_t pending_count = std::count_if(shard_ids.begin(), shard_ids.end(), [&](ShardId id) {
+    const Shard& shard = *state.FindShard(id);
+    return shard.follower.node_id == node_id ? shard.repair_id != 0 : shard.is_swap_requested;
+  });
+  for (ShardId id : shard_ids) {
+    if (pending_count >= limit) break;
+    const Shard& shard = *state.FindShard(id);
+    const Placement& leaving = swaps_leaders ? shard.leader : shard.follower;
+    if (leaving.node_id != node_id || !IsSettled(shard)) continue;
+    NodeId target_id = ChooseTarget(shard, node_id, min_difference);
+    if (target_id == 0) continue;
+    ++pending_count;
+    if (!swaps_leaders) {
+      RequestMove(shard, target_id);
+      continue;
+    }
+    RequestSwap(shard);
+    --loads_[node_id].placement_count;
+    ++loads_[target_id].placement_count;
+  }
+  return pending_count > 0;
+}
+
+bool Balancer::SeparateRacks() {
+  const State& state = context_.state();
+  std::set<std::string_view> racks;
+  for (NodeId id : ListUsableWorkers()) racks.insert(state.FindNode(id)->rack);
+  if (!may_share_racks_ || racks.size() < 2) return false;
+  uint64_t pending_count = 0;
+  bool has_unsettled_shards = false;
+  state.shards.Visit([&](const Shard& shard) {
+    if (pending_count >= kMaxRackMoves || shard.GetActiveCount() < 2 ||
+        state.FindNode(shard.leader.node_id)->rack !=
+            state.FindNode(shard.follower.node_id)->rack) {
+      return;
+    }
+    if (!IsSettled(shard)) {
+      has_unsettled_shards = true;
+      pending_count += shard.repair_id != 0;
+      return;
+    }
+    NodeId target_id = context_.GetPolicy().ChooseTarget(
+        state, loads_,
+        {.shard = shard, .source_id = shard.leader.node_id, .requires_other_rack = true});
+    if (target_id == 0) return;
+    RequestMove(shard, target_id);
+    ++pending_count;
+  });
+  may_share_racks_ = pending_count > 0 || has_unsettled_shards;
+  return pending_count > 0;
+}
+
+bool Balancer::EvenOutPlacements(bool are_moves_pending) {
+  std::vector<NodeId> ids = ListUsableWorkers();
+  if (ids.empty()) return false;
+  int64_t total_count = 0;
+  int64_t min_count = INT64_MAX;
+  for (NodeId id : ids) {
+    total_count += loads_[id].placement_count;
+    min_count = std::min(min_count, loads_[id].placement_count);
+  }
+  const int64_t mean_count = total_count / static_cast<int64_t>(ids.size());
+  // Workers above the mean give to workers with at least two fewer.
+  auto move_excess = [&](bool swaps_leaders) {
+    bool is_moving = false;
+    for (NodeId id : ids) {
+      const int64_t count = loads_[id].placement_count;
+      if (count <= mean_count || count < min_count + 2) continue;
+      is_moving |= MoveAway(id, 2, swaps_leaders);
+    }
+    return is_moving;
+  };
+  return move_excess(false) || are_moves_pending || move_excess(true);
+}
+
+void Balancer::EvenOutLeaders() {
+  const State& state = context_.state();
+  std::vector<NodeId> ids = ListUsableWorkers();
+  int64_t min_count = INT64_MAX;
+  for (NodeId id : ids) min_count = std::min(min_count, loads_[id].leader_count);
+  for (NodeId node_id : ids) {
+    int swap_count = 0;
+    for (ShardId id : context_.index.GetShardIds(node_id)) {
+      if (swap_count >= kMaxSwapsPerWorker || loads_[node_id].leader_count < min_count + 2) break;
+      const Shard& shard = *state.FindShard(id);
+      if (shard.leader.node_id == node_id &&
+          loads_[node_id].leader_count >= loads_[shard.follower.node_id].leader_count + 2 &&
+          IsSettled(shard) && state.FindNode(shard.follower.node_id)->membership == MEMBER) {
+        RequestSwap(shard);
+        ++swap_count;
+      }
+    }
+  }
+}
+
+void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
+  const int64_t now_us = context_.GetTimeUs();
+  if (are_repairs_pending) repairing_at_us_ = now_us;
+  if (now_us - ran_at_us_ < (has_changes_ ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
+      !context_.IsApplied(ticket_)) {
+    return;
+  }
+  const State& state = context_.state();
+  ran_at_us_ = now_us;
+  loads_ = context_.index.loads();
+  decided_shard_ids_.clear();
+  for (bool swaps_leaders : {false, true}) {
+    state.nodes.Visit([&](const Node& node) {
+      if (node.membership == DRAINING) MoveAway(node.id, kAnyDifference, swaps_leaders);
+    });
+  }
+  has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
+  if (has_changes_ || SeparateRacks()) return;
+  if (!state.is_rebalancing) {
+    if (context_.config.balance_leaders) EvenOutLeaders();
+  } else if (!EvenOutPlacements(are_moves_pending)) {
+    LOG_INFO("rebalance finished");
+    Command command;
+    command.set_is_rebalancing(false);
+    ticket_ = context_.Propose(std::move(command));
+  }
+}
+
+}  // namespace kintsugi::metadata

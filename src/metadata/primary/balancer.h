@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
+// separates placements that share a rack, evens out placement counts while an operator's rebalance
+// lasts, and evens out leader counts. All but draining wait until repairs have finished.
+class Balancer {
+ public:
+  explicit Balancer(PrimaryContext& context) : context_(context) {}
+
+  void OnApplied(const Changes& changes);
+  void Tick(bool are_repairs_pending, bool are_moves_pending);
+
+ private:
+  // These return whether they have work in progress.
+  bool SeparateRacks();
+  bool EvenOutPlacements(bool are_moves_pending);
+  void EvenOutLeaders();
+  // Moves placements off a worker, to targets with at least `min_difference` fewer.
+  bool MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leaders);
+
+  // Whether both placements are up and confirmed, and nothing else is changing the shard.
+  bool IsSettled(const Shard& shard) const;
+  NodeId ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference);
+  void RequestMove(const Shard& shard, NodeId target_id);
+  void RequestSwap(const Shard& shard);
+  std::vector<NodeId> ListUsableWorkers();
+
+  PrimaryContext& context_;
+  WorkerLoads loads_;                    // With this round's decisions.
+  std::set<ShardId> decided_shard_ids_;  // In this round.
+  PrimaryContext::Ticket ticket_ = 0;
+  bool has_changes_ = true;
+  bool may_share_racks_ = true;
+  int64_t ran_at_us_ = 0;
+  int64_t repairing_at_us_ = 0;
+};
+
+}  // namespace kintsugi::metadata

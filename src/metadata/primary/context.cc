@@ -1,0 +1,34 @@
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
+    : is_primary(registry.AddGauge("kintsugi_is_primary", "1 on the primary coordinator.")),
+      workers_down(registry.AddGauge("kintsugi_workers_down", "Workers that send no heartbeat.")),
+      shards_degraded(
+          registry.AddGauge("kintsugi_shards_degraded", "Shards with only one active placement.")),
+      shards_unavailable(registry.AddGauge(
+          "kintsugi_shards_unavailable",
+          "Shards whose active placements are all on workers that are down, or distrusted.")),
+      repairs_queued(
+          registry.AddGauge("kintsugi_repairs_queued", "Repairs and moves that wait to start.")),
+      repairs_running(registry.AddGauge("kintsugi_repairs_running", "Started repairs and moves.")),
+      repairs_completed(registry.AddCounter("kintsugi_repairs_completed_total",
+                                            "Repairs and moves that activated their target.")),
+      repairs_abandoned(registry.AddCounter("kintsugi_repairs_abandoned_total",
+                                            "Repairs and moves that ended without activation.")),
+      repair_progress_bytes(registry.AddCounter("kintsugi_repair_progress_bytes_total",
+                                                "Copied bytes that sources have reported.")),
+      placements_deactivated(registry.AddCounter("kintsugi_placements_deactivated_total",
+                                                 "Placements that became inactive.")),
+      sessions_expired(registry.AddCounter("kintsugi_sessions_expired_total",
+                                           "Coordinator sessions whose lease lapsed.")) {}
+
+void PrimaryMetrics::ClearGauges() {
+  for (Metric* gauge : {&is_primary, &workers_down, &shards_degraded, &shards_unavailable,
+                        &repairs_queued, &repairs_running}) {
+    gauge->Set(0);
+  }
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/config.h"
+#include "common/metrics.h"
+#include "io/event_loop.h"
+#include "metadata/coordinator_message.pb.h"
+#include "metadata/placement.h"
+#include "metadata/primary/shard_index.h"
+#include "metadata/replicated_log.h"
+
+namespace kintsugi::metadata {
+
+// The gauges are zero on a coordinator that is not the primary.
+struct PrimaryMetrics {
+  explicit PrimaryMetrics(MetricRegistry& registry);
+  void ClearGauges();
+
+  Metric& is_primary;
+  Metric& workers_down;
+  Metric& shards_degraded;
+  Metric& shards_unavailable;
+  Metric& repairs_queued;
+  Metric& repairs_running;
+  Metric& repairs_completed;
+  Metric& repairs_abandoned;
+  Metric& repair_progress_bytes;
+  Metric& placements_deactivated;
+  Metric& sessions_expired;
+};
+
+// What the parts of the primary share. It lasts for one term, in which every proposed command is
+// applied, in order.
+struct PrimaryContext {
+  // Identifies a proposed command.
+  using Ticket = uint64_t;
+  using Sender = Function<void(NodeId to, const CoordinatorMessage& message)>;
+
+  const State& state() const { return log.state(); }
+  int64_t GetTimeUs() const { return loop.GetMonotonicTimeUs(); }
+
+  // Requires IsPrimaryCommand(command).
+  Ticket Propose(Command command) {
+    log.Append(std::move(command));
+    return ++proposed_count;
+  }
+  bool IsApplied(Ticket ticket) const { return applied_count >= ticket; }
+
+  // When the worker last sent a message, or else when this term began.
+  int64_t GetHeardTimeUs(NodeId id) const {
+    return id < heard_at_us.size() && heard_at_us[id] != 0 ? heard_at_us[id] : started_at_us;
+  }
+  uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
+  const PlacementPolicy& GetPolicy() {
+    if (!policy) policy.emplace(state(), config);
+    return *policy;
+  }
+
+  EventLoop& loop;
+  const NodeConfig& config;
+  ReplicatedLog& log;
+  PrimaryMetrics& metrics;
+  // Delivers at once if `to` is this coordinator.
+  Sender send;
+
+  int64_t started_at_us = 0;
+  ShardIndex index;
+  std::optional<PlacementPolicy> policy;  // Reset when nodes change.
+  std::vector<int64_t> heard_at_us;       // By node id.
+  Ticket proposed_count = 0;
+  Ticket applied_count = 0;
+};
+
+}  // namespace kintsugi::metadata

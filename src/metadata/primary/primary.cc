@@ -1,0 +1,254 @@
+#include "metadata/primary/primary.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "metadata/observations.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+// Time for renewals that an election delayed.
+constexpr int64_t kTakeoverGraceUs = 500 * kMicrosecondsPerMillisecond;
+// How long the plain tables' shard waits for a worker in a second rack.
+constexpr int64_t kSecondRackTimeoutUs = kMicrosecondsPerSecond;
+// Smaller changes of free space are not worth a new snapshot on every coordinator.
+constexpr uint64_t kFreeDiskResolutionBytes = 8 << 20;
+
+template <typename T>
+void SortAndDeduplicate(std::vector<T>& values) {
+  std::sort(values.begin(), values.end());
+  values.erase(std::unique(values.begin(), values.end()), values.end());
+}
+
+}  // namespace
+
+void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks& clocks) {
+  std::erase_if(clocks, [&](const auto& entry) { return !snapshot.FindSession(entry.first); });
+  for (const Session& session : snapshot.sessions) {
+    SessionClock& clock = clocks[session.id];
+    if (clock.renewal_index != session.renewal_index) clock = {session.renewal_index, now_us};
+  }
+}
+
+Primary::Primary(EventLoop& loop, const NodeConfig& config, NodeId node_id, ReplicatedLog& log,
+                 PrimaryMetrics& metrics, const SessionClocks& session_clocks,
+                 PrimaryContext::Sender send)
+    : node_id_(node_id),
+      term_(log.raft().term()),
+      session_clocks_(session_clocks),
+      context_{loop, config, log, metrics, std::move(send), loop.GetMonotonicTimeUs()},
+      workers_(context_, [this](NodeId id, const rpc::WorkerMessage& message) {
+        HandleWorkerMessage(id, message);
+      }) {}
+
+Primary::~Primary() { context_.metrics.ClearGauges(); }
+
+void Primary::Start(SnapshotPtr snapshot, const std::string& admin_password_verifier) {
+  snapshot_ = std::move(snapshot);
+  context_.index.Build(*snapshot_);
+  context_.metrics.is_primary.Set(1);
+  if (snapshot_->catalog->version() == 0) {
+    Command command;
+    Bootstrap& bootstrap = *command.mutable_bootstrap();
+    for (const CoordinatorAddress& coordinator : context_.config.coordinators) {
+      bootstrap.add_coordinator_names(coordinator.name);
+      bootstrap.add_coordinator_addresses(coordinator.address);
+    }
+    bootstrap.set_cluster_id(context_.loop.GetRandom() | 1);
+    *bootstrap.mutable_catalog() =
+        catalog::MakeInitialCatalog(context_.config.admin_user, admin_password_verifier);
+    context_.Propose(std::move(command));
+  }
+  Command command;
+  command.set_primary_node_id(node_id_);
+  takeover_ticket_ = context_.Propose(std::move(command));
+}
+
+void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
+  const SnapshotPtr previous = std::exchange(snapshot_, std::move(snapshot));
+  context_.applied_count += changes.primary_command_count;
+  SortAndDeduplicate(changes.shard_ids);
+  SortAndDeduplicate(changes.node_ids);
+  SortAndDeduplicate(changes.repair_ids);
+  SortAndDeduplicate(changes.group_ids);
+  if (!changes.node_ids.empty()) context_.policy.reset();
+  are_gauges_stale_ |= !changes.node_ids.empty() || !changes.shard_ids.empty();
+
+  context_.index.Update(*previous, *snapshot_, changes.shard_ids);
+  workers_.OnApplied(*previous, changes);
+  if (!planner_ && context_.IsApplied(takeover_ticket_)) {
+    planner_.emplace(context_);
+    scheduler_.emplace(context_);
+    balancer_.emplace(context_);
+  }
+  if (planner_) {
+    planner_->OnApplied(*previous, changes);
+    scheduler_->OnApplied(*previous, changes);
+    balancer_->OnApplied(changes);
+  }
+  if (!changes.node_ids.empty()) PlacePlainShard();
+  UpdateClusterReport(/*is_forced=*/false);
+  LogPlacementEvents(changes);
+}
+
+void Primary::LogPlacementEvents(const Changes& changes) {
+  if (changes.placement_events.empty()) return;
+  for (const Changes::PlacementEvent& event : changes.placement_events) {
+    if (event.state == "inactive") context_.metrics.placements_deactivated.Add();
+  }
+  // In the background, because a lost rack has thousands of lines and failover must not wait.
+  context_.loop.RunInBackground(
+      Lane::kBulk,
+      [snapshot = snapshot_, events = changes.placement_events] {
+        for (const Changes::PlacementEvent& event : events) {
+          KINTSUGI_LOG(event.state == "distrusted" ? LogLevel::kError : LogLevel::kInfo,
+                       "placement changed", "shard_id", event.shard_id, "worker",
+                       snapshot->GetNodeName(event.node_id), "state", event.state, "epoch",
+                       event.epoch, "reason", event.reason);
+        }
+      },
+      [] {});
+}
+
+void Primary::Tick() {
+  ExpireSessions();
+  workers_.Tick();
+  PlacePlainShard();
+  if (!planner_) return;
+  planner_->Tick();
+  scheduler_->Tick();
+  balancer_->Tick(planner_->is_busy(), scheduler_->has_tasks());
+}
+
+void Primary::ExpireSessions() {
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us - context_.started_at_us < kTakeoverGraceUs) return;
+  std::erase_if(expiring_sessions_,
+                [&](const auto& entry) { return !session_clocks_.contains(entry.first); });
+  const int64_t lease_us = context_.config.session_lease_ms * kMicrosecondsPerMillisecond;
+  for (const auto& [id, clock] : session_clocks_) {
+    if (now_us - clock.applied_at_us < lease_us ||
+        std::exchange(expiring_sessions_[id], clock.renewal_index) == clock.renewal_index) {
+      continue;
+    }
+    LOG_WARNING("expiring a session", "session_id", id, "coordinator",
+                snapshot_->GetNodeName(snapshot_->FindSession(id)->node_id));
+    context_.metrics.sessions_expired.Add();
+    Command command;
+    command.mutable_session_expiry()->set_session_id(id);
+    command.mutable_session_expiry()->set_renewal_index(clock.renewal_index);
+    context_.log.Append(std::move(command));
+  }
+}
+
+void Primary::PlacePlainShard() {
+  const State& state = context_.state();
+  const Shard* shard = state.FindShard(kPlainShardId);
+  if (shard == nullptr || shard->epoch != 0 || !context_.IsApplied(plain_shard_ticket_)) return;
+  Result<GroupPlacement> placement =
+      context_.GetPolicy().PlaceGroup(state, catalog::kPlainColocationId, 1);
+  if (!placement.ok()) return;
+  if (first_worker_at_us_ == 0) first_worker_at_us_ = context_.GetTimeUs();
+  const Node* follower = state.FindNode(placement->follower_node_ids(0));
+  bool spans_racks =
+      follower != nullptr && follower->rack != state.FindNode(placement->leader_node_ids(0))->rack;
+  if (!spans_racks && context_.GetTimeUs() - first_worker_at_us_ < kSecondRackTimeoutUs) return;
+  Command command;
+  *command.mutable_plain_placement() = *std::move(placement);
+  plain_shard_ticket_ = context_.Propose(std::move(command));
+}
+
+void Primary::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
+  workers_.registrar().Accept(std::move(channel));
+}
+
+void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
+  workers_.registrar().HandlePositionAnswer(from, answer);
+}
+
+void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message) {
+  const State& state = context_.state();
+  for (const rpc::ShardSize& size : message.shard_sizes()) {
+    const Shard* shard = state.FindShard(size.shard_id());
+    if (shard != nullptr && shard->IsActiveOn(node_id)) *new_observations_.add_shard_sizes() = size;
+  }
+  for (const rpc::RepairReport& report : message.repair_reports()) {
+    const Repair* repair = state.repairs.Find(report.repair_id());
+    if (repair == nullptr || repair->has_ended() || !scheduler_) continue;
+    scheduler_->HandleReport(node_id, report);
+    if (report.phase() <= rpc::CUTOVER) *new_observations_.add_repairs() = report;
+  }
+  const Observations::FreeDisk* known = state.observations.free_disk.Find(node_id);
+  const uint64_t free_bytes = message.free_disk_bytes();
+  if (free_bytes != 0 && (known == nullptr || known->free_bytes / kFreeDiskResolutionBytes !=
+                                                  free_bytes / kFreeDiskResolutionBytes)) {
+    FreeDisk& disk = *new_observations_.add_free_disk();
+    disk.set_node_id(node_id);
+    disk.set_free_bytes(free_bytes);
+  }
+}
+
+void Primary::HandleAppliedReport(NodeId from, const AppliedReport& report) {
+  AppliedReport& known = applied_reports_[from];
+  if (known.session_id() == report.session_id() && known.applied_index() > report.applied_index()) {
+    return;
+  }
+  known = report;
+  UpdateClusterReport(/*is_forced=*/false);
+}
+
+// A session that opens later starts from a later state, so a report stays true forever.
+void Primary::UpdateClusterReport(bool is_forced) {
+  AppliedReport report;
+  report.set_applied_index(snapshot_->index);
+  std::set<LockId> undrained_ids;
+  for (const Session& session : snapshot_->sessions) {
+    const AppliedReport& member = applied_reports_[session.node_id];
+    if (member.session_id() != session.id) return;
+    report.set_applied_index(std::min(report.applied_index(), member.applied_index()));
+    undrained_ids.insert(member.undrained_lock_ids().begin(), member.undrained_lock_ids().end());
+  }
+  report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
+  if (scheduler_) scheduler_->OnAppliedEverywhere(report.applied_index());
+  if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
+  CoordinatorMessage message;
+  *message.mutable_cluster_report() = cluster_report_ = report;
+  for (NodeId id = 1; id <= context_.config.coordinators.size(); ++id) context_.send(id, message);
+}
+
+void Primary::UpdateGauges() {
+  const State& state = context_.state();
+  int64_t down_count = 0;
+  int64_t unavailable_count = 0;
+  auto is_up = [&](NodeId id) { return id != 0 && state.FindNode(id)->is_up; };
+  state.nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || node.membership == REMOVED || node.is_up) return;
+    ++down_count;
+    for (ShardId id : context_.index.GetShardIds(node.id)) {
+      const Shard& shard = *state.FindShard(id);
+      unavailable_count +=
+          shard.leader.node_id == node.id && !is_up(shard.follower.node_id) && !shard.is_distrusted;
+    }
+  });
+  context_.metrics.workers_down.Set(down_count);
+  context_.metrics.shards_unavailable.Set(unavailable_count + planner_->CountDistrustedShards());
+  context_.metrics.shards_degraded.Set(static_cast<int64_t>(planner_->degraded_count()));
+}
+
+void Primary::BroadcastState() {
+  UpdateClusterReport(/*is_forced=*/true);
+  if (planner_ && std::exchange(are_gauges_stale_, false)) UpdateGauges();
+  if (new_observations_.ByteSizeLong() == 0) return;
+  CoordinatorMessage message;
+  *message.mutable_observations() = std::exchange(new_observations_, {});
+  for (NodeId id = 1; id <= context_.config.coordinators.size(); ++id) context_.send(id, message);
+}
+
+void Primary::SendAllObservations(NodeId to) {
+  CoordinatorMessage message;
+  *message.mutable_observations() = ExportObservations(context_.state().observations);
+  context_.send(to, message);
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "metadata/primary/balancer.h"
+#include "metadata/primary/context.h"
+#include "metadata/primary/repair_planner.h"
+#include "metadata/primary/repair_scheduler.h"
+#include "metadata/primary/worker_directory.h"
+
+namespace kintsugi::metadata {
+
+// When this coordinator applied each session's last renewal. Followers keep this too, so a new
+// primary need not wait a whole lease for its dead predecessor's locks.
+struct SessionClock {
+  LogIndex renewal_index = 0;
+  int64_t applied_at_us = 0;
+};
+using SessionClocks = std::map<SessionId, SessionClock>;
+void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks& clocks);
+
+// The duties of the Raft leader, for one term. It exists only after the leader has applied an entry
+// of that term.
+class Primary {
+ public:
+  Primary(EventLoop& loop, const NodeConfig& config, NodeId node_id, ReplicatedLog& log,
+          PrimaryMetrics& metrics, const SessionClocks& session_clocks,
+          PrimaryContext::Sender send);
+  ~Primary();
+
+  // `snapshot` is a copy of the log's state, here and in OnApplied.
+  void Start(SnapshotPtr snapshot, const std::string& admin_password_verifier);
+  void OnApplied(SnapshotPtr snapshot, Changes changes);
+  void Tick();
+  // Sends all coordinators what bypasses the log.
+  void BroadcastState();
+  void SendAllObservations(NodeId to);
+
+  void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
+  void HandleAppliedReport(NodeId from, const AppliedReport& report);
+  void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
+
+  consensus::Term term() const { return term_; }
+
+ private:
+  void HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message);
+  void UpdateClusterReport(bool is_forced);
+  void ExpireSessions();
+  void PlacePlainShard();
+  void LogPlacementEvents(const Changes& changes);
+  void UpdateGauges();
+
+  const NodeId node_id_;
+  const consensus::Term term_;
+  const SessionClocks& session_clocks_;
+  PrimaryContext context_;
+  WorkerDirectory workers_;
+  // These three start once the takeover has abandoned the repairs of earlier terms.
+  std::optional<RepairPlanner> planner_;
+  std::optional<RepairScheduler> scheduler_;
+  std::optional<Balancer> balancer_;
+  PrimaryContext::Ticket takeover_ticket_ = 0;
+
+  SnapshotPtr snapshot_;
+  std::map<NodeId, AppliedReport> applied_reports_;
+  AppliedReport cluster_report_;
+  ObservationUpdate new_observations_;
+  std::map<SessionId, LogIndex> expiring_sessions_;  // With the renewal that was outlived.
+  int64_t first_worker_at_us_ = 0;
+  PrimaryContext::Ticket plain_shard_ticket_ = 0;
+  bool are_gauges_stale_ = true;
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,103 @@
+#include "metadata/primary/proposal_gate.h"
+
+#include "common/probe.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+// Workers send a heartbeat every 500 ms.
+constexpr int64_t kAliveTimeoutUs = 600 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxHoldUs = 700 * kMicrosecondsPerMillisecond;
+constexpr int64_t kAccusationWindowUs = 3 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+NodeId ProposalGate::FindAccused(const rpc::ShardProposal& proposal) const {
+  const Shard* shard = context_.state().FindShard(proposal.shard_id());
+  if (shard == nullptr || proposal.is_cooperative() || proposal.follower_node_id() != 0) return 0;
+  return shard->leader.node_id == proposal.leader_node_id() ? shard->follower.node_id
+                                                            : shard->leader.node_id;
+}
+
+bool ProposalGate::SeemsAlive(NodeId id) const {
+  return id != 0 && context_.state().FindNode(id)->is_up &&
+         context_.GetTimeUs() - context_.GetHeardTimeUs(id) < kAliveTimeoutUs;
+}
+
+bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
+  if (context_.GetTimeUs() - accuser.first_accusation_at_us >= kMaxHoldUs) return false;
+  const State& state = context_.state();
+  const std::string& own_rack = state.FindNode(accuser.event.node_id())->rack;
+  // The accuser's own rack has not failed, so each peer in it counts as a separate failure.
+  std::set<std::string_view> failure_domains;
+  for (NodeId id : accuser.accused_ids) {
+    const Node& node = *state.FindNode(id);
+    if (SeemsAlive(id)) failure_domains.insert(node.rack == own_rack ? node.name : node.rack);
+  }
+  return failure_domains.size() > 1;
+}
+
+void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
+  if (IsProposalValid(context_.state(), event.node_id(), proposal) &&
+      pending_shard_ids_.insert(proposal.shard_id()).second) {
+    *event.add_proposals() = std::move(proposal);
+  }
+}
+
+void ProposalGate::Propose(WorkerEvent event) {
+  if (event.proposals().empty()) return;
+  Command command;
+  *command.mutable_worker_event() = std::move(event);
+  context_.Propose(std::move(command));
+}
+
+void ProposalGate::Submit(const Node& proposer, rpc::WorkerMessage& message) {
+  WorkerEvent event;
+  event.set_node_id(proposer.id);
+  event.set_incarnation(proposer.incarnation);
+  event.set_durable_position(message.durable_position());
+  auto find_accused = [&](const rpc::ShardProposal& proposal) {
+    return IsProposalValid(context_.state(), proposer.id, proposal) ? FindAccused(proposal) : 0;
+  };
+  Accuser* accuser = nullptr;
+  for (const rpc::ShardProposal& proposal : message.proposals()) {
+    NodeId accused_id = find_accused(proposal);
+    if (accused_id == 0) continue;
+    accuser = &accusers_[proposer.id];
+    if (accuser->event.incarnation() != proposer.incarnation) {
+      *accuser = {.first_accusation_at_us = context_.GetTimeUs(), .event = event};
+    }
+    accuser->event.set_durable_position(event.durable_position());
+    accuser->accused_ids.insert(accused_id);
+  }
+  const bool is_suspicious = accuser != nullptr && IsSuspicious(*accuser);
+  for (rpc::ShardProposal& proposal : *message.mutable_proposals()) {
+    if (is_suspicious && SeemsAlive(find_accused(proposal))) {
+      KINTSUGI_PROBE("metadata.proposal_held");
+      accuser->held_proposals[proposal.shard_id()] = proposal;
+    } else {
+      Admit(std::move(proposal), event);
+    }
+  }
+  Propose(std::move(event));
+}
+
+void ProposalGate::Tick() {
+  for (auto next = accusers_.begin(); next != accusers_.end();) {
+    Accuser& accuser = next->second;
+    if (!accuser.held_proposals.empty() && !IsSuspicious(accuser)) {
+      WorkerEvent event = accuser.event;
+      for (auto& [shard_id, proposal] : accuser.held_proposals) Admit(std::move(proposal), event);
+      accuser.held_proposals.clear();
+      Propose(std::move(event));
+    }
+    bool has_expired = context_.GetTimeUs() - accuser.first_accusation_at_us > kAccusationWindowUs;
+    next = has_expired ? accusers_.erase(next) : std::next(next);
+  }
+}
+
+void ProposalGate::OnShardsChanged(std::span<const ShardId> shard_ids) {
+  for (ShardId id : shard_ids) pending_shard_ids_.erase(id);
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Puts workers' shard proposals into the log, at most one per shard at a time.
+//
+// A worker that is cut off from its peers, but not from the primary, proposes to remove all of
+// them, while each of them proposes to remove only it. So the gate delays a worker that accuses
+// peers in several racks while they still send heartbeats, which lets their proposals win.
+class ProposalGate {
+ public:
+  explicit ProposalGate(PrimaryContext& context) : context_(context) {}
+
+  // Takes the proposals out of `message`.
+  void Submit(const Node& proposer, rpc::WorkerMessage& message);
+  void Tick();
+  void OnShardsChanged(std::span<const ShardId> shard_ids);
+
+ private:
+  struct Accuser {
+    int64_t first_accusation_at_us = 0;
+    std::set<NodeId> accused_ids;
+    WorkerEvent event;  // Without proposals.
+    std::map<ShardId, rpc::ShardProposal> held_proposals;
+  };
+
+  // Returns the placement that `proposal` removes because of its silence, or 0.
+  NodeId FindAccused(const rpc::ShardProposal& proposal) const;
+  bool SeemsAlive(NodeId id) const;
+  bool IsSuspicious(const Accuser& accuser) const;
+  void Admit(rpc::ShardProposal proposal, WorkerEvent& event);
+  void Propose(WorkerEvent event);
+
+  PrimaryContext& context_;
+  std::set<ShardId> pending_shard_ids_;
+  std::map<NodeId, Accuser> accusers_;
+};
+
+}  // namespace kintsugi::metadata

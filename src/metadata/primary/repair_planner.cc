@@ -1,0 +1,186 @@
+#include "metadata/primary/repair_planner.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int kMaxPlansPerTick = 2048;
+constexpr int64_t kGracePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kFirstRetryDelayUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int kMaxRetryDoublings = 5;
+constexpr int kMaxTargetFailureCount = 2;
+// Free disk space changes without a change of the state.
+constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+RepairPlanner::RepairPlanner(PrimaryContext& context) : context_(context) {
+  context.state().shards.Visit([&](const Shard& shard) {
+    if (shard.GetActiveCount() == 1) UpdateNeed(shard.id, nullptr);
+  });
+}
+
+int64_t RepairPlanner::CountDistrustedShards() const {
+  return std::count_if(needs_.begin(), needs_.end(), [&](const auto& entry) {
+    return context_.state().FindShard(entry.first)->is_distrusted;
+  });
+}
+
+// A `due_at_us` of 0 only unschedules.
+void RepairPlanner::Schedule(ShardId id, Need& need, int64_t due_at_us) {
+  parked_shard_ids_.erase(id);
+  schedule_.erase({need.due_at_us, id});
+  need.due_at_us = due_at_us;
+  if (due_at_us != 0) schedule_.emplace(due_at_us, id);
+}
+
+void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
+  const Shard* shard = context_.state().FindShard(id);
+  const bool is_degraded = shard != nullptr && shard->GetActiveCount() == 1;
+  if (!is_degraded && !needs_.contains(id)) return;
+  const int64_t now_us = context_.GetTimeUs();
+  auto [entry, is_new] = needs_.try_emplace(id, Need{.degraded_at_us = now_us});
+  Need& need = entry->second;
+  if (is_new && previous != nullptr) need.evicted_id = previous->evicted_node_id;
+  if (need.requested_id != 0) {
+    WorkerLoad& load = context_.index.loads()[std::exchange(need.requested_id, 0)];
+    --load.placement_count;
+    load.incoming_bytes -= static_cast<int64_t>(need.requested_bytes);
+  }
+  bool needs_plan = is_degraded && shard->repair_id == 0;
+  Schedule(id, need, needs_plan ? std::max(now_us, need.retry_at_us) : 0);
+  if (!is_degraded) needs_.erase(entry);
+}
+
+void RepairPlanner::RecordFailure(const Repair& repair) {
+  auto entry = needs_.find(repair.shard_id);
+  if (entry == needs_.end() || entry->second.cancelled_repair_id == repair.id) return;
+  Need& need = entry->second;
+  if (need.failed_target_id != repair.target.node_id) need.target_failure_count = 0;
+  need.failed_target_id = repair.target.node_id;
+  if (repair.started_at_us != 0) ++need.target_failure_count;
+  need.retry_at_us = context_.GetTimeUs() +
+                     (kFirstRetryDelayUs << std::min(need.failure_count++, kMaxRetryDoublings));
+}
+
+NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need) {
+  for (NodeId id : shard.former_node_ids) {
+    bool has_failed =
+        id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
+    if (id != 0 && id != need.evicted_id && !has_failed &&
+        context_.GetHeardTimeUs(id) > need.degraded_at_us &&
+        context_.GetPolicy().CanReceive(context_.state(), id, 0)) {
+      return id;
+    }
+  }
+  return 0;
+}
+
+void RepairPlanner::Plan(const Shard& shard, Need& need) {
+  const State& state = context_.state();
+  const int64_t now_us = context_.GetTimeUs();
+  const Node& source = *state.FindNode(shard.leader.node_id);
+  // A restarted source first confirms its placement, which changes the shard.
+  if (!source.is_up || source.incarnation != shard.leader.incarnation || shard.is_distrusted) {
+    parked_shard_ids_.insert(shard.id);
+    return;
+  }
+  NodeId target_id = FindReturnedPlacement(shard, need);
+  const NodeId lost_id = shard.former_node_ids[0];
+  if (target_id == 0 && lost_id != 0) {
+    int64_t lost_at_us = need.degraded_at_us;
+    if (lost_id != need.evicted_id) {
+      lost_at_us = std::min(lost_at_us, context_.GetHeardTimeUs(lost_id));
+    }
+    int64_t grace_end_us =
+        lost_at_us + context_.config.repair_grace_ms * kMicrosecondsPerMillisecond;
+    if (now_us < grace_end_us) {
+      return Schedule(shard.id, need, std::min(grace_end_us, now_us + kGracePollIntervalUs));
+    }
+  }
+  if (target_id == 0) {
+    NodeId excluded_id = need.target_failure_count > 0 ? need.failed_target_id : lost_id;
+    target_id = context_.GetPolicy().ChooseTarget(
+        state, context_.index.loads(),
+        {.shard = shard, .source_id = source.id, .excluded_id = excluded_id});
+  }
+  if (target_id == 0) {
+    parked_shard_ids_.insert(shard.id);
+    return;
+  }
+  need.requested_id = target_id;
+  need.requested_bytes = state.GetShardSize(shard.id);
+  WorkerLoad& load = context_.index.loads()[target_id];
+  ++load.placement_count;
+  load.incoming_bytes += static_cast<int64_t>(need.requested_bytes);
+  Command command;
+  RepairRequest& request = *command.mutable_repair_request();
+  request.set_shard_id(shard.id);
+  request.set_expected_epoch(shard.epoch);
+  request.set_target_node_id(target_id);
+  request.set_blocks_writes(context_.config.repair_mode == RepairMode::kBlockWrites);
+  context_.Propose(std::move(command));
+}
+
+void RepairPlanner::Unpark() {
+  unparked_at_us_ = context_.GetTimeUs();
+  for (ShardId id : std::exchange(parked_shard_ids_, {})) {
+    Schedule(id, needs_.at(id), unparked_at_us_);
+  }
+}
+
+void RepairPlanner::Tick() {
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us - unparked_at_us_ > kUnparkIntervalUs) Unpark();
+  for (int count = 0; count < kMaxPlansPerTick; ++count) {
+    if (schedule_.empty() || schedule_.begin()->first > now_us) return;
+    ShardId id = schedule_.begin()->second;
+    Need& need = needs_.at(id);
+    Schedule(id, need, 0);
+    Plan(*context_.state().FindShard(id), need);
+  }
+}
+
+void RepairPlanner::CancelCopiesFor(NodeId returned_id) {
+  const State& state = context_.state();
+  for (ShardId shard_id : context_.index.GetShardIds(returned_id)) {
+    auto entry = needs_.find(shard_id);
+    if (entry == needs_.end()) continue;
+    const Shard& shard = *state.FindShard(shard_id);
+    const Repair* repair = state.repairs.Find(shard.repair_id);
+    if (repair == nullptr || repair->is_manual || entry->second.cancelled_repair_id == repair->id ||
+        state.GetRepairStatus(*repair).phase > rpc::COPY ||
+        std::count(shard.former_node_ids.begin(), shard.former_node_ids.end(),
+                   repair->target.node_id) > 0 ||
+        FindReturnedPlacement(shard, entry->second) == 0) {
+      continue;
+    }
+    KINTSUGI_PROBE("metadata.copy_cancelled_for_returned_placement");
+    entry->second.cancelled_repair_id = repair->id;
+    Command command;
+    command.mutable_repair_end()->set_repair_id(repair->id);
+    command.mutable_repair_end()->set_reason(
+        fmt::format("{} returned with its placement", state.GetNodeName(returned_id)));
+    context_.Propose(std::move(command));
+  }
+}
+
+void RepairPlanner::OnApplied(const Snapshot& previous, const Changes& changes) {
+  const State& state = context_.state();
+  for (RepairId id : changes.repair_ids) {
+    const Repair* repair = state.repairs.Find(id);
+    if (repair != nullptr && repair->stage == Repair::Stage::kAbandoned) RecordFailure(*repair);
+  }
+  for (ShardId id : changes.shard_ids) UpdateNeed(id, previous.FindShard(id));
+  for (NodeId id : changes.node_ids) {
+    const Node& node = *state.FindNode(id);
+    if (node.role != NodeRole::kWorker || !node.is_up) continue;
+    unparked_at_us_ = -kUnparkIntervalUs;
+    CancelCopiesFor(id);
+  }
+}
+
+}  // namespace kintsugi::metadata

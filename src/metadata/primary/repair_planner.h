@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Decides when and where each shard with one active placement gets its second, and queues the
+// repair. A former placement that is back is chosen at once, because it can catch up from the log.
+// Any other target is chosen only after repair_grace_ms.
+class RepairPlanner {
+ public:
+  explicit RepairPlanner(PrimaryContext& context);
+
+  void Tick();
+  // The lists of `changes` are sorted and have no duplicates.
+  void OnApplied(const Snapshot& previous, const Changes& changes);
+
+  size_t degraded_count() const { return needs_.size(); }
+  int64_t CountDistrustedShards() const;
+  // Whether any degraded shard could be repaired.
+  bool is_busy() const { return needs_.size() > parked_shard_ids_.size(); }
+
+ private:
+  struct Need {
+    int64_t degraded_at_us = 0;
+    int64_t due_at_us = 0;  // Its key in schedule_, or 0.
+    int64_t retry_at_us = 0;
+    NodeId evicted_id = 0;  // The placement that an operator deactivated.
+    NodeId failed_target_id = 0;
+    int target_failure_count = 0;  // Consecutive, of failed_target_id.
+    int failure_count = 0;
+    RepairId cancelled_repair_id = 0;  // Its end is not a failure.
+    // The target of a proposed request, which the loads include until it is applied.
+    NodeId requested_id = 0;
+    uint64_t requested_bytes = 0;
+  };
+
+  void UpdateNeed(ShardId id, const Shard* previous);
+  void RecordFailure(const Repair& repair);
+  void Schedule(ShardId id, Need& need, int64_t due_at_us);
+  void Plan(const Shard& shard, Need& need);
+  NodeId FindReturnedPlacement(const Shard& shard, const Need& need);
+  void CancelCopiesFor(NodeId returned_id);
+  void Unpark();
+
+  PrimaryContext& context_;
+  std::map<ShardId, Need> needs_;
+  std::set<std::pair<int64_t, ShardId>> schedule_;
+  std::set<ShardId> parked_shard_ids_;  // Without a usable source or target.
+  int64_t unparked_at_us_ = 0;
+};
+
+}  // namespace kintsugi::metadata

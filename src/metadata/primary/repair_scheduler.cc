@@ -1,0 +1,182 @@
+#include "metadata/primary/repair_scheduler.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
+// A worker that only reconnects to the primary must not cost a long copy.
+constexpr int64_t kWorkerLossTimeoutUs = 2 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {}
+
+void RepairScheduler::Enqueue(RepairId id, const Task& task) {
+  workers_[task.source_id].queues[task.target_id].emplace(task.priority, id);
+  workers_[task.target_id].waiting_source_ids.insert(task.source_id);
+  startable_source_ids_.insert(task.source_id);
+}
+
+void RepairScheduler::Dequeue(RepairId id, const Task& task) {
+  auto& queues = workers_[task.source_id].queues;
+  queues[task.target_id].erase({task.priority, id});
+  if (!queues[task.target_id].empty()) return;
+  queues.erase(task.target_id);
+  workers_[task.target_id].waiting_source_ids.erase(task.source_id);
+}
+
+void RepairScheduler::UpdateTask(RepairId id) {
+  const Repair* repair = context_.state().repairs.Find(id);
+  if (repair == nullptr || repair->has_ended()) return FinishTask(id, repair);
+  const Priority priority = repair->is_manual               ? Priority::kManual
+                            : repair->replaced_node_id == 0 ? Priority::kRepair
+                                                            : Priority::kMove;
+  auto [entry, is_new] = tasks_.try_emplace(id);
+  Task& task = entry->second;
+  if (is_new) {
+    KINTSUGI_PROBE("repair.phase.queued");
+    task = {repair->source_node_id, repair->target.node_id, priority,
+            context_.state().GetShardSize(repair->shard_id)};
+    context_.index.loads()[task.target_id].incoming_bytes += static_cast<int64_t>(task.size_bytes);
+    Enqueue(id, task);
+  } else if (!task.is_started && task.priority != priority) {
+    Dequeue(id, task);
+    task.priority = priority;
+    Enqueue(id, task);
+  }
+  if (repair->stage == Repair::Stage::kCutoverLocked &&
+      !std::exchange(task.is_cutover_locked, true)) {
+    KINTSUGI_PROBE("repair.cutover_locked");
+    unacknowledged_cutovers_.emplace(repair->stage_index, id);
+  }
+  if (repair->stage == Repair::Stage::kCopying) KINTSUGI_PROBE("repair.copy_locked");
+  if (repair->stage == Repair::Stage::kCutoverGranted) KINTSUGI_PROBE("repair.cutover_granted");
+}
+
+void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
+  const State& state = context_.state();
+  if (repair != nullptr && repair->stage == Repair::Stage::kDone) {
+    KINTSUGI_PROBE("repair.activated");
+    context_.metrics.repairs_completed.Add();
+  } else if (repair != nullptr) {
+    context_.metrics.repairs_abandoned.Add();
+    if (repair->started_at_us != 0) {
+      LOG_INFO("repair abandoned", "repair_id", id, "shard_id", repair->shard_id, "target",
+               state.GetNodeName(repair->target.node_id), "reason", repair->end_reason);
+    }
+  }
+  auto entry = tasks_.find(id);
+  if (entry == tasks_.end()) return;
+  const Task& task = entry->second;
+  context_.index.loads()[task.target_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
+  if (task.is_started) {
+    --running_count_;
+    --workers_[task.source_id].source_count;
+    WorkerState& target = workers_[task.target_id];
+    --target.target_count;
+    startable_source_ids_.insert(task.source_id);
+    startable_source_ids_.insert(target.waiting_source_ids.begin(),
+                                 target.waiting_source_ids.end());
+  } else {
+    Dequeue(id, task);
+  }
+  tasks_.erase(entry);
+}
+
+void RepairScheduler::StartTasks(NodeId source_id) {
+  const uint64_t concurrency = context_.GetRepairConcurrency();
+  const bool is_paused = context_.state().repair_settings.is_paused();
+  WorkerState& source = workers_[source_id];
+  while (source.source_count < concurrency) {
+    const QueueKey* best = nullptr;
+    for (const auto& [target_id, queue] : source.queues) {
+      if (workers_[target_id].target_count < concurrency && (!best || *queue.begin() < *best)) {
+        best = &*queue.begin();
+      }
+    }
+    if (best == nullptr || (is_paused && best->first != Priority::kManual)) return;
+    const RepairId id = best->second;
+    Task& task = tasks_.at(id);
+    Dequeue(id, task);
+    task.is_started = true;
+    ++running_count_;
+    ++source.source_count;
+    ++workers_[task.target_id].target_count;
+    Command command;
+    command.set_started_repair_id(id);
+    context_.Propose(std::move(command));
+  }
+}
+
+void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes) {
+  for (RepairId id : changes.repair_ids) UpdateTask(id);
+  const RepairSettings& settings = context_.state().repair_settings;
+  if (settings.is_paused() != previous.repair_settings.is_paused() ||
+      settings.concurrency() != previous.repair_settings.concurrency()) {
+    for (const auto& [id, worker] : workers_) startable_source_ids_.insert(id);
+  }
+  for (NodeId id : std::exchange(startable_source_ids_, {})) StartTasks(id);
+  context_.metrics.repairs_running.Set(static_cast<int64_t>(running_count_));
+  context_.metrics.repairs_queued.Set(static_cast<int64_t>(tasks_.size() - running_count_));
+}
+
+void RepairScheduler::Abandon(RepairId id, Task& task, const std::string& reason) {
+  if (std::exchange(task.is_ending, true)) return;
+  Command command;
+  command.mutable_repair_end()->set_repair_id(id);
+  command.mutable_repair_end()->set_reason(reason);
+  context_.Propose(std::move(command));
+}
+
+void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& report) {
+  auto entry = tasks_.find(report.repair_id());
+  if (entry == tasks_.end() || entry->second.source_id != source_id) return;
+  Task& task = entry->second;
+  if (report.bytes_copied() > task.reported_bytes) {
+    context_.metrics.repair_progress_bytes.Add(
+        static_cast<int64_t>(report.bytes_copied() - task.reported_bytes));
+    task.reported_bytes = report.bytes_copied();
+  }
+  if (report.phase() == rpc::ABANDONED) {
+    return Abandon(entry->first, task,
+                   fmt::format("{}: {}", context_.state().GetNodeName(source_id), report.reason()));
+  }
+  if (report.is_ready_for_cutover() && task.is_started &&
+      !std::exchange(task.is_cutover_requested, true)) {
+    Command command;
+    command.set_cutover_repair_id(entry->first);
+    context_.Propose(std::move(command));
+  }
+}
+
+void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
+  while (!unacknowledged_cutovers_.empty() && unacknowledged_cutovers_.begin()->first <= index) {
+    Command command;
+    command.set_granted_repair_id(unacknowledged_cutovers_.begin()->second);
+    context_.Propose(std::move(command));
+    unacknowledged_cutovers_.erase(unacknowledged_cutovers_.begin());
+  }
+}
+
+void RepairScheduler::Tick() {
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us - checked_at_us_ < kCheckIntervalUs) return;
+  checked_at_us_ = now_us;
+  for (auto& [id, task] : tasks_) {
+    for (NodeId node_id : {task.source_id, task.target_id}) {
+      const Node& node = *context_.state().FindNode(node_id);
+      bool is_lost =
+          !node.is_up && now_us - context_.GetHeardTimeUs(node_id) > kWorkerLossTimeoutUs;
+      if (is_lost) {
+        Abandon(id, task, node.name + " is down");
+      } else if (node_id == task.target_id && node.membership != MEMBER) {
+        Abandon(id, task, node.name + " is being drained");
+      }
+    }
+  }
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Takes queued repairs and moves through their stages. Each worker is the source of at most
+// repair_concurrency running ones, and the target of as many. Every step follows an event, and
+// costs time in proportion to a worker's partners at most.
+class RepairScheduler {
+ public:
+  // Requires that the state has no repair of an earlier term.
+  explicit RepairScheduler(PrimaryContext& context);
+
+  void HandleReport(NodeId source_id, const rpc::RepairReport& report);
+  // Every coordinator with a live session has applied `index`.
+  void OnAppliedEverywhere(LogIndex index);
+  void OnApplied(const Snapshot& previous, const Changes& changes);
+  void Tick();
+
+  bool has_tasks() const { return !tasks_.empty(); }
+
+ private:
+  enum class Priority { kManual, kRepair, kMove };
+  using QueueKey = std::pair<Priority, RepairId>;
+
+  struct Task {
+    NodeId source_id = 0;
+    NodeId target_id = 0;
+    Priority priority = Priority::kRepair;
+    uint64_t size_bytes = 0;
+    uint64_t reported_bytes = 0;
+    bool is_started = false;
+    bool is_cutover_requested = false;
+    bool is_cutover_locked = false;
+    bool is_ending = false;
+  };
+  struct WorkerState {
+    std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
+    std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
+    uint64_t source_count = 0;
+    uint64_t target_count = 0;
+  };
+
+  void UpdateTask(RepairId id);
+  void FinishTask(RepairId id, const Repair* repair);
+  void Enqueue(RepairId id, const Task& task);
+  void Dequeue(RepairId id, const Task& task);
+  void StartTasks(NodeId source_id);
+  void Abandon(RepairId id, Task& task, const std::string& reason);
+
+  PrimaryContext& context_;
+  std::map<RepairId, Task> tasks_;
+  std::map<NodeId, WorkerState> workers_;
+  std::set<NodeId> startable_source_ids_;
+  std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
+  size_t running_count_ = 0;
+  int64_t checked_at_us_ = 0;
+};
+
+}  // namespace kintsugi::metadata

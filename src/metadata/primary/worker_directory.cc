@@ -1,0 +1,223 @@
+#include "metadata/primary/worker_directory.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/log.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int64_t kHeartbeatIntervalUs = 400 * kMicrosecondsPerMillisecond;
+constexpr int64_t kDownTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
+// A worker may first wait for a silent former primary.
+constexpr int64_t kReconnectTimeoutUs = 3 * kMicrosecondsPerSecond;
+constexpr int64_t kCloseTimeoutUs = 10 * kMicrosecondsPerSecond;
+constexpr int64_t kStallThresholdUs = 500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kPositionIntervalUs = kMicrosecondsPerSecond;
+constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
+
+}  // namespace
+
+WorkerDirectory::WorkerDirectory(PrimaryContext& context, MessageHandler on_message)
+    : context_(context),
+      on_message_(std::move(on_message)),
+      gate_(context),
+      registrar_(
+          context, [this](NodeId id) { return workers_.at(id).durable_position; },
+          [this](NodeId id, std::shared_ptr<WorkerRegistrar::Link> link,
+                 const rpc::Registration& registration) {
+            Attach(id, std::move(link), registration);
+          }),
+      ticked_at_us_(context.GetTimeUs()),
+      resumed_at_us_(ticked_at_us_),
+      positions_stored_at_us_(ticked_at_us_) {
+  context.state().nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && node.membership != REMOVED) TrackNode(node);
+  });
+}
+
+WorkerDirectory::~WorkerDirectory() {
+  for (auto& [id, worker] : workers_) {
+    if (worker.link != nullptr) SendNotPrimary(*worker.link->channel);
+  }
+}
+
+// A new incarnation closes the previous process's connection. If that process still runs, it is
+// refused when it reconnects.
+WorkerDirectory::Worker& WorkerDirectory::TrackNode(const Node& node) {
+  Worker& worker = workers_[node.id];
+  if (worker.incarnation != node.incarnation) {
+    worker = {.incarnation = node.incarnation,
+              .is_up = node.is_up,
+              .is_stopping = node.is_stopping,
+              .stored_position = node.durable_position,
+              .durable_position = node.durable_position};
+    if (context_.heard_at_us.size() <= node.id) context_.heard_at_us.resize(node.id + 1);
+  }
+  return worker;
+}
+
+void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> link,
+                             const rpc::Registration& registration) {
+  const State& state = context_.state();
+  const Node& node = *state.FindNode(id);
+  LOG_INFO("worker connected", "worker", node.name, "incarnation", node.incarnation);
+  Worker& worker = TrackNode(node);
+  worker.link = std::move(link);
+  worker.link->on_message = [this, id](rpc::WorkerMessage& message) { HandleMessage(id, message); };
+  worker.link->on_close = [this, id] { Detach(id, "its connection closed"); };
+  worker.was_connected = true;
+  context_.heard_at_us[id] = context_.GetTimeUs();
+  ProposeStatus(id, true, worker.is_stopping, "it connected");
+
+  worker.feed = {};
+  worker.feed.MarkComplete(state, node);
+  for (ShardId shard_id : context_.index.GetShardIds(id)) {
+    worker.feed.AddShard(state, *state.FindShard(shard_id));
+  }
+  if (registration.reference_version() == state.reference_version) return Flush(worker);
+  Flush(worker, GetSerializedReferences());
+}
+
+void WorkerDirectory::Detach(NodeId id, std::string_view reason) {
+  Worker& worker = workers_.at(id);
+  worker.link = nullptr;
+  worker.feed = {};
+  ProposeStatus(id, false, worker.is_stopping, reason);
+}
+
+const std::string& WorkerDirectory::GetSerializedReferences() {
+  if (serialized_references_.empty()) {
+    rpc::PrimaryMessage message;
+    message.set_resets_references(true);
+    *message.add_reference_changes() = context_.state().references->Export();
+    serialized_references_ = message.SerializeAsString();
+  }
+  return serialized_references_;
+}
+
+void WorkerDirectory::Flush(Worker& worker, std::string_view serialized_references) {
+  const State& state = context_.state();
+  std::string message =
+      worker.feed.TakeMessage(state, state.GetRepairBytesPerSecond(context_.config));
+  worker.link->channel->SendSerialized(message.append(serialized_references));
+  worker.sent_at_us = context_.GetTimeUs();
+}
+
+WorkerEvent WorkerDirectory::MakeEvent(NodeId id) {
+  Worker& worker = workers_.at(id);
+  WorkerEvent event;
+  event.set_node_id(id);
+  event.set_incarnation(worker.incarnation);
+  event.set_durable_position(worker.durable_position);
+  worker.stored_position = worker.durable_position;
+  return event;
+}
+
+void WorkerDirectory::ProposeStatus(NodeId id, bool is_up, bool is_stopping,
+                                    std::string_view reason) {
+  Worker& worker = workers_.at(id);
+  if (worker.is_up == is_up && worker.is_stopping == is_stopping) return;
+  LOG_INFO("worker status changed", "worker", context_.state().GetNodeName(id), "is_up", is_up,
+           "is_stopping", is_stopping, "reason", reason);
+  Command command;
+  WorkerEvent& event = *command.mutable_worker_event() = MakeEvent(id);
+  event.set_is_up(worker.is_up = is_up);
+  event.set_is_stopping(worker.is_stopping = is_stopping);
+  context_.Propose(std::move(command));
+}
+
+void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
+  Worker& worker = workers_.at(id);
+  const State& state = context_.state();
+  context_.heard_at_us[id] = context_.GetTimeUs();
+  worker.durable_position = std::max(worker.durable_position, message.durable_position());
+  ProposeStatus(id, true, message.is_stopping(), "its heartbeat says so");
+  if (!message.proposals().empty()) gate_.Submit(*state.FindNode(id), message);
+  for (ShardId shard_id : message.route_shard_ids()) {
+    // A deposed primary must not say that a shard that it has not seen no longer exists.
+    if (shard_id <= state.last_shard_id) worker.feed.AddRoute(state, shard_id);
+  }
+  if (worker.feed.has_changes()) Flush(worker);
+  on_message_(id, message);
+}
+
+void WorkerDirectory::Tick() {
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us - std::exchange(ticked_at_us_, now_us) > kStallThresholdUs) resumed_at_us_ = now_us;
+  const bool stores_positions = now_us - positions_stored_at_us_ >= kPositionIntervalUs;
+  if (stores_positions) positions_stored_at_us_ = now_us;
+  for (auto& [id, worker] : workers_) {
+    const int64_t silence_us = now_us - std::max(context_.GetHeardTimeUs(id), resumed_at_us_);
+    if (silence_us > (worker.was_connected ? kDownTimeoutUs : kReconnectTimeoutUs)) {
+      ProposeStatus(id, false, worker.is_stopping, "it sends no heartbeat");
+    }
+    if (stores_positions && worker.durable_position > worker.stored_position) {
+      Command command;
+      *command.mutable_worker_event() = MakeEvent(id);
+      context_.Propose(std::move(command));
+    }
+    if (worker.link == nullptr) continue;
+    if (silence_us > kCloseTimeoutUs ||
+        worker.link->channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {
+      Detach(id, "it reads no updates");
+    } else if (now_us - worker.sent_at_us >= kHeartbeatIntervalUs) {
+      Flush(worker);
+    }
+  }
+  gate_.Tick();
+  registrar_.Tick();
+}
+
+void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes) {
+  const State& state = context_.state();
+  gate_.OnShardsChanged(changes.shard_ids);
+  for (NodeId id : changes.node_ids) {
+    const Node& node = *state.FindNode(id);
+    if (node.role != NodeRole::kWorker) continue;
+    TrackNode(node);
+    if (node.membership == REMOVED) workers_.erase(id);
+  }
+
+  std::string serialized_references;
+  if (!changes.reference_changes.empty()) {
+    serialized_references_ = {};
+    rpc::PrimaryMessage message;
+    message.mutable_reference_changes()->Add(changes.reference_changes.begin(),
+                                             changes.reference_changes.end());
+    serialized_references = message.SerializeAsString();
+  }
+  const bool concerns_all =
+      !serialized_references.empty() || previous.GetRepairBytesPerSecond(context_.config) !=
+                                            state.GetRepairBytesPerSecond(context_.config);
+  std::set<NodeId> affected_ids;
+  if (concerns_all || !changes.node_ids.empty() || !changes.group_ids.empty()) {
+    for (auto& [id, worker] : workers_) {
+      if (worker.link == nullptr) continue;
+      for (NodeId node_id : changes.node_ids) worker.feed.RefreshNode(state, node_id);
+      for (ColocationId group_id : changes.group_ids) worker.feed.RefreshGroup(state, group_id);
+      if (concerns_all || worker.feed.has_changes()) affected_ids.insert(id);
+    }
+  }
+  auto find_feed = [&](NodeId id) -> WorkerFeed* {
+    auto worker = workers_.find(id);
+    if (worker == workers_.end() || worker->second.link == nullptr) return nullptr;
+    affected_ids.insert(id);
+    return &worker->second.feed;
+  };
+  for (ShardId shard_id : changes.shard_ids) {
+    const Shard* shard = state.FindShard(shard_id);
+    InvolvedNodes involved_ids = ListInvolvedNodes(state, shard);
+    for (NodeId id : involved_ids) {
+      if (WorkerFeed* feed = find_feed(id)) feed->AddShard(state, *shard);
+    }
+    for (NodeId id : ListInvolvedNodes(previous, previous.FindShard(shard_id))) {
+      if (absl::c_linear_search(involved_ids, id)) continue;
+      if (WorkerFeed* feed = find_feed(id)) feed->RemoveShard(shard_id);
+    }
+  }
+  for (NodeId id : affected_ids) Flush(workers_.at(id), serialized_references);
+  registrar_.OnApplied();
+}
+
+}  // namespace kintsugi::metadata

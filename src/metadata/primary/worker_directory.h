@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "metadata/primary/context.h"
+#include "metadata/primary/proposal_gate.h"
+#include "metadata/primary/worker_feed.h"
+#include "metadata/primary/worker_registrar.h"
+
+namespace kintsugi::metadata {
+
+// The primary's connections to registered workers. It pushes each its part of the state, and
+// records whether each is up and how far its log is durable.
+class WorkerDirectory {
+ public:
+  // Receives every message of a registered worker, without its proposals.
+  using MessageHandler = Function<void(NodeId node_id, const rpc::WorkerMessage& message)>;
+
+  WorkerDirectory(PrimaryContext& context, MessageHandler on_message);
+  ~WorkerDirectory();
+
+  WorkerRegistrar& registrar() { return registrar_; }
+  void Tick();
+  // The lists of `changes` are sorted and have no duplicates.
+  void OnApplied(const Snapshot& previous, const Changes& changes);
+
+ private:
+  struct Worker {
+    std::shared_ptr<WorkerRegistrar::Link> link;  // Null while it is not connected.
+    WorkerFeed feed;
+    int64_t sent_at_us = 0;
+    bool was_connected = false;  // In this term.
+    Incarnation incarnation = 0;
+    // As of the last proposed command.
+    bool is_up = false;
+    bool is_stopping = false;
+    uint64_t stored_position = 0;
+    uint64_t durable_position = 0;
+  };
+
+  Worker& TrackNode(const Node& node);
+  void Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> link,
+              const rpc::Registration& registration);
+  void Detach(NodeId id, std::string_view reason);
+  void HandleMessage(NodeId id, rpc::WorkerMessage& message);
+  // Proposes the values, if they differ from the last proposed ones.
+  void ProposeStatus(NodeId id, bool is_up, bool is_stopping, std::string_view reason);
+  WorkerEvent MakeEvent(NodeId id);
+  void Flush(Worker& worker, std::string_view serialized_references = {});
+  const std::string& GetSerializedReferences();
+
+  PrimaryContext& context_;
+  MessageHandler on_message_;
+  std::map<NodeId, Worker> workers_;
+  ProposalGate gate_;
+  WorkerRegistrar registrar_;
+  std::string serialized_references_;  // A cache; empty if it is stale.
+  int64_t ticked_at_us_;
+  int64_t resumed_at_us_;  // When the term began, or this loop's last stall ended.
+  int64_t positions_stored_at_us_;
+};
+
+}  // namespace kintsugi::metadata

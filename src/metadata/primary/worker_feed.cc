@@ -1,0 +1,91 @@
+#include "metadata/primary/worker_feed.h"
+
+#include "metadata/primary/shard_index.h"
+
+namespace kintsugi::metadata {
+
+void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
+  rpc::ShardConfig& config = *message_.add_shards();
+  config.set_shard_id(shard.id);
+  config.set_colocation_id(shard.colocation_id);
+  config.set_epoch(shard.epoch);
+  config.set_leader_epoch(shard.leader_epoch);
+  config.set_leader_node_id(shard.leader.node_id);
+  config.set_leader_incarnation(shard.leader.incarnation);
+  config.set_follower_node_id(shard.follower.node_id);
+  config.set_follower_incarnation(shard.follower.incarnation);
+  config.set_evicted_node_id(shard.evicted_node_id);
+  config.set_is_swap_requested(shard.is_swap_requested);
+  config.set_is_distrusted(shard.is_distrusted);
+  for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
+    if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
+    if (sent_node_ids_.insert(id).second) AddNode(snapshot, id);
+  }
+  const Repair* repair = snapshot.repairs.Find(shard.repair_id);
+  if (repair != nullptr && repair->holds_locks()) {
+    rpc::RepairOrder& order = *config.mutable_repair();
+    order.set_repair_id(repair->id);
+    order.set_target_node_id(repair->target.node_id);
+    order.set_target_incarnation(repair->target.incarnation);
+    order.set_is_cutover_granted(repair->stage == Repair::Stage::kCutoverGranted);
+    order.set_blocks_writes(repair->blocks_writes);
+  }
+  if (sent_schema_versions_.try_emplace(shard.colocation_id, 0).second) {
+    RefreshGroup(snapshot, shard.colocation_id);
+  }
+}
+
+void WorkerFeed::AddNode(const Snapshot& snapshot, NodeId id) {
+  const Node& node = *snapshot.FindNode(id);
+  rpc::NodeState& state = *message_.add_nodes();
+  state.set_node_id(id);
+  state.set_node_name(node.name);
+  state.set_address(node.address);
+  state.set_incarnation(node.incarnation);
+  state.set_is_up(node.is_up);
+}
+
+void WorkerFeed::RefreshNode(const Snapshot& snapshot, NodeId id) {
+  if (sent_node_ids_.contains(id)) AddNode(snapshot, id);
+}
+
+void WorkerFeed::RefreshGroup(const Snapshot& snapshot, ColocationId id) {
+  auto sent = sent_schema_versions_.find(id);
+  if (sent == sent_schema_versions_.end()) return;
+  const Group* group = snapshot.FindGroup(id);
+  if (group == nullptr) {
+    sent_schema_versions_.erase(sent);
+    return;
+  }
+  while (sent->second < group->schema_version) {
+    *message_.add_schema_changes() = *(*group->schema_history)[sent->second++];
+  }
+}
+
+void WorkerFeed::AddRoute(const Snapshot& snapshot, ShardId id) {
+  rpc::ShardRoute& route = *message_.add_routes();
+  route.set_shard_id(id);
+  const Shard* shard = snapshot.FindShard(id);
+  if (shard == nullptr || shard->epoch == 0) return;
+  route.set_epoch(shard->epoch);
+  route.set_leader_node_id(shard->leader.node_id);
+  const Node& leader = *snapshot.FindNode(shard->leader.node_id);
+  route.set_node_name(leader.name);
+  route.set_address(leader.address);
+}
+
+void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node) {
+  message_.set_cluster_id(snapshot.cluster_id);
+  message_.set_is_complete(true);
+  message_.set_node_id(node.id);
+  message_.set_incarnation(node.incarnation);
+}
+
+std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second) {
+  message_.set_metadata_index(snapshot.index);
+  message_.set_reference_version(snapshot.reference_version);
+  message_.set_repair_bytes_per_second(repair_bytes_per_second);
+  return std::exchange(message_, {}).SerializeAsString();
+}
+
+}  // namespace kintsugi::metadata

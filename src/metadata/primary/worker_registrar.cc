@@ -1,0 +1,176 @@
+#include "metadata/primary/worker_registrar.h"
+
+#include <sqlite3.h>
+
+#include "common/log.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int64_t kQueryIntervalUs = 200 * kMicrosecondsPerMillisecond;
+constexpr int64_t kRegistrationTimeoutUs = 15 * kMicrosecondsPerSecond;
+// See storage::StatementLog::GetDurablePosition.
+constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
+constexpr size_t kMaxCandidateCount = 8192;
+
+}  // namespace
+
+void SendNotPrimary(rpc::Channel& channel) {
+  rpc::PrimaryMessage message;
+  message.set_is_not_primary(true);
+  channel.Send(message);
+}
+
+WorkerRegistrar::WorkerRegistrar(PrimaryContext& context, PositionSource get_position,
+                                 RegisteredHandler on_registered)
+    : context_(context),
+      get_position_(std::move(get_position)),
+      on_registered_(std::move(on_registered)),
+      last_id_(context.loop.GetRandom() >> 1) {}
+
+WorkerRegistrar::~WorkerRegistrar() {
+  for (auto& [id, candidate] : candidates_) SendNotPrimary(*candidate.link->channel);
+}
+
+void WorkerRegistrar::Accept(std::unique_ptr<rpc::Channel> channel) {
+  if (candidates_.size() >= kMaxCandidateCount) return;
+  const uint64_t id = ++last_id_;
+  auto link = std::make_shared<Link>();
+  link->channel = std::move(channel);
+  link->on_message = [this, id](rpc::WorkerMessage& message) { HandleMessage(id, message); };
+  link->on_close = [this, id] { candidates_.erase(id); };
+  candidates_[id] = {.link = link, .accepted_at_us = context_.GetTimeUs()};
+  // The handlers keep the link alive while they run.
+  std::weak_ptr<Link> weak_link = link;
+  link->channel->Start({[weak_link](std::string_view bytes, std::string_view /*payload*/) {
+                          std::shared_ptr<Link> owner = weak_link.lock();
+                          rpc::WorkerMessage message;
+                          if (!rpc::ParseMessage(bytes, message)) return owner->on_close();
+                          owner->on_message(message);
+                        },
+                        [weak_link](const Status& /*reason*/) { weak_link.lock()->on_close(); }});
+}
+
+void WorkerRegistrar::HandleMessage(uint64_t id, rpc::WorkerMessage& message) {
+  Candidate& candidate = candidates_.at(id);
+  if (candidate.registration || !message.has_registration()) return;
+  candidate.registration = std::move(*message.mutable_registration());
+  // Only the newest connection of a name may register.
+  std::erase_if(candidates_, [&](const auto& other) {
+    return other.first < id && other.second.registration &&
+           other.second.registration->node_name() == candidate.registration->node_name();
+  });
+  // Deferred, because it replaces the running handler.
+  context_.loop.Defer(lifetime_.Guard([this, id] { Advance(id); }));
+}
+
+std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
+                                         const Node* node) const {
+  const std::string& name = registration.node_name();
+  if (registration.sqlite_version() != sqlite3_libversion()) {
+    return fmt::format("the worker has SQLite {}, and the primary has {}",
+                       registration.sqlite_version(), sqlite3_libversion());
+  }
+  if (name.empty() || (node != nullptr && node->role != NodeRole::kWorker)) {
+    return fmt::format("the name \"{}\" is empty or belongs to a coordinator", name);
+  }
+  if (node == nullptr && (registration.incarnation() != 0 ||
+                          registration.durable_position() >= kFirstRegisteredPosition)) {
+    return fmt::format(
+        "{} has data but is not a member of this cluster, or was removed from it; to add it as a "
+        "new worker, empty its data_directory",
+        name);
+  }
+  if (registration.incarnation() != 0 && node->process_id != registration.process_id()) {
+    return fmt::format("another process has registered as {}", name);
+  }
+  return "";
+}
+
+bool WorkerRegistrar::CollectPositions(Candidate& candidate, const Node& node) {
+  if (candidate.query.node_id() != node.id || candidate.query.incarnation() != node.incarnation) {
+    candidate.query.set_node_id(node.id);
+    candidate.query.set_incarnation(node.incarnation);
+    candidate.query.set_position(0);
+    candidate.answered_node_ids.clear();
+    candidate.queried_at_us = 0;
+  }
+  const bool is_due = candidate.queried_at_us == 0 ||
+                      context_.GetTimeUs() - candidate.queried_at_us >= kQueryIntervalUs;
+  if (is_due) candidate.queried_at_us = context_.GetTimeUs();
+  bool is_complete = true;
+  for (const Session& session : context_.state().sessions) {
+    if (candidate.answered_node_ids.contains(session.node_id)) continue;
+    is_complete = false;
+    if (!is_due) continue;
+    CoordinatorMessage message;
+    *message.mutable_position_query() = candidate.query;
+    context_.send(session.node_id, message);
+  }
+  if (is_due && !is_complete) {
+    // An empty message keeps the worker from trying another coordinator meanwhile.
+    candidate.link->channel->Send(rpc::PrimaryMessage());
+  }
+  return is_complete;
+}
+
+void WorkerRegistrar::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
+  auto found = candidates_.find(answer.query_id());
+  if (found == candidates_.end() || found->second.query.incarnation() != answer.incarnation()) {
+    return;
+  }
+  Candidate& candidate = found->second;
+  candidate.answered_node_ids.insert(from);
+  candidate.query.set_position(std::max(candidate.query.position(), answer.position()));
+  context_.loop.Defer(lifetime_.Guard([this, id = found->first] { Advance(id); }));
+}
+
+void WorkerRegistrar::Advance(uint64_t id) {
+  auto found = candidates_.find(id);
+  if (found == candidates_.end()) return;
+  Candidate& candidate = found->second;
+  if (!candidate.registration || !context_.IsApplied(candidate.ticket)) return;
+  const rpc::Registration registration = *candidate.registration;
+  const Node* node = context_.state().FindNode(registration.node_name());
+
+  Command command;
+  if (std::string refusal = FindRefusal(registration, node); !refusal.empty()) {
+    // A refusal ends the worker's process, so it must not come from a deposed primary.
+    if (candidate.ticket == 0) {
+      command.set_barrier(true);
+      candidate.ticket = context_.Propose(std::move(command));
+      return;
+    }
+    LOG_WARNING("worker refused", "worker", registration.node_name(), "reason", refusal);
+    rpc::PrimaryMessage message;
+    message.set_refusal(refusal);
+    candidate.link->channel->Send(message);
+    candidates_.erase(found);
+  } else if (node != nullptr && node->process_id == registration.process_id()) {
+    std::shared_ptr<Link> link = std::move(candidate.link);
+    candidates_.erase(found);
+    on_registered_(node->id, std::move(link), registration);
+  } else {
+    candidate.query.set_query_id(id);
+    if (node != nullptr && !CollectPositions(candidate, *node)) return;
+    WorkerRegistration& output = *command.mutable_worker_registration();
+    *output.mutable_registration() = registration;
+    if (node != nullptr) {
+      output.set_seen_position(std::max(candidate.query.position(), get_position_(node->id)));
+    }
+    candidate.ticket = context_.Propose(std::move(command));
+  }
+}
+
+void WorkerRegistrar::OnApplied() {
+  for (auto next = candidates_.begin(); next != candidates_.end();) Advance((next++)->first);
+}
+
+void WorkerRegistrar::Tick() {
+  std::erase_if(candidates_, [&](const auto& entry) {
+    return context_.GetTimeUs() - entry.second.accepted_at_us > kRegistrationTimeoutUs;
+  });
+  OnApplied();
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "metadata/primary/context.h"
+#include "rpc/channel.h"
+
+namespace kintsugi::metadata {
+
+// Takes a worker's connection from its rpc::Registration to the point where the state has its
+// incarnation, or refuses it.
+class WorkerRegistrar {
+ public:
+  // A connection whose handlers can be changed.
+  struct Link {
+    std::unique_ptr<rpc::Channel> channel;
+    Function<void(rpc::WorkerMessage& message)> on_message;
+    Callback on_close;
+  };
+  using RegisteredHandler =
+      Function<void(NodeId node_id, std::shared_ptr<Link> link, const rpc::Registration&)>;
+  // Returns the highest durable position in the worker's messages to this primary.
+  using PositionSource = Function<uint64_t(NodeId node_id)>;
+
+  WorkerRegistrar(PrimaryContext& context, PositionSource get_position,
+                  RegisteredHandler on_registered);
+  ~WorkerRegistrar();
+
+  void Accept(std::unique_ptr<rpc::Channel> channel);
+  void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
+  void OnApplied();
+  // Repeats unanswered queries, and closes connections that take too long.
+  void Tick();
+
+ private:
+  struct Candidate {
+    std::shared_ptr<Link> link;
+    int64_t accepted_at_us = 0;
+    std::optional<rpc::Registration> registration;
+    PositionQuery query;
+    int64_t queried_at_us = 0;
+    std::set<NodeId> answered_node_ids;
+    PrimaryContext::Ticket ticket = 0;  // Of the registration, or of a barrier before a refusal.
+  };
+
+  void HandleMessage(uint64_t id, rpc::WorkerMessage& message);
+  void Advance(uint64_t id);
+  // Returns "" if the worker may register or reconnect.
+  std::string FindRefusal(const rpc::Registration& registration, const Node* node) const;
+  // Returns whether every coordinator with a live session has answered.
+  bool CollectPositions(Candidate& candidate, const Node& node);
+
+  PrimaryContext& context_;
+  PositionSource get_position_;
+  RegisteredHandler on_registered_;
+  std::map<uint64_t, Candidate> candidates_;
+  uint64_t last_id_;
+  Lifetime lifetime_;
+};
+
+// Tells the worker to look for another primary. The caller then closes the channel.
+void SendNotPrimary(rpc::Channel& channel);
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,183 @@
+#include "metadata/replicated_log.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 1 << 20;
+constexpr size_t kMaxWaitingBytes = size_t{128} << 20;
+constexpr size_t kMinCompactionBytes = 2 << 20;
+constexpr int kMaxEntriesPerRound = 512;
+constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(EventLoop& loop,
+                                                           const NodeConfig& config, NodeId node_id,
+                                                           FileSystem& file_system,
+                                                           CoordinatorNetwork& network,
+                                                           ProgressHandler on_progress) {
+  RETURN_IF_ERROR(file_system.CreateDirectories(config.data_directory));
+  auto file =
+      std::make_shared<consensus::LogFile>(file_system, config.data_directory + "/metadata.log");
+  // To Raft's recovery, a damaged log is just an old disk.
+  ASSIGN_OR_RETURN(consensus::LogFile::Content content,
+                   file->Open(/*tolerates_damage=*/config.coordinators.size() >= 3));
+  if (content.was_damaged) {
+    LOG_ERROR("metadata.log was damaged; the other coordinators will restore it");
+  }
+  consensus::RaftOptions options{.id = node_id, .random_seed = loop.GetRandom()};
+  for (NodeId id = 1; id <= config.coordinators.size(); ++id) options.member_ids.push_back(id);
+  return std::unique_ptr<ReplicatedLog>(
+      new ReplicatedLog(loop, network, std::move(file), std::move(options),
+                        std::move(content.state), std::move(on_progress)));
+}
+
+ReplicatedLog::ReplicatedLog(EventLoop& loop, CoordinatorNetwork& network,
+                             std::shared_ptr<consensus::LogFile> file,
+                             consensus::RaftOptions options, consensus::PersistentState state,
+                             ProgressHandler on_progress)
+    : loop_(loop),
+      network_(network),
+      file_(std::move(file)),
+      raft_(std::move(options), std::move(state), GetTime()),
+      on_progress_(std::move(on_progress)),
+      write_retry_timer_(loop) {}
+
+void ReplicatedLog::Append(Command command) {
+  if (raft_.role() != consensus::Raft::Role::kLeader) return;
+  if (waiting_term_ != raft_.term()) {
+    waiting_term_ = raft_.term();
+    waiting_commands_.clear();
+    waiting_bytes_ = 0;
+  }
+  waiting_bytes_ += sizeof(Command) + command.ByteSizeLong();
+  waiting_commands_.push_back(std::move(command));
+  ScheduleWork();
+}
+
+bool ReplicatedLog::IsBacklogged() const {
+  return waiting_term_ == raft_.term() && waiting_bytes_ > kMaxWaitingBytes;
+}
+
+void ReplicatedLog::Tick() {
+  raft_.Tick(GetTime());
+  ScheduleWork();
+}
+
+void ReplicatedLog::Receive(const consensus::Message& message) {
+  raft_.Receive(message, GetTime());
+  ScheduleWork();
+}
+
+void ReplicatedLog::ReportDisconnected(NodeId peer_id) {
+  raft_.ReportDisconnected(peer_id, GetTime());
+  ScheduleWork();
+}
+
+void ReplicatedLog::SetLostPeers(std::set<NodeId> peer_ids) {
+  raft_.SetLostPeers(std::move(peer_ids), GetTime());
+  ScheduleWork();
+}
+
+bool ReplicatedLog::TransferLeadership() {
+  ScheduleWork();
+  return raft_.TransferLeadership(GetTime());
+}
+
+void ReplicatedLog::ScheduleWork() {
+  if (std::exchange(is_work_scheduled_, true)) return;
+  loop_.Defer(lifetime_.Guard([this] { DoWork(); }));
+}
+
+void ReplicatedLog::DoWork() {
+  is_work_scheduled_ = false;
+  ProposeBatches();
+  if (std::optional<consensus::PersistentState> write = raft_.TakeWrite()) {
+    StartWrite(std::make_shared<const consensus::PersistentState>(*std::move(write)));
+  }
+  for (consensus::Message& raft_message : raft_.TakeMessages()) {
+    CoordinatorMessage message;
+    *message.mutable_raft() = std::move(raft_message);
+    network_.Send(message.raft().to(), message);
+  }
+  bool was_restored = ApplyCommittedEntries();
+  on_progress_(state_machine_.TakeChanges(), was_restored);
+  CompactIfDue();
+}
+
+void ReplicatedLog::ProposeBatches() {
+  while (!waiting_commands_.empty() && waiting_term_ == raft_.term() && raft_.CanPropose()) {
+    CommandBatch batch;
+    batch.set_wall_time_us(loop_.GetWallTimeUs());
+    size_t size_bytes = 0;
+    while (!waiting_commands_.empty() && size_bytes < kMaxBatchBytes) {
+      size_bytes += sizeof(Command) + waiting_commands_.front().GetCachedSize();
+      *batch.add_commands() = std::move(waiting_commands_.front());
+      waiting_commands_.pop_front();
+    }
+    waiting_bytes_ -=
+        waiting_commands_.empty() ? waiting_bytes_ : std::min(waiting_bytes_, size_bytes);
+    raft_.Propose(batch.SerializeAsString());
+  }
+}
+
+// A failed write is repeated in full, so nothing relies on pages that a failed sync has dropped.
+// Until it succeeds this member acknowledges nothing.
+void ReplicatedLog::StartWrite(std::shared_ptr<const consensus::PersistentState> write) {
+  auto status = std::make_shared<Status>();
+  auto finish = [this, write, status] {
+    if (status->ok()) {
+      raft_.OnWriteDurable();
+      return ScheduleWork();
+    }
+    KINTSUGI_PROBE("metadata.log_write_failed");
+    LOG_ERROR("cannot write the metadata log", "error", status->ToString());
+    TransferLeadership();
+    write_retry_timer_.Start(kWriteRetryIntervalUs, [this, write] { StartWrite(write); });
+  };
+  loop_.RunInBackground(
+      Lane::kLogSync, [file = file_, write, status] { *status = file->Write(*write); },
+      lifetime_.Guard(std::move(finish)));
+}
+
+bool ReplicatedLog::ApplyCommittedEntries() {
+  std::optional<consensus::StateImage> image = raft_.TakeImageToRestore();
+  if (image) {
+    KINTSUGI_PROBE("metadata.image_restored");
+    KINTSUGI_CHECK(state_machine_.Restore(*image->data).ok());
+    image_size_bytes_ = image->data->size();
+    applied_bytes_ = 0;
+  }
+  for (int count = 0; count < kMaxEntriesPerRound; ++count) {
+    const consensus::Entry* entry = raft_.TakeCommittedEntry();
+    if (entry == nullptr) return image.has_value();
+    CommandBatch batch;
+    KINTSUGI_CHECK(batch.ParseFromString(entry->data()));
+    state_machine_.Apply(entry->index(), batch);
+    applied_bytes_ += sizeof(consensus::Entry) + entry->data().size();
+  }
+  loop_.Post(lifetime_.Guard([this] { ScheduleWork(); }));
+  return image.has_value();
+}
+
+void ReplicatedLog::CompactIfDue() {
+  if (is_compacting_ || applied_bytes_ < std::max(kMinCompactionBytes, image_size_bytes_)) return;
+  is_compacting_ = true;
+  applied_bytes_ = 0;
+  auto copy = std::make_shared<const State>(state());
+  auto image = std::make_shared<std::string>();
+  auto finish = [this, index = copy->index, image] {
+    is_compacting_ = false;
+    image_size_bytes_ = image->size();
+    raft_.Compact(index, image);
+    ScheduleWork();
+  };
+  loop_.RunInBackground(
+      Lane::kGeneral, [copy, image] { *image = StateMachine::Serialize(*copy); },
+      lifetime_.Guard(std::move(finish)));
+}
+
+}  // namespace kintsugi::metadata

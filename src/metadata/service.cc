@@ -1,0 +1,53 @@
+#include "metadata/service.h"
+
+#include "metadata/replica.h"
+#include "metadata/shared_state.h"
+
+namespace kintsugi::metadata {
+
+Service::Service(const NodeConfig& config, EventLoop& control_loop,
+                 std::vector<EventLoop*> sql_loops, FileSystem& file_system,
+                 std::string admin_password_verifier)
+    : config_(config), control_loop_(control_loop), shared_state_(std::make_unique<SharedState>()) {
+  for (NodeId id = 1; id <= config.coordinators.size(); ++id) {
+    if (config.coordinators[id - 1].name == config.name) shared_state_->node_id = id;
+  }
+  shared_state_->publication = {.snapshot = std::make_shared<const State>(StateMachine().state()),
+                                .unavailability_reason = "it is starting"};
+  for (EventLoop* loop : sql_loops) {
+    shared_state_->loops.emplace_back();
+    clients_.push_back(std::make_unique<Client>(*this, *shared_state_, *loop, clients_.size()));
+  }
+  replica_ =
+      std::make_unique<Replica>(control_loop, config, file_system, *shared_state_,
+                                std::move(admin_password_verifier), [this] { NotifyClients(); });
+}
+
+Service::~Service() = default;
+
+Status Service::Start() { return replica_->Start(); }
+
+void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
+
+void Service::NotifyClients() {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    if (shared_state_->loops[index].is_refresh_posted.exchange(true)) continue;
+    PostToClient(index, [this, index](Client& client) {
+      shared_state_->loops[index].is_refresh_posted = false;
+      client.Refresh();
+    });
+  }
+}
+
+void Service::PostToReplica(Function<void(Replica&)> action) {
+  control_loop_.Post(
+      lifetime_.Guard([this, action = std::move(action)]() mutable { action(*replica_); }));
+}
+
+void Service::PostToClient(size_t loop_index, Function<void(Client&)> action) {
+  Client& client = *clients_[loop_index];
+  client.loop().Post(
+      lifetime_.Guard([&client, action = std::move(action)]() mutable { action(client); }));
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,171 @@
+#include "metadata/session_keeper.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr int kRenewalsPerLease = 8;
+// The holder's lease is 2% shorter than the primary's, which allows for clock rates to differ.
+constexpr int64_t kLeaseUsPerConfiguredMs = 980;
+constexpr int64_t kOpenIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kResendTimeoutUs = kMicrosecondsPerSecond;
+constexpr size_t kSlowestBytesPerUs = 10;
+constexpr size_t kMaxCommandBytes = size_t{64} << 20;
+constexpr size_t kMaxPendingBytes = size_t{96} << 20;
+
+Status MakeSessionEndedError() {
+  return MakeError(sqlstate::kSerializationFailure,
+                   "this coordinator's session ended before the change was applied");
+}
+
+Status MakeUnknownOutcomeError() {
+  return MakeError(sqlstate::kOutcomeUnknown,
+                   "this coordinator fell behind the primary and missed the change's outcome");
+}
+
+}  // namespace
+
+SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id,
+                             const State& state, Forwarder forward)
+    : loop_(loop),
+      config_(config),
+      node_id_(node_id),
+      state_(state),
+      forward_(std::move(forward)),
+      nonce_(loop.GetRandom()) {}
+
+void SessionKeeper::Submit(Command command, ResultHandler on_result) {
+  size_t size_bytes = sizeof(PendingCommand) + command.ByteSizeLong();
+  Status refusal;
+  if (session_id_ == 0 || command.session_id() != session_id_) {
+    refusal = MakeSessionEndedError();
+  } else if (size_bytes > kMaxCommandBytes) {
+    refusal = MakeError(sqlstate::kProgramLimitExceeded,
+                        "a change of the schema or of reference tables is limited to {} bytes, "
+                        "and this one has {}",
+                        kMaxCommandBytes, size_bytes);
+  } else if (pending_bytes_ + size_bytes > kMaxPendingBytes && !command.has_released_lock_id()) {
+    refusal = MakeError(sqlstate::kSerializationFailure, "too many metadata changes are pending");
+  }
+  if (!refusal.ok()) {
+    if (on_result) on_result(refusal);
+    return;
+  }
+  if (pending_commands_.empty()) progress_at_us_ = loop_.GetMonotonicTimeUs();
+  command.set_sequence(++last_sequence_);
+  pending_bytes_ += size_bytes;
+  pending_commands_.push_back({std::move(command), size_bytes, std::move(on_result)});
+  SendCommands();
+}
+
+void SessionKeeper::SendCommands() {
+  if (sent_count_ == pending_commands_.size()) return;
+  CommandBatch batch;
+  while (sent_count_ < pending_commands_.size()) {
+    *batch.add_commands() = pending_commands_[sent_count_++].command;
+  }
+  forward_(std::move(batch));
+}
+
+void SessionKeeper::SendRenewal() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  bool is_steady = session_id_ != 0 && !is_closed_;
+  next_renewal_at_us_ = now_us + (is_steady ? config_.session_lease_ms *
+                                                  kMicrosecondsPerMillisecond / kRenewalsPerLease
+                                            : kOpenIntervalUs);
+  const Node* node = state_.FindNode(node_id_);
+  if (node == nullptr || (is_closed_ && session_id_ == 0)) return;
+  CommandBatch batch;
+  if (is_closed_) {
+    batch.add_commands()->mutable_session_expiry()->set_session_id(session_id_);
+    return forward_(std::move(batch));
+  }
+  SessionRenewal& renewal = *batch.add_commands()->mutable_session_renewal();
+  renewal.set_node_id(node_id_);
+  renewal.set_session_id(session_id_);
+  renewal.set_nonce(nonce_);
+  renewal.set_sent_at_us(now_us);
+  if (session_id_ == 0) {
+    replaced_session_id_ = node->incarnation;
+    renewal.set_previous_session_id(static_cast<SessionId>(node->incarnation));
+    renewal.set_rack(config_.rack);
+    renewal.set_address(config_.coordinators[node_id_ - 1].address);
+  }
+  forward_(std::move(batch));
+}
+
+void SessionKeeper::Tick() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  auto timeout_us = kResendTimeoutUs + static_cast<int64_t>(pending_bytes_ / kSlowestBytesPerUs);
+  if (!pending_commands_.empty() && now_us - progress_at_us_ > timeout_us) return Resend();
+  if (now_us >= next_renewal_at_us_) SendRenewal();
+}
+
+void SessionKeeper::Resend() {
+  if (!pending_commands_.empty()) KINTSUGI_PROBE("metadata.commands_resent");
+  progress_at_us_ = loop_.GetMonotonicTimeUs();
+  sent_count_ = 0;
+  SendCommands();
+  SendRenewal();
+}
+
+void SessionKeeper::FinishOldestCommand(Result<CommandResult> result) {
+  PendingCommand pending = std::move(pending_commands_.front());
+  pending_commands_.pop_front();
+  pending_bytes_ -= pending.size_bytes;
+  --sent_count_;
+  progress_at_us_ = loop_.GetMonotonicTimeUs();
+  if (pending.on_result) pending.on_result(std::move(result));
+}
+
+void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
+  auto skip_through = [&](uint64_t sequence) {
+    while (!pending_commands_.empty() && pending_commands_.front().command.sequence() <= sequence) {
+      FinishOldestCommand(MakeUnknownOutcomeError());
+    }
+  };
+  for (const Changes::SessionResult& applied : changes.results) {
+    if (applied.session_id != session_id_) continue;
+    skip_through(applied.sequence - 1);
+    if (applied.result.sqlstate().empty()) {
+      FinishOldestCommand(applied.result);
+    } else {
+      FinishOldestCommand(Error{applied.result.sqlstate(), applied.result.message()});
+    }
+  }
+
+  for (const Session& session : state_.sessions) {
+    if (session.node_id != node_id_ || session.nonce != nonce_) continue;
+    if (session_id_ != 0 && session_id_ != session.id) break;
+    if (session_id_ == 0) LOG_INFO("session opened", "session_id", session.id);
+    session_id_ = session.id;
+    skip_through(session.last_sequence);
+    if (!is_closed_) {
+      lease_expiry_us_ =
+          session.renewal_sent_at_us + config_.session_lease_ms * kLeaseUsPerConfiguredMs;
+    }
+    return;
+  }
+  if (session_id_ != 0) {
+    if (!is_closed_) LOG_WARNING("session expired; its locks are gone", "session_id", session_id_);
+    while (!pending_commands_.empty()) {
+      FinishOldestCommand(was_restored ? MakeUnknownOutcomeError() : MakeSessionEndedError());
+    }
+    session_id_ = 0;
+    lease_expiry_us_ = 0;
+    last_sequence_ = 0;
+    nonce_ = loop_.GetRandom();
+  }
+  const Node* node = state_.FindNode(node_id_);
+  if (node != nullptr && node->incarnation != replaced_session_id_) SendRenewal();
+}
+
+void SessionKeeper::Close() {
+  is_closed_ = true;
+  lease_expiry_us_ = 0;
+  SendRenewal();
+}
+
+}  // namespace kintsugi::metadata

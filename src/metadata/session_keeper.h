@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/config.h"
+#include "io/event_loop.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+
+// This coordinator's session. It opens and renews it through the log, and gets the session's
+// commands applied exactly once by sending them until it sees them applied.
+//
+// A renewal sent at time T extends the lease to T + session_lease_ms once this coordinator applies
+// it. The primary expires the session only that long after it has applied the last renewal itself,
+// which is later than T.
+class SessionKeeper {
+ public:
+  using ResultHandler = Function<void(Result<CommandResult>)>;
+  // Sends commands to the primary, if there is one.
+  using Forwarder = Function<void(CommandBatch batch)>;
+
+  SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id, const State& state,
+                Forwarder forward);
+
+  SessionId session_id() const { return session_id_; }
+  int64_t lease_expiry_us() const { return lease_expiry_us_; }
+
+  // `command.session_id()` is the session that the caller relies on. `on_result` may be null.
+  void Submit(Command command, ResultHandler on_result);
+  void Tick();
+  // Call it when the primary has changed or messages to it may have been lost.
+  void Resend();
+  // Call it after entries were applied. It runs the handlers of finished commands.
+  void OnApplied(const Changes& changes, bool was_restored);
+  // Gives up the lease at once and ends the session. No new one is opened.
+  void Close();
+
+ private:
+  struct PendingCommand {
+    Command command;
+    size_t size_bytes = 0;
+    ResultHandler on_result;
+  };
+
+  void SendRenewal();
+  void SendCommands();
+  void FinishOldestCommand(Result<CommandResult> result);
+
+  EventLoop& loop_;
+  const NodeConfig& config_;
+  const NodeId node_id_;
+  const State& state_;
+  Forwarder forward_;
+
+  uint64_t nonce_;
+  SessionId session_id_ = 0;
+  std::optional<Incarnation> replaced_session_id_;  // In the last request to open a session.
+  int64_t lease_expiry_us_ = 0;
+  int64_t next_renewal_at_us_ = 0;
+  bool is_closed_ = false;
+
+  uint64_t last_sequence_ = 0;
+  std::deque<PendingCommand> pending_commands_;  // Consecutive sequences.
+  size_t pending_bytes_ = 0;
+  size_t sent_count_ = 0;  // A prefix of pending_commands_.
+  int64_t progress_at_us_ = 0;
+};
+
+}  // namespace kintsugi::metadata

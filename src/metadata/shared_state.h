@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "metadata/snapshot.h"
+
+namespace kintsugi::metadata {
+
+// What a coordinator's control loop and its SQL loops share. Every mutex is held only to copy.
+struct SharedState {
+  // From the control loop.
+  struct Publication {
+    bool operator==(const Publication&) const = default;
+
+    SnapshotPtr snapshot;
+    SessionId session_id = 0;
+    int64_t lease_expiry_us = 0;
+    std::string unavailability_reason;
+    LogIndex everywhere_applied_index = 0;
+    std::vector<LockId> undrained_lock_ids;
+  };
+
+  struct SeenPosition {
+    Incarnation incarnation = 0;
+    uint64_t position = 0;
+  };
+
+  // From one SQL loop.
+  struct alignas(64) LoopState {
+    std::mutex mutex;
+    LogIndex applied_index = 0;
+    std::vector<LockId> undrained_lock_ids;
+    std::vector<SeenPosition> positions;  // By node id.
+    std::atomic<bool> is_refresh_posted = false;
+  };
+
+  NodeId node_id = 0;
+  std::mutex mutex;
+  Publication publication;
+  std::deque<LoopState> loops;
+  std::atomic<bool> is_report_posted = false;
+};
+
+}  // namespace kintsugi::metadata

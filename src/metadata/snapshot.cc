@@ -1,0 +1,157 @@
+#include "metadata/snapshot.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace kintsugi::metadata {
+namespace {
+
+std::string GetTableResource(const catalog::Catalog& catalog, TableId id) {
+  const catalog::Table* table = catalog.FindTable(id);
+  return "table " + (table != nullptr ? table->name() : std::to_string(id));
+}
+
+void DescribeRepairLocks(const Snapshot& snapshot, const Repair& repair,
+                         std::vector<LockDescription>& rows) {
+  using Stage = Repair::Stage;
+  if (repair.stage == Stage::kQueued || repair.has_ended()) return;
+  const catalog::Catalog& catalog = *snapshot.catalog;
+  auto add_lock_set = [&](std::string_view shard_mode, std::string_view reference_mode,
+                          bool is_granted, int64_t acquired_at_us) {
+    auto add_row = [&](std::string resource, std::string_view mode) {
+      rows.push_back({std::move(resource), mode, snapshot.primary_node_id, is_granted,
+                      acquired_at_us, repair.id});
+    };
+    add_row(fmt::format("shard {}", repair.shard_id), shard_mode);
+    for (const catalog::Table* table : catalog.GetGroupTables(repair.colocation_id)) {
+      add_row(fmt::format("shard {} table {}", repair.shard_id, table->name()), shard_mode);
+    }
+    for (TableId id : catalog.GetReferencedReferenceTables(repair.colocation_id)) {
+      add_row(GetTableResource(catalog, id), reference_mode);
+    }
+  };
+  add_lock_set(repair.blocks_writes ? "block_writes" : "repair",
+               repair.blocks_writes ? "block_writes" : "shared", repair.holds_locks(),
+               repair.started_at_us);
+  if (repair.stage >= Stage::kAwaitingCutoverLock) {
+    add_lock_set("cutover", "cutover", repair.stage >= Stage::kCutoverLocked, repair.cutover_at_us);
+  }
+}
+
+}  // namespace
+
+std::vector<ShardId> Group::ListShardIds() const {
+  std::vector<ShardId> ids(shard_count);
+  std::iota(ids.begin(), ids.end(), first_shard_id);
+  return ids;
+}
+
+const Node* Snapshot::FindNode(std::string_view name) const {
+  const Node* match = nullptr;
+  nodes.Visit([&](const Node& node) {
+    bool is_removed = node.role == NodeRole::kWorker && node.membership == REMOVED;
+    if (!is_removed && node.name == name) match = &node;
+  });
+  return match;
+}
+
+std::string_view Snapshot::GetNodeName(NodeId id) const {
+  const Node* node = FindNode(id);
+  return node != nullptr ? std::string_view(node->name) : std::string_view();
+}
+
+const Session* Snapshot::FindSession(SessionId id) const {
+  for (const Session& session : sessions) {
+    if (session.id == id) return &session;
+  }
+  return nullptr;
+}
+
+const Lock* Snapshot::FindLock(LockId id) const {
+  for (const auto& lock : locks) {
+    if (lock->id == id) return lock.get();
+  }
+  return nullptr;
+}
+
+bool Snapshot::IsTableLocked(TableId table_id, LockMode mode) const {
+  return std::any_of(locks.begin(), locks.end(), [&](const auto& lock) {
+    return lock->mode == mode && lock->grant_index != 0 &&
+           std::binary_search(lock->table_ids.begin(), lock->table_ids.end(), table_id);
+  });
+}
+
+bool Snapshot::AreWritesBlocked(TableId table_id) const {
+  return std::binary_search(write_blocked_table_ids.begin(), write_blocked_table_ids.end(),
+                            table_id);
+}
+
+uint64_t Snapshot::GetRepairBytesPerSecond(const NodeConfig& config) const {
+  return repair_settings.has_bytes_per_second() ? repair_settings.bytes_per_second()
+                                                : config.repair_bytes_per_second;
+}
+
+uint64_t Snapshot::GetRepairConcurrency(const NodeConfig& config) const {
+  return repair_settings.has_concurrency() ? repair_settings.concurrency()
+                                           : config.repair_concurrency;
+}
+
+uint64_t Snapshot::GetShardSize(ShardId id) const {
+  const Observations::ShardSize* size = observations.shard_sizes.Find(id);
+  return size != nullptr ? size->size_bytes : 0;
+}
+
+std::vector<NodeId> Snapshot::ListInactiveNodeIds(const Shard& shard) const {
+  std::vector<NodeId> ids;
+  for (NodeId id : shard.former_node_ids) {
+    if (id != 0) ids.push_back(id);
+  }
+  const Repair* repair = repairs.Find(shard.repair_id);
+  if (repair != nullptr && repair->holds_locks() &&
+      std::find(ids.begin(), ids.end(), repair->target.node_id) == ids.end()) {
+    ids.push_back(repair->target.node_id);
+  }
+  return ids;
+}
+
+RepairStatus Snapshot::GetRepairStatus(const Repair& repair) const {
+  using Stage = Repair::Stage;
+  RepairStatus status;
+  if (const auto* progress = observations.repairs.Find(repair.id)) status = progress->status;
+  if (repair.stage == Stage::kDone) return {rpc::DONE, repair.bytes_copied, repair.bytes_copied};
+  if (repair.stage == Stage::kAbandoned) {
+    status.phase = rpc::ABANDONED;
+  } else if (repair.stage >= Stage::kCutoverLocked) {
+    status.phase = rpc::CUTOVER;
+  } else if (repair.stage == Stage::kAwaitingCutoverLock || status.phase > rpc::COPY) {
+    status.phase = rpc::CATCH_UP;
+  } else if (repair.stage == Stage::kCopying) {
+    status.phase = rpc::COPY;
+  } else {
+    status.bytes_total = GetShardSize(repair.shard_id);
+  }
+  return status;
+}
+
+std::vector<LockDescription> Snapshot::DescribeLocks() const {
+  std::vector<LockDescription> rows;
+  for (const auto& lock : locks) {
+    for (TableId table_id : lock->table_ids) {
+      rows.push_back(
+          {GetTableResource(*catalog, table_id), lock->mode == LOCK_SCHEMA ? "schema" : "exclusive",
+           FindSession(lock->session_id)->node_id, lock->grant_index != 0, lock->acquired_at_us});
+    }
+  }
+  repairs.Visit([&](const Repair& repair) { DescribeRepairLocks(*this, repair, rows); });
+  return rows;
+}
+
+std::string_view GetPhaseName(rpc::RepairPhase phase) {
+  constexpr std::array<std::string_view, 6> kNames = {"queued",  "copy", "catch_up",
+                                                      "cutover", "done", "abandoned"};
+  return kNames.at(phase);
+}
+
+}  // namespace kintsugi::metadata

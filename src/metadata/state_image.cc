@@ -1,0 +1,251 @@
+// Conversion between State and its image.
+#include <algorithm>
+
+#include "metadata/image.pb.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+void Encode(const Node& node, image::Node& output) {
+  output.set_is_coordinator(node.role == NodeRole::kCoordinator);
+  output.set_id(node.id);
+  output.set_name(node.name);
+  output.set_rack(node.rack);
+  output.set_address(node.address);
+  output.set_incarnation(node.incarnation);
+  output.set_is_up(node.is_up);
+  output.set_is_stopping(node.is_stopping);
+  output.set_membership(node.membership);
+  output.set_disk_id(node.disk_id);
+  output.set_process_id(node.process_id);
+  output.set_durable_position(node.durable_position);
+}
+
+Node Decode(const image::Node& input) {
+  return {.id = input.id(),
+          .role = input.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker,
+          .name = input.name(),
+          .rack = input.rack(),
+          .address = input.address(),
+          .incarnation = input.incarnation(),
+          .is_up = input.is_up(),
+          .is_stopping = input.is_stopping(),
+          .membership = input.membership(),
+          .disk_id = input.disk_id(),
+          .process_id = input.process_id(),
+          .durable_position = input.durable_position()};
+}
+
+void Encode(const Shard& shard, image::Shard& output) {
+  output.set_epoch(shard.epoch);
+  output.set_leader_epoch(shard.leader_epoch);
+  output.set_leader_node_id(shard.leader.node_id);
+  output.set_leader_incarnation(shard.leader.incarnation);
+  output.set_follower_node_id(shard.follower.node_id);
+  output.set_follower_incarnation(shard.follower.incarnation);
+  output.set_repair_id(shard.repair_id);
+  output.set_evicted_node_id(shard.evicted_node_id);
+  output.set_is_swap_requested(shard.is_swap_requested);
+  output.set_is_distrusted(shard.is_distrusted);
+  for (NodeId id : shard.former_node_ids) {
+    if (id != 0) output.add_former_node_ids(id);
+  }
+}
+
+Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) {
+  Shard shard{.id = id,
+              .colocation_id = colocation_id,
+              .epoch = input.epoch(),
+              .leader_epoch = input.leader_epoch(),
+              .leader = {input.leader_node_id(), input.leader_incarnation()},
+              .follower = {input.follower_node_id(), input.follower_incarnation()},
+              .repair_id = input.repair_id(),
+              .evicted_node_id = input.evicted_node_id(),
+              .is_swap_requested = input.is_swap_requested(),
+              .is_distrusted = input.is_distrusted()};
+  std::copy_n(input.former_node_ids().begin(),
+              std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
+              shard.former_node_ids.begin());
+  return shard;
+}
+
+void Encode(const Repair& repair, image::Repair& output) {
+  output.set_stage(static_cast<uint32_t>(repair.stage));
+  output.set_id(repair.id);
+  output.set_shard_id(repair.shard_id);
+  output.set_colocation_id(repair.colocation_id);
+  output.set_source_node_id(repair.source_node_id);
+  output.set_target_node_id(repair.target.node_id);
+  output.set_target_incarnation(repair.target.incarnation);
+  output.set_replaced_node_id(repair.replaced_node_id);
+  output.set_blocks_writes(repair.blocks_writes);
+  output.set_is_manual(repair.is_manual);
+  output.set_stage_index(repair.stage_index);
+  output.set_started_at_us(repair.started_at_us);
+  output.set_cutover_at_us(repair.cutover_at_us);
+  output.set_ended_at_us(repair.ended_at_us);
+  output.set_bytes_copied(repair.bytes_copied);
+  output.set_cutover_wait_us(repair.cutover_wait_us);
+  output.set_end_reason(repair.end_reason);
+}
+
+Repair Decode(const image::Repair& input) {
+  return {.id = input.id(),
+          .shard_id = input.shard_id(),
+          .colocation_id = input.colocation_id(),
+          .source_node_id = input.source_node_id(),
+          .target = {input.target_node_id(), input.target_incarnation()},
+          .replaced_node_id = input.replaced_node_id(),
+          .stage = static_cast<Repair::Stage>(input.stage()),
+          .blocks_writes = input.blocks_writes(),
+          .is_manual = input.is_manual(),
+          .stage_index = input.stage_index(),
+          .started_at_us = input.started_at_us(),
+          .cutover_at_us = input.cutover_at_us(),
+          .ended_at_us = input.ended_at_us(),
+          .bytes_copied = input.bytes_copied(),
+          .cutover_wait_us = input.cutover_wait_us(),
+          .end_reason = input.end_reason()};
+}
+
+void Encode(const Lock& lock, image::Lock& output) {
+  output.set_id(lock.id);
+  output.set_session_id(lock.session_id);
+  output.set_mode(lock.mode);
+  output.set_request_index(lock.request_index);
+  output.set_grant_index(lock.grant_index);
+  output.set_acquired_at_us(lock.acquired_at_us);
+  output.mutable_table_ids()->Add(lock.table_ids.begin(), lock.table_ids.end());
+}
+
+Lock Decode(const image::Lock& input) {
+  return {.id = input.id(),
+          .session_id = input.session_id(),
+          .mode = input.mode(),
+          .table_ids = {input.table_ids().begin(), input.table_ids().end()},
+          .request_index = input.request_index(),
+          .grant_index = input.grant_index(),
+          .acquired_at_us = input.acquired_at_us()};
+}
+
+void Encode(const Session& session, image::Session& output) {
+  output.set_id(session.id);
+  output.set_node_id(session.node_id);
+  output.set_nonce(session.nonce);
+  output.set_renewal_index(session.renewal_index);
+  output.set_renewal_sent_at_us(session.renewal_sent_at_us);
+  output.set_last_sequence(session.last_sequence);
+}
+
+Session Decode(const image::Session& input) {
+  return {.id = input.id(),
+          .node_id = input.node_id(),
+          .nonce = input.nonce(),
+          .renewal_index = input.renewal_index(),
+          .renewal_sent_at_us = input.renewal_sent_at_us(),
+          .last_sequence = input.last_sequence()};
+}
+
+void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {
+  output.set_id(counter.id);
+  output.set_last_value(counter.last_value);
+  output.set_is_called(counter.is_called);
+  output.set_reset_count(counter.reset_count);
+}
+
+SequenceCounter Decode(const image::SequenceCounter& input) {
+  return {.id = input.id(),
+          .last_value = input.last_value(),
+          .is_called = input.is_called(),
+          .reset_count = input.reset_count()};
+}
+
+void EncodeGroup(const State& state, const Group& group, image::Group& output) {
+  output.set_id(group.id);
+  output.set_first_shard_id(group.first_shard_id);
+  for (ShardId id : group.ListShardIds()) Encode(*state.FindShard(id), *output.add_shards());
+  for (const auto& change : *group.schema_history) *output.add_schema_history() = *change;
+}
+
+void DecodeGroup(const image::Group& input, State& state) {
+  auto history = std::make_shared<std::vector<std::shared_ptr<const rpc::SchemaChange>>>();
+  for (const rpc::SchemaChange& change : input.schema_history()) {
+    history->push_back(std::make_shared<const rpc::SchemaChange>(change));
+  }
+  state.groups.Edit(input.id()) = {.id = input.id(),
+                                   .first_shard_id = input.first_shard_id(),
+                                   .shard_count = static_cast<uint32_t>(input.shards_size()),
+                                   .schema_version = history->size(),
+                                   .schema_history = history};
+  ShardId id = input.first_shard_id();
+  for (const image::Shard& shard : input.shards()) {
+    state.shards.Edit(id) = Decode(shard, id, input.id());
+    ++id;
+  }
+}
+
+}  // namespace
+
+std::string StateMachine::Serialize(const State& state) {
+  image::State output;
+  output.set_index(state.index);
+  output.set_cluster_id(state.cluster_id);
+  output.set_primary_node_id(state.primary_node_id);
+  output.set_reference_version(state.reference_version);
+  output.set_is_rebalancing(state.is_rebalancing);
+  output.set_last_session_id(state.last_session_id);
+  output.set_last_node_id(state.last_node_id);
+  output.set_last_shard_id(state.last_shard_id);
+  output.set_last_repair_id(state.last_repair_id);
+  *output.mutable_catalog() = state.catalog->data();
+  *output.mutable_references() = state.references->Export();
+  *output.mutable_repair_settings() = state.repair_settings;
+  state.nodes.Visit([&](const Node& node) { Encode(node, *output.add_nodes()); });
+  state.groups.Visit([&](const Group& group) { EncodeGroup(state, group, *output.add_groups()); });
+  state.repairs.Visit([&](const Repair& repair) { Encode(repair, *output.add_repairs()); });
+  state.sequences.Visit(
+      [&](const SequenceCounter& counter) { Encode(counter, *output.add_sequences()); });
+  for (const Session& session : state.sessions) Encode(session, *output.add_sessions());
+  for (const auto& lock : state.locks) Encode(*lock, *output.add_locks());
+  return output.SerializeAsString();
+}
+
+Status StateMachine::Restore(const std::string& image) {
+  image::State input;
+  if (!input.ParseFromString(image)) {
+    return MakeError(sqlstate::kDataCorrupted, "the metadata image of {} bytes is malformed",
+                     image.size());
+  }
+  Observations observations = std::move(state_.observations);
+  *this = StateMachine();
+  state_.observations = std::move(observations);
+  state_.index = input.index();
+  state_.cluster_id = input.cluster_id();
+  state_.primary_node_id = input.primary_node_id();
+  state_.reference_version = input.reference_version();
+  state_.is_rebalancing = input.is_rebalancing();
+  state_.last_session_id = input.last_session_id();
+  state_.last_node_id = input.last_node_id();
+  state_.last_shard_id = input.last_shard_id();
+  state_.last_repair_id = input.last_repair_id();
+  state_.catalog = std::make_shared<const catalog::Catalog>(input.catalog());
+  state_.references = state_.references->Apply(input.references());
+  state_.repair_settings = input.repair_settings();
+  for (const image::Node& node : input.nodes()) state_.nodes.Edit(node.id()) = Decode(node);
+  for (const image::Group& group : input.groups()) DecodeGroup(group, state_);
+  for (const image::Repair& repair : input.repairs()) {
+    IndexRepair(state_.repairs.Edit(repair.id()) = Decode(repair), +1);
+  }
+  for (const image::SequenceCounter& counter : input.sequences()) {
+    state_.sequences.Edit(counter.id()) = Decode(counter);
+  }
+  for (const image::Session& session : input.sessions()) state_.sessions.push_back(Decode(session));
+  for (const image::Lock& lock : input.locks()) {
+    state_.locks.push_back(std::make_shared<const Lock>(Decode(lock)));
+  }
+  IndexLocks();
+  return {};
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,169 @@
+// Command dispatch, bootstrap and sessions.
+#include "metadata/state_machine.h"
+
+#include <algorithm>
+
+namespace kintsugi::metadata {
+
+bool IsPrimaryCommand(const Command& command) {
+  return command.session_id() == 0 && !command.has_session_renewal() &&
+         !command.has_session_expiry();
+}
+
+StateMachine::StateMachine() {
+  state_.catalog = std::make_shared<const catalog::Catalog>(catalog::CatalogData());
+  state_.references = std::make_shared<const storage::ReferenceSnapshot>();
+}
+
+void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
+  state_.index = index;
+  wall_time_us_ = batch.wall_time_us();
+  for (const Command& command : batch.commands()) ApplyCommand(command);
+  if (std::exchange(are_locks_changed_, false)) GrantLocks();
+}
+
+void StateMachine::ApplyCommand(const Command& command) {
+  if (IsPrimaryCommand(command)) ++changes_.primary_command_count;
+  if (command.session_id() != 0) {
+    auto session = std::find_if(state_.sessions.begin(), state_.sessions.end(),
+                                [&](const Session& s) { return s.id == command.session_id(); });
+    // The session sends a command that follows a gap again, after the missing ones.
+    if (session == state_.sessions.end() || command.sequence() != session->last_sequence + 1) {
+      return;
+    }
+    ++session->last_sequence;
+  }
+  CommandResult result;
+  result.set_index(state_.index);
+  if (Status status = Dispatch(command, result); !status.ok()) {
+    result.set_sqlstate(status.error().sqlstate);
+    result.set_message(status.error().message);
+  }
+  if (command.session_id() != 0) {
+    changes_.results.push_back({command.session_id(), command.sequence(), std::move(result)});
+  }
+}
+
+Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
+  using Stage = Repair::Stage;
+  switch (command.body_case()) {
+    case Command::kSchemaChange:
+      return ApplySchemaChange(command.schema_change());
+    case Command::kLockRequest:
+      return RequestLock(command.session_id(), command.lock_request());
+    case Command::kReleasedLockId:
+      ReleaseLock(command.released_lock_id());
+      return {};
+    case Command::kSequenceReservation:
+      return ReserveSequenceValues(command.sequence_reservation(), result);
+    case Command::kSequenceReset:
+      return ResetSequence(command.sequence_reset());
+    case Command::kBarrier:
+      return {};
+    case Command::kEviction:
+      return RequestEviction(command.eviction(), result);
+    case Command::kRepairRequest:
+      return RequestRepair(command.repair_request(), result);
+    case Command::kRepairEnd:
+      return AbandonRepair(command.repair_end().repair_id(), command.repair_end().reason());
+    case Command::kRepairSettings:
+      state_.repair_settings.MergeFrom(command.repair_settings());
+      return {};
+    case Command::kMembershipChange:
+      return ChangeMembership(command.membership_change());
+    case Command::kLossAcceptance:
+      return AcceptLoss(command.loss_acceptance());
+    case Command::kIsRebalancing:
+      state_.is_rebalancing = command.is_rebalancing();
+      return {};
+    case Command::kBootstrap:
+      return ApplyBootstrap(command.bootstrap());
+    case Command::kPrimaryNodeId:
+      return ChangePrimary(command.primary_node_id());
+    case Command::kSessionRenewal:
+      return RenewSession(command.session_renewal());
+    case Command::kSessionExpiry:
+      return ExpireSession(command.session_expiry());
+    case Command::kWorkerRegistration:
+      return RegisterWorker(command.worker_registration());
+    case Command::kWorkerEvent:
+      return ApplyWorkerEvent(command.worker_event());
+    case Command::kPlainPlacement:
+      return PlacePlainShard(command.plain_placement());
+    case Command::kStartedRepairId:
+      return AdvanceRepair(command.started_repair_id(), Stage::kQueued, Stage::kAwaitingCopyLock);
+    case Command::kCutoverRepairId:
+      return AdvanceRepair(command.cutover_repair_id(), Stage::kCopying,
+                           Stage::kAwaitingCutoverLock);
+    case Command::kGrantedRepairId:
+      return AdvanceRepair(command.granted_repair_id(), Stage::kCutoverLocked,
+                           Stage::kCutoverGranted);
+    case Command::kSwapRequest:
+      return RequestSwap(command.swap_request());
+    case Command::BODY_NOT_SET:
+      break;
+  }
+  return MakeError(sqlstate::kInternalError, "metadata command has no body");
+}
+
+Node& StateMachine::EditNode(NodeId id) {
+  changes_.node_ids.push_back(id);
+  Node& node = state_.nodes.Edit(id);
+  node.id = id;
+  return node;
+}
+
+Status StateMachine::ApplyBootstrap(const Bootstrap& bootstrap) {
+  if (state_.catalog->version() != 0) return {};
+  for (int i = 0; i < bootstrap.coordinator_names_size(); ++i) {
+    Node& node = EditNode(i + 1);
+    node.role = NodeRole::kCoordinator;
+    node.name = bootstrap.coordinator_names(i);
+    node.address = bootstrap.coordinator_addresses(i);
+  }
+  state_.catalog = std::make_shared<const catalog::Catalog>(bootstrap.catalog());
+  state_.cluster_id = bootstrap.cluster_id();
+  CreateGroup(catalog::kPlainColocationId, 1);
+  return {};
+}
+
+Status StateMachine::RenewSession(const SessionRenewal& renewal) {
+  const Node* node = state_.FindNode(renewal.node_id());
+  if (node == nullptr) return {};
+  if (renewal.session_id() == 0) {
+    if (node->incarnation != renewal.previous_session_id()) return {};
+    SessionExpiry expiry;
+    expiry.set_session_id(renewal.previous_session_id());
+    RETURN_IF_ERROR(ExpireSession(expiry));
+    state_.sessions.push_back(
+        {.id = ++state_.last_session_id, .node_id = renewal.node_id(), .nonce = renewal.nonce()});
+    Node& opener = EditNode(renewal.node_id());
+    opener.incarnation = state_.last_session_id;
+    opener.rack = renewal.rack();
+    opener.address = renewal.address();
+    opener.is_up = true;
+    opener.membership = MEMBER;
+  }
+  for (Session& session : state_.sessions) {
+    if (session.node_id != renewal.node_id() || session.nonce != renewal.nonce()) continue;
+    session.renewal_index = state_.index;
+    session.renewal_sent_at_us = std::max(session.renewal_sent_at_us, renewal.sent_at_us());
+  }
+  return {};
+}
+
+Status StateMachine::ExpireSession(const SessionExpiry& expiry) {
+  SessionId id = expiry.session_id();
+  const Session* session = state_.FindSession(id);
+  if (session == nullptr ||
+      (expiry.renewal_index() != 0 && expiry.renewal_index() != session->renewal_index)) {
+    return {};
+  }
+  EditNode(session->node_id).is_up = false;
+  std::erase_if(state_.sessions, [&](const Session& other) { return other.id == id; });
+  std::erase_if(state_.locks, [&](const auto& lock) { return lock->session_id == id; });
+  are_locks_changed_ = true;
+  return {};
+}
+
+}  // namespace kintsugi::metadata

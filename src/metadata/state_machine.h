@@ -1,0 +1,137 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "metadata/snapshot.h"
+
+namespace kintsugi::metadata {
+
+// The snapshot, and the counters that only the state machine needs.
+struct State : Snapshot {
+  SessionId last_session_id = 0;
+  NodeId last_node_id = kFirstWorkerId - 1;
+  ShardId last_shard_id = 0;
+  RepairId last_repair_id = 0;
+};
+
+// What applied entries did, so that observers need not compare whole states.
+struct Changes {
+  struct SessionResult {
+    SessionId session_id = 0;
+    uint64_t sequence = 0;
+    CommandResult result;
+  };
+  struct PlacementEvent {
+    ShardId shard_id = 0;
+    NodeId node_id = 0;
+    std::string_view state;  // active, inactive, leader or distrusted.
+    Epoch epoch = 0;
+    std::string reason;
+  };
+
+  // These may repeat ids. A shard is also listed if a command of the primary for it was rejected.
+  std::vector<ShardId> shard_ids;
+  std::vector<NodeId> node_ids;
+  std::vector<RepairId> repair_ids;
+  std::vector<ColocationId> group_ids;
+  std::vector<rpc::ReferenceChange> reference_changes;
+  std::vector<SessionResult> results;
+  std::vector<PlacementEvent> placement_events;
+  uint64_t primary_command_count = 0;  // See IsPrimaryCommand.
+};
+
+// Whether only the primary proposes `command`.
+bool IsPrimaryCommand(const Command& command);
+
+// The rules of rpc::ShardProposal.
+bool IsProposalValid(const Snapshot& state, NodeId proposer_id, const rpc::ShardProposal& proposal);
+
+// The replicated metadata. Applying an entry is deterministic and does no I/O. A command that fails
+// changes nothing.
+class StateMachine {
+ public:
+  StateMachine();
+
+  const State& state() const { return state_; }
+  Observations& observations() { return state_.observations; }
+
+  void Apply(LogIndex index, const CommandBatch& batch);
+  Changes TakeChanges() { return std::exchange(changes_, {}); }
+
+  // Omits the observations. Thread-safe on a copy of state().
+  static std::string Serialize(const State& state);
+  // Keeps the observations, and records no changes.
+  Status Restore(const std::string& image);
+
+ private:
+  // state_machine.cc
+  void ApplyCommand(const Command& command);
+  Status Dispatch(const Command& command, CommandResult& result);
+  Status ApplyBootstrap(const Bootstrap& bootstrap);
+  Status RenewSession(const SessionRenewal& renewal);
+  Status ExpireSession(const SessionExpiry& expiry);
+  Node& EditNode(NodeId id);
+
+  // state_schema.cc
+  Status ApplySchemaChange(const SchemaChange& change);
+  Status ValidateSchemaChange(const SchemaChange& change) const;
+  void InstallCatalog(const SchemaChange& change);
+  void CreateGroup(ColocationId id, uint32_t shard_count);
+  void DropGroup(ColocationId id);
+  Status ValidatePlacement(const GroupPlacement& placement, uint32_t shard_count) const;
+  void PlaceShards(const GroupPlacement& placement);
+  Status PlacePlainShard(const GroupPlacement& placement);
+  Status ReserveSequenceValues(const SequenceReservation& reservation, CommandResult& result);
+  Status ResetSequence(const SequenceReset& reset);
+
+  // state_locks.cc
+  Status RequestLock(SessionId session_id, const LockRequest& request);
+  void ReleaseLock(LockId id);
+  void GrantLocks();
+  void GrantTableLocks();
+  void GrantRepairLocks();
+  void IndexLocks();
+  std::vector<TableId> ListRepairTables(ColocationId id) const;
+
+  // state_shards.cc
+  Status RegisterWorker(const WorkerRegistration& command);
+  void DistrustPlacements(NodeId node_id, bool is_disk_replaced, const std::string& reason);
+  Status ApplyWorkerEvent(const WorkerEvent& event);
+  void ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal);
+  Status RequestEviction(const PlacementReference& placement, CommandResult& result);
+  Status RequestSwap(const PlacementReference& placement);
+  Status AcceptLoss(const LossAcceptance& acceptance);
+  Status ChangeMembership(const MembershipChange& change);
+  // Raises the epoch, and abandons the shard's repair.
+  void SetPlacements(ShardId id, Placement leader, Placement follower, const std::string& reason);
+  void ForgetFormerPlacements(NodeId node_id);
+  Shard& EditShard(ShardId id);
+
+  // state_repairs.cc
+  Status RequestRepair(const RepairRequest& request, CommandResult& result);
+  Status AdvanceRepair(RepairId id, Repair::Stage from, Repair::Stage to);
+  Status AbandonRepair(RepairId id, const std::string& reason);
+  void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
+  Status ChangePrimary(NodeId node_id);
+  Repair& EndRepair(RepairId id, Repair::Stage stage, const std::string& reason);
+  Repair& SetRepairStage(RepairId id, Repair::Stage stage);
+  void IndexRepair(const Repair& repair, int delta);
+
+  State state_;
+  Changes changes_;
+  int64_t wall_time_us_ = 0;  // Of the entry being applied.
+  bool are_locks_changed_ = false;
+
+  // Derived from state_.repairs.
+  std::set<RepairId> open_repair_ids_;
+  std::set<std::pair<LogIndex, RepairId>> waiting_repairs_;  // For a lock, in request order.
+  std::set<std::pair<LogIndex, RepairId>> ended_repairs_;
+  std::map<ColocationId, int> cutover_lock_counts_;
+  std::map<ColocationId, int> write_block_counts_;
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,206 @@
+// Catalog changes, co-location groups and sequences.
+#include <algorithm>
+
+#include "metadata/client.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+using SchemaHistory = std::vector<std::shared_ptr<const rpc::SchemaChange>>;
+
+const GroupPlacement* FindPlacement(const SchemaChange& change, ColocationId id) {
+  for (const GroupPlacement& placement : change.placements()) {
+    if (placement.colocation_id() == id) return &placement;
+  }
+  return nullptr;
+}
+
+Status MakeUndefinedSequenceError(catalog::ObjectId id) {
+  return MakeError(sqlstate::kUndefinedTable, "sequence with OID {} does not exist", id);
+}
+
+}  // namespace
+
+Status StateMachine::ValidatePlacement(const GroupPlacement& placement,
+                                       uint32_t shard_count) const {
+  if (shard_count == 0 || placement.leader_node_ids_size() != static_cast<int>(shard_count) ||
+      placement.follower_node_ids_size() != static_cast<int>(shard_count)) {
+    return MakeError(sqlstate::kInternalError, "placements do not match shard_count {}",
+                     shard_count);
+  }
+  auto is_worker = [&](NodeId id) {
+    const Node* node = state_.FindNode(id);
+    return node != nullptr && node->role == NodeRole::kWorker && node->membership != REMOVED;
+  };
+  for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
+    NodeId follower_id = placement.follower_node_ids(i);
+    if (!is_worker(placement.leader_node_ids(i)) || (follower_id != 0 && !is_worker(follower_id))) {
+      return MakeError(sqlstate::kSerializationFailure,
+                       "a worker was removed while the table was being distributed");
+    }
+  }
+  return {};
+}
+
+Status StateMachine::ValidateSchemaChange(const SchemaChange& change) const {
+  for (LockId id : change.required_lock_ids()) {
+    const Lock* lock = state_.FindLock(id);
+    if (lock == nullptr || lock->grant_index == 0) {
+      return MakeError(kLockLost, "lock {} is no longer held", id);
+    }
+  }
+  if ((change.has_catalog() || change.expected_catalog_version() != 0) &&
+      change.expected_catalog_version() != state_.catalog->version()) {
+    return MakeError(kCatalogVersionConflict, "catalog version is {}, expected {}",
+                     state_.catalog->version(), change.expected_catalog_version());
+  }
+  for (const catalog::ColocationGroup& group : change.catalog().groups()) {
+    if (state_.FindGroup(group.id()) != nullptr) continue;
+    const GroupPlacement* placement = FindPlacement(change, group.id());
+    if (placement == nullptr) {
+      return MakeError(kCatalogVersionConflict, "group {} has no placements", group.id());
+    }
+    RETURN_IF_ERROR(ValidatePlacement(*placement, group.shard_count()));
+  }
+  return {};
+}
+
+Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
+  RETURN_IF_ERROR(ValidateSchemaChange(change));
+  if (change.has_catalog()) InstallCatalog(change);
+  for (const GroupChange& group_change : change.group_changes()) {
+    if (state_.FindGroup(group_change.colocation_id()) == nullptr) continue;
+    Group& group = state_.groups.Edit(group_change.colocation_id());
+    auto step = std::make_shared<rpc::SchemaChange>();
+    step->set_colocation_id(group.id);
+    step->set_version(++group.schema_version);
+    *step->mutable_statements() = group_change.statements();
+    auto history = std::make_shared<SchemaHistory>(*group.schema_history);
+    history->push_back(std::move(step));
+    group.schema_history = std::move(history);
+    changes_.group_ids.push_back(group.id);
+  }
+  if (change.has_reference_change()) {
+    state_.references = state_.references->Apply(change.reference_change());
+    ++state_.reference_version;
+    changes_.reference_changes.push_back(change.reference_change());
+  }
+  for (const SequenceReset& reset : change.sequence_resets()) {
+    if (state_.sequences.Find(reset.sequence_id()) == nullptr) continue;
+    SequenceCounter& counter = state_.sequences.Edit(reset.sequence_id());
+    counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
+  }
+  for (LockId id : change.released_lock_ids()) ReleaseLock(id);
+  return {};
+}
+
+void StateMachine::InstallCatalog(const SchemaChange& change) {
+  catalog::CatalogData data = change.catalog();
+  data.set_version(change.expected_catalog_version() + 1);
+  catalog::CatalogPtr previous =
+      std::exchange(state_.catalog, std::make_shared<const catalog::Catalog>(std::move(data)));
+  const catalog::Catalog& current = *state_.catalog;
+  for (const catalog::ColocationGroup& group : previous->data().groups()) {
+    if (current.FindGroup(group.id()) == nullptr) DropGroup(group.id());
+  }
+  for (const catalog::ColocationGroup& group : current.data().groups()) {
+    if (state_.FindGroup(group.id()) != nullptr) continue;
+    CreateGroup(group.id(), group.shard_count());
+    PlaceShards(*FindPlacement(change, group.id()));
+  }
+  for (const catalog::Sequence& sequence : previous->data().sequences()) {
+    if (current.FindSequence(sequence.id()) == nullptr) state_.sequences.Erase(sequence.id());
+  }
+  for (const catalog::Sequence& sequence : current.data().sequences()) {
+    if (state_.sequences.Find(sequence.id()) != nullptr) continue;
+    state_.sequences.Edit(sequence.id()) = {.id = sequence.id(), .last_value = sequence.start()};
+  }
+  are_locks_changed_ = true;  // The catalog says which tables a repair locks.
+}
+
+void StateMachine::CreateGroup(ColocationId id, uint32_t shard_count) {
+  state_.groups.Edit(id) = {.id = id,
+                            .first_shard_id = state_.last_shard_id + 1,
+                            .shard_count = shard_count,
+                            .schema_history = std::make_shared<const SchemaHistory>()};
+  for (uint32_t i = 0; i < shard_count; ++i) {
+    ShardId shard_id = ++state_.last_shard_id;
+    state_.shards.Edit(shard_id) = {.id = shard_id, .colocation_id = id};
+  }
+}
+
+void StateMachine::DropGroup(ColocationId id) {
+  for (ShardId shard_id : state_.FindGroup(id)->ListShardIds()) {
+    if (RepairId repair_id = state_.FindShard(shard_id)->repair_id) {
+      EndRepair(repair_id, Repair::Stage::kAbandoned, "the shard's tables were dropped");
+    }
+    state_.shards.Erase(shard_id);
+    state_.observations.shard_sizes.Erase(shard_id);
+    changes_.shard_ids.push_back(shard_id);
+  }
+  state_.groups.Erase(id);
+  changes_.group_ids.push_back(id);
+}
+
+void StateMachine::PlaceShards(const GroupPlacement& placement) {
+  auto make_placement = [&](NodeId id) {
+    return id == 0 ? Placement() : Placement{id, state_.FindNode(id)->incarnation};
+  };
+  ShardId first_shard_id = state_.FindGroup(placement.colocation_id())->first_shard_id;
+  for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
+    Shard& shard = EditShard(first_shard_id + i);
+    shard.epoch = shard.leader_epoch = 1;
+    shard.leader = make_placement(placement.leader_node_ids(i));
+    shard.follower = make_placement(placement.follower_node_ids(i));
+  }
+}
+
+Status StateMachine::PlacePlainShard(const GroupPlacement& placement) {
+  RETURN_IF_ERROR(ValidatePlacement(placement, 1));
+  if (state_.FindShard(kPlainShardId)->epoch == 0) PlaceShards(placement);
+  return {};
+}
+
+Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservation,
+                                           CommandResult& result) {
+  const catalog::Sequence* sequence = state_.catalog->FindSequence(reservation.sequence_id());
+  if (sequence == nullptr) return MakeUndefinedSequenceError(reservation.sequence_id());
+  SequenceCounter& counter = state_.sequences.Edit(sequence->id());
+  const __int128_t increment = sequence->increment();
+  const bool is_ascending = increment > 0;
+  const __int128_t limit = is_ascending ? sequence->maximum() : sequence->minimum();
+  __int128_t first = counter.last_value + (counter.is_called ? increment : 0);
+  if (is_ascending ? first > limit : first < limit) {
+    if (!sequence->is_cyclic()) {
+      return MakeError(
+          sqlstate::kSequenceLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
+          is_ascending ? "maximum" : "minimum", sequence->name(), static_cast<int64_t>(limit));
+    }
+    first = is_ascending ? sequence->minimum() : sequence->maximum();
+  }
+  __int128_t count =
+      std::clamp<__int128_t>(reservation.value_count(), 1, (limit - first) / increment + 1);
+  counter.last_value = static_cast<int64_t>(first + (count - 1) * increment);
+  counter.is_called = true;
+  result.set_value(static_cast<int64_t>(first));
+  result.set_value_count(static_cast<uint64_t>(count));
+  result.set_increment(sequence->increment());
+  result.set_reset_count(counter.reset_count);
+  return {};
+}
+
+Status StateMachine::ResetSequence(const SequenceReset& reset) {
+  const catalog::Sequence* sequence = state_.catalog->FindSequence(reset.sequence_id());
+  if (sequence == nullptr) return MakeUndefinedSequenceError(reset.sequence_id());
+  if (reset.value() < sequence->minimum() || reset.value() > sequence->maximum()) {
+    return MakeError(sqlstate::kNumericValueOutOfRange,
+                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})",
+                     reset.value(), sequence->name(), sequence->minimum(), sequence->maximum());
+  }
+  SequenceCounter& counter = state_.sequences.Edit(sequence->id());
+  counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
+  return {};
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,253 @@
+// Workers and the placements of shards. rpc/control.proto specifies the rules.
+#include <algorithm>
+
+#include "common/probe.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+// Removes `id`, and keeps the zeros at the end.
+void RemoveFormerNode(Shard& shard, NodeId id) {
+  auto& ids = shard.former_node_ids;
+  std::fill(std::remove(ids.begin(), ids.end(), id), ids.end(), 0);
+}
+
+void AddFormerNode(Shard& shard, NodeId id) {
+  auto& ids = shard.former_node_ids;
+  std::rotate(ids.begin(), ids.end() - 1, ids.end());
+  ids.front() = id;
+}
+
+bool IsActivationValid(const Snapshot& state, const Shard& shard,
+                       const rpc::ShardProposal& proposal) {
+  const Repair* repair = state.repairs.Find(shard.repair_id);
+  if (repair == nullptr || repair->id != proposal.repair_id() ||
+      repair->target.node_id != proposal.follower_node_id()) {
+    return false;
+  }
+  // A new incarnation of the target would have ended the repair.
+  return repair->stage == Repair::Stage::kCutoverGranted;
+}
+
+Status MakeUndefinedShardError(ShardId id) {
+  return MakeError(sqlstate::kUndefinedObject, "shard {} does not exist", id);
+}
+
+}  // namespace
+
+bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
+                     const rpc::ShardProposal& proposal) {
+  const Shard* shard = state.FindShard(proposal.shard_id());
+  if (shard == nullptr || shard->is_distrusted) return false;
+  if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return proposal.leader_node_id() != 0;
+  if (shard->epoch != proposal.expected_epoch() || !shard->IsActiveOn(proposer_id) ||
+      !shard->IsActiveOn(proposal.leader_node_id()) ||
+      proposal.follower_node_id() == proposal.leader_node_id()) {
+    return false;
+  }
+  return proposal.follower_node_id() == 0 || shard->IsActiveOn(proposal.follower_node_id()) ||
+         IsActivationValid(state, *shard, proposal);
+}
+
+Shard& StateMachine::EditShard(ShardId id) {
+  changes_.shard_ids.push_back(id);
+  return state_.shards.Edit(id);
+}
+
+void StateMachine::SetPlacements(ShardId id, Placement leader, Placement follower,
+                                 const std::string& reason) {
+  if (RepairId repair_id = state_.FindShard(id)->repair_id) {
+    EndRepair(repair_id, Repair::Stage::kAbandoned, "the shard's epoch changed: " + reason);
+  }
+  Shard& shard = EditShard(id);
+  const Shard previous = shard;
+  ++shard.epoch;
+  shard.leader = leader;
+  shard.follower = follower.node_id != 0 ? follower : Placement();
+  shard.evicted_node_id = 0;
+  shard.is_swap_requested = false;
+  if (leader.node_id != previous.leader.node_id ||
+      leader.incarnation != previous.leader.incarnation) {
+    shard.leader_epoch = shard.epoch;
+  }
+  auto add_event = [&](NodeId node_id, std::string_view state) {
+    changes_.placement_events.push_back({id, node_id, state, shard.epoch, reason});
+  };
+  for (NodeId node_id : {leader.node_id, follower.node_id}) {
+    if (node_id == 0 || previous.IsActiveOn(node_id)) continue;
+    RemoveFormerNode(shard, node_id);
+    add_event(node_id, "active");
+  }
+  for (NodeId node_id : {previous.leader.node_id, previous.follower.node_id}) {
+    if (node_id == 0 || shard.IsActiveOn(node_id)) continue;
+    AddFormerNode(shard, node_id);
+    add_event(node_id, "inactive");
+  }
+  if (follower.node_id != 0) {
+    shard.former_node_ids = {};
+    if (leader.node_id != previous.leader.node_id) add_event(leader.node_id, "leader");
+  }
+}
+
+Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
+  const rpc::Registration& registration = command.registration();
+  const Node* known = state_.FindNode(registration.node_name());
+  if (known != nullptr && known->role != NodeRole::kWorker) return {};
+  if (known != nullptr && known->process_id == registration.process_id()) {
+    changes_.node_ids.push_back(known->id);
+    return {};
+  }
+  const bool is_new = known == nullptr;
+  Node& node = EditNode(is_new ? ++state_.last_node_id : known->id);
+  const bool is_disk_replaced = !is_new && node.disk_id != registration.disk_id();
+  const uint64_t known_position = std::max(node.durable_position, command.seen_position());
+  node.name = registration.node_name();
+  node.rack = registration.rack();
+  node.address = registration.address();
+  ++node.incarnation;
+  node.is_up = true;
+  node.is_stopping = false;
+  node.disk_id = registration.disk_id();
+  node.process_id = registration.process_id();
+  node.durable_position = registration.durable_position();
+  if (is_new) return {};
+
+  AbandonRepairsOfNode(node.id, node.name + " restarted");
+  if (is_disk_replaced && KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) {
+    DistrustPlacements(node.id, true, node.name + " restarted with another disk");
+  } else if (node.durable_position < known_position && KINTSUGI_SAFETY_RULE("distrust_old_disk")) {
+    DistrustPlacements(node.id, false,
+                       fmt::format("{} restarted with an old disk: durable position {} is below {}",
+                                   node.name, node.durable_position, known_position));
+  }
+  return {};
+}
+
+void StateMachine::DistrustPlacements(NodeId node_id, bool is_disk_replaced,
+                                      const std::string& reason) {
+  KINTSUGI_PROBE("metadata.distrusted_worker");
+  if (is_disk_replaced) ForgetFormerPlacements(node_id);
+  std::vector<Shard> shards;
+  state_.shards.Visit([&](const Shard& shard) {
+    if (shard.IsActiveOn(node_id)) shards.push_back(shard);
+  });
+  for (const Shard& shard : shards) {
+    Placement peer = shard.leader.node_id == node_id ? shard.follower : shard.leader;
+    SetPlacements(shard.id, peer.node_id != 0 ? peer : shard.leader, {}, reason);
+    if (peer.node_id != 0) continue;
+    EditShard(shard.id).is_distrusted = true;
+    changes_.placement_events.push_back({shard.id, node_id, "distrusted", shard.epoch + 1, reason});
+  }
+}
+
+void StateMachine::ForgetFormerPlacements(NodeId node_id) {
+  std::vector<ShardId> shard_ids;
+  state_.shards.Visit([&](const Shard& shard) {
+    const auto& ids = shard.former_node_ids;
+    if (std::find(ids.begin(), ids.end(), node_id) != ids.end()) shard_ids.push_back(shard.id);
+  });
+  for (ShardId id : shard_ids) RemoveFormerNode(EditShard(id), node_id);
+}
+
+Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
+  for (const rpc::ShardProposal& proposal : event.proposals()) {
+    changes_.shard_ids.push_back(proposal.shard_id());
+  }
+  const Node* node = state_.FindNode(event.node_id());
+  if (node == nullptr || node->membership == REMOVED) return {};
+  if (node->incarnation == event.incarnation()) {
+    if (event.durable_position() > node->durable_position) {
+      state_.nodes.Edit(event.node_id()).durable_position = event.durable_position();
+    }
+    if (event.has_is_up()) EditNode(event.node_id()).is_up = event.is_up();
+    if (event.has_is_stopping()) EditNode(event.node_id()).is_stopping = event.is_stopping();
+  } else if (KINTSUGI_SAFETY_RULE("void_proposals_by_incarnation")) {
+    return {};
+  }
+  for (const rpc::ShardProposal& proposal : event.proposals()) {
+    if (IsProposalValid(state_, event.node_id(), proposal))
+      ApplyProposal(event.node_id(), proposal);
+  }
+  return {};
+}
+
+void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
+  const Shard& shard = *state_.FindShard(proposal.shard_id());
+  if (IsActivationValid(state_, shard, proposal)) {
+    Repair& repair = EndRepair(shard.repair_id, Repair::Stage::kDone, "");
+    repair.bytes_copied = proposal.bytes_copied();
+    repair.cutover_wait_us = proposal.cutover_wait_us();
+  }
+  SetPlacements(proposal.shard_id(), {proposal.leader_node_id(), proposal.leader_incarnation()},
+                {proposal.follower_node_id(), proposal.follower_incarnation()},
+                fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
+}
+
+Status StateMachine::RequestEviction(const PlacementReference& placement, CommandResult& result) {
+  const Shard* shard = state_.FindShard(placement.shard_id());
+  if (shard == nullptr) return MakeUndefinedShardError(placement.shard_id());
+  if (!shard->IsActiveOn(placement.node_id())) return {};
+  if (shard->GetActiveCount() < 2) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "the placement on {} is the last active placement of shard {}",
+                     state_.GetNodeName(placement.node_id()), shard->id);
+  }
+  if (shard->evicted_node_id != 0 && shard->evicted_node_id != placement.node_id()) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "the other active placement of shard {} is being deactivated", shard->id);
+  }
+  result.set_value(1);
+  EditShard(shard->id).evicted_node_id = placement.node_id();
+  return {};
+}
+
+Status StateMachine::RequestSwap(const PlacementReference& placement) {
+  const Shard* shard = state_.FindShard(placement.shard_id());
+  if (shard != nullptr && shard->leader.node_id == placement.node_id() &&
+      shard->GetActiveCount() == 2 && shard->repair_id == 0 && shard->evicted_node_id == 0) {
+    EditShard(shard->id).is_swap_requested = true;
+  }
+  return {};
+}
+
+Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
+  const Shard* shard = state_.FindShard(acceptance.shard_id());
+  if (shard == nullptr) return MakeUndefinedShardError(acceptance.shard_id());
+  const Node* node = state_.FindNode(acceptance.node_id());
+  if (shard->epoch != acceptance.expected_epoch() || node == nullptr ||
+      node->role != NodeRole::kWorker || node->membership == REMOVED) {
+    return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
+                     shard->id);
+  }
+  // Incarnation 0 makes the worker load and confirm the placement as after a restart.
+  SetPlacements(acceptance.shard_id(), {node->id, 0}, {}, "an operator accepted the loss of data");
+  EditShard(acceptance.shard_id()).is_distrusted = false;
+  return {};
+}
+
+Status StateMachine::ChangeMembership(const MembershipChange& change) {
+  const Node* node = state_.FindNode(change.node_id());
+  if (node == nullptr || (node->role == NodeRole::kWorker && node->membership == REMOVED)) {
+    return MakeError(sqlstate::kUndefinedObject, "node {} does not exist", change.node_id());
+  }
+  if (node->role == NodeRole::kCoordinator && node->is_up) {
+    return MakeError(sqlstate::kObjectInUse, "{} has a live session", node->name);
+  }
+  const std::string name = node->name;
+  if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
+    size_t active_count = 0;
+    state_.shards.Visit([&](const Shard& shard) { active_count += shard.IsActiveOn(node->id); });
+    if (active_count > 0) {
+      return MakeError(sqlstate::kObjectInUse, "{} still has {} active placements", name,
+                       active_count);
+    }
+    AbandonRepairsOfNode(change.node_id(), name + " was removed");
+    ForgetFormerPlacements(change.node_id());
+    EditNode(change.node_id()).is_up = false;
+  }
+  EditNode(change.node_id()).membership = change.membership();
+  return {};
+}
+
+}  // namespace kintsugi::metadata
