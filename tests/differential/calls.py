@@ -24,6 +24,7 @@ regexp_split_to_table regexp_substr repeat replace reverse right round rpad rtri
 sha224 sha256 sha384 sha512 sign similar_to_escape sin sinh split_part sqrt starts_with
 string_to_array string_to_table strpos substr substring tan tanh timezone to_char to_date to_hex
 to_json to_jsonb to_timestamp translate trim_array trim_scale trunc unnest upper width_bucket
+pg_size_pretty date int4 int8 float8 text
 """.split()
 
 SIGNATURE_QUERY = """

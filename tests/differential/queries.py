@@ -211,7 +211,7 @@ class QueryGenerator:
         if self._chance(0.2):
             return Statement("query",
                              "WITH RECURSIVE c(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM "
-                                      f"c WHERE n < 3) SELECT * FROM c JOIN {table.name} ON k = n")
+                             f"c WHERE n < 3) SELECT * FROM c JOIN {table.name} ON k = n")
         query = self._generate_nested(["int", *self._choose_types()])
         use = self._random.choice([f"c JOIN {table.name} t ON t.k = c.x0", "c",
                                    "c a JOIN c b USING (x0)"])

@@ -42,7 +42,8 @@ NumberTemplate ParseNumberTemplate(std::string_view text) {
       format.last_zero = format.integer_digits + format.fraction_digits;
       if (!format.has_point) format.first_zero = std::min(format.first_zero, format.last_zero);
     }
-    if (item == '9' || item == '0') ++(format.has_point ? format.fraction_digits : format.integer_digits);
+    if (item == '9' || item == '0')
+      ++(format.has_point ? format.fraction_digits : format.integer_digits);
     format.items.push_back(item);
   }
   if (format.integer_digits == 0 && !format.items.empty()) {
@@ -96,20 +97,40 @@ std::string FormatNumber(Oid type, ValueView value, std::string_view text) {
   if (format.items.empty()) return "";
   if (type == kFloat4 || type == kFloat8) {
     const double real = DecodeFloat(value);
-    const size_t digit_count = fmt::formatted_size("{:.0f}", std::fabs(real)) + format.fraction_digits;
+    const size_t digit_count =
+        fmt::formatted_size("{:.0f}", std::fabs(real)) + format.fraction_digits;
     if (!std::isfinite(real) || digit_count > (type == kFloat4 ? 6 : 15)) {
       FailUnsupported("to_char beyond the precision of a floating-point number");
     }
     return FillTemplate(format, fmt::format("{:.{}f}", real, format.fraction_digits));
   }
-  const Numeric number = type == kNumeric ? Numeric::Decode(value.bytes()) : Numeric(value.integer());
+  const Numeric number =
+      type == kNumeric ? Numeric::Decode(value.bytes()) : Numeric(value.integer());
   if (!number.is_finite()) FailUnsupported("to_char of NaN or infinity");
   return FillTemplate(format, number.Round(format.fraction_digits).Encode());
+}
+
+// Uses the largest unit that leaves a number of at least 10.
+std::string FormatSize(const Numeric& size_bytes) {
+  constexpr std::string_view kUnits[] = {"kB", "MB", "GB", "TB", "PB"};
+  if (Compare(size_bytes.Abs(), Numeric(10 * 1024)) < 0) return size_bytes.Encode() + " bytes";
+  Numeric half_units = Divide(size_bytes, Numeric(512), 0, Rounding::kTowardZero);
+  size_t unit = 0;
+  for (; unit + 1 < std::size(kUnits) && Compare(half_units.Abs(), Numeric(20 * 1024 - 1)) >= 0;
+       ++unit) {
+    half_units = Divide(half_units, Numeric(1024), 0, Rounding::kTowardZero);
+  }
+  return fmt::format("{} {}",
+                     Divide(half_units, Numeric(2), 0, Rounding::kHalfAwayFromZero).Encode(),
+                     kUnits[unit]);
 }
 
 }  // namespace
 
 void RegisterNumberFormatting(Registry& registry) {
+  registry.Add("pg_size_pretty", {kNumeric}, kText, FormatSize);
+  registry.Add("pg_size_pretty", {kInt8}, kText,
+               [](int64_t size_bytes) { return FormatSize(Numeric(size_bytes)); });
   for (Oid type : {kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {
     const auto format = [type](const Call& call) {
       return Value::Text(FormatNumber(type, call[0], call[1].bytes()));
