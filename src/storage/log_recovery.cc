@@ -22,6 +22,8 @@ class LogScanner {
   RecoveredLog log_;
   // No batch is missing from the start of this segment onwards.
   uint64_t first_intact_segment_ = 0;
+  uint64_t last_batch_offset_ = 0;
+  std::string last_batch_bytes_;
   std::vector<uint64_t> unused_segment_numbers_;
 };
 
@@ -39,7 +41,9 @@ Status LogScanner::ScanSegment(uint64_t number) {
     }
     RETURN_IF_ERROR(ApplyBatch(*header, content, number, offset));
     has_batch = true;
-    offset += AlignBatchSize(sizeof(BatchHeader) + header->records_size_bytes);
+    last_batch_offset_ = offset;
+    last_batch_bytes_.assign(content, offset, sizeof(BatchHeader) + header->records_size_bytes);
+    offset += AlignBatchSize(last_batch_bytes_.size());
   }
   if (!has_batch) {
     unused_segment_numbers_.push_back(number);
@@ -90,8 +94,12 @@ Result<RecoveredLog> LogScanner::Finish() {
     unused_segment_numbers_.push_back(log_.segments.front().number);
     log_.segments.pop_front();
   }
-  // The previous process may have died between its last write and the sync.
-  if (!log_.segments.empty()) RETURN_IF_ERROR(log_.segments.back().file->Sync());
+  // The last batch may exist only in the page cache. After a failed sync Linux marks its pages clean,
+  // so they have to be written again.
+  if (!log_.segments.empty()) {
+    RETURN_IF_ERROR(log_.segments.back().file->Write(last_batch_offset_, last_batch_bytes_));
+    RETURN_IF_ERROR(log_.segments.back().file->Sync());
+  }
   for (const uint64_t number : unused_segment_numbers_) {
     RETURN_IF_ERROR(file_system_.Remove(FormatSegmentPath(directory_, number)));
   }

@@ -88,7 +88,7 @@ class ShardFile {
   // Returns to the last commit, and drops all savepoints.
   Status Rollback();
   // Estimates the size of the pages that were changed since the last commit. Commit takes about
-  // 0.3 us per KiB.
+  // 1 us per KiB.
   uint64_t GetUncommittedBytes() const;
 
   // Thread-safe methods.

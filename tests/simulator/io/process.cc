@@ -62,9 +62,8 @@ void Process::Run(Callback callback) {
     paused_callbacks_.push_back(std::move(callback));
     return;
   }
-  current_ = this;
+  scheduler_->SetCurrentHost(host_);
   callback();
-  current_ = nullptr;
 }
 
 int64_t SimulatedEventLoop::GetMonotonicTimeUs() {

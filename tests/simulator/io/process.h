@@ -94,17 +94,12 @@ class Process {
   // Multiplies the duration of background jobs.
   void set_disk_slowdown(int64_t factor) { disk_slowdown_ = factor; }
 
-  // The process whose code is running, or null. For log lines.
-  static const Process* GetCurrent() { return current_; }
-
  private:
   friend class SimulatedEventLoop;
 
   // Runs `callback` after the delay and after any pause, unless the process dies first.
   void Schedule(int64_t delay_us, Callback callback);
   void Run(Callback callback);
-
-  static inline const Process* current_ = nullptr;
 
   Scheduler* scheduler_;
   Network* network_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+
 namespace kintsugi::simulator {
 
 void Scheduler::Schedule(int64_t delay_us, Callback callback) {
@@ -24,6 +26,13 @@ bool Scheduler::RunUntil(Function<bool()> condition, int64_t timeout_us) {
     event.callback();
   }
   return true;
+}
+
+void Scheduler::SetCurrentHost(const std::string& host) {
+  current_host_ = host;
+  if (IsLogLevelEnabled(LogLevel::kError)) {
+    SetLogContext(fmt::format("clock={:.6f} node={}", now_us_ / 1e6, host));
+  }
 }
 
 void Scheduler::RunFor(int64_t duration_us) {

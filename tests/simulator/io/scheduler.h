@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "common/function.h"
@@ -23,6 +24,10 @@ class Scheduler {
   bool RunUntil(Function<bool()> condition, int64_t timeout_us);
   void RunFor(int64_t duration_us);
 
+  // The host whose code runs, or ran last. Log lines name it, and the simulated time.
+  const std::string& current_host() const { return current_host_; }
+  void SetCurrentHost(const std::string& host);
+
   // A hash of the run so far. Two runs of one seed must agree on it.
   uint64_t trace_hash() const { return trace_hash_; }
   void AddToTrace(uint64_t value) { trace_hash_ = Random(trace_hash_ ^ value).DrawBits(); }
@@ -42,6 +47,7 @@ class Scheduler {
   int64_t now_us_ = 0;
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;
+  std::string current_host_;
   std::vector<Event> events_;  // A heap.
 };
 
