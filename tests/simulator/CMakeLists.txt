@@ -4,3 +4,12 @@ target_include_directories(kintsugi_simulated_io PUBLIC ${PROJECT_SOURCE_DIR}/te
 target_link_libraries(kintsugi_simulated_io PUBLIC kintsugi_io)
 target_link_libraries(storage_test PRIVATE kintsugi_simulated_io)
 target_link_libraries(coordinator_test PRIVATE kintsugi_simulated_io)
+
+add_executable(history_test history_test.cc history.cc)
+target_link_libraries(history_test PRIVATE kintsugi_simulated_io GTest::gmock GTest::gtest_main)
+add_test(NAME history_test COMMAND history_test)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+add_executable(simulator ${sources})
+target_link_libraries(simulator PRIVATE kintsugi_simulated_io kintsugi_coordinator kintsugi_worker)

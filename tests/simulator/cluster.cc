@@ -1,0 +1,185 @@
+#include "simulator/cluster.h"
+
+#include "common/log.h"
+#include "coordinator/coordinator.h"
+#include "simulator/sql_client.h"
+#include "worker/worker.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+constexpr int kCoordinatorCount = 3;
+constexpr int kFailingDiskErrorPercent = 10;
+constexpr int kSlowDiskFactor = 100;
+
+NodeConfig DrawCommonConfig(Random& random) {
+  NodeConfig config;
+  config.data_directory = "/data";
+  config.cluster_secret = "simulated-cluster-secret";
+  config.admin_password = kAdminPassword;
+  for (int number = 1; number <= kCoordinatorCount; ++number) {
+    const std::string name = fmt::format("coordinator-{}", number);
+    config.coordinators.push_back({name, name + ":7440"});
+  }
+  config.sql_thread_count = random.DrawBetween(1, 2);
+  config.read_proof = random.DrawPercent(25) ? ReadProof::kLease : ReadProof::kConfirmation;
+  config.repair_mode = random.DrawPercent(10) ? RepairMode::kBlockWrites : RepairMode::kOnline;
+  config.repair_grace_ms = random.DrawElement<int64_t>({100, 500, 2000});
+  config.repair_bytes_per_second = random.DrawElement<int64_t>({0, 0, 1 << 20, 256 << 10});
+  config.repair_concurrency = random.DrawElement<int64_t>({1, 4});
+  // Small limits make eviction, spilling and trimming happen in a short run.
+  if (random.DrawPercent(40)) config.cache_size_bytes = 256 << 10;
+  if (random.DrawPercent(30)) config.max_open_shard_count = 1;
+  if (random.DrawPercent(50)) config.log_retention_bytes = 64 << 10;
+  return config;
+}
+
+}  // namespace
+
+Machine::Machine(Scheduler* scheduler, Network* network, Verdict* verdict, NodeConfig config)
+    : scheduler_(scheduler), network_(network), verdict_(verdict), config_(std::move(config)) {
+  ScheduleStart(scheduler_->random().DrawLogarithmic(1, 50'000));
+}
+
+Machine::~Machine() {
+  Crash(/*is_power_loss=*/false);
+  DestroyProcess();
+}
+
+void Machine::Crash(bool is_power_loss) {
+  has_lost_power_ |= is_power_loss;
+  if (!is_running()) return;
+  file_system_->Disconnect();
+  process_->Kill(is_power_loss);
+  ScheduleStart(scheduler_->random().DrawLogarithmic(5'000, 500'000));
+}
+
+void Machine::Shutdown() {
+  if (!is_running() || std::exchange(is_shutting_down_, true)) return;
+  process_->loop().Post([this] {
+    Callback exit = [this] { Crash(/*is_power_loss=*/false); };
+    if (is_coordinator()) {
+      coordinator_->Shutdown(std::move(exit));
+    } else {
+      worker_->Shutdown(std::move(exit));
+    }
+  });
+  process_->loop().AddTimer(config_.shutdown_timeout_ms * kMicrosecondsPerMillisecond,
+                            [this] { Crash(/*is_power_loss=*/false); });
+}
+
+void Machine::ReleaseHold() {
+  --hold_count_;
+  ScheduleStart(0);
+}
+
+void Machine::AdjustCondition(int Conditions::*count, int delta) {
+  conditions_.*count += delta;
+  has_had_disk_fault_ |= conditions_.full_disk_count + conditions_.failing_disk_count > 0;
+  if (is_running()) ApplyConditions();
+}
+
+void Machine::ApplyConditions() {
+  process_->SetPaused(conditions_.pause_count > 0);
+  process_->set_disk_slowdown(conditions_.slow_disk_count > 0 ? kSlowDiskFactor : 1);
+  file_system_->set_is_full(conditions_.full_disk_count > 0);
+  file_system_->set_error_percent(conditions_.failing_disk_count > 0 ? kFailingDiskErrorPercent : 0);
+}
+
+void Machine::ScheduleStart(int64_t delay_us) {
+  scheduler_->Schedule(delay_us, [this] {
+    if (!is_running() && hold_count_ == 0) Start();
+  });
+}
+
+void Machine::DestroyProcess() {
+  coordinator_.reset();
+  worker_.reset();
+  process_.reset();
+  file_system_.reset();
+}
+
+void Machine::Start() {
+  scheduler_->SetCurrentHost(name());
+  DestroyProcess();
+  if (std::exchange(has_lost_power_, false)) disk_.LosePower(scheduler_->random());
+  if (replacement_disk_) disk_ = *std::exchange(replacement_disk_, std::nullopt);
+  disk_.CreateDirectories(config_.data_directory);
+  is_shutting_down_ = false;
+  file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
+  const int loop_count = is_coordinator() ? 1 + config_.sql_thread_count : 1;
+  process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
+  ApplyConditions();
+  LOG_INFO("process starts");
+  if (const Status status = StartNode(); !status.ok()) HandleFatalError(status);
+}
+
+Status Machine::StartNode() {
+  const auto on_fatal_error = [this](const Status& error) { HandleFatalError(error); };
+  if (!is_coordinator()) {
+    worker_ = std::make_unique<worker::Worker>(config_, process_->loop(), *file_system_);
+    worker_->set_fatal_handler(on_fatal_error);
+    return worker_->Start();
+  }
+  std::vector<EventLoop*> sql_loops;
+  for (int i = 1; i <= config_.sql_thread_count; ++i) sql_loops.push_back(&process_->loop(i));
+  coordinator_ = std::make_unique<coordinator::Coordinator>(config_, process_->loop(), sql_loops,
+                                                            *file_system_);
+  coordinator_->set_fatal_handler(on_fatal_error);
+  return coordinator_->Start();
+}
+
+void Machine::HandleFatalError(const Status& error) {
+  if (!is_running()) return;
+  LOG_INFO("process exits", "error", error.ToString());
+  const bool is_damage = error.HasCode(sqlstate::kDataCorrupted) && has_flipped_bits;
+  const bool is_disk_fault = error.HasCode(sqlstate::kIoError) || error.HasCode(sqlstate::kDiskFull);
+  if (is_damage && is_coordinator()) {
+    // The runbook's step for a coordinator that reports a damaged data directory.
+    ReplaceDisk(Disk());
+  } else if (!is_damage && !(is_disk_fault && has_had_disk_fault_)) {
+    verdict_->ReportViolation(fmt::format("node exited: {}: {}", name(), error.ToString()));
+  }
+  Crash(/*is_power_loss=*/false);
+}
+
+Cluster::Cluster(Scheduler* scheduler, Verdict* verdict)
+    : scheduler_(scheduler),
+      verdict_(verdict),
+      network_(scheduler),
+      client_process_(scheduler, &network_, "client", 1) {
+  Random& random = scheduler->random();
+  const NodeConfig config = DrawCommonConfig(random);
+  for (const CoordinatorAddress& coordinator : config.coordinators) {
+    AddMachine(config, NodeRole::kCoordinator, coordinator.name, 1 + coordinators_.size());
+  }
+  const int worker_count = random.DrawBetween(2, 5);
+  const int rack_count = random.DrawBetween(2, 3);
+  for (int i = 0; i < worker_count; ++i) {
+    AddMachine(config, NodeRole::kWorker, fmt::format("worker-{}", i + 1), 1 + i % rack_count);
+  }
+}
+
+void Cluster::AddMachine(NodeConfig config, NodeRole role, std::string name, int rack_number) {
+  config.role = role;
+  config.rack = fmt::format("rack-{}", rack_number);
+  config.listen_address = name + ":7440";
+  config.sql_listen_address = name + ":5440";
+  config.name = std::move(name);
+  if (const Status status = ValidateConfig(config); !status.ok()) {
+    FailCheck(status.ToString(), __FILE__, __LINE__);
+  }
+  owned_machines_.push_back(
+      std::make_unique<Machine>(scheduler_, &network_, verdict_, std::move(config)));
+  machines_.push_back(owned_machines_.back().get());
+  (role == NodeRole::kCoordinator ? coordinators_ : workers_).push_back(machines_.back());
+}
+
+Machine* Cluster::FindMachine(const std::string& name) const {
+  for (Machine* machine : machines_) {
+    if (machine->name() == name) return machine;
+  }
+  return nullptr;
+}
+
+}  // namespace kintsugi::simulator

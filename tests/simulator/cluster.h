@@ -1,0 +1,118 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+#include "simulator/history.h"
+#include "simulator/io/file_system.h"
+#include "simulator/io/network.h"
+#include "simulator/io/process.h"
+
+namespace kintsugi::coordinator {
+class Coordinator;
+}
+namespace kintsugi::worker {
+class Worker;
+}
+
+namespace kintsugi::simulator {
+
+// One node's machine, with a supervisor that restarts the node whenever it is not held down.
+class Machine {
+ public:
+  Machine(Scheduler* scheduler, Network* network, Verdict* verdict, NodeConfig config);
+  ~Machine();
+
+  const std::string& name() const { return config_.name; }
+  const NodeConfig& config() const { return config_; }
+  bool is_coordinator() const { return config_.role == NodeRole::kCoordinator; }
+  bool is_running() const { return process_ != nullptr && process_->is_alive(); }
+  // These require is_running().
+  Process& process() { return *process_; }
+  SimulatedFileSystem& file_system() { return *file_system_; }
+  Disk& disk() { return disk_; }
+
+  // Kills the node, if it runs. May be called from the node's own code.
+  void Crash(bool is_power_loss);
+  // Asks the node to hand over its roles and exit, if it runs.
+  void Shutdown();
+  // Holds are counted. The node is not restarted while there is one.
+  void HoldDown() { ++hold_count_; }
+  void ReleaseHold();
+  // Takes effect when the node next starts.
+  void ReplaceDisk(Disk disk) { replacement_disk_ = std::move(disk); }
+
+  // Conditions that outlast restarts. Each count is of the faults that impose it.
+  struct Conditions {
+    int pause_count = 0;
+    int full_disk_count = 0;
+    int failing_disk_count = 0;
+    int slow_disk_count = 0;
+  };
+  void AdjustCondition(int Conditions::*count, int delta);
+
+  // Whether a fault has destroyed data on this machine that nothing has made up for yet.
+  bool may_have_lost_data = false;
+  // Damage at rest may stay unnoticed for any time.
+  bool has_flipped_bits = false;
+  // A backup from some earlier time of the run.
+  std::optional<Disk> backup;
+
+ private:
+  void ScheduleStart(int64_t delay_us);
+  void Start();
+  Status StartNode();
+  void HandleFatalError(const Status& error);
+  void DestroyProcess();
+  void ApplyConditions();
+
+  Scheduler* scheduler_;
+  Network* network_;
+  Verdict* verdict_;
+  const NodeConfig config_;
+  Disk disk_;
+  std::optional<Disk> replacement_disk_;
+  Conditions conditions_;
+  int hold_count_ = 0;
+  bool has_lost_power_ = false;
+  bool has_had_disk_fault_ = false;
+
+  std::unique_ptr<SimulatedFileSystem> file_system_;
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<coordinator::Coordinator> coordinator_;
+  std::unique_ptr<worker::Worker> worker_;
+  bool is_shutting_down_ = false;
+};
+
+// Three coordinators, a few workers and a client host, with settings drawn from the seed.
+class Cluster {
+ public:
+  Cluster(Scheduler* scheduler, Verdict* verdict);
+
+  Scheduler& scheduler() { return *scheduler_; }
+  Network& network() { return network_; }
+  EventLoop& client_loop() { return client_process_.loop(); }
+
+  const std::vector<Machine*>& machines() const { return machines_; }
+  const std::vector<Machine*>& coordinators() const { return coordinators_; }
+  const std::vector<Machine*>& workers() const { return workers_; }
+  // Returns null if there is none.
+  Machine* FindMachine(const std::string& name) const;
+
+ private:
+  void AddMachine(NodeConfig config, NodeRole role, std::string name, int rack_number);
+
+  Scheduler* scheduler_;
+  Verdict* verdict_;
+  Network network_;
+  Process client_process_;
+  std::vector<std::unique_ptr<Machine>> owned_machines_;
+  std::vector<Machine*> machines_;
+  std::vector<Machine*> coordinators_;
+  std::vector<Machine*> workers_;
+};
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,158 @@
+// The command line of the simulator. See docs/simulator.md.
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "simulator/faults.h"
+#include "simulator/seed_runner.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+struct Arguments {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 100;
+  int job_count = static_cast<int>(std::thread::hardware_concurrency());
+  std::string log_level = "info";
+  std::vector<std::string> rule_names;
+  bool checks_determinism = false;
+  bool prints_counters = false;
+  bool requires_coverage = false;
+};
+
+void SetRulesEnabled(const std::vector<std::string>& rule_names, bool is_enabled) {
+  for (const std::string& name : rule_names) GetSafetyRules().at(name)->set_enabled(is_enabled);
+}
+
+SimulationReport RunSimulationTwice(uint64_t seed) {
+  SimulationReport report = RunSimulation(seed);
+  if (report.violation.empty() && RunSimulation(seed).trace_hash != report.trace_hash) {
+    report.violation = "nondeterminism: two runs of the seed differ";
+  }
+  return report;
+}
+
+// Prints the faults by repair phase, and returns the number of pairs that never met.
+int PrintRepairCoverage(Counters& counters) {
+  constexpr std::string_view kPhases[] = {"queued", "copy", "catch_up", "cutover"};
+  int missing_count = 0;
+  fmt::print("{:20}{:>10}", "fault", "total");
+  for (const std::string_view phase : kPhases) fmt::print("{:>10}", phase);
+  for (const Fault& fault : GetFaults()) {
+    fmt::print("\n{:20}{:10}", fault.name, counters[fmt::format("fault/{}", fault.name)]);
+    for (const std::string_view phase : kPhases) {
+      const int64_t count = counters[fmt::format("trigger/repair.phase.{}/{}", phase, fault.name)];
+      fmt::print("{:10}", count);
+      if (count == 0) ++missing_count;
+    }
+  }
+  fmt::print("\n{} pairs of a repair phase and a fault never met\n", missing_count);
+  return missing_count;
+}
+
+bool RunSeedRange(const Arguments& arguments) {
+  SetRulesEnabled(arguments.rule_names, false);
+  Counters counters;
+  int64_t violation_count = 0;
+  RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count,
+           arguments.checks_determinism ? RunSimulationTwice : RunSimulation,
+           [&](uint64_t seed, const SimulationReport& report) {
+             for (const auto& [name, count] : report.counters) counters[name] += count;
+             if (report.violation.empty()) return true;
+             ++violation_count;
+             fmt::print("seed {}: {}\n", seed, report.violation);
+             return true;
+           });
+  for (const auto& [name, count] : counters) {
+    if (name.starts_with("run/") || (arguments.prints_counters && name.starts_with("probe/"))) {
+      fmt::print("{:50}{:12}\n", name, count);
+    }
+  }
+  const bool has_coverage = !(arguments.prints_counters || arguments.requires_coverage) ||
+                            PrintRepairCoverage(counters) == 0;
+  fmt::print("{} of {} seeds had a violation\n", violation_count, arguments.seed_count);
+  return violation_count == 0 && (has_coverage || !arguments.requires_coverage);
+}
+
+bool ReplaySeed(const Arguments& arguments) {
+  SetRulesEnabled(arguments.rule_names, false);
+  LogLevel level{};
+  ParseLogLevel(arguments.log_level, level);
+  SetLogLevel(level);
+  const SimulationReport report = RunSimulation(arguments.first_seed);
+  fmt::print("seed {}: trace {:016x}: {}\n", arguments.first_seed, report.trace_hash,
+             report.violation.empty() ? "no violation" : report.violation);
+  return report.violation.empty();
+}
+
+// A rule is caught by a seed that has a violation without the rule, and none with it.
+bool CatchMissingRule(const Arguments& arguments, const std::string& rule_name) {
+  bool is_caught = false;
+  const auto handle_report = [&](uint64_t seed, const SimulationReport& report) {
+    if (report.violation.empty() || report.violation.starts_with("process died")) return true;
+    fmt::print("{}: caught by seed {}: {}\n", rule_name, seed, report.violation);
+    is_caught = true;
+    return false;
+  };
+  const auto run_seed = [&](uint64_t seed) {
+    SetRulesEnabled({rule_name}, false);
+    const SimulationReport report = RunSimulation(seed);
+    SetRulesEnabled({rule_name}, true);
+    const bool is_caused = !report.violation.empty() && RunSimulation(seed).violation.empty();
+    return is_caused ? report : SimulationReport();
+  };
+  RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count, run_seed, handle_report);
+  if (!is_caught) fmt::print("{}: NOT caught by {} seeds\n", rule_name, arguments.seed_count);
+  return is_caught;
+}
+
+bool RunMutations(const Arguments& arguments, const std::vector<std::string>& all_rule_names) {
+  bool are_all_caught = true;
+  for (const std::string& name :
+       arguments.rule_names.empty() ? all_rule_names : arguments.rule_names) {
+    are_all_caught &= CatchMissingRule(arguments, name);
+  }
+  return are_all_caught;
+}
+
+int RunCommand(int argument_count, char** argument_values) {
+  std::vector<std::string> all_rule_names;
+  for (const auto& [name, rule] : GetSafetyRules()) all_rule_names.emplace_back(name);
+  Arguments arguments;
+  CLI::App app("Runs Kintsugi clusters under simulated faults, and checks their promises.");
+  app.require_subcommand(1);
+  CLI::App* run = app.add_subcommand("run", "Run a range of seeds in parallel");
+  CLI::App* replay = app.add_subcommand("replay", "Run one seed, and log what happens");
+  CLI::App* mutate = app.add_subcommand("mutate", "Require that removing a safety rule is caught");
+  for (CLI::App* command : {run, mutate}) {
+    command->add_option("--first-seed", arguments.first_seed)->capture_default_str();
+    command->add_option("--seeds", arguments.seed_count)->capture_default_str();
+    command->add_option("--jobs", arguments.job_count)->check(CLI::PositiveNumber);
+  }
+  for (CLI::App* command : {run, replay, mutate}) {
+    command->add_option("--without", arguments.rule_names, "Safety rules to remove")
+        ->check(CLI::IsMember(all_rule_names));
+  }
+  run->add_flag("--check-determinism", arguments.checks_determinism, "Run each seed twice");
+  run->add_flag("--counters", arguments.prints_counters, "Print the probe and fault counters");
+  run->add_flag("--require-coverage", arguments.requires_coverage,
+                "Fail unless every repair phase met every fault");
+  replay->add_option("seed", arguments.first_seed)->required();
+  replay->add_option("--log-level", arguments.log_level, "debug adds every query")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}));
+  CLI11_PARSE(app, argument_count, argument_values);
+
+  SetLogLevel(LogLevel::kOff);
+  if (*run) return RunSeedRange(arguments) ? 0 : 1;
+  if (*replay) return ReplaySeed(arguments) ? 0 : 1;
+  return RunMutations(arguments, all_rule_names) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace kintsugi::simulator
+
+int main(int argument_count, char** arguments) {
+  return kintsugi::simulator::RunCommand(argument_count, arguments);
+}

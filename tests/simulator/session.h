@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulator/cluster.h"
+#include "simulator/sql_client.h"
+
+namespace kintsugi::simulator {
+
+// A client that connects to any coordinator, and reports errors that no fault can explain.
+class Session {
+ public:
+  Session(Cluster* cluster, Verdict* verdict, std::string name);
+
+  // Connects, unless it is connected. It may fail, and the next query then does.
+  Task<> EnsureConnected();
+  void Disconnect() { client_.Disconnect(); }
+  void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
+
+  // The task runs `sql` with $1... bound to `parameters`.
+  template <typename... Parameters>
+  Task<QueryResult> Query(std::string sql, const Parameters&... parameters) {
+    return RunQuery(std::move(sql), {fmt::format("{}", parameters)...});
+  }
+
+  // For the driver, which runs outside the event loops. Runs the simulation until the query ends.
+  QueryResult QueryBlocking(const std::string& sql);
+
+ private:
+  Task<QueryResult> RunQuery(std::string sql, std::vector<std::string> parameters);
+  Task<> ConnectAndQuery(std::string sql, std::optional<QueryResult>* result);
+
+  Cluster* cluster_;
+  Verdict* verdict_;
+  std::string name_;
+  std::string coordinator_name_;
+  SqlClient client_;
+  int64_t timeout_us_ = 5 * kMicrosecondsPerSecond;
+};
+
+}  // namespace kintsugi::simulator

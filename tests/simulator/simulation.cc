@@ -1,0 +1,372 @@
+#include "simulator/simulation.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "simulator/faults.h"
+#include "simulator/workload.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
+constexpr int64_t kRecoveryTimeoutUs = 90 * kSecondUs;
+constexpr int64_t kTriggerTimeoutUs = 4 * kSecondUs;
+constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
+// Longer than any message of an ended fault stays in the network.
+constexpr int64_t kQuietPeriodUs = 2 * kSecondUs;
+constexpr std::string_view kRepairPhasePrefix = "repair.phase.";
+
+// A run is a few episodes under load, and then an audit of all data. An episode starts from a healthy
+// cluster, injects faults that overlap, heals them, and requires the cluster to be healthy again.
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed);
+
+  SimulationReport Run();
+
+ private:
+  bool SetUp();
+  void RunEpisode();
+  void InjectOverlappingFaults();
+  void InjectSingleDiskLoss();
+  void InjectCoordinatorDeath();
+  void RequestRepair();
+  // Runs until one of a few probes is hit, and returns its name, or "" after a timeout.
+  std::string WaitForTrigger(bool is_repair_phase);
+  const Fault& DrawFault(const Machine& victim);
+  void InjectFault(const Fault& fault, Machine& victim, int64_t duration_us);
+  void TakeBackups();
+
+  void RequireHealth();
+  // Returns what is wrong with the cluster, or "".
+  std::string DiagnoseCluster();
+  bool AcceptExplainedLosses();
+  void RequireAudit();
+
+  bool RunUntil(Function<bool()> condition, int64_t timeout_us);
+  void RunFor(int64_t duration_us);
+  bool is_ended() const { return verdict_.has_violation() || has_lost_data_; }
+
+  Scheduler scheduler_;
+  Random& random_ = scheduler_.random();
+  Verdict verdict_;
+  Cluster cluster_{&scheduler_, &verdict_};
+  Workload workload_{&cluster_, &verdict_};
+  Session operator_session_{&cluster_, &verdict_, "operator"};
+  Session repair_session_{&cluster_, &verdict_, "repair"};
+  Counters counters_;
+  int active_fault_count_ = 0;
+  // Whether the episode may have destroyed a shard's only active placement.
+  bool may_lose_data_ = false;
+  bool has_lost_data_ = false;
+  TaskScope repair_requests_;
+};
+
+Simulation::Simulation(uint64_t seed) : scheduler_(Random(seed).DrawBits()) {
+  for (const auto& [name, probe] : GetProbes()) {
+    counters_[fmt::format("probe/{}", name)] -= probe->hit_count();
+  }
+}
+
+SimulationReport Simulation::Run() {
+  if (SetUp()) {
+    TakeBackups();
+    workload_.Start();
+    for (int64_t count = random_.DrawBetween(1, 3); count > 0 && !is_ended(); --count) RunEpisode();
+    if (!is_ended()) RequireAudit();
+  }
+  for (const auto& [name, probe] : GetProbes()) {
+    counters_[fmt::format("probe/{}", name)] += probe->hit_count();
+  }
+  counters_["run/seeds"] = 1;
+  counters_["run/simulated_seconds"] = scheduler_.now_us() / kSecondUs;
+  counters_["run/events"] = scheduler_.event_count();
+  counters_["run/ended_by_accepted_loss"] = has_lost_data_ ? 1 : 0;
+  const History& history = workload_.history();
+  counters_["run/acknowledged_writes"] = history.CountWrites(WriteState::kAcknowledged);
+  counters_["run/refused_writes"] = history.CountWrites(WriteState::kRefused);
+  counters_["run/undecided_writes"] = history.CountWrites(WriteState::kUndecided);
+  return {verdict_.violation(), scheduler_.trace_hash(), counters_};
+}
+
+bool Simulation::RunUntil(Function<bool()> condition, int64_t timeout_us) {
+  return scheduler_.RunUntil([&] { return verdict_.has_violation() || condition(); }, timeout_us);
+}
+
+void Simulation::RunFor(int64_t duration_us) {
+  RunUntil([] { return false; }, duration_us);
+}
+
+bool Simulation::SetUp() {
+  const auto count_live_nodes = [this] {
+    return operator_session_.QueryBlocking("SELECT node_name FROM kintsugi.nodes WHERE is_up")
+        .rows.size();
+  };
+  while (!is_ended() && count_live_nodes() < cluster_.machines().size()) {
+    if (scheduler_.now_us() > kRecoveryTimeoutUs) verdict_.ReportViolation("no progress: no start");
+    RunFor(kSecondUs / 10);
+  }
+  for (const std::string& sql : workload_.ListSetupStatements()) {
+    if (is_ended()) break;
+    if (const QueryResult result = operator_session_.QueryBlocking(sql); !result.ok()) {
+      verdict_.ReportViolation(
+          fmt::format("setup failed: {} {}: {}", result.sqlstate, result.message, sql));
+    }
+  }
+  return !is_ended();
+}
+
+void Simulation::TakeBackups() {
+  for (Machine* machine : cluster_.machines()) {
+    if (machine->backup && random_.DrawPercent(40)) continue;
+    machine->backup = machine->disk().CreateBackup(random_);
+  }
+}
+
+void Simulation::RunEpisode() {
+  RunFor(random_.DrawLogarithmic(kSecondUs / 10, 2 * kSecondUs));
+  TakeBackups();
+  RunFor(random_.DrawLogarithmic(1000, kSecondUs));
+  const int64_t percentile = random_.DrawBetween(1, 100);
+  if (percentile <= 8) {
+    InjectSingleDiskLoss();
+  } else if (percentile <= 12) {
+    InjectCoordinatorDeath();
+  } else {
+    InjectOverlappingFaults();
+  }
+  RunUntil([this] { return active_fault_count_ == 0; }, kRecoveryTimeoutUs);
+  RequireHealth();
+}
+
+void Simulation::InjectOverlappingFaults() {
+  may_lose_data_ = true;
+  const bool targets_repair = random_.DrawPercent(50);
+  if (targets_repair && random_.DrawPercent(50)) {
+    RequestRepair();
+  } else if (targets_repair) {
+    InjectFault(FindFault("crash"), *random_.DrawElement(cluster_.workers()),
+                random_.DrawBetween(kSecondUs, 6 * kSecondUs));
+  }
+  for (int64_t count = random_.DrawBetween(1, 5); count > 0 && !is_ended(); --count) {
+    std::string trigger;
+    if (targets_repair || random_.DrawPercent(50)) {
+      trigger = WaitForTrigger(targets_repair && random_.DrawPercent(70));
+    } else {
+      RunFor(random_.DrawLogarithmic(1000, 2 * kSecondUs));
+    }
+    // The node that hit the probe is the most interesting victim.
+    Machine* victim = cluster_.FindMachine(scheduler_.current_host());
+    if (trigger.empty() || victim == nullptr || random_.DrawPercent(50)) {
+      victim =
+          random_.DrawElement(random_.DrawPercent(70) ? cluster_.workers() : cluster_.coordinators());
+    }
+    const Fault& fault = DrawFault(*victim);
+    if (!trigger.empty()) ++counters_[fmt::format("trigger/{}/{}", trigger, fault.name)];
+    InjectFault(fault, *victim, random_.DrawLogarithmic(kSecondUs / 20, 8 * kSecondUs));
+  }
+}
+
+// With two active placements, the loss of one machine's data loses nothing.
+void Simulation::InjectSingleDiskLoss() {
+  RunFor(kQuietPeriodUs);
+  RequireHealth();
+  Machine& victim = *random_.DrawElement(cluster_.workers());
+  const auto& workers = cluster_.workers();
+  if (is_ended() || std::any_of(workers.begin(), workers.end(),
+                                [](const Machine* worker) { return worker->has_flipped_bits; })) {
+    return;
+  }
+  may_lose_data_ = false;
+  InjectFault(FindFault(random_.DrawElement<std::string_view>({"empty_disk", "old_disk", "bit_flip"})),
+              victim, random_.DrawLogarithmic(kSecondUs / 100, 4 * kSecondUs));
+}
+
+// A dead coordinator's locks, in the lock table and on shards, are gone after 10 seconds.
+void Simulation::InjectCoordinatorDeath() {
+  RunFor(kQuietPeriodUs);
+  RequestRepair();
+  WaitForTrigger(/*is_repair_phase=*/random_.DrawPercent(50));
+  Machine* victim = cluster_.FindMachine(scheduler_.current_host());
+  if (victim == nullptr || !victim->is_coordinator()) {
+    victim = random_.DrawElement(cluster_.coordinators());
+  }
+  const Fault& fault =
+      FindFault(random_.DrawElement<std::string_view>({"crash", "power_loss", "pause"}));
+  ++counters_[fmt::format("fault/{}", fault.name)];
+  LOG_INFO("fault begins", "fault", fault.name, "victim", victim->name());
+  Callback heal = fault.inject(cluster_, *victim);
+  RunFor(kLockReleaseTimeoutUs);
+  operator_session_.Disconnect();
+  const std::string list_locks = fmt::format(
+      "SELECT resource FROM kintsugi.locks WHERE owner_node_name = '{}'", victim->name());
+  // The attempts cover connecting to the victim, and deadlocks with the clients.
+  for (const std::string& sql : {list_locks, workload_.GetProbeStatement()}) {
+    QueryResult result = operator_session_.QueryBlocking(sql);
+    for (int attempt = 0; attempt < 30 && !result.ok() && result.message != "client timeout";
+         ++attempt) {
+      result = operator_session_.QueryBlocking(sql);
+    }
+    if (!result.ok() || !result.rows.empty()) {
+      verdict_.ReportViolation(fmt::format("lock outlives its coordinator: {}: {}: {}", victim->name(),
+                                           sql, result.rows.empty() ? result.message : result.rows[0][0]));
+    }
+  }
+  heal();
+}
+
+Task<> SendRepairRequest(Session* session, std::string shard_id, std::string node_name,
+                         bool waits_for_repair) {
+  co_await session->EnsureConnected();
+  auto deactivate = session->Query(
+      fmt::format("SELECT kintsugi.deactivate_placement({}, '{}')", shard_id, node_name));
+  co_await deactivate;
+  if (!waits_for_repair) co_return;
+  auto repair = session->Query(fmt::format("SELECT kintsugi.repair_placement({})", shard_id));
+  co_await repair;
+}
+
+void Simulation::RequestRepair() {
+  const QueryResult placements = operator_session_.QueryBlocking(
+      "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1, 2");
+  if (placements.rows.empty() || !repair_requests_.empty()) return;
+  const std::vector<std::string>& row = random_.DrawElement(placements.rows);
+  repair_requests_.Spawn(SendRepairRequest(&repair_session_, row[0], row[1], random_.DrawPercent(50)));
+}
+
+std::string Simulation::WaitForTrigger(bool is_repair_phase) {
+  struct Trigger {
+    std::string_view name;
+    const Probe* probe;
+    uint64_t old_hit_count;
+  };
+  std::vector<Trigger> triggers;
+  // Hashing each name keeps a seed's choices when probes are added.
+  const uint64_t salt = random_.DrawBits();
+  for (const auto& [name, probe] : GetProbes()) {
+    Random choice(salt);
+    for (const char character : name) choice = Random(choice.DrawBits() + character);
+    if (is_repair_phase ? name.starts_with(kRepairPhasePrefix) && choice.DrawPercent(40)
+                        : choice.DrawPercent(15)) {
+      triggers.push_back({name, probe, probe->hit_count()});
+    }
+  }
+  std::string hit_name;
+  RunUntil(
+      [&] {
+        for (const Trigger& trigger : triggers) {
+          if (trigger.probe->hit_count() != trigger.old_hit_count) hit_name = trigger.name;
+        }
+        return !hit_name.empty() || triggers.empty();
+      },
+      kTriggerTimeoutUs);
+  if (!hit_name.empty()) LOG_INFO("trigger", "probe", hit_name);
+  return hit_name;
+}
+
+// The promises cover the loss of one worker's data and one coordinator's data at a time.
+const Fault& Simulation::DrawFault(const Machine& victim) {
+  const auto& peers = victim.is_coordinator() ? cluster_.coordinators() : cluster_.workers();
+  const bool may_destroy = std::none_of(peers.begin(), peers.end(), [&](const Machine* peer) {
+    return peer != &victim && peer->may_have_lost_data;
+  });
+  std::vector<const Fault*> choices;
+  for (const Fault& fault : GetFaults()) {
+    if (may_destroy || !fault.is_destructive) choices.insert(choices.end(), fault.weight, &fault);
+  }
+  return *random_.DrawElement(choices);
+}
+
+void Simulation::InjectFault(const Fault& fault, Machine& victim, int64_t duration_us) {
+  scheduler_.SetCurrentHost("simulator");
+  LOG_INFO("fault begins", "fault", fault.name, "victim", victim.name());
+  ++counters_[fmt::format("fault/{}", fault.name)];
+  ++active_fault_count_;
+  victim.may_have_lost_data |= fault.is_destructive;
+  scheduler_.Schedule(duration_us,
+                      [this, &fault, &victim, heal = fault.inject(cluster_, victim)]() mutable {
+                        scheduler_.SetCurrentHost("simulator");
+                        LOG_INFO("fault ends", "fault", fault.name, "victim", victim.name());
+                        --active_fault_count_;
+                        heal();
+                      });
+}
+
+void Simulation::RequireHealth() {
+  const int64_t deadline_us = scheduler_.now_us() + kRecoveryTimeoutUs;
+  while (!verdict_.has_violation()) {
+    const std::string problem = DiagnoseCluster();
+    if (problem.empty()) break;
+    if (scheduler_.now_us() > deadline_us) verdict_.ReportViolation("no progress: " + problem);
+    if (AcceptExplainedLosses()) continue;
+    RunFor(kSecondUs / 2);
+  }
+  for (Machine* machine : cluster_.machines()) {
+    machine->may_have_lost_data = machine->has_flipped_bits;
+  }
+}
+
+std::string Simulation::DiagnoseCluster() {
+  for (const Machine* machine : cluster_.machines()) {
+    if (!machine->is_running()) return machine->name() + " is not running";
+  }
+  if (!repair_requests_.empty()) return "a repair request has not returned";
+  // Each statement must succeed, and only verify_placements may return rows.
+  const std::string statements[] = {
+      "SELECT node_name FROM kintsugi.nodes WHERE NOT is_up",
+      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2",
+      workload_.GetProbeStatement(),
+      kVerifyStatement,
+      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2",
+      "SELECT shard_id FROM kintsugi.repairs WHERE phase NOT IN ('done', 'abandoned')"};
+  for (const std::string& sql : statements) {
+    const QueryResult result = operator_session_.QueryBlocking(sql);
+    if (!result.ok()) return fmt::format("{}: {} {}", sql, result.sqlstate, result.message);
+    if (sql == kVerifyStatement) {
+      CheckPlacementsMatch(result, &verdict_);
+    } else if (!result.rows.empty()) {
+      return fmt::format("{}: {}", sql, result.rows[0][0]);
+    }
+  }
+  return "";
+}
+
+// A shard must wait for an operator if a fault destroyed its only active placement. The history
+// cannot be checked after that, so the clients stop, and the run ends once the cluster is healthy.
+bool Simulation::AcceptExplainedLosses() {
+  const QueryResult distrusted = operator_session_.QueryBlocking(
+      "SELECT shard_id, node_name FROM kintsugi.placements WHERE is_distrusted ORDER BY 1");
+  if (distrusted.rows.empty()) return false;
+  workload_.Stop();
+  RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
+  for (const std::vector<std::string>& row : distrusted.rows) {
+    if (!may_lose_data_ || !cluster_.FindMachine(row[1])->may_have_lost_data) {
+      verdict_.ReportViolation(fmt::format("needless data loss: shard {} on {}", row[0], row[1]));
+    }
+    has_lost_data_ = true;
+    operator_session_.QueryBlocking(
+        fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", row[0], row[1]));
+  }
+  return true;
+}
+
+void Simulation::RequireAudit() {
+  workload_.Stop();
+  RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
+  RunFor(kQuietPeriodUs);
+  const int64_t deadline_us = scheduler_.now_us() + kRecoveryTimeoutUs;
+  while (!is_ended() && !workload_.AuditData(operator_session_)) {
+    if (scheduler_.now_us() > deadline_us) verdict_.ReportViolation("no progress: the audit fails");
+    RequireHealth();
+    RunFor(kSecondUs / 2);
+  }
+  RequireHealth();
+}
+
+}  // namespace
+
+SimulationReport RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+
+}  // namespace kintsugi::simulator

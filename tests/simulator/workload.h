@@ -1,0 +1,112 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulator/history.h"
+#include "simulator/session.h"
+
+namespace kintsugi::simulator {
+
+// The clients of a run, and the checks of their answers.
+class Workload {
+ public:
+  Workload(Cluster* cluster, Verdict* verdict);
+
+  std::vector<std::string> ListSetupStatements() const;
+  // A statement that succeeds only if every shard takes writes.
+  std::string GetProbeStatement() const;
+
+  void Start();
+  // Lets the running operations end.
+  void Stop() { is_stopping_ = true; }
+  bool is_stopped() const { return clients_.empty(); }
+
+  // Reads everything, and checks it against the history. Returns false if a query failed.
+  bool AuditData(Session& session);
+  const History& history() const { return history_; }
+
+ private:
+  // A row whose `items` column is a list of History.
+  struct List {
+    std::string GetName() const { return fmt::format("{}/{}", table, key); }
+
+    std::string table;
+    int64_t key;
+  };
+  struct Operation {
+    Task<> (Workload::*run)(Session&);
+    int weight;
+  };
+  // When a write that TRUNCATE may remove, or a TRUNCATE, may have taken effect.
+  struct Interval {
+    int64_t start_time_us;
+    int64_t end_time_us;
+    bool is_acknowledged;
+  };
+
+  Task<> RunClient(Session* session);
+
+  Task<> ReadList(Session& session);
+  Task<> ReadAllLists(Session& session);
+  Task<> ReadReferenceListOnWorker(Session& session);
+  Task<> AppendToList(Session& session);
+  Task<> AppendToTwoLists(Session& session);
+  Task<> RunTransaction(Session& session);
+  Task<> InsertEvent(Session& session);
+  Task<> ChangeDepot(Session& session);
+  Task<> InsertScratchRow(Session& session);
+  Task<> TruncateScratch(Session& session);
+  Task<> AddColumn(Session& session);
+  Task<> ChangeIndex(Session& session);
+  Task<> VerifyPlacements(Session& session);
+
+  Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id) const;
+  List DrawList();
+  int64_t DrawKey();
+  int64_t DrawDepot();
+  WriteId BeginAutocommitWrite(std::vector<std::string> object_names);
+  void EndWrite(WriteId write_id, const QueryResult& result);
+  // Checks the row count of a successful query, and returns true if there was such a query.
+  bool CheckRowCount(const QueryResult& result, size_t expected_row_count);
+  // Returns the list in `text`, which must end with `write_id`, without that last item.
+  std::vector<WriteId> ParsePrecedingItems(const std::string& text, WriteId write_id);
+  void ObserveAppend(const List& list, const std::string& text, WriteId write_id,
+                     size_t known_length);
+  Interval EndInterval(int64_t start_time_us, const QueryResult& result) const;
+
+  bool AuditLists(Session& session);
+  bool AuditEvents(Session& session);
+  bool AuditColumns(Session& session);
+  bool AuditScratch(Session& session);
+
+  Cluster* cluster_;
+  Verdict* verdict_;
+  Random& random_;
+  History history_;
+  const int64_t key_count_;
+  const int64_t shard_count_;
+  const int64_t max_think_time_us_;
+  // Each operation appears as often as its weight in this run.
+  std::vector<Operation> operations_;
+  std::vector<WriteId> column_write_ids_;
+  std::vector<Interval> scratch_inserts_;  // By the row's key.
+  std::vector<Interval> truncations_;
+  bool is_stopping_ = false;
+  std::vector<std::unique_ptr<Session>> sessions_;
+  TaskScope clients_;
+};
+
+// Parses the text of a list, in which each write id is followed by a comma.
+std::vector<WriteId> ParseItems(const std::string& text);
+
+// Reports a violation if the result of kintsugi.verify_placements() shows a difference.
+void CheckPlacementsMatch(const QueryResult& result, Verdict* verdict);
+
+inline constexpr const char* kVerifyStatement =
+    "SELECT shard_id, is_consistent FROM kintsugi.verify_placements()";
+
+}  // namespace kintsugi::simulator
