@@ -11,6 +11,7 @@
 namespace kintsugi::storage {
 namespace {
 
+constexpr uint64_t kMinSegmentBytes = 4 << 10;
 constexpr uint64_t kFirstSegmentBytes = 256 << 10;
 constexpr uint64_t kMaxPayloadBytes = 1 << 30;
 // Each segment holds a descriptor.
@@ -389,6 +390,8 @@ void SegmentedLog::DeleteSegments(std::vector<LogSegment> segments) {
 
 Result<std::unique_ptr<StatementLog>> StatementLog::Open(EventLoop* loop, FileSystem* file_system,
                                                          Options options) {
+  options.segment_bytes =
+      std::min(options.segment_bytes, std::max(kMinSegmentBytes, options.retention_bytes / 4));
   auto log = std::make_unique<SegmentedLog>(loop, file_system, std::move(options));
   RETURN_IF_ERROR(log->Recover());
   return std::unique_ptr<StatementLog>(std::move(log));

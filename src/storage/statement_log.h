@@ -42,7 +42,7 @@ class StatementLog {
  public:
   struct Options {
     std::string directory;
-    // Segments start at 256 KiB or this size, whichever is less, and double up to this size.
+    // Segments double from 256 KiB, but never exceed this size or a quarter of retention_bytes.
     uint64_t segment_bytes = 16 << 20;
     // Trim keeps this much of the segments that no shard needs, for the catch-up of peers.
     uint64_t retention_bytes = 128 << 20;

@@ -30,7 +30,8 @@ NodeConfig DrawCommonConfig(Random& random) {
   // Small limits make eviction, spilling and trimming happen in a short run.
   if (random.DrawPercent(40)) config.cache_size_bytes = 256 << 10;
   if (random.DrawPercent(30)) config.max_open_shard_count = 1;
-  if (random.DrawPercent(50)) config.log_retention_bytes = 64 << 10;
+  if (random.DrawPercent(50)) config.scrub_interval_ms = 1000;
+  config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
   return config;
 }
 
