@@ -5,11 +5,15 @@ target_link_libraries(kintsugi_simulated_io PUBLIC kintsugi_io)
 target_link_libraries(storage_test PRIVATE kintsugi_simulated_io)
 target_link_libraries(coordinator_test PRIVATE kintsugi_simulated_io)
 
-add_executable(history_test history_test.cc history.cc)
-target_link_libraries(history_test PRIVATE kintsugi_simulated_io GTest::gmock GTest::gtest_main)
+file(GLOB cluster_sources CONFIGURE_DEPENDS *.cc)
+list(FILTER cluster_sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+add_library(kintsugi_simulated_cluster STATIC ${cluster_sources})
+target_link_libraries(kintsugi_simulated_cluster PUBLIC kintsugi_simulated_io kintsugi_coordinator
+                                                        kintsugi_worker)
+
+add_executable(history_test history_test.cc)
+target_link_libraries(history_test PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
 add_test(NAME history_test COMMAND history_test)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-add_executable(simulator ${sources})
-target_link_libraries(simulator PRIVATE kintsugi_simulated_io kintsugi_coordinator kintsugi_worker)
+add_executable(simulator main.cc)
+target_link_libraries(simulator PRIVATE kintsugi_simulated_cluster)

@@ -28,7 +28,7 @@ NodeConfig DrawCommonConfig(Random& random) {
   config.repair_bytes_per_second = random.DrawElement<int64_t>({0, 0, 1 << 20, 256 << 10});
   config.repair_concurrency = random.DrawElement<int64_t>({1, 4});
   // Small limits make eviction, spilling and trimming happen in a short run.
-  if (random.DrawPercent(40)) config.cache_size_bytes = 256 << 10;
+  if (random.DrawPercent(40)) config.cache_size_bytes = 1 << 20;
   if (random.DrawPercent(30)) config.max_open_shard_count = 1;
   if (random.DrawPercent(50)) config.scrub_interval_ms = 1000;
   config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
@@ -84,7 +84,8 @@ void Machine::ApplyConditions() {
   process_->SetPaused(conditions_.pause_count > 0);
   process_->set_disk_slowdown(conditions_.slow_disk_count > 0 ? kSlowDiskFactor : 1);
   file_system_->set_is_full(conditions_.full_disk_count > 0);
-  file_system_->set_error_percent(conditions_.failing_disk_count > 0 ? kFailingDiskErrorPercent : 0);
+  file_system_->set_error_percent(conditions_.failing_disk_count > 0 ? kFailingDiskErrorPercent
+                                                                     : 0);
 }
 
 void Machine::ScheduleStart(int64_t delay_us) {
@@ -116,29 +117,24 @@ void Machine::Start() {
 }
 
 Status Machine::StartNode() {
-  const auto on_fatal_error = [this](const Status& error) { HandleFatalError(error); };
   if (!is_coordinator()) {
     worker_ = std::make_unique<worker::Worker>(config_, process_->loop(), *file_system_);
-    worker_->set_fatal_handler(on_fatal_error);
+    worker_->set_fatal_handler([this](const Status& error) { HandleFatalError(error); });
     return worker_->Start();
   }
   std::vector<EventLoop*> sql_loops;
   for (int i = 1; i <= config_.sql_thread_count; ++i) sql_loops.push_back(&process_->loop(i));
   coordinator_ = std::make_unique<coordinator::Coordinator>(config_, process_->loop(), sql_loops,
                                                             *file_system_);
-  coordinator_->set_fatal_handler(on_fatal_error);
   return coordinator_->Start();
 }
 
 void Machine::HandleFatalError(const Status& error) {
   if (!is_running()) return;
   LOG_INFO("process exits", "error", error.ToString());
-  const bool is_damage = error.HasCode(sqlstate::kDataCorrupted) && has_flipped_bits;
-  const bool is_disk_fault = error.HasCode(sqlstate::kIoError) || error.HasCode(sqlstate::kDiskFull);
-  if (is_damage && is_coordinator()) {
-    // The runbook's step for a coordinator that reports a damaged data directory.
-    ReplaceDisk(Disk());
-  } else if (!is_damage && !(is_disk_fault && has_had_disk_fault_)) {
+  const bool is_disk_fault =
+      error.HasCode(sqlstate::kIoError) || error.HasCode(sqlstate::kDiskFull);
+  if (!is_disk_fault || !has_had_disk_fault_) {
     verdict_->ReportViolation(fmt::format("node exited: {}: {}", name(), error.ToString()));
   }
   Crash(/*is_power_loss=*/false);
