@@ -187,8 +187,9 @@ const std::vector<Setting>& GetSettings() {
                     "Disk space that a worker keeps free."),
       DefineInteger("failure_timeout_ms", &C::failure_timeout_ms, 10, kDayMs,
                     "How long a worker may be silent before failover starts."),
-      DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease"},
-                   "How a leader proves that it may answer reads: confirmation or lease."),
+      DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease", "parallel_confirmation"},
+                   "What proves that a leader may answer reads: confirmation, lease or "
+                   "parallel_confirmation."),
       DefineInteger("session_lease_ms", &C::session_lease_ms, 100, kDayMs,
                     "How long a silent coordinator keeps its locks."),
       DefineInteger("request_timeout_ms", &C::request_timeout_ms, 1, kDayMs,

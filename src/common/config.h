@@ -11,7 +11,7 @@ namespace kintsugi {
 
 enum class NodeRole { kCoordinator, kWorker };
 enum class RepairMode { kOnline, kBlockWrites };
-enum class ReadProof { kConfirmation, kLease };
+enum class ReadProof { kConfirmation, kLease, kParallelConfirmation };
 enum class IoBackend { kEpoll, kIoUring };
 
 // Written as "name=host:port".

@@ -145,6 +145,7 @@ class Executor::Implementation {
         if (rows) {
           // An error now would say that the committed statement was not applied.
           timeout_timer_.Cancel();
+          EndTransaction();
           CO_RETURN_IF_ERROR(co_await rows->SendTo(sink, nullptr));
         }
         co_return plan.counted_step || !rows ? run.changed_row_count() : rows->row_count();

@@ -67,6 +67,8 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
       local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
       shard_runner_(MakeShardRunner(*this)) {
+  shard_client_->set_requests_confirmations(config().read_proof ==
+                                            ReadProof::kParallelConfirmation);
   // This listener comes first, so that the others can send requests under the new session.
   metadata.AddListener(lifetime_.Guard([this] { OnMetadataChanged(); }));
   schema_service_ = std::make_unique<SchemaService>(loop(), metadata, *shard_runner_, config());

@@ -12,9 +12,10 @@ void ShardCall::Start(const CallOptions& options) {
   options_ = options;
   status_ = Status();
   cancellation_reason_ = Status();
+  proof_ = Proof::kByLeader;
   may_be_applied_ = false;
   min_schema_version_ = 0;
-  unavailable_since_us_ = 0;
+  last_unavailable_time_us_ = 0;
   is_paused_ = false;
   delivered_rows_.reset();
   request_.set_is_cancelled(false);

@@ -102,6 +102,15 @@ class ShardCall final : private Cancellation::Observer {
     kInFlight,  // On `connection_`.
   };
 
+  // Who proves that the leader of a READ is current.
+  enum class Proof {
+    kByLeader,
+    kRequested,  // From the follower.
+    kAwaited,    // Likewise, and `response_` holds the leader's rows.
+    kConfirmed,
+    kFailed,  // Later attempts leave the proof to the leader.
+  };
+
   void OnCancelled(const Status& reason) override;
 
   bool IsExactlyOnce() const {
@@ -134,10 +143,13 @@ class ShardCall final : private Cancellation::Observer {
   State state_ = State::kIdle;
   WorkerConnection* connection_ = nullptr;
   Epoch leader_epoch_ = 0;  // Under which the attempt in flight was sent.
+  Proof proof_ = Proof::kByLeader;
   // An earlier attempt may have been applied. Its sequence and schema version must then be kept.
   bool may_be_applied_ = false;
   uint64_t min_schema_version_ = 0;
-  int64_t unavailable_since_us_ = 0;  // Zero while the shard's leader responds.
+  // The start and the latest observation of the shard's current unavailability, or zeros.
+  int64_t unavailable_since_us_ = 0;
+  int64_t last_unavailable_time_us_ = 0;
 
   // The 1-based index in the client's ready queue, or zero.
   size_t ready_position_ = 0;

@@ -11,6 +11,8 @@ namespace {
 constexpr int kSessionIdShift = 40;
 // A batch of this size is sent without waiting for the end of the loop iteration.
 constexpr size_t kMaxBatchSizeBytes = 256 << 10;
+// An outage is observed at least every 100 ms, so after a longer gap the shard was available.
+constexpr int64_t kMaxOutageGapUs = 500 * kMicrosecondsPerMillisecond;
 
 Status ConvertError(const rpc::ErrorDetails& details) {
   return Error{.sqlstate = details.sqlstate(),
@@ -164,6 +166,7 @@ void ShardClient::DispatchCall(ShardCall& call) {
   if (call.IsTransactionalWrite()) {
     transactional_writes_.emplace(request.transaction().sequence(), request.sequence());
   }
+  if (requests_confirmations_) RequestConfirmation(call, *location);
   connection->AppendRequest(request);
   if (connection->batch_size_bytes() >= kMaxBatchSizeBytes) {
     SendBatch(*connection);
@@ -193,7 +196,10 @@ void ShardClient::ParkCall(ShardCall& call) {
 
 bool ShardClient::ExpireCall(ShardCall& call) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
-  if (call.unavailable_since_us_ == 0) call.unavailable_since_us_ = now_us;
+  const int64_t last_time_us = std::exchange(call.last_unavailable_time_us_, now_us);
+  if (last_time_us == 0 || now_us - last_time_us > kMaxOutageGapUs) {
+    call.unavailable_since_us_ = now_us;
+  }
   const int64_t elapsed_us = now_us - call.unavailable_since_us_;
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
   if (elapsed_us >= unavailable_timeout_us_) {
@@ -236,7 +242,8 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
 void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
   switch (response.outcome()) {
     case rpc::OK:
-      return HandleRows(call, response);
+      return response.needs_confirmation() ? HandleUnprovenRows(call, response)
+                                           : HandleRows(call, response);
     case rpc::FAILED: {
       call.may_be_applied_ = false;
       const bool is_cancelled = !call.cancellation_reason_.ok() &&
@@ -276,7 +283,6 @@ void ShardClient::HandleRows(ShardCall& call, rpc::Response& response) {
   }
   call.response_.Swap(&response);
   if (!call.response_.is_partial()) return FinishCall(call, Status());
-  call.unavailable_since_us_ = 0;
   EnqueueReadyCall(call);
   call.is_paused_ = true;
 }

@@ -34,6 +34,10 @@ class ShardClient {
 
   EventLoop& loop() const { return loop_; }
 
+  // Makes reads ask the follower for their proof while the leader executes them, which saves the
+  // round trip between the two workers.
+  void set_requests_confirmations(bool is_enabled) { requests_confirmations_ = is_enabled; }
+
   // Must precede the first call, and follow every change of the coordinator's session.
   void SetSession(uint32_t origin, uint64_t session_id);
   // Must follow every change of the ClusterView.
@@ -89,6 +93,12 @@ class ShardClient {
   void StartTicking();
   void Tick();
 
+  // Read proofs: shard_client_confirmations.cc.
+  void RequestConfirmation(ShardCall& call, const ShardLocation& location);
+  void HandleUnprovenRows(ShardCall& call, rpc::Response& response);
+  void HandleConfirmation(uint64_t sequence, bool is_granted);
+  void ExpireConfirmations();
+
   EventLoop& loop_;
   ClusterView& cluster_;
   const rpc::Credentials credentials_;
@@ -109,6 +119,11 @@ class ShardClient {
   absl::btree_set<uint64_t> exactly_once_sequences_;
   std::vector<ShardCall*> ready_calls_;  // Null for a call that was abandoned.
 
+  // The sequences of reads that began to await a confirmation in this tick and in the previous one.
+  std::vector<uint64_t> unconfirmed_sequences_;
+  std::vector<uint64_t> overdue_sequences_;
+
+  bool requests_confirmations_ = false;
   bool is_deferred_work_scheduled_ = false;
   bool is_notifying_ = false;
   bool is_ticking_ = false;

@@ -119,6 +119,12 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
       HandleResponse(*entry->second, response);
     }
   }
+  for (const uint64_t sequence : response_batch_.confirmed_sequences()) {
+    HandleConfirmation(sequence, /*is_granted=*/true);
+  }
+  for (const uint64_t sequence : response_batch_.refused_sequences()) {
+    HandleConfirmation(sequence, /*is_granted=*/false);
+  }
   HandleDeadlockMessages(response_batch_);
   if (message.size() > kMaxRetainedBatchBytes) rpc::ResponseBatch().Swap(&response_batch_);
 }
@@ -175,14 +181,7 @@ void ShardClient::CheckSilence(WorkerConnection& connection) {
   const std::vector<ShardCall*> calls = ListCallsInFlight(
       [&connection](const ShardCall& call) { return call.connection_ == &connection; });
   ReportSuspect(connection.node_id(), calls);
-  const bool has_completed_handshake = connection.has_completed_handshake();
-  for (ShardCall* call : calls) {
-    // An earlier silence of a live connection, such as one during a long lock wait, has ended.
-    if (tick_count == kSuspicionTickCount && has_completed_handshake && !call->may_be_applied_) {
-      call->unavailable_since_us_ = 0;
-    }
-    ExpireCall(*call);
-  }
+  for (ShardCall* call : calls) ExpireCall(*call);
 }
 
 void ShardClient::StartTicking() {
@@ -196,6 +195,7 @@ void ShardClient::Tick() {
     WorkerConnection* connection = connections_[node_id].get();
     if (connection != nullptr && connection->request_count > 0) CheckSilence(*connection);
   }
+  ExpireConfirmations();
   DispatchParkedCalls();
   is_ticking_ = false;
   if (!calls_in_flight_.empty() || !parked_calls_.empty()) StartTicking();

@@ -155,5 +155,48 @@ TEST_F(ShardClientTest, FailsAStreamedReadIfTheNewLeaderReturnsOtherRows) {
   EXPECT_EQ(rows_, "abc");
 }
 
+class ParallelConfirmationTest : public ShardClientTest {
+ protected:
+  // Returns the sequence of a read whose rows have arrived without a proof.
+  uint64_t StartUnprovenRead() {
+    client_.set_requests_confirmations(true);
+    StartTask(Call(rpc::READ, 1));
+    rpc::Response response = MakeRows("old", false);
+    response.set_needs_confirmation(true);
+    const rpc::Request request = AnswerRequest(worker1_, rpc::READ, response);
+    EXPECT_TRUE(request.is_confirmed_by_sender());
+    EXPECT_EQ(WaitForResult(8), "pending");
+    EXPECT_EQ(worker2_.control_fields.confirmations_size(), 1);
+    return request.sequence();
+  }
+
+  void ExpectReadWithTheLeadersProof() {
+    EXPECT_FALSE(
+        AnswerRequest(worker1_, rpc::READ, MakeRows("new", false)).is_confirmed_by_sender());
+    EXPECT_EQ(WaitForResult(), "OK");
+    EXPECT_EQ(rows_, "new");
+  }
+};
+
+TEST_F(ParallelConfirmationTest, ReturnsTheRowsOnceTheFollowerConfirms) {
+  rpc::ResponseBatch batch;
+  batch.add_confirmed_sequences(StartUnprovenRead());
+  worker2_.Send(batch);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(rows_, "old");
+}
+
+TEST_F(ParallelConfirmationTest, DiscardsTheRowsIfTheFollowerRefuses) {
+  rpc::ResponseBatch batch;
+  batch.add_refused_sequences(StartUnprovenRead());
+  worker2_.Send(batch);
+  ExpectReadWithTheLeadersProof();
+}
+
+TEST_F(ParallelConfirmationTest, DiscardsTheRowsIfTheFollowerIsSilent) {
+  StartUnprovenRead();
+  ExpectReadWithTheLeadersProof();
+}
+
 }  // namespace
 }  // namespace kintsugi::coordinator

@@ -1,0 +1,62 @@
+// ReadProof::kParallelConfirmation. A read is valid if its leader executed it in some epoch, and
+// the follower still followed in that epoch at any time after the read began. The two facts need no
+// order between them, so the coordinator asks both workers at once.
+
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/execution/shard_client.h"
+
+namespace kintsugi::coordinator {
+
+void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& location) {
+  rpc::Request& request = call.request_;
+  request.set_is_confirmed_by_sender(false);
+  if (call.proof_ == ShardCall::Proof::kFailed) return;
+  call.proof_ = ShardCall::Proof::kByLeader;
+  if (request.operation() != rpc::READ || request.has_transaction() ||
+      location.follower_node_id == 0) {
+    return;
+  }
+  WorkerConnection* follower = OpenConnection(location.follower_node_id);
+  if (follower == nullptr) return;
+  rpc::Confirmation& confirmation = *GetControlFields(*follower).add_confirmations();
+  confirmation.set_sequence(request.sequence());
+  confirmation.set_shard_id(request.shard_id());
+  confirmation.set_epoch(request.epoch());
+  request.set_is_confirmed_by_sender(true);
+  call.proof_ = ShardCall::Proof::kRequested;
+}
+
+void ShardClient::HandleUnprovenRows(ShardCall& call, rpc::Response& response) {
+  if (call.proof_ == ShardCall::Proof::kConfirmed) return HandleRows(call, response);
+  if (call.proof_ != ShardCall::Proof::kRequested) return ResendCall(call, /*is_delayed=*/false);
+  call.proof_ = ShardCall::Proof::kAwaited;
+  call.response_.Swap(&response);
+  unconfirmed_sequences_.push_back(call.request_.sequence());
+}
+
+void ShardClient::HandleConfirmation(uint64_t sequence, bool is_granted) {
+  const auto entry = calls_in_flight_.find(sequence);
+  if (entry == calls_in_flight_.end()) return;
+  ShardCall& call = *entry->second;
+  if (call.proof_ != ShardCall::Proof::kRequested && call.proof_ != ShardCall::Proof::kAwaited) {
+    return;
+  }
+  const bool has_rows = call.proof_ == ShardCall::Proof::kAwaited;
+  call.proof_ = is_granted ? ShardCall::Proof::kConfirmed : ShardCall::Proof::kFailed;
+  if (!has_rows) return;
+  if (is_granted) return HandleRows(call, call.response_);
+  KINTSUGI_PROBE("coordinator.confirmation_failed");
+  ResendCall(call, /*is_delayed=*/false);
+}
+
+void ShardClient::ExpireConfirmations() {
+  for (const uint64_t sequence : overdue_sequences_) {
+    HandleConfirmation(sequence, /*is_granted=*/false);
+  }
+  overdue_sequences_.clear();
+  overdue_sequences_.swap(unconfirmed_sequences_);
+}
+
+}  // namespace kintsugi::coordinator
