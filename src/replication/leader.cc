@@ -12,7 +12,9 @@ constexpr size_t kMaxRequestCount = 32768;
 // Bounds the time for which one shard holds the event loop.
 constexpr int kRequestsPerPoll = 64;
 constexpr uint64_t kMaxUnsyncedLogBytes = 32 << 20;
-constexpr int64_t kDrainTimeoutUs = 500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kDrainTimeoutUs = 40 * kMicrosecondsPerMillisecond;
+constexpr int64_t kUrgentDrainTimeoutUs = kMicrosecondsPerSecond;
+constexpr int64_t kDrainRetryIntervalUs = kMicrosecondsPerSecond;
 constexpr int64_t kIdleTransactionTimeoutUs = 600 * kMicrosecondsPerSecond;
 
 bool IsPlainRead(const PendingRequest& request) {
@@ -64,7 +66,6 @@ Leader::~Leader() {
 
 void Leader::Configure(const rpc::ShardConfig& config) {
   if (std::exchange(epoch_, config.epoch()) != config.epoch()) {
-    drain_deadline_us_ = 0;
     is_log_final_ = false;
     verifier_ = nullptr;
   }
@@ -72,11 +73,27 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   replicator_.Configure(config);
   is_blocked_by_repair_ = config.repair().blocks_writes();
   if (!config.has_repair()) is_throttled_ = false;
+  // A request to drain may have been withdrawn.
+  if (!is_log_final_) drain_deadline_us_ = 0;
   needs_wake_ = true;
 }
 
-void Leader::StartDraining() {
-  if (drain_deadline_us_ == 0) drain_deadline_us_ = host_.GetRunningTimeUs() + kDrainTimeoutUs;
+void Leader::Drain(bool is_urgent) {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (is_log_final_ || (now_us < next_drain_time_us_ && !is_urgent)) return;
+  if (drain_deadline_us_ == 0) {
+    drain_deadline_us_ = now_us + (is_urgent ? kUrgentDrainTimeoutUs : kDrainTimeoutUs);
+  }
+  const bool is_overdue = now_us >= drain_deadline_us_;
+  // The follower must replay its backlog before it can serve.
+  const bool is_quiet = !HasOpenTransactions() && snapshot_reads_.size() == 0 && !verifier_ &&
+                        !replicator_.IsBacklogged();
+  if (MayLog() && !store_.is_busy() && (is_quiet || (is_overdue && is_urgent))) {
+    is_log_final_ = true;
+  } else if (is_overdue && !is_urgent) {
+    drain_deadline_us_ = 0;
+    next_drain_time_us_ = now_us + kDrainRetryIntervalUs;
+  }
 }
 
 bool Leader::IsDrained() const {
@@ -165,10 +182,6 @@ bool Leader::Poll() {
     RunQueue(writes_, &Leader::MayRunWrites);
     if (needs_wake_ && !blocked_.empty()) host_.SchedulePoll(store_.shard_id());
     if (store_.is_state_current()) has_work = resolver_.Poll();
-    if (drain_deadline_us_ != 0 && MayLog() && !store_.is_busy() &&
-        (!HasOpenTransactions() || now_us >= drain_deadline_us_)) {
-      is_log_final_ = true;
-    }
   }
   if (verifier_ && verifier_->Poll()) {
     verifier_ = nullptr;

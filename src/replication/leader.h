@@ -37,8 +37,11 @@ class Leader {
   void MarkEpoch() { needs_epoch_mark_ = true; }
   // Lets a repair target gain on the writers.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
-  // Lets open transactions finish, and then logs nothing more in this epoch.
-  void StartDraining();
+  // Holds new transactions until the open ones have finished, and then logs nothing more in this
+  // epoch. If that takes too long, it aborts them if `is_urgent`, and else tries again later.
+  // Call it on every tick until IsDrained().
+  void Drain(bool is_urgent);
+  bool is_log_final() const { return is_log_final_; }
   // Whether both logs are equal and final, so that the follower can take over as they are.
   bool IsDrained() const;
 
@@ -144,6 +147,7 @@ class Leader {
   bool is_throttled_ = false;
   bool is_log_final_ = false;
   int64_t drain_deadline_us_ = 0;
+  int64_t next_drain_time_us_ = 0;
   int64_t lease_expiry_us_ = 0;  // Of the previous leader.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_reference_version_ = 0;

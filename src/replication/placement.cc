@@ -224,12 +224,11 @@ bool Placement::SuperviseReplicas() {
       return false;
     }
   }
-  if (config_.follower_node_id() == 0 || (!config_.is_swap_requested() && !is_stopping_)) {
-    return false;
-  }
+  const bool should_swap = config_.is_swap_requested() || is_stopping_ || leader_->is_log_final();
+  if (config_.follower_node_id() == 0 || !should_swap) return false;
   // Both sides of a swap stay active, so it must not race with an activation.
   if (has_proposed_) return false;
-  leader_->StartDraining();
+  leader_->Drain(/*is_urgent=*/is_stopping_);
   if (leader_->IsDrained()) ProposeSwap();
   return true;
 }
