@@ -1,0 +1,239 @@
+#include "coordinator/execution/transaction_control.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/execution/plan_run.h"
+#include "io/future.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// How often a statement outside a transaction block runs again after losing a leader or a deadlock.
+constexpr int kMaxRetryCount = 10;
+constexpr int64_t kRetryDelayUs = 2 * kMicrosecondsPerMillisecond;
+
+Status MakeCatalogChangedError() { return MakeError(kCatalogChanged, "the catalog has changed"); }
+
+}  // namespace
+
+Status ConvertCatalogChange(Status status) {
+  if (!status.HasCode(kCatalogChanged)) return status;
+  return MakeError(sqlstate::kSerializationFailure,
+                   "could not complete the statement because of a concurrent schema change");
+}
+
+uint64_t TransactionControl::GetCatalogVersion() const {
+  if (session_.schema_transaction.is_active()) {
+    const catalog::CatalogPtr catalog = session_.schema_transaction.GetPrivateCatalog();
+    if (catalog != nullptr) return catalog->version();
+  }
+  return session_.context.snapshot()->catalog->version();
+}
+
+bool TransactionControl::TryAdmit(const sql::Plan& plan, uint64_t catalog_version) {
+  const catalog::Catalog& catalog = *session_.context.snapshot()->catalog;
+  return catalog.version() == catalog_version && session_.context.is_serving() &&
+         !session_.schema_transaction.is_active() &&
+         !session_.schema_transaction.NeedsAdmission(plan, catalog) && TryLockTables(plan);
+}
+
+Task<Status> TransactionControl::Admit(const sql::Plan& plan, uint64_t catalog_version) {
+  if (!session_.context.is_serving() && RunsWithoutLease(plan)) co_return Status();
+  CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
+  catalog::CatalogPtr catalog = session_.schema_transaction.GetPrivateCatalog();
+  if (catalog == nullptr) catalog = session_.context.snapshot()->catalog;
+  if (session_.schema_transaction.NeedsAdmission(plan, *catalog)) {
+    CO_ASSIGN_OR_RETURN(const SchemaTransaction::Admission admission,
+                        co_await session_.schema_transaction.AdmitPlan(&plan, catalog_version));
+    for (const sql::Plan& preceding_plan : admission.preceding_plans) {
+      const Status status = co_await RunPrecedingPlan(preceding_plan);
+      if (!status.ok()) co_return ConvertCatalogChange(status);
+    }
+    if (admission.needs_recompilation) co_return MakeCatalogChangedError();
+  }
+  co_return co_await LockTables(plan, catalog_version);
+}
+
+bool TransactionControl::NeedsCommit() const {
+  return session_.shard_transaction != nullptr || session_.schema_transaction.is_active();
+}
+
+Task<Status> TransactionControl::CommitTransaction() {
+  if (session_.shard_transaction != nullptr) {
+    CO_RETURN_IF_ERROR(CheckTableLocks());
+    Task<Status> commit =
+        ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);
+    CO_RETURN_IF_ERROR(co_await commit);
+  }
+  if (!session_.schema_transaction.is_active()) co_return Status();
+  CO_RETURN_IF_ERROR(session_.cancellation.reason());
+  ReleaseTables(0);
+  co_return co_await session_.schema_transaction.Commit();
+}
+
+void TransactionControl::EndTransaction() {
+  session_.is_in_transaction = false;
+  session_.shard_transaction.reset();
+  session_.schema_transaction.Reset();
+  savepoints_.clear();
+  ReleaseTables(0);
+}
+
+Status TransactionControl::FailStatement(Status status) {
+  if (savepoints_.empty() && !status.HasCode(kCatalogChanged)) {
+    session_.shard_transaction.reset();
+    ReleaseTables(0);
+  }
+  return status;
+}
+
+void TransactionControl::Cancel(Status reason) {
+  if (!is_running_ || session_.cancellation.is_cancelled()) return;
+  session_.cancellation.Cancel(reason);
+  session_.schema_transaction.Interrupt(std::move(reason));
+}
+
+bool TransactionControl::ShouldRetry(const Status& status, int retry_count) const {
+  const int64_t elapsed_us =
+      session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  return (status.HasCode(sqlstate::kSerializationFailure) ||
+          status.HasCode(sqlstate::kDeadlockDetected)) &&
+         retry_count < kMaxRetryCount && !session_.cancellation.is_cancelled() &&
+         !session_.schema_transaction.is_active() && CheckTableLocks().ok() &&
+         elapsed_us < session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond;
+}
+
+Task<> TransactionControl::PrepareRetry(int retry_count) {
+  KINTSUGI_PROBE("coordinator.statement_retried");
+  session_.shard_transaction.reset();
+  co_await Sleep(session_.context.loop(), kRetryDelayUs * (retry_count + 1));
+}
+
+size_t TransactionControl::CreateSavepoint() {
+  Savepoint& savepoint = savepoints_.emplace_back();
+  if (session_.shard_transaction != nullptr) {
+    savepoint.shards = session_.shard_transaction->CreateSavepoint();
+  }
+  savepoint.schema = session_.schema_transaction.CreateSavepoint();
+  savepoint.table_count = retained_table_count_;
+  return savepoints_.size() - 1;
+}
+
+void TransactionControl::ReleaseSavepoint(size_t index) {
+  KINTSUGI_CHECK(index < savepoints_.size());
+  savepoints_.resize(index);
+}
+
+Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
+  KINTSUGI_CHECK(index < savepoints_.size());
+  const StatementScope scope(*this);
+  savepoints_.resize(index + 1);
+  const Savepoint& savepoint = savepoints_.back();
+  if (savepoint.shards.empty()) {
+    session_.shard_transaction.reset();
+  } else {
+    CO_RETURN_IF_ERROR(
+        co_await session_.shard_transaction->RollBackTo(savepoint.shards, &session_.cancellation));
+  }
+  session_.schema_transaction.RollBackTo(savepoint.schema);
+  ReleaseTables(savepoint.table_count);
+  co_return Status();
+}
+
+void TransactionControl::BeginStatement() {
+  KINTSUGI_CHECK(!is_running_);
+  is_running_ = true;
+  session_.cancellation.Reset();
+  session_.statement_start_time_us = session_.context.loop().GetWallTimeUs();
+  if (!session_.is_in_transaction) {
+    session_.transaction_start_time_us = session_.statement_start_time_us;
+  }
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(true);
+  if (session_.settings.statement_timeout_ms > 0) {
+    timeout_timer_.Start(
+        session_.settings.statement_timeout_ms * kMicrosecondsPerMillisecond, [this] {
+          Cancel(
+              MakeError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout"));
+        });
+  }
+}
+
+void TransactionControl::EndStatement() {
+  is_running_ = false;
+  timeout_timer_.Cancel();
+  session_.call.Abandon();
+  if (!session_.is_in_transaction) return EndTransaction();
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(false);
+  ReleaseTables(retained_table_count_);
+}
+
+bool TransactionControl::RunsWithoutLease(const sql::Plan& plan) const {
+  const auto is_exempt = [this](const sql::Step& step) {
+    return step.route == sql::Route::kRoutine && session_.host.RunsWithoutLease(step.routine_id);
+  };
+  return plan.tables.empty() && std::any_of(plan.steps.begin(), plan.steps.end(), is_exempt);
+}
+
+Task<Status> TransactionControl::CheckCatalog(std::optional<uint64_t> catalog_version) {
+  if (!session_.context.is_serving()) {
+    CO_RETURN_IF_ERROR(co_await session_.context.WaitUntilServing(&session_.cancellation));
+  }
+  if (catalog_version && *catalog_version != GetCatalogVersion()) {
+    co_return MakeCatalogChangedError();
+  }
+  co_return CheckTableLocks();
+}
+
+Status TransactionControl::CheckTableLocks() const {
+  if (tables_.empty() || session_.lock_session_id == session_.context.metadata().session_id()) {
+    return {};
+  }
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the transaction lost its locks when the coordinator's session expired");
+}
+
+bool TransactionControl::TryLockTables(const sql::Plan& plan) {
+  if (!CheckTableLocks().ok() || !session_.context.table_locks().TryAcquire(plan.tables, tables_)) {
+    return false;
+  }
+  session_.lock_session_id = session_.context.metadata().session_id();
+  const catalog::CatalogPtr& catalog = session_.context.snapshot()->catalog;
+  // The comparison avoids a reference count that all loops share.
+  if (session_.published_catalog != catalog) session_.published_catalog = catalog;
+  return true;
+}
+
+Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
+                                            std::optional<uint64_t> catalog_version) {
+  EventLoop& loop = session_.context.loop();
+  const int64_t start_us = loop.GetMonotonicTimeUs();
+  const int64_t timeout_us = session_.settings.lock_timeout_ms * kMicrosecondsPerMillisecond;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
+    if (TryLockTables(plan)) co_return Status();
+    KINTSUGI_PROBE("coordinator.table_lock_wait");
+    if (timeout_us > 0 && loop.GetMonotonicTimeUs() - start_us >= timeout_us) {
+      co_return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    CO_RETURN_IF_ERROR(co_await session_.context.WaitForMetadataChange(&session_.cancellation));
+  }
+}
+
+Task<Status> TransactionControl::RunPrecedingPlan(const sql::Plan& plan) {
+  const std::optional<uint64_t> any_catalog_version;
+  CO_RETURN_IF_ERROR(co_await LockTables(plan, any_catalog_version));
+  RetainTables();
+  session_.GetShardTransaction();
+  const std::span<const types::Value> no_parameters;
+  PlanRun run(session_, plan, no_parameters);
+  co_return co_await run.RunAllSteps(nullptr);
+}
+
+void TransactionControl::ReleaseTables(size_t retained_count) {
+  retained_table_count_ = std::min(retained_table_count_, retained_count);
+  session_.context.table_locks().Release(tables_, retained_count);
+}
+
+}  // namespace kintsugi::coordinator

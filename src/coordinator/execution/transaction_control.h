@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/status.h"
+#include "coordinator/execution/session_state.h"
+#include "coordinator/execution/table_locks.h"
+#include "io/event_loop.h"
+#include "io/task.h"
+#include "sql/plan.h"
+
+namespace kintsugi::coordinator {
+
+// Turns kCatalogChanged into 40001, for a statement that cannot be compiled and run again.
+Status ConvertCatalogChange(Status status);
+
+// The boundaries of one session's statements and transactions: admission, table locks, timeouts,
+// savepoints, and the commit of the shard and schema transactions.
+class TransactionControl {
+ public:
+  // A running statement or commit, which a cancel request or statement_timeout may end. Outside a
+  // transaction block, its end rolls back whatever has not been committed.
+  class StatementScope {
+   public:
+    explicit StatementScope(TransactionControl& control) : control_(control) {
+      control_.BeginStatement();
+    }
+    StatementScope(const StatementScope&) = delete;
+    ~StatementScope() { control_.EndStatement(); }
+
+   private:
+    TransactionControl& control_;
+  };
+
+  explicit TransactionControl(SessionState& session)
+      : session_(session), timeout_timer_(session.context.loop()) {}
+  ~TransactionControl() { EndTransaction(); }
+
+  uint64_t GetCatalogVersion() const;
+  // Takes the plan's table locks, unless that needs a wait or the schema transaction's admission.
+  bool TryAdmit(const sql::Plan& plan, uint64_t catalog_version);
+  // The general form of TryAdmit(). May fail with kCatalogChanged.
+  Task<Status> Admit(const sql::Plan& plan, uint64_t catalog_version);
+  // Keeps the running statement's table locks until the transaction ends.
+  void RetainTables() { retained_table_count_ = tables_.size(); }
+  // Without a savepoint, a failed transaction can only be rolled back, so its locks go at once.
+  Status FailStatement(Status status);
+  void Cancel(Status reason);
+
+  bool NeedsCommit() const;
+  Task<Status> CommitTransaction();
+  void EndTransaction();
+  // Whether a statement outside a transaction block that failed with `status` should run again.
+  bool ShouldRetry(const Status& status, int retry_count) const;
+  // The next transaction keeps the start time, and with it the priority in deadlocks.
+  Task<> PrepareRetry(int retry_count);
+
+  // See Executor.
+  size_t CreateSavepoint();
+  void ReleaseSavepoint(size_t index);
+  Task<Status> RollbackToSavepoint(size_t index);
+
+ private:
+  struct Savepoint {
+    ShardTransaction::Savepoint shards;
+    SchemaTransaction::Savepoint schema;
+    size_t table_count = 0;
+  };
+
+  void BeginStatement();
+  void EndStatement();
+  bool RunsWithoutLease(const sql::Plan& plan) const;
+  // Succeeds with a live lease, and with `catalog_version`, if given, current.
+  Task<Status> CheckCatalog(std::optional<uint64_t> catalog_version);
+  Status CheckTableLocks() const;
+  bool TryLockTables(const sql::Plan& plan);
+  Task<Status> LockTables(const sql::Plan& plan, std::optional<uint64_t> catalog_version);
+  Task<Status> RunPrecedingPlan(const sql::Plan& plan);
+  void ReleaseTables(size_t retained_count);
+
+  SessionState& session_;
+  std::vector<Savepoint> savepoints_;
+  bool is_running_ = false;
+  Timer timeout_timer_;
+  TableLocks::Holder tables_;
+  size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
+};
+
+}  // namespace kintsugi::coordinator
