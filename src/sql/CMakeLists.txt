@@ -13,5 +13,5 @@ target_compile_options(pg_query_tree PRIVATE -O1 -g0 -w)
 target_include_directories(pg_query_tree SYSTEM PUBLIC ${pg_query_output_directory})
 target_link_libraries(pg_query_tree PUBLIC protobuf::libprotobuf)
 
-kintsugi_library(sql $<TARGET_NAME_IF_EXISTS:kintsugi_catalog> kintsugi_types kintsugi_common pg_query_tree
+kintsugi_library(sql kintsugi_catalog kintsugi_types kintsugi_common pg_query_tree
                  third_party::pg_query)

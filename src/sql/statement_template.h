@@ -1,8 +1,9 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/status.h"
@@ -27,6 +28,9 @@ struct Literal {
   std::string_view text;  // As written, with its quotes and without a sign.
 };
 
+// The literal's value as text: a string without its quoting, or a number with its sign.
+std::string DecodeLiteral(const Literal& literal, bool is_negated);
+
 struct LiteralScan {
   std::string key;  // The query with each literal replaced by its lexical class.
   std::vector<Literal> literals;
@@ -36,11 +40,9 @@ struct LiteralScan {
 // parameters. Reuses the memory of `*scan`, which then points into `query`.
 bool ScanLiterals(std::string_view query, LiteralScan* scan);
 
+struct Expression;
+
 struct StatementTemplate {
-  struct Parameter {
-    size_t literal_index = 0;
-    bool is_negated = false;
-  };
   // A literal whose value shaped the plan, as in ORDER BY 1 or varchar(10).
   struct FixedLiteral {
     size_t literal_index = 0;
@@ -48,8 +50,10 @@ struct StatementTemplate {
   };
 
   Plan plan;
-  std::vector<Parameter> parameters;  // The source of each of the plan's parameters.
+  // Constants computed from the literals: the plan's parameters, then those that may only fail.
+  std::vector<std::shared_ptr<const Expression>> constants;
   std::vector<FixedLiteral> fixed_literals;
+  std::vector<std::pair<size_t, size_t>> equal_literals;  // As in GROUP BY a + 1.
 };
 
 // `statement` and `scan` come from the same query.

@@ -1,0 +1,411 @@
+#include <algorithm>
+#include <limits>
+
+#include "sql/binder/binder.h"
+#include "sql/table_expression.h"
+#include "sql/tree/constant.h"
+#include "types/array.h"
+#include "types/io.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Expression::Kind;
+using pg_query::Node;
+namespace oid = types::oid;
+
+constexpr int kMaxParameterCount = 65535;
+// BETWEEN and the like repeat an operand, so nesting them grows an expression exponentially.
+constexpr uint32_t kMaxExpressionWeight = 1'000'000;
+
+int GetLocation(const Node& node) {
+  const auto* field = Node::descriptor()->FindFieldByNumber(node.node_case());
+  if (field == nullptr) return -1;
+  const google::protobuf::Message& message = Node::GetReflection()->GetMessage(node, field);
+  const auto* location = message.GetDescriptor()->FindFieldByName("location");
+  return location == nullptr ? -1 : message.GetReflection()->GetInt32(message, location);
+}
+
+}  // namespace
+
+Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& clause) {
+  Result<ExpressionPtr> expression = BindNode(node, clause);
+  if (!expression.ok()) return AddLocation(expression.status(), GetLocation(node));
+  if ((*expression)->weight > kMaxExpressionWeight) {
+    return MakeError(sqlstate::kStatementTooComplex, "expression has more than {} nodes",
+                     kMaxExpressionWeight);
+  }
+  return expression;
+}
+
+Result<ExpressionPtr> Binder::BindCondition(const Node& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
+  Result<ExpressionPtr> condition = CoerceArgument(std::move(value), oid::kBool, clause.name);
+  return condition.ok() ? condition : AddLocation(condition, GetLocation(node));
+}
+
+Result<ExpressionList> Binder::BindList(const NodeList& nodes, const Clause& clause) {
+  ExpressionList expressions;
+  for (const Node& node : nodes) {
+    ASSIGN_OR_RETURN(expressions.emplace_back(), BindExpression(node, clause));
+  }
+  return expressions;
+}
+
+Result<ExpressionPtr> Binder::BindNode(const Node& node, const Clause& clause) {
+  switch (node.node_case()) {
+    case Node::kAConst:
+      return BindConstant(node.a_const());
+    case Node::kParamRef:
+      return BindParameter(node.param_ref(), clause);
+    case Node::kColumnRef:
+      return BindColumn(node.column_ref(), clause);
+    case Node::kTypeCast:
+      return BindCast(node.type_cast(), clause);
+    case Node::kCollateClause:
+      return BindCollation(node.collate_clause(), clause);
+    case Node::kAExpr:
+      return BindOperator(node.a_expr(), clause);
+    case Node::kBoolExpr:
+      return BindLogical(node.bool_expr(), clause);
+    case Node::kNullTest:
+      return BindNullTest(node.null_test(), clause);
+    case Node::kBooleanTest:
+      return BindBooleanTest(node.boolean_test(), clause);
+    case Node::kCaseExpr:
+      return BindCase(node.case_expr(), clause);
+    case Node::kCoalesceExpr:
+      return BindCoalesce(node.coalesce_expr(), clause);
+    case Node::kMinMaxExpr:
+      return BindMinMax(node.min_max_expr(), clause);
+    case Node::kAArrayExpr:
+      return BindArray(node.a_array_expr(), clause, std::nullopt);
+    case Node::kAIndirection:
+      return BindSubscript(node.a_indirection(), clause);
+    case Node::kSqlvalueFunction:
+      return BindValueFunction(node.sqlvalue_function(), clause);
+    case Node::kFuncCall:
+      return BindFunction(node.func_call(), clause);
+    case Node::kSubLink:
+      return BindSubquery(node.sub_link(), clause);
+    case Node::kSetToDefault:
+      return MakeError(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
+    default:
+      return MakeUnsupportedError(DescribeNode(node));
+  }
+}
+
+// Links `constant` to the template's literal at `location`, if that literal alone gives its value.
+void Binder::MatchLiteral(int location, std::string_view text, Expression* constant) {
+  if (options_.literals.empty() || system_text_depth_ > 0 || location < 0) return;
+  const bool is_negated = options_.query[location] == '-';
+  const size_t offset = location + (is_negated ? 1 : 0);
+  const auto literal =
+      std::partition_point(options_.literals.begin(), options_.literals.end(),
+                           [&](const Literal& item) { return item.offset < offset; });
+  if (literal == options_.literals.end() || literal->offset != offset) return;
+  if (DecodeLiteral(*literal, is_negated) != text) return;
+  constant->literal_index = static_cast<int>(literal - options_.literals.begin());
+  constant->is_negated_literal = is_negated;
+  bound_literals_.insert(constant->literal_index);
+}
+
+Result<ExpressionPtr> Binder::BindConstant(const pg_query::A_Const& node) {
+  if (node.isnull()) return MakeNull(oid::kUnknown);
+  if (node.has_boolval()) return MakeBoolean(node.boolval().boolval());
+  if (node.has_bsval()) return MakeUnsupportedError("a bit string");
+  Expression constant{.kind = Kind::kConstant};
+  std::string text;
+  if (node.has_sval()) {
+    text = node.sval().sval();
+    constant.value = types::Value::Text(text);
+  } else {
+    text = node.has_fval() ? node.fval().fval() : std::to_string(node.ival().ival());
+    constant.type = GetNumberType(text);
+    ASSIGN_OR_RETURN(constant.value, types::ParseText(constant.type, text, {}));
+  }
+  MatchLiteral(node.location(), text, &constant);
+  ExpressionPtr result = MakeExpression(std::move(constant));
+  if (result->literal_index >= 0 && result->type == oid::kNumeric)
+    context_->AddLiteralCheck(result);
+  return result;
+}
+
+Result<ExpressionPtr> Binder::BindParameter(const pg_query::ParamRef& node, const Clause& clause) {
+  const Scope* root = clause.scope;
+  while (root->parent != nullptr) root = root->parent;
+  const ExpressionList* macro_arguments = root->macro_arguments;
+  int limit = options_.catalog == nullptr ? 0 : kMaxParameterCount;
+  if (macro_arguments != nullptr) limit = static_cast<int>(macro_arguments->size());
+  if (node.number() < 1 || node.number() > limit) {
+    return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}", node.number());
+  }
+  const uint32_t index = node.number() - 1;
+  if (macro_arguments != nullptr) return (*macro_arguments)[index];
+  if (index >= parameter_types_.size()) parameter_types_.resize(index + 1, oid::kUnknown);
+  return MakeExpression({.kind = Kind::kParameter, .type = parameter_types_[index], .id = index});
+}
+
+Result<const ScopeItem*> Binder::FindQualifiedItem(const pg_query::ColumnRef& node,
+                                                   const Scope& scope) {
+  const std::vector<std::string> names = GetNames(node.fields());
+  if (names.size() > 3) return MakeUnsupportedError("a database name in a column reference");
+  const std::string& name = names[names.size() - 2];
+  const ScopeItem* item = FindScopeItem(scope, name);
+  if (item != nullptr && names.size() == 3) {
+    const bool is_system_relation =
+        options_.system_catalog != nullptr &&
+        options_.system_catalog->FindRelation(names[0], name) != nullptr;
+    if (names[0] != catalog::kSchemaName && !is_system_relation) item = nullptr;
+  }
+  if (item != nullptr) return item;
+  return AddLocation(
+      MakeError(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name),
+      node.location());
+}
+
+Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const Clause& clause) {
+  const Node& last = *node.fields().rbegin();
+  if (last.has_a_star()) return MakeUnsupportedError("a whole-row reference in this position");
+  const std::string& name = last.string().sval();
+  ExpressionPtr column;
+  std::string description = fmt::format("\"{}\"", name);
+  if (node.fields_size() > 1) {
+    ASSIGN_OR_RETURN(const ScopeItem* item, FindQualifiedItem(node, *clause.scope));
+    ASSIGN_OR_RETURN(column, FindItemColumn(*item, name));
+    description = fmt::format("{}.{}", item->name, name);
+  } else {
+    ASSIGN_OR_RETURN(column, FindVisibleColumn(*clause.scope, name));
+    if (const ScopeItem* item = column ? nullptr : FindScopeItem(*clause.scope, name)) {
+      if (!item->is_scalar) return MakeUnsupportedError("a whole-row reference in this position");
+      column = item->columns[0].value;
+    }
+  }
+  if (column != nullptr) {
+    RecordColumnRead(*column);
+    return column;
+  }
+  for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
+    if (name == system_name) return MakeUnsupportedError("the system column " + name);
+  }
+  return MakeError(sqlstate::kUndefinedColumn, "column {} does not exist", description);
+}
+
+Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(const types::Type type,
+                   AddLocation(ResolveTypeName(node.type_name()), node.type_name().location()));
+  const types::Oid element_type = types::GetElementType(type.oid);
+  ASSIGN_OR_RETURN(ExpressionPtr value,
+                   node.arg().has_a_array_expr() && element_type != oid::kInvalid
+                       ? BindArray(node.arg().a_array_expr(), clause, element_type)
+                       : BindExpression(node.arg(), clause));
+  const int location = node.arg().has_a_const() ? node.arg().a_const().location() : node.location();
+  return AddLocation(CoerceExplicitly(std::move(value), type), location);
+}
+
+// Accepts the names of the one collation that there is.
+Result<ExpressionPtr> Binder::BindCollation(const pg_query::CollateClause& node,
+                                            const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
+  const types::Category category = types::GetTypeInfo(value->type.oid).category;
+  if (category != types::Category::kString && category != types::Category::kUnknown &&
+      category != types::Category::kArray) {
+    return MakeError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}",
+                     types::FormatType(value->type.oid));
+  }
+  const std::string name = GetNames(node.collname()).back();
+  for (const std::string_view known : {"default", "C", "POSIX", "C.UTF-8", "C.utf8", "ucs_basic"}) {
+    if (name == known) return value;
+  }
+  return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
+}
+
+Result<ExpressionPtr> Binder::BindLogical(const pg_query::BoolExpr& node, const Clause& clause) {
+  const bool is_and = node.boolop() == pg_query::AND_EXPR;
+  const bool is_not = node.boolop() == pg_query::NOT_EXPR;
+  const std::string_view name = is_and ? "AND" : is_not ? "NOT" : "OR";
+  ExpressionList arguments;
+  for (const Node& argument : node.args()) {
+    ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(argument, clause));
+    ASSIGN_OR_RETURN(arguments.emplace_back(), CoerceArgument(std::move(value), oid::kBool, name));
+  }
+  if (is_not) return MakeNot(arguments[0]);
+  return is_and ? MakeAnd(std::move(arguments)) : MakeOr(std::move(arguments));
+}
+
+Result<ExpressionPtr> Binder::BindNullTest(const pg_query::NullTest& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionList fields, BindRow(node.arg(), clause));
+  for (ExpressionPtr& field : fields) {
+    field = MakeIsNull(field);
+    if (node.nulltesttype() == pg_query::IS_NOT_NULL) field = MakeNot(field);
+  }
+  return MakeAnd(std::move(fields));
+}
+
+Result<ExpressionPtr> Binder::BindBooleanTest(const pg_query::BooleanTest& node,
+                                              const Clause& clause) {
+  static constexpr std::string_view kNames[] = {"IS TRUE",      "IS NOT TRUE", "IS FALSE",
+                                                "IS NOT FALSE", "IS UNKNOWN",  "IS NOT UNKNOWN"};
+  const int index = node.booltesttype() - pg_query::IS_TRUE;
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
+  ASSIGN_OR_RETURN(value, CoerceArgument(std::move(value), oid::kBool, kNames[index]));
+  const ExpressionPtr test = node.booltesttype() >= pg_query::IS_UNKNOWN
+                                 ? MakeIsNull(value)
+                                 : MakeNotDistinct(value, MakeBoolean(index < 2));
+  return index % 2 == 0 ? test : MakeNot(test);
+}
+
+Result<ExpressionPtr> Binder::BindCase(const pg_query::CaseExpr& node, const Clause& outer_clause) {
+  const Clause clause = outer_clause.Without(Clause::kSetCalls, outer_clause.name);
+  ExpressionPtr operand;
+  if (node.has_arg()) {
+    ASSIGN_OR_RETURN(operand, BindExpression(node.arg(), clause));
+    ASSIGN_OR_RETURN(operand, ResolveUnknown(operand));
+  }
+  ExpressionList arguments;
+  for (const Node& when : node.args()) {
+    ASSIGN_OR_RETURN(ExpressionPtr condition, BindExpression(when.case_when().expr(), clause));
+    if (operand != nullptr) {
+      ASSIGN_OR_RETURN(condition, ApplyOperator("=", {operand, condition}));
+    }
+    ASSIGN_OR_RETURN(arguments.emplace_back(), CoerceArgument(condition, oid::kBool, "CASE/WHEN"));
+    ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(when.case_when().result(), clause));
+  }
+  arguments.push_back(MakeNull(oid::kUnknown));
+  if (node.has_defresult()) {
+    ASSIGN_OR_RETURN(arguments.back(), BindExpression(node.defresult(), clause));
+  }
+  std::vector<ExpressionPtr*> results = {&arguments.back()};
+  for (size_t i = 1; i < arguments.size(); i += 2) results.push_back(&arguments[i]);
+  ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(results, "CASE"));
+  if (operand == nullptr || !IsVolatile(*operand)) {
+    return MakeExpression(Kind::kCase, type, std::move(arguments));
+  }
+
+  // A volatile operand must be evaluated once.
+  operand = arguments[0]->arguments[0];
+  for (size_t i = 0; i + 1 < arguments.size(); i += 2) {
+    if (!IsNativeEquality(*arguments[i]) || arguments[i]->arguments[0]->type != operand->type) {
+      return MakeUnsupportedError("CASE with a volatile operand and values of different types");
+    }
+    arguments[i] = ExpressionPtr(arguments[i]->arguments[1]);
+  }
+  arguments.insert(arguments.begin(), operand);
+  return MakeExpression(Kind::kSimpleCase, type, std::move(arguments));
+}
+
+Result<ExpressionPtr> Binder::BindCoalesce(const pg_query::CoalesceExpr& node,
+                                           const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionList arguments,
+                   BindList(node.args(), clause.Without(Clause::kSetCalls, clause.name)));
+  ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&arguments, "COALESCE"));
+  return MakeExpression(Kind::kCoalesce, type, std::move(arguments));
+}
+
+Result<ExpressionPtr> Binder::BindMinMax(const pg_query::MinMaxExpr& node, const Clause& clause) {
+  const bool is_least = node.op() == pg_query::IS_LEAST;
+  ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.args(), clause));
+  ASSIGN_OR_RETURN(const types::Type type,
+                   CoerceToCommonType(&arguments, is_least ? "LEAST" : "GREATEST"));
+  RETURN_IF_ERROR(CoerceToComparable(arguments[0], "ordering").status());
+  ASSIGN_OR_RETURN(const ExpressionPtr call,
+                   ApplyFunction(is_least ? "least" : "greatest", std::move(arguments)));
+  Expression result = *call;
+  result.type = type;
+  return MakeExpression(std::move(result));
+}
+
+Result<ExpressionPtr> Binder::BindArray(const pg_query::A_ArrayExpr& node, const Clause& clause,
+                                        std::optional<types::Oid> element_type) {
+  if (!node.elements().empty() && node.elements(0).has_a_array_expr()) {
+    return MakeUnsupportedError("a multidimensional array");
+  }
+  ASSIGN_OR_RETURN(ExpressionList elements, BindList(node.elements(), clause));
+  for (ExpressionPtr& element : elements) {
+    if (types::GetElementType(element->type.oid) != oid::kInvalid) {
+      return MakeUnsupportedError("a multidimensional array");
+    }
+    if (element_type) {
+      ASSIGN_OR_RETURN(element, CoerceExplicitly(element, *element_type));
+    }
+  }
+  if (elements.empty()) {
+    if (!element_type) {
+      return MakeError(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+    }
+    return MakeConstant(types::GetArrayType(*element_type),
+                        types::MakeArray(*element_type, std::span<const types::Value>()));
+  }
+  ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&elements, "ARRAY"));
+  ASSIGN_OR_RETURN(const ExpressionPtr call, ApplyFunction("array", std::move(elements)));
+  Expression result = *call;
+  result.type.typmod = type.typmod;
+  return MakeExpression(std::move(result));
+}
+
+Result<ExpressionPtr> Binder::BindSubscript(const pg_query::A_Indirection& node,
+                                            const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
+  for (const Node& step : node.indirection()) {
+    if (!step.has_a_indices())
+      return MakeUnsupportedError("selecting a field of a composite value");
+    const pg_query::A_Indices& indexes = step.a_indices();
+    if (value->type.oid == oid::kJsonb) return MakeUnsupportedError("a subscript of jsonb");
+    if (types::GetElementType(value->type.oid) == oid::kInvalid) {
+      return MakeError(sqlstate::kDatatypeMismatch,
+                       "cannot subscript type {} because it does not support subscripting",
+                       types::FormatType(value->type.oid));
+    }
+    if (node.indirection_size() > 1) return MakeUnsupportedError("a multidimensional subscript");
+    const auto bind_index = [&](const Node& index, int32_t bound) -> Result<ExpressionPtr> {
+      if (index.node_case() == Node::NODE_NOT_SET) return MakeInteger(oid::kInt4, bound);
+      ASSIGN_OR_RETURN(ExpressionPtr result, BindExpression(index, clause));
+      return CoerceArgument(std::move(result), oid::kInt4, "array subscript");
+    };
+    const int32_t typmod = value->type.typmod;
+    ExpressionList arguments = {value};
+    if (indexes.is_slice()) {
+      ASSIGN_OR_RETURN(arguments.emplace_back(),
+                       bind_index(indexes.lidx(), std::numeric_limits<int32_t>::min()));
+    }
+    ASSIGN_OR_RETURN(arguments.emplace_back(),
+                     bind_index(indexes.uidx(), std::numeric_limits<int32_t>::max()));
+    ASSIGN_OR_RETURN(value, ApplyFunction(indexes.is_slice() ? "array_slice" : "array_subscript",
+                                          std::move(arguments)));
+    Expression result = *value;
+    result.type.typmod = typmod;
+    value = MakeExpression(std::move(result));
+  }
+  return value;
+}
+
+Result<ExpressionPtr> Binder::BindValueFunction(const pg_query::SQLValueFunction& node,
+                                                const Clause& clause) {
+  std::string name;
+  switch (node.op()) {
+    case pg_query::SVFOP_CURRENT_TIME:
+    case pg_query::SVFOP_CURRENT_TIME_N:
+      return MakeUnsupportedError("CURRENT_TIME");
+    case pg_query::SVFOP_CURRENT_ROLE:
+    case pg_query::SVFOP_USER:
+      name = "current_user";
+      break;
+    case pg_query::SVFOP_CURRENT_CATALOG:
+      name = "current_database";
+      break;
+    default: {
+      Node wrapper;
+      *wrapper.mutable_sqlvalue_function() = node;
+      name = GetResultColumnName(wrapper);
+    }
+  }
+  pg_query::FuncCall call;
+  call.add_funcname()->mutable_string()->set_sval(name);
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindFunction(call, clause));
+  if (node.typmod() < 0) return value;
+  constexpr int32_t kMaxPrecision = 6;
+  const types::Type type(value->type.oid, std::min(node.typmod(), kMaxPrecision));
+  return CoerceExplicitly(std::move(value), type);
+}
+
+}  // namespace kintsugi::sql

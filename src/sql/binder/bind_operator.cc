@@ -1,0 +1,340 @@
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "types/array.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Expression::Kind;
+using pg_query::Node;
+namespace oid = types::oid;
+
+// Bounds the depth of the expression that an ordering comparison of rows becomes.
+constexpr size_t kMaxOrderedRowSize = 32;
+
+Result<std::string> GetOperatorSymbol(const NodeList& name) {
+  const std::vector<std::string> names = GetNames(name);
+  if (names.size() > 1 && names[0] != "pg_catalog") {
+    return MakeError(sqlstate::kUndefinedFunction, "operator does not exist: {}.{}", names[0],
+                     names.back());
+  }
+  return names.back();
+}
+
+Status CheckRowSizes(const ExpressionList& left, const ExpressionList& right) {
+  if (left.size() == right.size()) return {};
+  return MakeError(sqlstate::kSyntaxError, "unequal number of entries in row expressions");
+}
+
+Status CheckSameShape(const Node& left, const Node& right) {
+  if (left.has_row_expr() == right.has_row_expr()) return {};
+  return MakeUnsupportedError("comparing a row constructor with another kind of expression");
+}
+
+// Returns left IN (right...) for comparisons that differ only in their right operands, or null.
+ExpressionPtr MergeEqualities(const ExpressionList& comparisons) {
+  ExpressionList arguments = {comparisons[0]->arguments[0]};
+  for (const ExpressionPtr& comparison : comparisons) {
+    if (!IsNativeEquality(*comparison) ||
+        comparison->call.function != comparisons[0]->call.function) {
+      return nullptr;
+    }
+    arguments.push_back(comparison->arguments[1]);
+  }
+  return MakeExpression(Kind::kIn, oid::kBool, std::move(arguments));
+}
+
+}  // namespace
+
+Result<ExpressionList> Binder::BindRow(const Node& node, const Clause& clause) {
+  if (node.has_row_expr()) {
+    if (node.row_expr().args().empty()) return MakeUnsupportedError("a row of no fields");
+    return BindList(node.row_expr().args(), clause);
+  }
+  ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
+  return ExpressionList(1, value);
+}
+
+Result<ExpressionPtr> Binder::ApplyOperator(std::string_view symbol, ExpressionList arguments) {
+  std::vector<types::Oid> oids;
+  for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
+  ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveOperator(symbol, oids));
+  RETURN_IF_ERROR(CoerceArguments(call, &arguments));
+  return MakeCall(call, std::move(arguments));
+}
+
+Result<ExpressionPtr> Binder::CompareRows(std::string_view symbol, const ExpressionList& left,
+                                          const ExpressionList& right) {
+  RETURN_IF_ERROR(CheckRowSizes(left, right));
+  if (left.size() == 1) return ApplyOperator(symbol, {left[0], right[0]});
+  if (symbol == "=" || symbol == "<>") {
+    ExpressionList comparisons;
+    for (size_t i = 0; i < left.size(); ++i) {
+      ASSIGN_OR_RETURN(comparisons.emplace_back(), ApplyOperator(symbol, {left[i], right[i]}));
+    }
+    return symbol == "=" ? MakeAnd(std::move(comparisons)) : MakeOr(std::move(comparisons));
+  }
+  if (symbol != "<" && symbol != "<=" && symbol != ">" && symbol != ">=") {
+    return MakeUnsupportedError(fmt::format("the operator {} on rows", symbol));
+  }
+  if (left.size() > kMaxOrderedRowSize) {
+    return MakeUnsupportedError(fmt::format("ordering rows of over {} fields", kMaxOrderedRowSize));
+  }
+  // (a, b) < (x, y) becomes a <= x AND (a < x OR b < y), whose first term can use an index.
+  const std::string strict(symbol.substr(0, 1));
+  ASSIGN_OR_RETURN(ExpressionPtr result, ApplyOperator(symbol, {left.back(), right.back()}));
+  for (size_t i = left.size() - 1; i-- > 0;) {
+    ASSIGN_OR_RETURN(ExpressionPtr bound, ApplyOperator(strict + "=", {left[i], right[i]}));
+    ASSIGN_OR_RETURN(ExpressionPtr decided, ApplyOperator(strict, {left[i], right[i]}));
+    if (IsVolatile(*bound)) return MakeUnsupportedError("ordering rows with volatile fields");
+    result = MakeAnd({std::move(bound), MakeOr({std::move(decided), result})});
+  }
+  return result;
+}
+
+Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(const std::string symbol, GetOperatorSymbol(node.name()));
+  switch (node.kind()) {
+    case pg_query::AEXPR_OP_ANY:
+    case pg_query::AEXPR_OP_ALL:
+      return BindArrayComparison(node, symbol, clause);
+    case pg_query::AEXPR_DISTINCT:
+    case pg_query::AEXPR_NOT_DISTINCT:
+      return BindDistinct(node, clause);
+    case pg_query::AEXPR_NULLIF:
+      return BindNullIf(node, clause);
+    case pg_query::AEXPR_IN:
+      return BindIn(node, symbol, clause);
+    case pg_query::AEXPR_BETWEEN:
+    case pg_query::AEXPR_NOT_BETWEEN:
+    case pg_query::AEXPR_BETWEEN_SYM:
+    case pg_query::AEXPR_NOT_BETWEEN_SYM:
+      return BindBetween(node, clause);
+    default:
+      break;
+  }
+  if (!node.has_lexpr()) {
+    ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(node.rexpr(), clause));
+    return ApplyOperator(symbol, {std::move(operand)});
+  }
+  RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
+  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
+  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
+  return CompareRows(symbol, left, right);
+}
+
+Result<ExpressionPtr> Binder::BindDistinct(const pg_query::A_Expr& node, const Clause& clause) {
+  RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
+  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
+  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
+  RETURN_IF_ERROR(CheckRowSizes(left, right));
+  ExpressionList tests;
+  for (size_t i = 0; i < left.size(); ++i) {
+    if (node.lexpr().a_const().isnull() || node.rexpr().a_const().isnull()) {
+      tests.push_back(MakeIsNull(node.lexpr().a_const().isnull() ? right[i] : left[i]));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const ExpressionPtr equality, ApplyOperator("=", {left[i], right[i]}));
+    const ExpressionList& operands = equality->arguments;
+    if (IsNativeEquality(*equality)) {
+      tests.push_back(MakeNotDistinct(operands[0], operands[1]));
+    } else {
+      const ExpressionPtr are_null = MakeAnd({MakeIsNull(operands[0]), MakeIsNull(operands[1])});
+      tests.push_back(MakeExpression(Kind::kCoalesce, oid::kBool, {equality, are_null}));
+    }
+  }
+  const ExpressionPtr are_same = MakeAnd(std::move(tests));
+  return node.kind() == pg_query::AEXPR_DISTINCT ? MakeNot(are_same) : are_same;
+}
+
+Result<ExpressionPtr> Binder::BindNullIf(const pg_query::A_Expr& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionPtr left, BindExpression(node.lexpr(), clause));
+  ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(node.rexpr(), clause));
+  ASSIGN_OR_RETURN(const ExpressionPtr equality, ApplyOperator("=", {left, right}));
+  left = equality->arguments[0];
+  if (IsNativeEquality(*equality)) {
+    return MakeExpression(Kind::kNullIf, left->type, equality->arguments);
+  }
+  return MakeExpression(Kind::kCase, left->type, {equality, MakeNull(left->type), left});
+}
+
+Result<ExpressionPtr> Binder::BindIn(const pg_query::A_Expr& node, std::string_view symbol,
+                                     const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionList left, BindRow(node.lexpr(), clause));
+  std::vector<ExpressionList> items;
+  for (const Node& item : node.rexpr().list().items()) {
+    RETURN_IF_ERROR(CheckSameShape(node.lexpr(), item));
+    ASSIGN_OR_RETURN(items.emplace_back(), BindRow(item, clause));
+  }
+  // As in PostgreSQL, the items that name no column take one type if there is one.
+  std::vector<ExpressionPtr*> constants;
+  std::vector<types::Oid> oids = {left[0]->type.oid};
+  for (ExpressionList& item : items) {
+    if (node.lexpr().has_row_expr() || !GetFreeVariables(*item[0]).empty()) continue;
+    constants.push_back(item.data());
+    oids.push_back(item[0]->type.oid);
+  }
+  const Result<types::Oid> common = types::SelectCommonType(oids, "IN");
+  if (constants.size() > 1 && common.ok() &&
+      std::all_of(oids.begin(), oids.end(), [&](types::Oid type) {
+        return types::CanCoerce(type, *common, types::CoercionContext::kImplicit);
+      })) {
+    for (ExpressionPtr* constant : constants) {
+      ASSIGN_OR_RETURN(*constant, Coerce(*constant, *common));
+    }
+  }
+  ExpressionList comparisons;
+  for (const ExpressionList& item : items) {
+    ASSIGN_OR_RETURN(comparisons.emplace_back(), CompareRows("=", left, item));
+  }
+  ExpressionPtr result = comparisons.size() > 1 ? MergeEqualities(comparisons) : nullptr;
+  if (result == nullptr) result = MakeOr(std::move(comparisons));
+  return symbol == "=" ? result : MakeNot(result);
+}
+
+Result<ExpressionPtr> Binder::BindBetween(const pg_query::A_Expr& node, const Clause& clause) {
+  const bool is_negated =
+      node.kind() == pg_query::AEXPR_NOT_BETWEEN || node.kind() == pg_query::AEXPR_NOT_BETWEEN_SYM;
+  const bool is_symmetric =
+      node.kind() == pg_query::AEXPR_BETWEEN_SYM || node.kind() == pg_query::AEXPR_NOT_BETWEEN_SYM;
+  ASSIGN_OR_RETURN(ExpressionList value, BindRow(node.lexpr(), clause));
+  ExpressionList bounds[2];
+  for (int i = 0; i < 2; ++i) {
+    RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr().list().items(i)));
+    ASSIGN_OR_RETURN(bounds[i], BindRow(node.rexpr().list().items(i), clause));
+  }
+  ExpressionList ranges;
+  for (int low = 0; low < (is_symmetric ? 2 : 1); ++low) {
+    ExpressionList tests(2);
+    ASSIGN_OR_RETURN(tests[0], CompareRows(is_negated ? "<" : ">=", value, bounds[low]));
+    if (value[0]->kind == Kind::kParameter) {  // The first comparison has inferred its type.
+      ASSIGN_OR_RETURN(value[0], Coerce(value[0], parameter_types_[value[0]->id]));
+    }
+    ASSIGN_OR_RETURN(tests[1], CompareRows(is_negated ? ">" : "<=", value, bounds[1 - low]));
+    ranges.push_back(is_negated ? MakeOr(std::move(tests)) : MakeAnd(std::move(tests)));
+  }
+  return is_negated ? MakeAnd(std::move(ranges)) : MakeOr(std::move(ranges));
+}
+
+Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
+                                                  std::string_view symbol, const Clause& clause) {
+  ASSIGN_OR_RETURN(ExpressionPtr left, BindExpression(node.lexpr(), clause));
+  ASSIGN_OR_RETURN(ExpressionPtr array, BindExpression(node.rexpr(), clause));
+  types::Oid element_type = oid::kUnknown;
+  if (array->type.oid != oid::kUnknown) element_type = types::GetElementType(array->type.oid);
+  if (element_type == oid::kInvalid) {
+    return MakeError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  const types::Oid oids[] = {left->type.oid, element_type};
+  ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveOperator(symbol, oids));
+  if (call.result_type != oid::kBool) {
+    return MakeError(sqlstate::kWrongObjectType,
+                     "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  const types::Oid array_type = types::GetArrayType(call.argument_types[1]);
+  if (array_type == oid::kInvalid) {
+    return MakeError(sqlstate::kUndefinedObject, "could not find array type for data type {}",
+                     types::FormatType(call.argument_types[1]));
+  }
+  ASSIGN_OR_RETURN(left, Coerce(left, call.argument_types[0]));
+  if (element_type != call.argument_types[1]) {
+    ASSIGN_OR_RETURN(array, Coerce(array, array_type));
+  }
+  const bool is_any = node.kind() == pg_query::AEXPR_OP_ANY;
+  return MakeExpression({.kind = is_any ? Kind::kAnyElement : Kind::kAllElements,
+                         .type = oid::kBool,
+                         .arguments = {left, array},
+                         .call = call});
+}
+
+Result<ExpressionPtr> Binder::BindSubquery(const pg_query::SubLink& node, const Clause& clause) {
+  if (options_.catalog == nullptr) {
+    return MakeError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}", clause.name);
+  }
+  ASSIGN_OR_RETURN(BoundQuery query,
+                   ResolveOutputs(BindSelect(node.subselect().select_stmt(), clause.scope)));
+  switch (node.sub_link_type()) {
+    case pg_query::EXISTS_SUBLINK:
+      return MakeExpression(
+          {.kind = Kind::kExists, .type = oid::kBool, .relation = query.relation});
+    case pg_query::ANY_SUBLINK:
+    case pg_query::ALL_SUBLINK:
+      return BindSubqueryComparison(node, std::move(query), clause);
+    default:
+      break;
+  }
+  if (query.outputs.size() != 1) {
+    return MakeError(sqlstate::kSyntaxError, "subquery must return only one column");
+  }
+  const ExpressionPtr& output = query.outputs[0].value;
+  if (node.sub_link_type() == pg_query::EXPR_SUBLINK) {
+    return MakeExpression({.kind = Kind::kScalarSubquery,
+                           .type = output->type,
+                           .relation = query.relation,
+                           .outputs = {output->id}});
+  }
+  const types::Oid array_type = types::GetArrayType(output->type.oid);
+  if (array_type == oid::kInvalid) return MakeUnsupportedError("a multidimensional array");
+  const ExpressionPtr elements =
+      MakeAggregateSubquery(query.relation, MakeAggregateCall("array_agg", {output}), context_);
+  const ExpressionPtr empty =
+      MakeConstant(array_type, types::MakeArray(output->type.oid, std::span<const types::Value>()));
+  return MakeExpression(Kind::kCoalesce, {array_type, output->type.typmod}, {elements, empty});
+}
+
+Result<ExpressionPtr> Binder::BindSubqueryComparison(const pg_query::SubLink& node,
+                                                     BoundQuery query, const Clause& clause) {
+  std::string symbol = "=";
+  if (!node.oper_name().empty()) {
+    ASSIGN_OR_RETURN(symbol, GetOperatorSymbol(node.oper_name()));
+  }
+  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.testexpr(), clause));
+  if (left.size() != query.outputs.size()) {
+    return MakeError(sqlstate::kSyntaxError, "subquery has too {} columns",
+                     left.size() < query.outputs.size() ? "many" : "few");
+  }
+  ExpressionList right;
+  for (const NamedValue& output : query.outputs) right.push_back(output.value);
+  // x op ALL (rows) is NOT (NOT (x op row) for ANY row).
+  const bool is_all = node.sub_link_type() == pg_query::ALL_SUBLINK;
+  const bool is_membership = symbol == (is_all ? "<>" : "=");
+  ASSIGN_OR_RETURN(ExpressionPtr test, CompareRows(is_membership ? "=" : symbol, left, right));
+  ASSIGN_OR_RETURN(test, CoerceArgument(test, oid::kBool, is_all ? "ALL" : "ANY"));
+  ExpressionList comparisons;
+  AppendConjuncts(test, &comparisons);
+
+  ExpressionPtr result;
+  if (is_membership &&
+      std::all_of(comparisons.begin(), comparisons.end(),
+                  [](const ExpressionPtr& item) { return IsNativeEquality(*item); })) {
+    Expression membership{.kind = Kind::kInSubquery, .type = oid::kBool};
+    std::vector<ExpressionPtr*> values;
+    for (size_t i = 0; i < comparisons.size(); ++i) {
+      membership.arguments.push_back(comparisons[i]->arguments[0]);
+      right[i] = comparisons[i]->arguments[1];
+      values.push_back(&right[i]);
+    }
+    MaterializeValues(values, &query.relation);
+    membership.relation = query.relation;
+    for (const ExpressionPtr& value : right) membership.outputs.push_back(value->id);
+    result = MakeExpression(std::move(membership));
+  } else {
+    if (IsVolatile(*test)) return MakeUnsupportedError("ANY or ALL with a volatile left operand");
+    if (is_all && !is_membership) test = MakeNot(test);
+    // The maximum of false = 0, NULL = 1 and true = 2 is the disjunction.
+    const auto integer = [](int64_t value) { return MakeInteger(oid::kInt4, value); };
+    ExpressionPtr rank = MakeExpression(
+        Kind::kSimpleCase, oid::kInt4,
+        {test, MakeBoolean(true), integer(2), MakeBoolean(false), integer(0), integer(1)});
+    MaterializeValues({&rank}, &query.relation);
+    const ExpressionPtr maximum =
+        MakeAggregateSubquery(query.relation, MakeAggregateCall("max", {rank}), context_);
+    result = MakeExpression(Kind::kSimpleCase, oid::kBool,
+                            {maximum, integer(2), MakeBoolean(true), integer(1),
+                             MakeNull(oid::kBool), MakeBoolean(false)});
+  }
+  return is_all ? MakeNot(result) : result;
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,463 @@
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/grouping.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+using pg_query::Node;
+namespace oid = types::oid;
+
+constexpr unsigned kTargetFeatures =
+    Clause::kAggregates | Clause::kWindows | Clause::kSetCalls | Clause::kStepCalls;
+constexpr size_t kMaxTargetCount = 1664;
+
+bool IsStar(const Node& node) {
+  return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();
+}
+
+bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions) {
+  const VariableSet variables = GetFreeVariables(expression);
+  return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {
+    return variables.contains(definition.variable);
+  });
+}
+
+// Returns the member of `candidates` that equals `value`, or null.
+ExpressionPtr FindEqual(const ExpressionList& candidates, const Expression& value,
+                        StatementContext* context) {
+  for (const ExpressionPtr& candidate : candidates) {
+    if (context->AreEqual(*candidate, value)) return candidate;
+  }
+  return nullptr;
+}
+
+Status LockTables(Relation* relation, bool fails_if_locked, std::vector<TableId>* table_ids) {
+  if (relation->kind == Kind::kTable) {
+    if (relation->table->kind() == catalog::TABLE_REFERENCE) {
+      return MakeUnsupportedError(
+          fmt::format("locking rows of the reference table \"{}\"", relation->table->name()));
+    }
+    relation->is_locked = true;
+    relation->fails_if_locked |= fails_if_locked;
+    table_ids->push_back(relation->table->id());
+  }
+  if (relation->kind == Kind::kAggregate || relation->kind == Kind::kWindow ||
+      (relation->kind >= Kind::kUnion && relation->kind <= Kind::kRecursiveUnion)) {
+    return MakeUnsupportedError("locking rows of a subquery that does not return table rows");
+  }
+  for (const RelationPtr& child : relation->children) {
+    RETURN_IF_ERROR(LockTables(child.get(), fails_if_locked, table_ids));
+  }
+  return {};
+}
+
+}  // namespace
+
+// The expressions of a query that are evaluated after WHERE.
+struct Binder::SelectClauses {
+  std::vector<NamedValue> targets;
+  ExpressionList group_keys;
+  ExpressionPtr having;
+  std::vector<OrderKey> order_keys;
+  bool is_distinct = false;
+  ExpressionList distinct_on_keys;
+  ExpressionPtr limit;
+  ExpressionPtr offset;
+};
+
+Result<ScopeItem> Binder::BindValues(const NodeList& rows, Scope* outer) {
+  Scope scope{.parent = outer};
+  Relation values{.kind = Kind::kValues};
+  for (const Node& row : rows) {
+    ASSIGN_OR_RETURN(values.rows.emplace_back(), BindList(row.list().items(), {&scope, "VALUES"}));
+    if (values.rows.back().size() != values.rows[0].size()) {
+      return MakeError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+    }
+  }
+  ScopeItem item{.name = "*VALUES*"};
+  for (size_t i = 0; i < values.rows[0].size(); ++i) {
+    std::vector<ExpressionPtr*> column;
+    for (ExpressionList& row : values.rows) column.push_back(&row[i]);
+    ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(column, "VALUES"));
+    values.variables.push_back(context_->AddVariable(type));
+    item.columns.push_back(
+        {fmt::format("column{}", i + 1), context_->MakeReference(values.variables.back())});
+  }
+  item.relation = MakeRelation(std::move(values));
+  return item;
+}
+
+Status Binder::ExpandStar(const pg_query::ColumnRef& node, const Scope& scope,
+                          std::vector<NamedValue>* targets) {
+  std::vector<const ScopeItem*> items;
+  if (node.fields_size() > 1) {
+    ASSIGN_OR_RETURN(items.emplace_back(), FindQualifiedItem(node, scope));
+  } else {
+    for (const ScopeItem& item : scope.items) {
+      if (item.has_visible_columns) items.push_back(&item);
+    }
+  }
+  if (items.empty()) {
+    return AddLocation(
+        MakeError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid"),
+        node.location());
+  }
+  for (const ScopeItem* item : items) {
+    for (const NamedValue& column : item->columns) {
+      RecordColumnRead(*column.value);
+      targets->push_back(column);
+    }
+  }
+  return {};
+}
+
+Result<std::vector<NamedValue>> Binder::BindTargets(const NodeList& nodes, const Clause& clause) {
+  std::vector<NamedValue> targets;
+  for (const Node& node : nodes) {
+    const pg_query::ResTarget& target = node.res_target();
+    if (IsStar(target.val())) {
+      RETURN_IF_ERROR(ExpandStar(target.val().column_ref(), *clause.scope, &targets));
+    } else {
+      ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(target.val(), clause));
+      targets.push_back(
+          {target.name().empty() ? GetResultColumnName(target.val()) : target.name(), value});
+    }
+    if (targets.size() > kMaxTargetCount) {
+      return MakeError(sqlstate::kTooManyColumns, "target lists can have at most {} entries",
+                       kMaxTargetCount);
+    }
+  }
+  return targets;
+}
+
+// Binds an item of GROUP BY, ORDER BY or DISTINCT ON. If it names, numbers or equals a target,
+// the result is that target's node.
+Result<ExpressionPtr> Binder::BindTargetReference(const Node& node, const Clause& clause,
+                                                  std::vector<NamedValue>* targets) {
+  NamedValue* found = nullptr;
+  if (node.has_column_ref() && node.column_ref().fields_size() == 1) {
+    const std::string& name = node.column_ref().fields(0).string().sval();
+    ExpressionPtr input_column;
+    if (clause.name == "GROUP BY") {
+      ASSIGN_OR_RETURN(input_column, FindLocalColumn(*clause.scope, name));
+    }
+    for (NamedValue& target : *targets) {
+      if (input_column != nullptr || target.name != name) continue;
+      if (found != nullptr && !context_->AreEqual(*found->value, *target.value)) {
+        return MakeError(sqlstate::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause.name, name);
+      }
+      if (found == nullptr) found = &target;
+    }
+  } else if (node.has_a_const()) {
+    if (!node.a_const().has_ival()) {
+      return MakeError(sqlstate::kSyntaxError, "non-integer constant in {}", clause.name);
+    }
+    const int position = node.a_const().ival().ival();
+    if (position < 1 || static_cast<size_t>(position) > targets->size()) {
+      return MakeError(sqlstate::kInvalidColumnReference, "{} position {} is not in select list",
+                       clause.name, position);
+    }
+    found = &(*targets)[position - 1];
+  }
+  if (found == nullptr) {
+    ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
+    const auto target = std::find_if(targets->begin(), targets->end(), [&](const NamedValue& item) {
+      return context_->AreEqual(*item.value, *value);
+    });
+    if (target == targets->end()) return value;
+    found = &*target;
+  }
+  ASSIGN_OR_RETURN(found->value, ResolveUnknown(found->value));
+  return found->value;
+}
+
+Result<ExpressionPtr> Binder::BindRowCount(const Node& node, std::string_view name, Scope* scope) {
+  ASSIGN_OR_RETURN(ExpressionPtr count, BindExpression(node, {scope, name}));
+  ASSIGN_OR_RETURN(count, CoerceArgument(count, oid::kInt8, name));
+  const VariableSet variables = GetFreeVariables(*count);
+  if (Intersects(variables, scope->input_variables)) {
+    return MakeError(sqlstate::kInvalidColumnReference, "argument of {} must not contain variables",
+                     name);
+  }
+  if (!variables.empty()) {
+    return MakeUnsupportedError(fmt::format("{} that refers to an outer query", name));
+  }
+  if (!IsVolatile(*count) && !ContainsSubquery(*count)) return count;
+  return MakeExpression(Expression::Kind::kOnce, oid::kInt8, {count});
+}
+
+Status Binder::BindDistinctClause(const pg_query::SelectStmt& node, Scope* scope,
+                                  SelectClauses* clauses) {
+  if (node.distinct_clause(0).node_case() == Node::NODE_NOT_SET) {
+    clauses->is_distinct = true;
+    ExpressionList values;
+    for (NamedValue& target : clauses->targets) {
+      ASSIGN_OR_RETURN(target.value, CoerceToComparable(target.value, "equality"));
+      values.push_back(target.value);
+    }
+    for (const OrderKey& key : clauses->order_keys) {
+      if (std::find(values.begin(), values.end(), key.expression) != values.end()) continue;
+      return MakeError(sqlstate::kInvalidColumnReference,
+                       "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    return {};
+  }
+  ExpressionList sorted;
+  for (const OrderKey& key : clauses->order_keys) sorted.push_back(key.expression);
+  ExpressionList& keys = clauses->distinct_on_keys;
+  for (const Node& item : node.distinct_clause()) {
+    ASSIGN_OR_RETURN(
+        ExpressionPtr key,
+        BindTargetReference(item, {scope, "DISTINCT ON", kTargetFeatures}, &clauses->targets));
+    ASSIGN_OR_RETURN(key, CoerceToComparable(key, "equality"));
+    if (ExpressionPtr same = FindEqual(sorted, *key, context_)) key = same;
+    if (FindEqual(keys, *key, context_) == nullptr) keys.push_back(key);
+  }
+  for (size_t i = 0; i < std::min(keys.size(), sorted.size()); ++i) {
+    if (std::find(keys.begin(), keys.end(), sorted[i]) != keys.end()) continue;
+    return MakeError(sqlstate::kInvalidColumnReference,
+                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+  }
+  return {};
+}
+
+Status Binder::BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope,
+                                 SelectClauses* clauses) {
+  if (node.has_having_clause()) {
+    ASSIGN_OR_RETURN(clauses->having,
+                     BindCondition(node.having_clause(), {scope, "HAVING", Clause::kAggregates}));
+  }
+  ExpressionList sorted;
+  for (const Node& item : node.sort_clause()) {
+    ASSIGN_OR_RETURN(ExpressionPtr value,
+                     BindTargetReference(item.sort_by().node(),
+                                         {scope, "ORDER BY", kTargetFeatures}, &clauses->targets));
+    if (node.op() != pg_query::SETOP_NONE && value->kind != Expression::Kind::kVariable) {
+      return MakeError(sqlstate::kFeatureNotSupported,
+                       "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
+    }
+    ASSIGN_OR_RETURN(const OrderKey key, BindOrderKey(item.sort_by(), std::move(value)));
+    if (FindEqual(sorted, *key.expression, context_) != nullptr) continue;
+    sorted.push_back(key.expression);
+    clauses->order_keys.push_back(key);
+  }
+  std::vector<const Node*> group_items;
+  for (const Node& item : node.group_clause()) {
+    if (item.has_row_expr() && item.row_expr().row_format() == pg_query::COERCE_IMPLICIT_CAST) {
+      for (const Node& field : item.row_expr().args()) group_items.push_back(&field);
+    } else {
+      group_items.push_back(&item);
+    }
+  }
+  for (const Node* item : group_items) {
+    ASSIGN_OR_RETURN(ExpressionPtr key,
+                     BindTargetReference(*item, {scope, "GROUP BY"}, &clauses->targets));
+    if (ReadsAny(*key, scope->aggregates)) {
+      return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (ReadsAny(*key, scope->windows)) {
+      return MakeError(sqlstate::kWindowingError, "window functions are not allowed in GROUP BY");
+    }
+    if (ReadsAny(*key, scope->set_calls) || !scope->step_calls.empty()) {
+      return MakeUnsupportedError("GROUP BY with a set-returning function or nextval");
+    }
+    ASSIGN_OR_RETURN(clauses->group_keys.emplace_back(), CoerceToComparable(key, "equality"));
+  }
+  if (!node.distinct_clause().empty()) RETURN_IF_ERROR(BindDistinctClause(node, scope, clauses));
+  if (node.limit_option() == pg_query::LIMIT_OPTION_WITH_TIES) {
+    return MakeUnsupportedError("FETCH FIRST ... WITH TIES");
+  }
+  if (node.has_limit_offset()) {
+    ASSIGN_OR_RETURN(clauses->offset, BindRowCount(node.limit_offset(), "OFFSET", scope));
+  }
+  if (node.has_limit_count()) {
+    ASSIGN_OR_RETURN(clauses->limit, BindRowCount(node.limit_count(), "LIMIT", scope));
+  }
+  return {};
+}
+
+Status Binder::ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope) {
+  std::string_view obstacle;
+  if (!scope.windows.empty()) obstacle = "window functions";
+  if (!scope.set_calls.empty()) obstacle = "set-returning functions in the target list";
+  if (!scope.aggregates.empty()) obstacle = "aggregate functions";
+  if (node.has_having_clause() || !node.group_clause().empty()) obstacle = "GROUP BY or HAVING";
+  if (!node.distinct_clause().empty()) obstacle = "DISTINCT clause";
+  if (node.op() != pg_query::SETOP_NONE) obstacle = "UNION/INTERSECT/EXCEPT";
+  if (!node.values_lists().empty()) obstacle = "VALUES";
+  if (!obstacle.empty()) {
+    return MakeError(sqlstate::kFeatureNotSupported, "FOR UPDATE is not allowed with {}", obstacle);
+  }
+  std::vector<TableId> table_ids;
+  for (const Node& entry : node.locking_clause()) {
+    const pg_query::LockingClause& locking = entry.locking_clause();
+    if (locking.wait_policy() == pg_query::LockWaitSkip) return MakeUnsupportedError("SKIP LOCKED");
+    std::vector<const ScopeItem*> items;
+    for (const ScopeItem& item : scope.items) {
+      if (locking.locked_rels().empty() && item.relation != nullptr) items.push_back(&item);
+    }
+    for (const Node& name : locking.locked_rels()) {
+      const auto item =
+          std::find_if(scope.items.begin(), scope.items.end(), [&](const ScopeItem& other) {
+            return other.name == name.range_var().relname() && other.relation != nullptr;
+          });
+      if (item == scope.items.end()) {
+        return MakeError(sqlstate::kUndefinedTable,
+                         "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
+                         name.range_var().relname());
+      }
+      items.push_back(&*item);
+    }
+    for (const ScopeItem* item : items) {
+      if (item->is_nullable) {
+        return MakeError(sqlstate::kFeatureNotSupported,
+                         "FOR UPDATE cannot be applied to the nullable side of an outer join");
+      }
+      RETURN_IF_ERROR(LockTables(item->relation.get(),
+                                 locking.wait_policy() == pg_query::LockWaitError, &table_ids));
+    }
+  }
+  for (const TableId table_id : table_ids) GetAccess(table_id).needs_update = true;
+  return {};
+}
+
+Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
+  Grouping grouping(*scope, clauses->group_keys, context_);
+  std::vector<ExpressionPtr*> slots;
+  for (NamedValue& target : clauses->targets) slots.push_back(&target.value);
+  for (OrderKey& key : clauses->order_keys) slots.push_back(&key.expression);
+  for (ExpressionPtr& key : clauses->distinct_on_keys) slots.push_back(&key);
+  for (Definition& window : scope->windows) slots.push_back(&window.expression);
+  for (Definition& call : scope->set_calls) slots.push_back(&call.expression);
+  for (StepCall& call : scope->step_calls) {
+    for (ExpressionPtr& argument : call.arguments) slots.push_back(&argument);
+  }
+  if (clauses->having != nullptr) slots.push_back(&clauses->having);
+  for (ExpressionPtr* slot : slots) {
+    ASSIGN_OR_RETURN(*slot, grouping.Rewrite(*slot));
+  }
+  *relation = grouping.MakeAggregation(*relation);
+  if (clauses->having != nullptr) *relation = MakeFilter(*relation, {clauses->having});
+  return {};
+}
+
+RelationPtr Binder::ApplySetCalls(RelationPtr relation, const std::vector<Definition>& calls) {
+  if (calls.empty()) return relation;
+  ScopeItem rows;
+  if (calls.size() == 1) {
+    rows = MakeFunctionItem(calls[0].expression, calls[0].variable);
+  } else {
+    std::vector<ScopeItem> functions;
+    functions.reserve(calls.size());
+    for (const Definition& call : calls) functions.push_back(MakeFunctionItem(call.expression));
+    ZipFunctions(functions, &rows);
+    for (size_t i = 0; i < calls.size(); ++i) {
+      rows.relation->definitions[i].variable = calls[i].variable;
+    }
+  }
+  return MakeJoin(Kind::kInnerJoin, std::move(relation), rows.relation, {});
+}
+
+RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
+                                  SelectClauses* clauses) {
+  // Calls with side effects run only for the rows that LIMIT keeps, unless they choose those rows.
+  VariableSet step_variables;
+  for (const StepCall& call : scope.step_calls) step_variables.insert(call.variable);
+  const auto needs_step = [&](const ExpressionPtr& value) {
+    return !step_variables.empty() && Intersects(GetFreeVariables(*value), step_variables);
+  };
+  const bool defers_steps =
+      !clauses->is_distinct && clauses->distinct_on_keys.empty() &&
+      std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
+                   [&](const OrderKey& key) { return needs_step(key.expression); });
+  if (!defers_steps) relation = ApplyStepCalls(relation, scope.step_calls);
+
+  std::vector<ExpressionPtr*> values;
+  std::vector<ExpressionPtr*> deferred_values;
+  for (NamedValue& target : clauses->targets) {
+    if (target.value->type.oid == oid::kUnknown) continue;
+    (defers_steps && needs_step(target.value) ? deferred_values : values).push_back(&target.value);
+  }
+  for (OrderKey& key : clauses->order_keys) values.push_back(&key.expression);
+  for (ExpressionPtr& key : clauses->distinct_on_keys) values.push_back(&key);
+  MaterializeValues(values, &relation);
+
+  if (clauses->is_distinct) {
+    Relation groups{.kind = Kind::kAggregate, .children = {relation}};
+    VariableSet seen;
+    for (const NamedValue& target : clauses->targets) {
+      if (seen.insert(target.value->id).second)
+        groups.keys.push_back({target.value->id, target.value});
+    }
+    relation = MakeRelation(std::move(groups));
+  } else if (!clauses->distinct_on_keys.empty()) {
+    relation = MakeDistinctOn(relation, clauses->distinct_on_keys, clauses->order_keys, context_);
+  }
+  if (!clauses->order_keys.empty() || clauses->limit != nullptr || clauses->offset != nullptr) {
+    relation = MakeRelation({.kind = Kind::kOrder,
+                             .children = {relation},
+                             .order_keys = clauses->order_keys,
+                             .limit = clauses->limit,
+                             .offset = clauses->offset});
+  }
+  if (defers_steps && !scope.step_calls.empty()) {
+    relation = ApplyStepCalls(relation, scope.step_calls);
+    MaterializeValues(deferred_values, &relation);
+  }
+  return relation;
+}
+
+Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* outer) {
+  RETURN_IF_ERROR(CheckHandledFields(
+      node, {"distinct_clause", "target_list", "from_clause", "where_clause", "group_clause",
+             "group_distinct", "having_clause", "window_clause", "values_lists", "sort_clause",
+             "limit_offset", "limit_count", "limit_option", "locking_clause", "with_clause", "op",
+             "all", "larg", "rarg"}));
+  Scope with_scope{.parent = outer};
+  RETURN_IF_ERROR(BindWith(node.with_clause(), &with_scope));
+  Scope scope{.parent = &with_scope, .window_clause = &node.window_clause()};
+  SelectClauses clauses;
+  RelationPtr relation;
+  if (node.op() == pg_query::SETOP_NONE && node.values_lists().empty()) {
+    ASSIGN_OR_RETURN(relation, BindFrom(node.from_clause(), nullptr, &scope));
+    ASSIGN_OR_RETURN(clauses.targets,
+                     BindTargets(node.target_list(), {&scope, "the select list", kTargetFeatures}));
+  } else {
+    if (node.values_lists().empty()) {
+      ASSIGN_OR_RETURN(BoundQuery query, BindSetOperation(node, &with_scope));
+      scope.items.push_back({.columns = std::move(query.outputs), .relation = query.relation});
+    } else {
+      ASSIGN_OR_RETURN(scope.items.emplace_back(), BindValues(node.values_lists(), &with_scope));
+    }
+    relation = scope.items[0].relation;
+    scope.input_variables = GetOutputVariables(*relation);
+    clauses.targets = scope.items[0].columns;
+  }
+  if (node.has_where_clause()) {
+    ASSIGN_OR_RETURN(ExpressionPtr condition,
+                     BindCondition(node.where_clause(), {&scope, "WHERE"}));
+    relation = MakeFilter(relation, {std::move(condition)});
+  }
+  std::set<std::string_view> window_names;
+  for (const Node& window : node.window_clause()) {
+    if (window_names.insert(window.window_def().name()).second) continue;
+    return MakeError(sqlstate::kWindowingError, "window \"{}\" is already defined",
+                     window.window_def().name());
+  }
+  RETURN_IF_ERROR(BindSelectClauses(node, &scope, &clauses));
+  if (!node.locking_clause().empty()) RETURN_IF_ERROR(ApplyLocking(node, scope));
+  if (!clauses.group_keys.empty() || clauses.having != nullptr || !scope.aggregates.empty()) {
+    RETURN_IF_ERROR(ApplyGrouping(&scope, &clauses, &relation));
+  }
+  if (!scope.windows.empty()) {
+    relation =
+        MakeRelation({.kind = Kind::kWindow, .children = {relation}, .definitions = scope.windows});
+  }
+  relation = ApplyOrdering(ApplySetCalls(relation, scope.set_calls), scope, &clauses);
+  return BoundQuery{relation, std::move(clauses.targets)};
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,233 @@
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/write_target.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+using pg_query::Node;
+
+// A row cannot move to another shard, so its distribution column may only be set to its own value.
+ExpressionPtr GuardDistributionColumn(const ExpressionPtr& value, const ExpressionPtr& old_value,
+                                      const catalog::Column& column) {
+  const ExpressionPtr failure = MakeRaise(
+      value->type, sqlstate::kFeatureNotSupported,
+      fmt::format("changing the distribution column \"{}\" is not supported", column.name()));
+  return MakeExpression(Expression::Kind::kCase, value->type,
+                        {MakeNotDistinct(old_value, value), value, failure});
+}
+
+bool IsDefault(const Node& value) {
+  if (!value.has_multi_assign_ref()) return value.has_set_to_default();
+  const NodeList& fields = value.multi_assign_ref().source().row_expr().args();
+  const int index = value.multi_assign_ref().colno() - 1;
+  return index < fields.size() && fields[index].has_set_to_default();
+}
+
+}  // namespace
+
+Result<Binder::WriteTarget> Binder::BindWriteTarget(const pg_query::RangeVar& node,
+                                                    Command command) {
+  if (FindSystemRelation(node) != nullptr) {
+    return MakeUnsupportedError(fmt::format("modifying the system relation {}", node.relname()));
+  }
+  WriteTarget target{.name = node.has_alias() ? node.alias().aliasname() : node.relname()};
+  ASSIGN_OR_RETURN(target.table, FindUserTable(node));
+  if (target.table->columns().empty())
+    return MakeUnsupportedError("modifying a table of no columns");
+  target.action.command = command;
+  TableAccess& access = GetAccess(target.table->id());
+  access.needs_insert |= command == Command::kInsert;
+  access.needs_update |= command == Command::kUpdate;
+  access.needs_delete |= command == Command::kDelete;
+  return target;
+}
+
+Result<ExpressionPtr> Binder::BindRowAssignment(const pg_query::MultiAssignRef& node,
+                                                const Clause& clause) {
+  const Status count_error =
+      MakeError(sqlstate::kSyntaxError, "number of columns does not match number of values");
+  if (node.source().has_row_expr()) {
+    if (node.source().row_expr().args_size() != node.ncolumns()) return count_error;
+    return BindExpression(node.source().row_expr().args(node.colno() - 1), clause);
+  }
+  if (node.source().sub_link().sub_link_type() != pg_query::EXPR_SUBLINK) {
+    return MakeError(
+        sqlstate::kFeatureNotSupported,
+        "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+  }
+  // Each column evaluates its own copy of the subquery.
+  ASSIGN_OR_RETURN(
+      const BoundQuery query,
+      ResolveOutputs(BindSelect(node.source().sub_link().subselect().select_stmt(), clause.scope)));
+  if (query.outputs.size() != static_cast<size_t>(node.ncolumns())) return count_error;
+  if (IsVolatile(*query.relation)) {
+    return MakeUnsupportedError("a volatile subquery that assigns several columns");
+  }
+  const ExpressionPtr& output = query.outputs[node.colno() - 1].value;
+  return MakeExpression({.kind = Expression::Kind::kScalarSubquery,
+                         .type = output->type,
+                         .relation = query.relation,
+                         .outputs = {output->id}});
+}
+
+Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
+    const NodeList& nodes, const catalog::Table& table, const ScopeItem& old_row,
+    const Clause& clause) {
+  std::vector<std::pair<uint32_t, ExpressionPtr>> assignments;
+  std::set<uint32_t> assigned;
+  for (const Node& node : nodes) {
+    const pg_query::ResTarget& item = node.res_target();
+    RETURN_IF_ERROR(CheckHandledFields(item, {"name", "val"}));
+    ExpressionPtr value;
+    if (!IsDefault(item.val())) {
+      ASSIGN_OR_RETURN(value, item.val().has_multi_assign_ref()
+                                  ? BindRowAssignment(item.val().multi_assign_ref(), clause)
+                                  : BindExpression(item.val(), clause));
+    }
+    ASSIGN_OR_RETURN(const auto columns,
+                     AddLocation(FindColumns(table, {item.name()}), item.location()));
+    const catalog::Column& column = *columns[0];
+    if (!assigned.insert(column.id()).second) {
+      return MakeError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"",
+                       column.name());
+    }
+    if (value == nullptr) {
+      ASSIGN_OR_RETURN(value, BindDefault(column, clause));
+    } else if (column.identity() == catalog::IDENTITY_ALWAYS) {
+      return MakeError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                       column.name());
+    }
+    ASSIGN_OR_RETURN(value,
+                     CoerceToColumn(value, column.name(), GetColumnType(column), "expression"));
+    if (table.kind() == catalog::TABLE_DISTRIBUTED &&
+        column.id() == table.distribution_column_id()) {
+      if (IsVolatile(*value)) return MakeUnsupportedError("changing the distribution column");
+      const ExpressionPtr& old_value = old_row.columns[GetColumnIndex(table, column.id())].value;
+      value = GuardDistributionColumn(value, old_value, column);
+    }
+    assignments.emplace_back(column.id(), std::move(value));
+  }
+  return assignments;
+}
+
+// Makes the first item of `scope` the scan of the written table.
+Status Binder::BindWriteSource(const NodeList& from, const Node* where, Scope* scope,
+                               WriteTarget* target) {
+  ScopeItem& item = scope->items.emplace_back(MakeTableItem(*target->table, Kind::kTable));
+  item.name = target->name;
+  const RelationPtr scan = item.relation;
+  // If the scan ends up in an earlier step than the write, its rows must not change in between.
+  scan->is_locked = target->table->kind() != catalog::TABLE_REFERENCE;
+  target->action.target_variables = scan->variables;
+  target->has_joined_source = !from.empty();
+  ASSIGN_OR_RETURN(target->source, BindFrom(from, scan, scope));
+  if (where == nullptr) return {};
+  ASSIGN_OR_RETURN(ExpressionPtr condition, BindCondition(*where, {scope, "WHERE"}));
+  target->source = MakeFilter(target->source, {std::move(condition)});
+  return {};
+}
+
+Result<BoundQuery> Binder::BindUpdate(const pg_query::UpdateStmt& node, Scope* outer) {
+  RETURN_IF_ERROR(CheckHandledFields(node, {"relation", "target_list", "where_clause",
+                                            "from_clause", "returning_list", "with_clause"}));
+  Scope with_scope{.parent = outer};
+  RETURN_IF_ERROR(BindWith(node.with_clause(), &with_scope));
+  ASSIGN_OR_RETURN(WriteTarget target, BindWriteTarget(node.relation(), Command::kUpdate));
+  Scope scope{.parent = &with_scope};
+  RETURN_IF_ERROR(BindWriteSource(node.from_clause(),
+                                  node.has_where_clause() ? &node.where_clause() : nullptr, &scope,
+                                  &target));
+  ASSIGN_OR_RETURN(auto assignments,
+                   BindAssignments(node.target_list(), *target.table, scope.items[0],
+                                   {&scope, "UPDATE", Clause::kStepCalls}));
+  std::vector<Definition> definitions;
+  for (auto& assignment : assignments) {
+    target.action.values[assignment.first] =
+        context_->AddDefinition(std::move(assignment.second), &definitions);
+  }
+  target.source =
+      MakeCompute(ApplyStepCalls(target.source, scope.step_calls), std::move(definitions));
+  return FinishWrite(node.returning_list(), &scope, &target);
+}
+
+Result<BoundQuery> Binder::BindDelete(const pg_query::DeleteStmt& node, Scope* outer) {
+  RETURN_IF_ERROR(CheckHandledFields(
+      node, {"relation", "using_clause", "where_clause", "returning_list", "with_clause"}));
+  Scope with_scope{.parent = outer};
+  RETURN_IF_ERROR(BindWith(node.with_clause(), &with_scope));
+  ASSIGN_OR_RETURN(WriteTarget target, BindWriteTarget(node.relation(), Command::kDelete));
+  Scope scope{.parent = &with_scope};
+  RETURN_IF_ERROR(BindWriteSource(node.using_clause(),
+                                  node.has_where_clause() ? &node.where_clause() : nullptr, &scope,
+                                  &target));
+  return FinishWrite(node.returning_list(), &scope, &target);
+}
+
+// Joins the written rows with the rows of the source that caused them.
+RelationPtr Binder::JoinWrittenRows(const RelationPtr& write) {
+  const WriteAction& action = *write->write;
+  const catalog::Table& table = *write->table;
+  const RelationPtr source = MakeRelation({.kind = Kind::kGather, .children = write->children});
+  write->children = {source};
+  ExpressionList conditions;
+  for (const size_t index : GetIdentityIndexes(table)) {
+    VariableId variable = action.target_variables[index];
+    if (index != GetRowIdIndex(table)) {
+      const auto assigned = action.values.find(table.columns(static_cast<int>(index)).id());
+      if (assigned != action.values.end()) variable = assigned->second;
+    }
+    const ExpressionPtr written = context_->MakeReference(write->variables[index]);
+    const ExpressionPtr expected = context_->MakeReference(variable);
+    conditions.push_back(IsNullable(table, index) ? MakeNotDistinct(written, expected)
+                                                  : MakeOperatorCall("=", written, expected));
+  }
+  return MakeJoin(Kind::kInnerJoin, write, source, std::move(conditions));
+}
+
+Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
+                                       WriteTarget* target) {
+  const catalog::Table& table = *target->table;
+  ScopeItem written = MakeTableItem(table, Kind::kWrite);
+  written.name = target->name;
+  const RelationPtr write = written.relation;
+  if (scope->items.empty()) scope->items.emplace_back();
+  scope->items[0] = std::move(written);
+  const VariableSet source_variables = scope->input_variables;
+  scope->input_variables.merge(GetOutputVariables(*write));
+  BoundQuery result{write};
+  ASSIGN_OR_RETURN(result.outputs, BindTargets(returning, {scope, "RETURNING"}));
+  const bool returns_source_columns =
+      std::any_of(result.outputs.begin(), result.outputs.end(), [&](const NamedValue& output) {
+        return Intersects(GetFreeVariables(*output.value), source_variables);
+      });
+
+  if (target->has_joined_source &&
+      (target->action.command == Command::kUpdate || returns_source_columns)) {
+    // A row that joins several rows is written once. Both placements must choose the same one.
+    ExpressionList identity;
+    for (const size_t index : GetIdentityIndexes(table)) {
+      identity.push_back(context_->MakeReference(target->action.target_variables[index]));
+    }
+    std::vector<OrderKey> order_keys;
+    for (const auto& value : target->action.values) {
+      order_keys.push_back({context_->MakeReference(value.second)});
+    }
+    target->source = MakeDistinctOn(target->source, identity, order_keys, context_);
+  }
+  target->action.is_read = !result.outputs.empty();
+  write->children = {target->source};
+  write->write = std::move(target->action);
+  last_write_ = write;
+  if (returns_source_columns) {
+    if (table.kind() == catalog::TABLE_REFERENCE) {
+      return MakeUnsupportedError("RETURNING another table's column from a reference table write");
+    }
+    result.relation = JoinWrittenRows(write);
+  }
+  return result;
+}
+
+}  // namespace kintsugi::sql

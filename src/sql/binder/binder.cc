@@ -1,0 +1,230 @@
+#include "sql/binder/binder.h"
+
+#include <algorithm>
+
+#include "sql/binder/write_target.h"
+
+namespace kintsugi::sql {
+namespace {
+
+constexpr size_t kMaxSystemTextDepth = 16;
+constexpr size_t kMaxResultColumnCount = 1600;
+
+const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
+  if (node.has_insert_stmt()) return &node.insert_stmt().with_clause();
+  if (node.has_update_stmt()) return &node.update_stmt().with_clause();
+  if (node.has_delete_stmt()) return &node.delete_stmt().with_clause();
+  return &node.select_stmt().with_clause();
+}
+
+}  // namespace
+
+Binder::Binder(const BinderOptions& options, StatementContext* context)
+    : options_(options), context_(context) {
+  for (const types::Oid type : options.parameter_types) {
+    parameter_types_.push_back(type == types::oid::kInvalid ? types::oid::kUnknown : type);
+  }
+}
+
+Result<BoundQuery> Binder::BindQuery(const pg_query::Node& node, Scope* outer) {
+  if (node.has_select_stmt()) return BindSelect(node.select_stmt(), outer);
+  if (node.has_insert_stmt()) return BindInsert(node.insert_stmt(), outer);
+  if (node.has_update_stmt()) return BindUpdate(node.update_stmt(), outer);
+  if (node.has_delete_stmt()) return BindDelete(node.delete_stmt(), outer);
+  return MakeUnsupportedError(DescribeNode(node));
+}
+
+Result<BoundStatement> Binder::BindStatement(const pg_query::Node& statement) {
+  for (const types::Oid type : parameter_types_) {
+    if (types::FindType(type) == nullptr) {
+      return MakeUnsupportedError(fmt::format("a parameter of the type with OID {}", type));
+    }
+  }
+  top_level_with_ = GetWithClause(statement);
+  Scope root;
+  BoundStatement bound;
+  ASSIGN_OR_RETURN(bound.query, ResolveOutputs(BindQuery(statement, &root)));
+  if (!statement.has_select_stmt()) {
+    bound.write = last_write_;
+    bound.command = last_write_->write->command;
+    bound.returns_rows = last_write_->write->returns_rows = !bound.query.outputs.empty();
+  }
+  return FinishStatement(std::move(bound));
+}
+
+Result<BoundStatement> Binder::BindCopyFrom(const pg_query::CopyStmt& statement) {
+  ASSIGN_OR_RETURN(WriteTarget target, BindWriteTarget(statement.relation(), Command::kInsert));
+  ASSIGN_OR_RETURN(target.columns, FindColumns(*target.table, GetNames(statement.attlist())));
+  BoundStatement bound{.command = Command::kInsert, .returns_rows = false};
+  Relation input{.kind = Relation::Kind::kInput};
+  input.source = {.kind = RowSource::Kind::kCopyRows, .column_count = target.columns.size()};
+  for (const catalog::Column* column : target.columns) {
+    const VariableId variable = context_->AddVariable(GetColumnType(*column));
+    input.variables.push_back(variable);
+    target.action.values[column->id()] = variable;
+    bound.query.outputs.push_back({column->name(), context_->MakeReference(variable)});
+  }
+  target.source = MakeRelation(std::move(input));
+  RETURN_IF_ERROR(CompleteInsert(&target));
+  Scope scope;
+  if (statement.has_where_clause()) {
+    ScopeItem& row = scope.items.emplace_back(ScopeItem{.name = target.table->name()});
+    for (const catalog::Column& column : target.table->columns()) {
+      row.columns.push_back(
+          {column.name(), context_->MakeReference(target.action.values[column.id()])});
+    }
+    ASSIGN_OR_RETURN(ExpressionPtr condition,
+                     BindCondition(statement.where_clause(), {&scope, "WHERE"}));
+    if (ContainsSubquery(*condition)) return MakeUnsupportedError("a subquery in COPY FROM WHERE");
+    target.source = MakeFilter(target.source, {std::move(condition)});
+  }
+  ASSIGN_OR_RETURN(const BoundQuery write, FinishWrite({}, &scope, &target));
+  bound.write = bound.query.relation = write.relation;
+  return FinishStatement(std::move(bound));
+}
+
+Result<BoundStatement> Binder::BindCopyTo(const pg_query::CopyStmt& statement) {
+  if (statement.has_query()) {
+    ASSIGN_OR_RETURN(BoundStatement bound, BindStatement(statement.query()));
+    if (bound.returns_rows) return bound;
+    return MakeError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+  }
+  ASSIGN_OR_RETURN(const ScopeItem item, BindNamedRelation(statement.relation(), Scope()));
+  BoundStatement bound{.query = {item.relation, item.columns}};
+  if (!statement.attlist().empty()) {
+    if (item.relation->table == nullptr) {
+      return MakeUnsupportedError("COPY of some columns of a system relation");
+    }
+    const catalog::Table& table = *item.relation->table;
+    ASSIGN_OR_RETURN(const auto columns, FindColumns(table, GetNames(statement.attlist())));
+    bound.query.outputs.clear();
+    for (const catalog::Column* column : columns) {
+      bound.query.outputs.push_back(item.columns[GetColumnIndex(table, column->id())]);
+    }
+  }
+  return FinishStatement(std::move(bound));
+}
+
+Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
+  if (statement.query.outputs.size() > kMaxResultColumnCount) {
+    return MakeError(sqlstate::kTooManyColumns, "target lists can have at most {} entries",
+                     kMaxResultColumnCount);
+  }
+  for (const types::Oid type : parameter_types_) {
+    statement.parameter_types.emplace_back(type);
+    if (type != types::oid::kUnknown) continue;
+    return MakeError(sqlstate::kIndeterminateDatatype,
+                     "could not determine data type of parameter ${}",
+                     statement.parameter_types.size());
+  }
+  for (const auto& access : accesses_) statement.tables.push_back(access.second);
+  statement.modifying_tables = modifying_tables_;
+  if (statement.write != nullptr) statement.write->write->is_counted = true;
+  if (statement.write != nullptr || !modifying_tables_.empty()) {
+    RETURN_IF_ERROR(CheckWriteVisibility(statement));
+  }
+  return statement;
+}
+
+// All parts of a PostgreSQL statement see the tables as they were at its start, but a step sees the
+// writes of earlier steps. So only a write's own source may read the written table.
+Status Binder::CheckWriteVisibility(const BoundStatement& statement) const {
+  std::vector<RelationPtr> roots = statement.modifying_tables;
+  roots.push_back(statement.query.relation);
+  const Relation all{.kind = Relation::Kind::kInnerJoin, .children = roots};
+  std::vector<const Relation*> writes;
+  std::vector<const Relation*> accesses;
+  const auto collect = [&](const Relation& node) {
+    if (node.kind == Relation::Kind::kWrite) writes.push_back(&node);
+    if (node.table != nullptr) accesses.push_back(&node);
+    return false;
+  };
+  ContainsRelation(all, collect, /*enters_steps=*/true);
+  for (const Relation* write : writes) {
+    for (const Relation* access : accesses) {
+      if (access == write || access->table != write->table) continue;
+      const auto is_access = [&](const Relation& node) { return &node == access; };
+      const bool is_in_source = ContainsRelation(*write->children[0], is_access, true);
+      if (is_in_source && access->kind == Relation::Kind::kTable) continue;
+      return MakeUnsupportedError(fmt::format(
+          "using table \"{}\" in RETURNING, ON CONFLICT or another query of a statement that "
+          "modifies it",
+          write->table->name()));
+    }
+  }
+  return {};
+}
+
+Status Binder::AddLocation(const Status& status, int location) const {
+  return system_text_depth_ > 0 ? status : SetErrorLocation(status, options_.query, location);
+}
+
+const SystemRelation* Binder::FindSystemRelation(const pg_query::RangeVar& name) const {
+  const std::string& schema = name.schemaname();
+  return options_.system_catalog->FindRelation(schema.empty() ? "pg_catalog" : schema,
+                                               name.relname());
+}
+
+Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& name) const {
+  if (!name.catalogname().empty()) return MakeUnsupportedError("a database name in a table name");
+  const std::string& schema = name.schemaname();
+  if (schema.empty() || schema == catalog::kSchemaName) {
+    if (const catalog::Table* table = options_.catalog->FindTable(name.relname())) return table;
+    if (options_.catalog->FindSequence(name.relname()) != nullptr) {
+      return MakeUnsupportedError("using a sequence as a table");
+    }
+    if (options_.catalog->FindIndex(name.relname()).index != nullptr) {
+      return MakeError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.relname());
+    }
+  }
+  return AddLocation(MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist",
+                               schema, schema.empty() ? "" : ".", name.relname()),
+                     name.location());
+}
+
+TableAccess& Binder::GetAccess(TableId table_id) {
+  TableAccess& access = accesses_[table_id];
+  access.table_id = table_id;
+  return access;
+}
+
+void Binder::RecordColumnRead(const Expression& value) {
+  if (value.kind != Expression::Kind::kVariable) return;
+  const TableId table_id = context_->GetVariable(value.id).table_id;
+  if (table_id != 0) GetAccess(table_id).needs_select = true;
+}
+
+Result<BoundQuery> Binder::BindSystemQuery(const std::string& text,
+                                           const ExpressionList& arguments) {
+  KINTSUGI_CHECK(system_text_depth_ < kMaxSystemTextDepth);
+  ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(text));
+  Scope root{.macro_arguments = &arguments};
+  ++system_text_depth_;
+  Result<BoundQuery> query = ResolveOutputs(BindSelect(statements[0].node->select_stmt(), &root));
+  --system_text_depth_;
+  return query;
+}
+
+Result<ExpressionPtr> Binder::BindSystemExpression(std::string_view text,
+                                                   const ExpressionList& arguments) {
+  KINTSUGI_CHECK(system_text_depth_ < kMaxSystemTextDepth);
+  ASSIGN_OR_RETURN(const auto node, ParseExpression(text));
+  Scope root{.macro_arguments = &arguments};
+  ++system_text_depth_;
+  Result<ExpressionPtr> expression = BindExpression(*node, {&root, "function bodies"});
+  --system_text_depth_;
+  return expression;
+}
+
+Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text) {
+  ASSIGN_OR_RETURN(const auto statements, ParseQuery(fmt::format("SELECT {}", text)));
+  const pg_query::SelectStmt& select = statements[0].node->select_stmt();
+  if (statements.size() != 1 || select.target_list_size() != 1) {
+    return MakeError(sqlstate::kSyntaxError, "\"{}\" is not one expression", text);
+  }
+  RETURN_IF_ERROR(CheckHandledFields(select, {"target_list"}));
+  return std::shared_ptr<const pg_query::Node>(statements[0].node,
+                                               &select.target_list(0).res_target().val());
+}
+
+}  // namespace kintsugi::sql

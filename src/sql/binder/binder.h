@@ -1,0 +1,278 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "sql/binder/scope.h"
+#include "sql/parser.h"
+#include "sql/plan.h"
+#include "sql/statement_template.h"
+#include "sql/system_catalog.h"
+#include "sql/tree/statement_context.h"
+
+namespace kintsugi::sql {
+
+struct BoundQuery {
+  RelationPtr relation;
+  // Each is a variable of `relation`. The exception is a literal or parameter of unknown type,
+  // which stays as it is until its consumer chooses the type.
+  std::vector<NamedValue> outputs;
+};
+
+struct BoundStatement {
+  Command command = Command::kSelect;
+  BoundQuery query;  // Every output is a variable.
+  bool returns_rows = true;
+  RelationPtr write;                          // The main write, if any.
+  std::vector<RelationPtr> modifying_tables;  // The writes of data-modifying WITH queries.
+  std::vector<types::Type> parameter_types;
+  std::vector<TableAccess> tables;
+};
+
+struct BinderOptions {
+  std::string_view query;
+  // Both are null for a table expression.
+  const catalog::Catalog* catalog = nullptr;
+  const SystemCatalog* system_catalog = nullptr;
+  std::span<const types::Oid> parameter_types;
+  std::span<const Literal> literals;  // Those of a statement template.
+  // If set, every literal is converted at once, in this context.
+  const types::EvaluationContext* literal_context = nullptr;
+};
+
+// Resolves the names and types of one statement by PostgreSQL's rules, and builds its operators.
+class Binder {
+ public:
+  Binder(const BinderOptions& options, StatementContext* context);
+
+  Result<BoundStatement> BindStatement(const pg_query::Node& statement);
+  // The outputs of the result are the columns of the COPY.
+  Result<BoundStatement> BindCopyFrom(const pg_query::CopyStmt& statement);
+  Result<BoundStatement> BindCopyTo(const pg_query::CopyStmt& statement);
+
+  Result<ExpressionPtr> BindExpression(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionPtr> BindCondition(const pg_query::Node& node, const Clause& clause);
+  // Converts `value` for storage in a column. `description` is "expression" or the like.
+  Result<ExpressionPtr> CoerceToColumn(ExpressionPtr value, std::string_view column_name,
+                                       types::Type type, std::string_view description);
+  // Gives a literal or parameter of unknown type the type text.
+  Result<ExpressionPtr> ResolveUnknown(ExpressionPtr value);
+
+  // The template's literals that became constants.
+  const std::set<size_t>& bound_literals() const { return bound_literals_; }
+
+ private:
+  struct FromItem {
+    RelationPtr relation;
+    std::vector<ScopeItem> items;  // The last one has all the columns.
+  };
+  struct SelectClauses;
+  struct WriteTarget;
+
+  // binder.cc
+  Result<BoundQuery> BindQuery(const pg_query::Node& node, Scope* outer);
+  Result<BoundStatement> FinishStatement(BoundStatement statement);
+  Status CheckWriteVisibility(const BoundStatement& statement) const;
+  Status AddLocation(const Status& status, int location) const;
+  template <typename T>
+  Result<T> AddLocation(Result<T> result, int location) const {
+    if (result.ok()) return result;
+    return AddLocation(result.status(), location);
+  }
+  Result<const catalog::Table*> FindUserTable(const pg_query::RangeVar& name) const;
+  const SystemRelation* FindSystemRelation(const pg_query::RangeVar& name) const;
+  TableAccess& GetAccess(TableId table_id);
+  void RecordColumnRead(const Expression& value);
+  // Bind SQL text of the system catalog.
+  Result<BoundQuery> BindSystemQuery(const std::string& text, const ExpressionList& arguments);
+  Result<ExpressionPtr> BindSystemExpression(std::string_view text,
+                                             const ExpressionList& arguments);
+
+  // bind_coercion.cc
+  // Requires that the cast exists. A `type` without a modifier keeps the value's modifier.
+  Result<ExpressionPtr> Coerce(ExpressionPtr value, types::Type type,
+                               types::CoercionContext coercion = types::CoercionContext::kImplicit);
+  Result<ExpressionPtr> CoerceUnknown(ExpressionPtr value, types::Oid type);
+  Result<ExpressionPtr> CoerceExplicitly(ExpressionPtr value, types::Type type);
+  Result<ExpressionPtr> CoerceArgument(ExpressionPtr value, types::Oid type,
+                                       std::string_view construct);
+  Result<types::Type> CoerceToCommonType(const std::vector<ExpressionPtr*>& values,
+                                         std::string_view construct);
+  Result<types::Type> CoerceToCommonType(ExpressionList* values, std::string_view construct);
+  Status CoerceArguments(const types::ResolvedCall& call, ExpressionList* arguments);
+  // Resolves an unknown type, and requires equality and ordering operators.
+  Result<ExpressionPtr> CoerceToComparable(ExpressionPtr value, std::string_view operator_kind);
+  // Makes each of `values` a variable of `*relation`.
+  void MaterializeValues(const std::vector<ExpressionPtr*>& values, RelationPtr* relation);
+  Result<BoundQuery> ResolveOutputs(Result<BoundQuery> query);
+
+  // bind_expression.cc
+  Result<ExpressionPtr> BindNode(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionList> BindList(const NodeList& nodes, const Clause& clause);
+  Result<ExpressionPtr> BindConstant(const pg_query::A_Const& node);
+  void MatchLiteral(int location, std::string_view text, Expression* constant);
+  Result<ExpressionPtr> BindParameter(const pg_query::ParamRef& node, const Clause& clause);
+  Result<ExpressionPtr> BindColumn(const pg_query::ColumnRef& node, const Clause& clause);
+  Result<const ScopeItem*> FindQualifiedItem(const pg_query::ColumnRef& node, const Scope& scope);
+  Result<ExpressionPtr> BindCast(const pg_query::TypeCast& node, const Clause& clause);
+  Result<ExpressionPtr> BindCollation(const pg_query::CollateClause& node, const Clause& clause);
+  Result<ExpressionPtr> BindLogical(const pg_query::BoolExpr& node, const Clause& clause);
+  Result<ExpressionPtr> BindNullTest(const pg_query::NullTest& node, const Clause& clause);
+  Result<ExpressionPtr> BindBooleanTest(const pg_query::BooleanTest& node, const Clause& clause);
+  Result<ExpressionPtr> BindCase(const pg_query::CaseExpr& node, const Clause& clause);
+  Result<ExpressionPtr> BindCoalesce(const pg_query::CoalesceExpr& node, const Clause& clause);
+  Result<ExpressionPtr> BindMinMax(const pg_query::MinMaxExpr& node, const Clause& clause);
+  Result<ExpressionPtr> BindArray(const pg_query::A_ArrayExpr& node, const Clause& clause,
+                                  std::optional<types::Oid> element_type);
+  Result<ExpressionPtr> BindSubscript(const pg_query::A_Indirection& node, const Clause& clause);
+  Result<ExpressionPtr> BindValueFunction(const pg_query::SQLValueFunction& node,
+                                          const Clause& clause);
+
+  // bind_operator.cc
+  Result<ExpressionPtr> BindOperator(const pg_query::A_Expr& node, const Clause& clause);
+  // Binds a row constructor's fields, or any other expression as one field.
+  Result<ExpressionList> BindRow(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionPtr> ApplyOperator(std::string_view symbol, ExpressionList arguments);
+  Result<ExpressionPtr> CompareRows(std::string_view symbol, const ExpressionList& left,
+                                    const ExpressionList& right);
+  Result<ExpressionPtr> BindDistinct(const pg_query::A_Expr& node, const Clause& clause);
+  Result<ExpressionPtr> BindNullIf(const pg_query::A_Expr& node, const Clause& clause);
+  Result<ExpressionPtr> BindIn(const pg_query::A_Expr& node, std::string_view symbol,
+                               const Clause& clause);
+  Result<ExpressionPtr> BindBetween(const pg_query::A_Expr& node, const Clause& clause);
+  Result<ExpressionPtr> BindArrayComparison(const pg_query::A_Expr& node, std::string_view symbol,
+                                            const Clause& clause);
+  Result<ExpressionPtr> BindSubquery(const pg_query::SubLink& node, const Clause& clause);
+  Result<ExpressionPtr> BindSubqueryComparison(const pg_query::SubLink& node, BoundQuery query,
+                                               const Clause& clause);
+
+  // bind_function.cc
+  Result<ExpressionPtr> BindFunction(const pg_query::FuncCall& node, const Clause& clause);
+  Result<ExpressionPtr> ApplyFunction(std::string_view name, ExpressionList arguments);
+  Result<ExpressionPtr> BindRegistryCall(const pg_query::FuncCall& node, std::string_view name,
+                                         ExpressionList arguments, const Clause& clause);
+  Result<ExpressionPtr> BindAggregate(const pg_query::FuncCall& node, Expression call,
+                                      const Clause& clause);
+  Result<ExpressionPtr> BindWindowCall(const pg_query::FuncCall& node, Expression call,
+                                       const Clause& clause);
+  Status BindWindow(const pg_query::WindowDef& node, const Clause& clause, Expression* call);
+  Result<int64_t> BindFrameOffset(const pg_query::Node& node, const Expression& call,
+                                  std::string_view bound_name, const Clause& clause);
+  Result<OrderKey> BindOrderKey(const pg_query::SortBy& node, ExpressionPtr value);
+  // Returns the variable of `call` in `*definitions`, where it is added unless it is present.
+  ExpressionPtr DeferCall(ExpressionPtr call, std::vector<Definition>* definitions);
+  // Returns null unless the call takes a whole row, as in row_to_json(t).
+  Result<ExpressionPtr> BindWholeRowCall(const pg_query::FuncCall& node, std::string_view name,
+                                         const Clause& clause);
+
+  // bind_system_function.cc
+  // Returns null if no system function matches. Otherwise `*arguments` is completed and converted.
+  Result<const SystemFunction*> ResolveSystemFunction(const pg_query::FuncCall& node,
+                                                      ExpressionList* arguments);
+  Result<ExpressionPtr> ApplySystemFunction(const SystemFunction& function, std::string_view name,
+                                            ExpressionList arguments, const Clause& clause);
+  Result<ExpressionList> BindArguments(const pg_query::FuncCall& node, const Clause& clause);
+  Result<ExpressionPtr> BindNextValue(const pg_query::FuncCall& node, const Clause& clause);
+  Result<ExpressionPtr> DeferNextValue(uint32_t sequence_id, const Clause& clause);
+  RelationPtr ApplyStepCalls(RelationPtr relation, const std::vector<StepCall>& calls);
+  RelationPtr MakeRoutine(RelationPtr child, const SystemFunction& routine,
+                          ExpressionList arguments, std::vector<VariableId> results);
+
+  // bind_from.cc
+  // Adds the items to `scope` and joins them to `relation`, which may be null.
+  Result<RelationPtr> BindFrom(const NodeList& nodes, RelationPtr relation, Scope* scope);
+  // The items of `lateral` are visible only to LATERAL subqueries and to functions.
+  Result<FromItem> BindFromItem(const pg_query::Node& node, Scope* lateral);
+  Result<ScopeItem> BindNamedRelation(const pg_query::RangeVar& node, const Scope& scope);
+  Result<ScopeItem> BindSystemRelation(const SystemRelation& relation);
+  ScopeItem MakeTableItem(const catalog::Table& table, Relation::Kind kind);
+  Result<FromItem> BindJoin(const pg_query::JoinExpr& node, Scope* lateral);
+  Status BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left, const ScopeItem& right,
+                   ScopeItem* join, ExpressionList* conditions);
+  Result<ScopeItem> BindFunctionItem(const pg_query::RangeFunction& node, Scope* lateral);
+  // Appends one item per call. The last variable of a function's relation is its ordinality.
+  Status BindTableFunction(const pg_query::Node& node, Scope* lateral,
+                           std::vector<ScopeItem>* functions);
+  ScopeItem MakeFunctionItem(const ExpressionPtr& call, VariableId result = 0);
+  // Joins the functions' rows by position. Returns the variable of the ordinality.
+  VariableId ZipFunctions(const std::vector<ScopeItem>& functions, ScopeItem* result);
+
+  // bind_select.cc
+  Result<BoundQuery> BindSelect(const pg_query::SelectStmt& node, Scope* outer);
+  Result<ScopeItem> BindValues(const NodeList& rows, Scope* outer);
+  Result<std::vector<NamedValue>> BindTargets(const NodeList& nodes, const Clause& clause);
+  Status ExpandStar(const pg_query::ColumnRef& node, const Scope& scope,
+                    std::vector<NamedValue>* targets);
+  Result<ExpressionPtr> BindTargetReference(const pg_query::Node& node, const Clause& clause,
+                                            std::vector<NamedValue>* targets);
+  Status BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope, SelectClauses* clauses);
+  Status BindDistinctClause(const pg_query::SelectStmt& node, Scope* scope, SelectClauses* clauses);
+  Result<ExpressionPtr> BindRowCount(const pg_query::Node& node, std::string_view name,
+                                     Scope* scope);
+  Status ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope);
+  Status ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation);
+  RelationPtr ApplySetCalls(RelationPtr relation, const std::vector<Definition>& calls);
+  RelationPtr ApplyOrdering(RelationPtr relation, const Scope& scope, SelectClauses* clauses);
+
+  // bind_set_operation.cc
+  Result<BoundQuery> BindSetOperation(const pg_query::SelectStmt& node, Scope* outer);
+  Result<BoundQuery> CombineQueries(const pg_query::SelectStmt& node, BoundQuery left,
+                                    BoundQuery right);
+  Status BindWith(const pg_query::WithClause& node, Scope* scope);
+  Result<BoundQuery> BindRecursiveQuery(const pg_query::CommonTableExpr& node, Scope* scope,
+                                        size_t entry_index);
+  Result<ScopeItem> BindCommonTableReference(const CommonTableEntry& entry);
+
+  // bind_insert.cc
+  Result<BoundQuery> BindInsert(const pg_query::InsertStmt& node, Scope* outer);
+  Status BindInsertValues(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
+  Status BindInsertQuery(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
+  Status CompleteInsert(WriteTarget* target);
+  Result<ExpressionPtr> BindDefault(const catalog::Column& column, const Clause& clause);
+  Result<ConflictClause> BindConflict(const pg_query::OnConflictClause& node,
+                                      const WriteTarget& target, Scope* outer);
+  Result<const catalog::Index*> InferArbiter(const pg_query::InferClause& node,
+                                             const catalog::Table& table);
+
+  // bind_write.cc
+  Result<WriteTarget> BindWriteTarget(const pg_query::RangeVar& node, Command command);
+  RelationPtr JoinWrittenRows(const RelationPtr& write);
+  Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> BindAssignments(
+      const NodeList& nodes, const catalog::Table& table, const ScopeItem& old_row,
+      const Clause& clause);
+  Result<ExpressionPtr> BindRowAssignment(const pg_query::MultiAssignRef& node,
+                                          const Clause& clause);
+  Result<BoundQuery> BindUpdate(const pg_query::UpdateStmt& node, Scope* outer);
+  Result<BoundQuery> BindDelete(const pg_query::DeleteStmt& node, Scope* outer);
+  Status BindWriteSource(const NodeList& from, const pg_query::Node* where, Scope* scope,
+                         WriteTarget* target);
+  Result<BoundQuery> FinishWrite(const NodeList& returning, Scope* scope, WriteTarget* target);
+
+  const BinderOptions options_;
+  StatementContext* const context_;
+  std::vector<types::Oid> parameter_types_;
+  std::map<TableId, TableAccess> accesses_;
+  std::set<size_t> bound_literals_;
+  std::vector<RelationPtr> modifying_tables_;
+  RelationPtr last_write_;
+  const pg_query::WithClause* top_level_with_ = nullptr;
+  size_t system_text_depth_ = 0;  // Above zero, locations do not refer to options_.query.
+};
+
+// The name that PostgreSQL gives the result column `node`.
+std::string GetResultColumnName(const pg_query::Node& node);
+
+// The argument of nextval('name') or nextval('name'::regclass), if `node` is such a call.
+std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node);
+
+// Parses `text` as the only expression of a select list.
+Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text);
+
+}  // namespace kintsugi::sql

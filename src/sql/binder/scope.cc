@@ -1,0 +1,85 @@
+#include "sql/binder/scope.h"
+
+namespace kintsugi::sql {
+namespace {
+
+Status MakeAmbiguousColumnError(std::string_view name) {
+  return MakeError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+}
+
+}  // namespace
+
+Result<ExpressionPtr> FindItemColumn(const ScopeItem& item, std::string_view name) {
+  ExpressionPtr found;
+  for (const NamedValue& column : item.columns) {
+    if (column.name != name) continue;
+    if (found != nullptr) return MakeAmbiguousColumnError(name);
+    found = column.value;
+  }
+  return found;
+}
+
+Result<ExpressionPtr> FindLocalColumn(const Scope& scope, std::string_view name) {
+  ExpressionPtr found;
+  for (const ScopeItem& item : scope.items) {
+    if (!item.has_visible_columns) continue;
+    ASSIGN_OR_RETURN(ExpressionPtr column, FindItemColumn(item, name));
+    if (column == nullptr) continue;
+    if (found != nullptr) return MakeAmbiguousColumnError(name);
+    found = std::move(column);
+  }
+  return found;
+}
+
+Result<ExpressionPtr> FindVisibleColumn(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    ASSIGN_OR_RETURN(ExpressionPtr column, FindLocalColumn(*level, name));
+    if (column != nullptr) return column;
+  }
+  return ExpressionPtr();
+}
+
+const ScopeItem* FindScopeItem(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    for (const ScopeItem& item : level->items) {
+      if (item.name == name) return &item;
+    }
+  }
+  return nullptr;
+}
+
+const CommonTableEntry* FindCommonTable(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    for (const CommonTableEntry& entry : level->common_tables) {
+      if (entry.name == name) return &entry;
+    }
+  }
+  return nullptr;
+}
+
+Status AppendScopeItems(std::vector<ScopeItem> items, std::vector<ScopeItem>* destination) {
+  for (ScopeItem& item : items) {
+    for (const ScopeItem& other : *destination) {
+      if (!item.name.empty() && item.name == other.name) {
+        return MakeError(sqlstate::kDuplicateAlias, "table name \"{}\" specified more than once",
+                         item.name);
+      }
+    }
+    destination->push_back(std::move(item));
+  }
+  return {};
+}
+
+Status ApplyAlias(const pg_query::Alias& alias, ScopeItem* item) {
+  item->name = alias.aliasname();
+  const std::vector<std::string> names = GetNames(alias.colnames());
+  if (names.size() > item->columns.size()) {
+    return MakeError(sqlstate::kInvalidColumnReference,
+                     "table \"{}\" has {} columns available but {} columns specified", item->name,
+                     item->columns.size(), names.size());
+  }
+  for (size_t i = 0; i < names.size(); ++i) item->columns[i].name = names[i];
+  return {};
+}
+
+}  // namespace kintsugi::sql

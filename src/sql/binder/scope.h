@@ -1,0 +1,99 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "sql/parser.h"
+#include "sql/system_catalog.h"
+#include "sql/tree/relation.h"
+
+// Name resolution.
+namespace kintsugi::sql {
+
+struct NamedValue {
+  std::string name;
+  ExpressionPtr value;
+};
+
+// A table, subquery, function or join of a FROM clause.
+struct ScopeItem {
+  std::string name;  // Empty for a join without an alias.
+  std::vector<NamedValue> columns;
+  // False inside a join, whose own item lists the columns.
+  bool has_visible_columns = true;
+  bool is_nullable = false;  // On the nullable side of an outer join.
+  bool is_scalar = false;    // A function of one unnamed column, which the item's name stands for.
+  RelationPtr relation;      // Null for a join.
+};
+
+struct CommonTableEntry {
+  std::string name;
+  std::vector<std::string> column_names;
+  std::shared_ptr<CommonTable> table;
+  // Set while the recursive term is bound. `table` then has only `outputs`.
+  VariableId recursion_id = 0;
+  Status error;  // The result of any reference, if it is not OK.
+};
+
+// A call of nextval or of a routine, which a step evaluates for each row.
+struct StepCall {
+  VariableId variable = 0;
+  uint32_t sequence_id = 0;
+  const SystemFunction* routine = nullptr;
+  ExpressionList arguments;
+};
+
+// One level of names, and the calls that its query's expressions have deferred to operators.
+struct Scope {
+  Scope* parent = nullptr;
+  std::vector<ScopeItem> items;
+  std::vector<CommonTableEntry> common_tables;
+  const ExpressionList* macro_arguments = nullptr;
+  const NodeList* window_clause = nullptr;
+
+  VariableSet input_variables;  // Those of the FROM clause.
+  std::vector<Definition> aggregates;
+  std::vector<Definition> windows;
+  std::vector<Definition> set_calls;
+  std::vector<StepCall> step_calls;
+};
+
+// Where an expression occurs.
+struct Clause {
+  enum Feature : unsigned {
+    kAggregates = 1,
+    kWindows = 2,
+    kSetCalls = 4,
+    kStepCalls = 8,
+    kSingleNextValue = 16,  // The expression is evaluated once, so nextval needs no operator.
+  };
+
+  Scope* scope = nullptr;
+  std::string_view name;  // For error messages: "WHERE".
+  unsigned features = 0;
+
+  bool Allows(Feature feature) const { return (features & feature) != 0; }
+  Clause Without(unsigned removed, std::string_view new_name) const {
+    return {scope, new_name, features & ~removed};
+  }
+};
+
+// These return null if nothing matches, and fail if several things do.
+Result<ExpressionPtr> FindLocalColumn(const Scope& scope, std::string_view name);
+Result<ExpressionPtr> FindItemColumn(const ScopeItem& item, std::string_view name);
+Result<ExpressionPtr> FindVisibleColumn(const Scope& scope, std::string_view name);
+
+// These search `scope` and its ancestors, and return null if nothing matches.
+const ScopeItem* FindScopeItem(const Scope& scope, std::string_view name);
+const CommonTableEntry* FindCommonTable(const Scope& scope, std::string_view name);
+
+// Appends `items` to `*destination`. Fails if a name is in both.
+Status AppendScopeItems(std::vector<ScopeItem> items, std::vector<ScopeItem>* destination);
+
+// Gives `item` the name and column names of `alias`.
+Status ApplyAlias(const pg_query::Alias& alias, ScopeItem* item);
+
+}  // namespace kintsugi::sql

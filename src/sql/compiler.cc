@@ -1,0 +1,122 @@
+#include "sql/compiler.h"
+
+#include "sql/planner/distributor.h"
+#include "sql/planner/explain.h"
+#include "sql/planner/normalize.h"
+#include "sql/planner/step_builder.h"
+#include "sql/statement_compiler.h"
+#include "types/io.h"
+
+namespace kintsugi::sql {
+namespace {
+
+Result<bool> ReadBooleanOption(const pg_query::DefElem& option) {
+  if (!option.has_arg()) return true;
+  const std::string text = option.arg().has_integer()
+                               ? std::to_string(option.arg().integer().ival())
+                               : option.arg().string().sval();
+  const Result<types::Value> value = types::ParseText(types::oid::kBool, text, {});
+  if (value.ok()) return value->integer() != 0;
+  return MakeError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.defname());
+}
+
+// Returns the value of VERBOSE. Plans have no costs, so COSTS changes nothing.
+Result<bool> ReadExplainOptions(const NodeList& options) {
+  bool is_verbose = false;
+  for (const pg_query::Node& node : options) {
+    const pg_query::DefElem& option = node.def_elem();
+    if (option.defname() == "format") {
+      if (option.arg().string().sval() == "text") continue;
+      return MakeUnsupportedError("EXPLAIN in a format other than text");
+    }
+    ASSIGN_OR_RETURN(const bool is_set, ReadBooleanOption(option));
+    if (option.defname() == "verbose") {
+      is_verbose = is_set;
+    } else if (option.defname() != "costs" && is_set) {
+      return MakeUnsupportedError("the EXPLAIN option " + option.defname());
+    }
+  }
+  return is_verbose;
+}
+
+std::vector<ResultColumn> DescribeColumns(const BoundQuery& query,
+                                          const StatementContext& context) {
+  std::vector<ResultColumn> columns;
+  for (const NamedValue& output : query.outputs) {
+    const Variable& variable = context.GetVariable(output.value->id);
+    columns.push_back({output.name, variable.type, variable.table_id, variable.column_id});
+  }
+  return columns;
+}
+
+}  // namespace
+
+BinderOptions MakeBinderOptions(const ParsedStatement& statement, const Catalogs& catalogs) {
+  return {.query = *statement.query, .catalog = &catalogs.user, .system_catalog = &catalogs.system};
+}
+
+Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* context,
+                           ExpressionList* template_parameters) {
+  Plan plan{.command = statement.command,
+            .parameter_types = statement.parameter_types,
+            .returns_rows = statement.returns_rows,
+            .result_columns = DescribeColumns(statement.query, *context),
+            .tables = statement.tables};
+  std::vector<VariableId> columns;
+  for (const NamedValue& output : statement.query.outputs) {
+    if (statement.returns_rows) columns.push_back(output.value->id);
+  }
+  Relation* result = statement.query.relation.get();
+  std::vector<Relation*> roots;
+  for (const RelationPtr& write : statement.modifying_tables) roots.push_back(write.get());
+  roots.push_back(result);
+
+  Distributor distributor(context);
+  for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
+  for (Relation* root : roots) PushDownConditions(root);
+  for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
+  for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
+  StepBuilder builder(context, &distributor, &plan);
+  for (const RelationPtr& write : statement.modifying_tables)
+    RETURN_IF_ERROR(builder.AddWrite(*write));
+  RETURN_IF_ERROR(builder.AddResult(*result, columns));
+  if (template_parameters != nullptr) *template_parameters = builder.template_parameters();
+  return plan;
+}
+
+bool IsPlannable(const pg_query::Node& statement) {
+  return statement.has_select_stmt() || statement.has_insert_stmt() ||
+         statement.has_update_stmt() || statement.has_delete_stmt() || statement.has_explain_stmt();
+}
+
+Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
+                     std::span<const types::Oid> parameter_types) {
+  const bool is_explain = statement.node->has_explain_stmt();
+  const pg_query::ExplainStmt& explain = statement.node->explain_stmt();
+  ASSIGN_OR_RETURN(const bool is_verbose, ReadExplainOptions(explain.options()));
+  BinderOptions options = MakeBinderOptions(statement, catalogs);
+  options.parameter_types = parameter_types;
+  StatementContext context;
+  ASSIGN_OR_RETURN(
+      const BoundStatement bound,
+      Binder(options, &context).BindStatement(is_explain ? explain.query() : *statement.node));
+  ASSIGN_OR_RETURN(Plan plan, PlanStatement(bound, &context));
+  if (is_explain) return MakeExplainPlan(plan, catalogs.user, is_verbose);
+  return plan;
+}
+
+Result<Plan> CompileCopyFrom(const ParsedStatement& statement, const Catalogs& catalogs) {
+  StatementContext context;
+  Binder binder(MakeBinderOptions(statement, catalogs), &context);
+  ASSIGN_OR_RETURN(const BoundStatement bound, binder.BindCopyFrom(statement.node->copy_stmt()));
+  return PlanStatement(bound, &context);
+}
+
+Result<Plan> CompileCopyTo(const ParsedStatement& statement, const Catalogs& catalogs) {
+  StatementContext context;
+  Binder binder(MakeBinderOptions(statement, catalogs), &context);
+  ASSIGN_OR_RETURN(const BoundStatement bound, binder.BindCopyTo(statement.node->copy_stmt()));
+  return PlanStatement(bound, &context);
+}
+
+}  // namespace kintsugi::sql

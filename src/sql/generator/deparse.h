@@ -1,0 +1,15 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sql/tree/expression.h"
+
+namespace kintsugi::sql {
+
+// Prints a table expression in PostgreSQL's dialect, in the style of pg_get_expr. The casts that
+// assign the value to its column are left out.
+std::string DeparseExpression(const Expression& expression,
+                              const std::map<VariableId, std::string>& column_names);
+
+}  // namespace kintsugi::sql

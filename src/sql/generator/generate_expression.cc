@@ -1,0 +1,381 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/generator/sql_generator.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Expression::Kind;
+
+constexpr size_t kMaxOperandsPerLevel = 64;
+constexpr size_t kMaxNestedCallCount = 6;
+
+// An explicit COLLATE inside an expression becomes the collation of the whole expression, and of a
+// subquery's column. This restores that of the expression's own type.
+std::string RestoreCollation(std::string sql, types::Oid type) {
+  const types::TypeInfo& info = types::GetTypeInfo(type);
+  if (info.storage_class != types::StorageClass::kText ||
+      sql.find("COLLATE") == std::string::npos) {
+    return sql;
+  }
+  return fmt::format("({} COLLATE {})", sql, info.collation.empty() ? "BINARY" : info.collation);
+}
+
+bool CanFail(const ExpressionPtr& expression) {
+  return ContainsNode(*expression, [](const Expression& node) {
+    return (node.kind == Kind::kCall && node.call.function->comparison.empty()) ||
+           node.kind == Kind::kCast || node.relation != nullptr;
+  });
+}
+
+bool IsChainLink(const Expression& expression) {
+  return expression.kind == Kind::kCall && expression.arguments.size() == 2 &&
+         expression.call.function->is_operator && expression.call.function->comparison.empty();
+}
+
+std::string RenderFrameBound(int options, int preceding, int following, int64_t offset) {
+  if ((options & (preceding | following)) == 0) return "CURRENT ROW";
+  return fmt::format("{} {}", offset, (options & preceding) != 0 ? "PRECEDING" : "FOLLOWING");
+}
+
+std::string RenderFrame(const CallClauses& clauses) {
+  using namespace frame_option;  // NOLINT(google-build-using-namespace)
+  const int options = clauses.frame_options;
+  if (options == 0) return "";
+  std::string_view unit = (options & kRows) != 0 ? "ROWS" : "GROUPS";
+  if ((options & kRange) != 0) unit = "RANGE";
+  std::string sql = fmt::format(" {} BETWEEN {} AND {}", unit,
+                                (options & kStartUnboundedPreceding) != 0
+                                    ? "UNBOUNDED PRECEDING"
+                                    : RenderFrameBound(options, kStartOffsetPreceding,
+                                                       kStartOffsetFollowing, clauses.start_offset),
+                                (options & kEndUnboundedFollowing) != 0
+                                    ? "UNBOUNDED FOLLOWING"
+                                    : RenderFrameBound(options, kEndOffsetPreceding,
+                                                       kEndOffsetFollowing, clauses.end_offset));
+  if ((options & kExcludeCurrentRow) != 0) sql += " EXCLUDE CURRENT ROW";
+  if ((options & kExcludeGroup) != 0) sql += " EXCLUDE GROUP";
+  if ((options & kExcludeTies) != 0) sql += " EXCLUDE TIES";
+  return sql;
+}
+
+// Whether the call's result depends on the order of peers, and not on which rows are peers.
+bool CountsRows(const Expression& call) {
+  const std::string& name = call.call.function->name;
+  const int options = call.clauses.frame_options;
+  return name == "row_number" || name == "ntile" || name == "lag" || name == "lead" ||
+         (call.call.function->kind == types::FunctionKind::kAggregate &&
+          (options & frame_option::kRows) != 0 &&
+          (options & (frame_option::kExcludeGroup | frame_option::kExcludeTies)) == 0);
+}
+
+bool IsUsedInIndexExpression(const catalog::Table& table, uint32_t column_id) {
+  const auto uses_column = [&](const catalog::Expression& expression) {
+    const auto& ids = expression.column_ids();
+    return std::find(ids.begin(), ids.end(), column_id) != ids.end();
+  };
+  for (const catalog::Index& index : table.indexes()) {
+    if (uses_column(index.predicate())) return true;
+    for (const catalog::IndexKey& key : index.keys()) {
+      if (uses_column(key.expression())) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string AddCollation(const std::string& sql, types::Oid type) {
+  const std::string_view collation = types::GetCollation(type);
+  return collation.empty() ? sql : fmt::format("{} COLLATE {}", sql, collation);
+}
+
+std::string JoinOperands(std::vector<std::string> operands, std::string_view keyword) {
+  if (operands.empty()) return "1";
+  const std::string separator = fmt::format(" {} ", keyword);
+  while (operands.size() > kMaxOperandsPerLevel) {
+    std::vector<std::string> groups;
+    for (size_t start = 0; start < operands.size(); start += kMaxOperandsPerLevel) {
+      const size_t end = std::min(operands.size(), start + kMaxOperandsPerLevel);
+      groups.push_back(fmt::format(
+          "({})", fmt::join(operands.begin() + start, operands.begin() + end, separator)));
+    }
+    operands = std::move(groups);
+  }
+  return fmt::format("{}", fmt::join(operands, separator));
+}
+
+std::string RenderRaise(std::string_view sqlstate, std::string_view message) {
+  return fmt::format("kintsugi_raise({}, {})",
+                     types::RenderLiteral(types::ValueView::Text(sqlstate)),
+                     types::RenderLiteral(types::ValueView::Text(message)));
+}
+
+std::string AvoidColumnPosition(const std::string& sql) {
+  return sql.find_first_not_of("()+-0123456789 ") == std::string::npos ? "NULL" : sql;
+}
+
+// SQLite uses a partial or expression index only if the query has the same literals as the index.
+bool SqlGenerator::MayMatchIndexDefinition(const Expression& condition) const {
+  return !ContainsSubquery(condition) && ContainsNode(condition, [&](const Expression& node) {
+    const auto binding = bindings_.find(node.kind == Kind::kVariable ? node.id : 0);
+    return binding != bindings_.end() && binding->second.scan != nullptr &&
+           IsUsedInIndexExpression(*binding->second.scan->table,
+                                   context_->GetVariable(node.id).column_id);
+  });
+}
+
+// Both placements run a write. They agree on a choice of rows only if it follows a total order.
+bool SqlGenerator::NeedsTotalOrder(const Relation& rows) const {
+  const Relation* top = &rows;
+  while (top->kind == Relation::Kind::kCompute) top = top->children[0].get();
+  return write_ != nullptr && top->kind != Relation::Kind::kOrder &&
+         ContainsRelation(rows,
+                          [](const Relation& node) { return node.kind == Relation::Kind::kTable; });
+}
+
+std::vector<std::string> SqlGenerator::RenderList(const ExpressionList& expressions, size_t first) {
+  std::vector<std::string> texts;
+  for (size_t i = first; i < expressions.size(); ++i) texts.push_back(Render(expressions[i]));
+  return texts;
+}
+
+std::string SqlGenerator::RenderCollated(const ExpressionPtr& expression) {
+  return AddCollation(Render(expression), expression->type.oid);
+}
+
+std::string SqlGenerator::RenderSortTerm(const ExpressionPtr& expression, SortOrder order) {
+  std::string sql = AddCollation(AvoidColumnPosition(Render(expression)), expression->type.oid);
+  if (order.is_descending) sql += " DESC";
+  // SQLite sorts NULL lowest, and uses an index best in that order.
+  const bool is_not_null =
+      expression->kind == Kind::kVariable && bindings_[expression->id].is_not_null;
+  if (is_not_null || order.are_nulls_first != order.is_descending) return sql;
+  return sql + (order.are_nulls_first ? " NULLS FIRST" : " NULLS LAST");
+}
+
+std::string SqlGenerator::RenderParameter(const ExpressionPtr& expression) {
+  const Result<size_t> number = environment_->AddParameter(expression);
+  Fail(number.status());
+  return number.ok() ? fmt::format("?{}", *number) : "NULL";
+}
+
+std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
+  std::vector<const Expression*> links;
+  for (const Expression* link = expression.get(); IsChainLink(*link);
+       link = link->arguments[0].get()) {
+    links.push_back(link);
+  }
+  if (links.size() <= kMaxNestedCallCount) {
+    return types::RenderCall(expression->call, RenderList(expression->arguments));
+  }
+  std::vector<types::ResolvedCall> calls;
+  std::vector<std::string> operands = {Render(links.back()->arguments[0])};
+  for (auto link = links.rbegin(); link != links.rend(); ++link) {
+    calls.push_back((*link)->call);
+    operands.push_back(Render((*link)->arguments[1]));
+  }
+  return types::RenderCallChain(calls, operands);
+}
+
+std::string SqlGenerator::RenderLogical(const ExpressionPtr& expression, Usage usage) {
+  const ExpressionList& arguments = expression->arguments;
+  std::vector<std::string> operands;
+  // For a value SQLite evaluates every operand, but `x <> 0 AND 1 / x > 0` must not fail.
+  const bool needs_jump = usage == Usage::kValue && !IsVolatile(*expression) &&
+                          std::any_of(arguments.begin() + 1, arguments.end(), CanFail);
+  for (const ExpressionPtr& argument : arguments) {
+    operands.push_back(Render(argument, needs_jump ? Usage::kJump : usage));
+  }
+  const bool is_and = expression->kind == Kind::kAnd;
+  std::string sql = fmt::format("({})", JoinOperands(std::move(operands), is_and ? "AND" : "OR"));
+  if (!needs_jump) return sql;
+  return fmt::format("CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END", sql);
+}
+
+std::string SqlGenerator::RenderCase(const Expression& expression) {
+  const ExpressionList& arguments = expression.arguments;
+  const bool has_operand = expression.kind == Kind::kSimpleCase;
+  std::string sql = has_operand ? "CASE " + RenderCollated(arguments[0]) : "CASE";
+  for (size_t i = has_operand ? 1 : 0; i + 1 < arguments.size(); i += 2) {
+    sql += " WHEN " + Render(arguments[i], has_operand ? Usage::kValue : Usage::kFilter);
+    sql += " THEN " + Render(arguments[i + 1]);
+  }
+  return fmt::format("{} ELSE {} END", sql, Render(arguments.back()));
+}
+
+std::string SqlGenerator::RenderCoalesce(const Expression& expression) {
+  std::vector<std::string> texts = RenderList(expression.arguments);
+  while (texts.size() > 1) {
+    const auto first =
+        texts.end() - static_cast<ptrdiff_t>(std::min(texts.size(), kMaxOperandsPerLevel));
+    *first = fmt::format("coalesce({})", fmt::join(first, texts.end(), ", "));
+    texts.erase(first + 1, texts.end());
+  }
+  return texts[0];
+}
+
+std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Usage usage) {
+  const ExpressionPtr& array = expression.arguments[1];
+  const ExpressionPtr unnest = MakeFunctionCall("unnest", {array});
+  const auto render_elements = [&](const std::string& array_sql) {
+    return types::RenderCall(unnest->call, {&array_sql, 1});
+  };
+  const std::string name = fmt::format("r{}", ++name_count_);
+  const bool is_any = expression.kind == Kind::kAnyElement;
+  if (is_any && usage == Usage::kFilter && expression.call.function->comparison == "=" &&
+      environment_ != nullptr) {
+    const std::string left = RenderCollated(expression.arguments[0]);
+    return fmt::format("({} IN (SELECT {}.c1 FROM {} AS {}))", left, name,
+                       render_elements(Render(array)), name);
+  }
+  // With false = 0, NULL = 1 and true = 2, ANY is the maximum and ALL the minimum.
+  const std::string operands[] = {"tested", name + ".c1"};
+  const std::vector<std::string> texts = RenderList(expression.arguments);
+  return fmt::format(
+      "(SELECT CASE WHEN elements IS NOT NULL THEN (SELECT nullif(coalesce({}(coalesce(2 * {}, "
+      "1)), "
+      "{}), 1) / 2 FROM {} AS {}) END FROM (SELECT {} AS tested, {} AS elements))",
+      is_any ? "max" : "min", types::RenderCall(expression.call, operands), is_any ? 0 : 2,
+      render_elements("elements"), name, texts[0], texts[1]);
+}
+
+std::string SqlGenerator::RenderScalarSubquery(const Expression& expression) {
+  const Relation& rows = *expression.relation;
+  if (HasAtMostOneRow(rows)) return RenderSelect(rows, expression.outputs);
+  Block block = Build(rows);
+  if (!block.limit.empty()) block = Wrap(block, rows.used_variables);
+  block.limit = "2";
+  block = Wrap(block, {expression.outputs[0]});
+  const std::string failure =
+      RenderRaise(sqlstate::kCardinalityViolation,
+                  "more than one row returned by a subquery used as an expression");
+  return RenderSelect(block, {fmt::format("CASE WHEN count(*) > 1 THEN {} ELSE {} END", failure,
+                                          GetTexts(expression.outputs)[0])});
+}
+
+std::string SqlGenerator::RenderAggregate(const Expression& call, const Relation& child) {
+  if (call.kind == Kind::kFirstValue) return fmt::format("max({})", Render(call.arguments[0]));
+  const CallClauses& layout = call.clauses;
+  const ExpressionList arguments(call.arguments.begin(),
+                                 call.arguments.begin() + layout.argument_count);
+  const std::vector<std::string> texts = RenderList(arguments);
+  types::AggregateClauses clauses{.is_distinct = layout.is_distinct};
+  if (layout.has_filter)
+    clauses.filter = Render(call.arguments[layout.argument_count], Usage::kFilter);
+  if (call.kind == Kind::kAggregate) {
+    for (size_t i = 0; i < layout.sort_orders.size(); ++i) {
+      const ExpressionPtr& key = call.arguments[layout.GetSortIndex() + i];
+      clauses.order_by.push_back({Render(key), key->type.oid, layout.sort_orders[i].is_descending,
+                                  layout.sort_orders[i].are_nulls_first});
+    }
+    if (call.call.function->is_order_sensitive && !layout.is_distinct && NeedsTotalOrder(child)) {
+      for (size_t i = 0; i < texts.size(); ++i) {
+        const types::Oid type = arguments[i]->type.oid;
+        if (!types::IsComparable(type) || IsVolatile(*arguments[i])) continue;
+        clauses.order_by.push_back({texts[i], type});
+      }
+    }
+    return RestoreCollation(types::RenderAggregate(call.call, texts, clauses), call.type.oid);
+  }
+
+  std::vector<std::string> partition_terms;
+  for (size_t i = layout.GetPartitionIndex(); i < layout.GetSortIndex(); ++i) {
+    const ExpressionPtr& key = call.arguments[i];
+    partition_terms.push_back(AddCollation(AvoidColumnPosition(Render(key)), key->type.oid));
+  }
+  std::vector<std::string> sort_terms;
+  for (size_t i = 0; i < layout.sort_orders.size(); ++i) {
+    sort_terms.push_back(
+        RenderSortTerm(call.arguments[layout.GetSortIndex() + i], layout.sort_orders[i]));
+  }
+  if (CountsRows(call) && NeedsTotalOrder(child)) {
+    for (const std::string& text :
+         GetTexts({child.used_variables.begin(), child.used_variables.end()})) {
+      sort_terms.push_back(AvoidColumnPosition(text));
+    }
+  }
+  std::string window;
+  if (!partition_terms.empty())
+    window = fmt::format("PARTITION BY {}", fmt::join(partition_terms, ", "));
+  if (!sort_terms.empty()) window += fmt::format(" ORDER BY {}", fmt::join(sort_terms, ", "));
+  clauses.window = window + RenderFrame(layout);
+  return RestoreCollation(types::RenderAggregate(call.call, texts, clauses), call.type.oid);
+}
+
+std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usage) {
+  const ExpressionList& arguments = expression->arguments;
+  const auto render_pair = [&](std::string_view format) {
+    const std::string left = RenderCollated(arguments[0]);
+    return fmt::format(fmt::runtime(format), left, fmt::join(RenderList(arguments, 1), ", "));
+  };
+  switch (expression->kind) {
+    case Kind::kCall:
+      return RenderCall(expression);
+    case Kind::kCast:
+      return types::RenderCast(Render(arguments[0]), arguments[0]->type, expression->type,
+                               expression->coercion);
+    case Kind::kHostCall:
+      return types::RenderHostCall(expression->text, RenderList(arguments));
+    case Kind::kAnd:
+    case Kind::kOr:
+      return RenderLogical(expression, usage);
+    case Kind::kNot:
+      return fmt::format("(NOT {})",
+                         Render(arguments[0], usage == Usage::kValue ? usage : Usage::kJump));
+    case Kind::kIsNull:
+      return fmt::format("({} IS NULL)", Render(arguments[0]));
+    case Kind::kNotDistinct:
+      return render_pair("({} IS {})");
+    case Kind::kIn:
+      return render_pair("({} IN ({}))");
+    case Kind::kNullIf:
+      return render_pair("nullif({}, {})");
+    case Kind::kSimpleCase:
+    case Kind::kCase:
+      return RenderCase(*expression);
+    case Kind::kCoalesce:
+      return RenderCoalesce(*expression);
+    case Kind::kAnyElement:
+    case Kind::kAllElements:
+      return RenderArrayComparison(*expression, usage);
+    case Kind::kScalarSubquery:
+      return RenderSubquery([&] { return RenderScalarSubquery(*expression); });
+    case Kind::kExists:
+      return "EXISTS " + RenderSubquery([&] { return RenderSelect(*expression->relation, {}); });
+    case Kind::kInSubquery: {
+      std::vector<std::string> left;
+      for (const ExpressionPtr& argument : arguments) left.push_back(RenderCollated(argument));
+      return fmt::format("(({}) IN {})", fmt::join(left, ", "), RenderSubquery([&] {
+                           return RenderSelect(*expression->relation, expression->outputs);
+                         }));
+    }
+    case Kind::kStoredSql:
+      return expression->text;
+    case Kind::kRaise:
+      return RenderRaise(arguments[0]->value.bytes(), arguments[1]->value.bytes());
+    default:
+      return RenderParameter(expression);
+  }
+}
+
+std::string SqlGenerator::Render(const ExpressionPtr& expression, Usage usage) {
+  if (!status_.ok()) return "NULL";
+  if (expression->kind == Kind::kVariable) return GetTexts({expression->id})[0];
+  if (expression->kind != Kind::kConstant) {
+    return RestoreCollation(RenderNode(expression, usage), expression->type.oid);
+  }
+  if (expression->DependsOnLiteral() && !inlines_literals_) return RenderParameter(expression);
+  return types::RenderLiteral(context_->ReadConstant(*expression));
+}
+
+Result<std::string> SqlGenerator::GenerateExpression(
+    const ExpressionPtr& expression, const std::map<VariableId, std::string>& columns) {
+  for (const auto& column : columns) bindings_[column.first] = {column.second};
+  return Finish(Render(expression, Usage::kJump));
+}
+
+}  // namespace kintsugi::sql

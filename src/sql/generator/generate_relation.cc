@@ -1,0 +1,406 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/generator/sql_generator.h"
+#include "sql/parser.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+constexpr size_t kMaxNarrowColumnCount = 64;
+constexpr size_t kMaxRepeatedTextBytes = 200;
+// A full join generates each side twice, so nested ones grow exponentially.
+constexpr size_t kMaxOperatorCount = 20'000;
+constexpr size_t kMaxCompoundTermCount = 500;
+// Keeps the sum of LIMIT and OFFSET within 64 bits.
+constexpr int64_t kMaxRowCount = int64_t{1} << 61;
+
+std::string RenderRowSet(int64_t number, size_t column_count) {
+  return fmt::format("kintsugi_{}rows({})", column_count > kMaxNarrowColumnCount ? "wide_" : "",
+                     number);
+}
+
+std::string_view GetSetOperator(const Relation& operation) {
+  if (operation.kind == Kind::kIntersect) return " INTERSECT ";
+  if (operation.kind == Kind::kExcept) return " EXCEPT ";
+  return operation.keeps_duplicates ? " UNION ALL " : " UNION ";
+}
+
+// Returns the members of `values` at the positions of the used variables of `relation`.
+template <typename T>
+std::vector<T> SelectUsed(const Relation& relation, const std::vector<T>& values) {
+  std::vector<T> used;
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (relation.used_variables.contains(relation.variables[i])) used.push_back(values[i]);
+  }
+  return used;
+}
+
+}  // namespace
+
+void SqlGenerator::Fail(const Status& status) {
+  if (status_.ok()) status_ = status;
+}
+
+Result<std::string> SqlGenerator::Finish(std::string sql) const {
+  RETURN_IF_ERROR(status_);
+  return sql;
+}
+
+std::vector<std::string> SqlGenerator::GetTexts(const std::vector<VariableId>& variables) const {
+  std::vector<std::string> texts;
+  for (const VariableId variable : variables) {
+    const auto binding = bindings_.find(variable);
+    KINTSUGI_CHECK(binding != bindings_.end() || !status_.ok());
+    texts.push_back(binding == bindings_.end() ? "NULL" : binding->second.sql);
+  }
+  return texts;
+}
+
+std::string SqlGenerator::RenderSelect(const Block& block,
+                                       const std::vector<std::string>& columns) {
+  std::string sql = fmt::format("SELECT {}", fmt::join(columns, ", "));
+  if (columns.empty()) sql += block.is_grouped ? "count(*)" : "NULL";
+  if (!block.from.empty()) sql += " FROM " + block.from;
+  if (!block.conditions.empty()) sql += " WHERE " + JoinOperands(block.conditions, "AND");
+  if (!block.group_by.empty()) sql += " GROUP BY " + block.group_by;
+  if (!block.order_by.empty()) sql += " ORDER BY " + block.order_by;
+  if (!block.limit.empty()) sql += " LIMIT " + block.limit;
+  return sql;
+}
+
+std::string SqlGenerator::RenderSelect(const Relation& relation,
+                                       const std::vector<VariableId>& columns) {
+  Block block = Build(relation);
+  const VariableSet distinct(columns.begin(), columns.end());
+  if (block.is_volatile && distinct.size() < columns.size()) block = Wrap(block, distinct);
+  return RenderSelect(block, GetTexts(columns));
+}
+
+std::string SqlGenerator::RenderWithClause() const {
+  if (with_entries_.back().empty()) return "";
+  return fmt::format("WITH {} ", fmt::join(with_entries_.back(), ", "));
+}
+
+std::string SqlGenerator::RenderSubquery(const std::function<std::string()>& render_select) {
+  std::map<VariableId, Binding> outer_bindings = bindings_;
+  with_entries_.emplace_back();
+  const std::string select = render_select();
+  std::string sql = fmt::format("({}{})", RenderWithClause(), select);
+  with_entries_.pop_back();
+  bindings_ = std::move(outer_bindings);
+  return sql;
+}
+
+std::string SqlGenerator::AddWithEntry(const std::string& select, size_t column_count,
+                                       std::string name, std::string_view materialization) {
+  if (name.empty()) name = fmt::format("w{}", ++name_count_);
+  std::string columns = "c1";
+  for (size_t i = 2; i <= column_count; ++i) columns += fmt::format(", c{}", i);
+  with_entries_.back().push_back(
+      fmt::format("{}({}) AS {}({})", name, columns, materialization, select));
+  return name;
+}
+
+SqlGenerator::Block SqlGenerator::BindColumns(const std::string& table,
+                                              const std::vector<VariableId>& columns) {
+  const std::string alias = fmt::format("r{}", ++name_count_);
+  for (size_t i = 0; i < columns.size(); ++i) {
+    bindings_[columns[i]] = {fmt::format("{}.c{}", alias, i + 1)};
+  }
+  return {.from = fmt::format("{} AS {}", table, alias), .table_count = 1};
+}
+
+SqlGenerator::Block SqlGenerator::Wrap(const Block& block, const VariableSet& variables) {
+  if (block.has_work_table) {
+    Fail(MakeUnsupportedError("a recursive term that groups, sorts or nests its reference"));
+  }
+  const std::vector<VariableId> columns(variables.begin(), variables.end());
+  std::string select = RenderSelect(block, GetTexts(columns));
+  // SQLite would otherwise merge the queries, and evaluate the expression at each of its uses.
+  if (block.is_volatile && block.limit.empty()) select += " LIMIT -1";
+  if (block.is_volatile && block.limit.find(" OFFSET ") == std::string::npos) select += " OFFSET 0";
+  return BindColumns(AddWithEntry(select, columns.size()), columns);
+}
+
+SqlGenerator::Block SqlGenerator::BuildOpen(const Relation& relation) {
+  Block block = Build(relation);
+  const bool needs_wrap = block.is_closed || block.IsOrdered() || block.is_volatile ||
+                          (block.is_expensive && !block.has_work_table);
+  return needs_wrap ? Wrap(block, relation.used_variables) : block;
+}
+
+SqlGenerator::Block SqlGenerator::BuildScan(const Relation& scan) {
+  const catalog::Table& table = *scan.table;
+  environment_->AddScan(scan);
+  const bool is_target = write_ != nullptr && write_->target_variables == scan.variables;
+  const std::string name = table.kind() == catalog::TABLE_REFERENCE && !is_target
+                               ? RenderRowSet(table.id(), table.last_column_id())
+                               : catalog::GetPhysicalTableName(table.id());
+  const std::string alias = fmt::format("r{}", ++name_count_);
+  for (size_t i = 0; i < scan.variables.size(); ++i) {
+    if (!scan.used_variables.contains(scan.variables[i])) continue;
+    bindings_[scan.variables[i]] = {fmt::format("{}.{}", alias, GetPhysicalName(table, i)),
+                                    !IsNullable(table, i), &scan};
+  }
+  return {.from = fmt::format("{} AS {}", name, alias), .table_count = 1, .scan = &scan};
+}
+
+SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {
+  const Result<SqlEnvironment::Input> input = environment_->AddInput(relation);
+  Fail(input.status());
+  if (!input.ok()) return {};
+  return BindColumns(RenderRowSet(-static_cast<int64_t>(input->number), input->columns.size()),
+                     input->columns);
+}
+
+void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block) {
+  Binding binding{Render(expression)};
+  block->has_computed = true;
+  block->is_expensive |=
+      binding.sql.size() > kMaxRepeatedTextBytes || ContainsSubquery(*expression);
+  block->is_volatile |= IsVolatile(*expression);
+  bindings_[variable] = std::move(binding);
+}
+
+SqlGenerator::Block SqlGenerator::BuildValues(const Relation& values) {
+  const std::vector<VariableId> columns = SelectUsed(values, values.variables);
+  if (values.rows.size() == 1) {
+    Block block;
+    const ExpressionList row = SelectUsed(values, values.rows[0]);
+    for (size_t i = 0; i < columns.size(); ++i) AddComputed(columns[i], row[i], &block);
+    return block;
+  }
+  std::vector<std::string> rows;
+  for (const ExpressionList& row : values.rows) {
+    const std::vector<std::string> texts = RenderList(SelectUsed(values, row));
+    rows.push_back(texts.empty() ? "(NULL)" : fmt::format("({})", fmt::join(texts, ", ")));
+  }
+  return BindColumns(AddWithEntry(fmt::format("VALUES {}", fmt::join(rows, ", ")), columns.size(),
+                                  "", "MATERIALIZED "),
+                     columns);
+}
+
+SqlGenerator::Block SqlGenerator::BuildCommonTable(const Relation& reference) {
+  const CommonTable& table = *reference.common_table;
+  std::vector<VariableId> outputs;
+  std::vector<VariableId> columns;
+  for (size_t i = 0; i < table.outputs.size(); ++i) {
+    if (!table.body->used_variables.contains(table.outputs[i])) continue;
+    outputs.push_back(table.outputs[i]);
+    columns.push_back(reference.variables[i]);
+  }
+  const auto add_entry = [&] {
+    return AddWithEntry(RenderSelect(*table.body, outputs), outputs.size(), "", "MATERIALIZED ");
+  };
+  if (IsCorrelated(*table.body)) return BindColumns(add_entry(), columns);
+  std::string& name = common_table_names_[&table];
+  if (name.empty()) {
+    // The entry goes into the statement's own WITH clause, which every reference can see.
+    std::vector<std::vector<std::string>> inner(with_entries_.begin() + 1, with_entries_.end());
+    with_entries_.resize(1);
+    name = add_entry();
+    with_entries_.insert(with_entries_.end(), inner.begin(), inner.end());
+  }
+  return BindColumns(name, columns);
+}
+
+SqlGenerator::Block SqlGenerator::BuildCompute(const Relation& compute) {
+  const Relation& child = *compute.children[0];
+  Block block = Build(child);
+  const VariableSet& child_variables = child.used_variables;
+  bool reads_child = false;
+  bool is_used = false;
+  for (const Definition& definition : compute.definitions) {
+    if (!compute.used_variables.contains(definition.variable)) continue;
+    is_used = true;
+    reads_child |= Intersects(GetFreeVariables(*definition.expression), child_variables);
+  }
+  const bool repeats_cost = block.is_volatile || (block.is_expensive && !block.has_work_table);
+  if ((is_used && block.is_closed) || (reads_child && repeats_cost)) {
+    block = Wrap(block, child_variables);
+  }
+  for (const Definition& definition : compute.definitions) {
+    if (!compute.used_variables.contains(definition.variable)) continue;
+    const Expression& value = *definition.expression;
+    if (value.kind == Expression::Kind::kVariable && child_variables.contains(value.id)) {
+      bindings_[definition.variable] = bindings_[value.id];
+    } else {
+      AddComputed(definition.variable, definition.expression, &block);
+    }
+  }
+  return block;
+}
+
+// Builds an aggregation or a window relation.
+SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
+  const Relation& child = *relation.children[0];
+  Block block = BuildOpen(child);
+  // SQLite assigns an aggregate whose text names only outer columns to the outer query.
+  if ((block.has_computed && with_entries_.size() > 1) || block.has_work_table) {
+    block = Wrap(block, child.used_variables);
+  }
+  std::vector<std::pair<VariableId, Binding>> results;
+  std::vector<std::string> terms;
+  for (size_t i = 0; i < relation.keys.size(); ++i) {
+    const Definition& key = relation.keys[i];
+    const std::string sql = Render(key.expression);
+    results.emplace_back(key.variable, Binding{sql});
+    if (i + relation.dependent_key_count >= relation.keys.size()) continue;
+    terms.push_back(AddCollation(AvoidColumnPosition(sql), key.expression->type.oid));
+  }
+  for (const Definition& definition : relation.definitions) {
+    if (!relation.used_variables.contains(definition.variable)) continue;
+    results.emplace_back(definition.variable,
+                         Binding{RenderAggregate(*definition.expression, child)});
+  }
+  for (auto& result : results) bindings_[result.first] = std::move(result.second);
+  block.group_by = fmt::format("{}", fmt::join(terms, ", "));
+  block.is_grouped = relation.kind == Kind::kAggregate;
+  block.is_closed = true;
+  return block;
+}
+
+std::string SqlGenerator::RenderRowCount(const ExpressionPtr& count, bool is_limit) {
+  const int64_t absent_count = is_limit ? kMaxRowCount : 0;
+  if (count == nullptr) return std::to_string(absent_count);
+  if (count->kind == Expression::Kind::kConstant && !count->DependsOnLiteral() &&
+      !count->value.is_null() && count->value.integer() >= 0) {
+    return std::to_string(std::min(count->value.integer(), kMaxRowCount));
+  }
+  const std::string failure =
+      is_limit ? RenderRaise(sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative")
+               : RenderRaise(sqlstate::kInvalidRowCountInOffset, "OFFSET must not be negative");
+  return fmt::format("CASE WHEN {0} < 0 THEN {1} ELSE coalesce(min({0}, {2}), {3}) END",
+                     Render(count), failure, kMaxRowCount, absent_count);
+}
+
+SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
+  const Relation& child = *order.children[0];
+  Block block = Build(child);
+  const bool sorts_by_expression =
+      std::any_of(order.order_keys.begin(), order.order_keys.end(), [&](const OrderKey& key) {
+        return !status_.ok() || bindings_.at(key.expression->id).scan == nullptr;
+      });
+  const bool is_cut = order.limit != nullptr || order.offset != nullptr;
+  const bool needs_total_order = is_cut && NeedsTotalOrder(child);
+  if (block.is_closed || block.IsOrdered() || block.has_work_table ||
+      ((sorts_by_expression || needs_total_order) && (block.is_volatile || block.is_expensive))) {
+    block = Wrap(block, child.used_variables);
+  }
+  std::vector<std::string> terms;
+  VariableSet unsorted = order.used_variables;
+  for (const OrderKey& key : order.order_keys) {
+    terms.push_back(RenderSortTerm(key.expression, key.order));
+    unsorted.erase(key.expression->id);
+  }
+  if (needs_total_order) {
+    for (const std::string& text : GetTexts({unsorted.begin(), unsorted.end()})) {
+      terms.push_back(AvoidColumnPosition(text));
+    }
+  }
+  block.order_by = fmt::format("{}", fmt::join(terms, ", "));
+  if (is_cut) block.limit = RenderRowCount(order.limit, true);
+  if (order.offset != nullptr) {
+    block.limit +=
+        (order.keeps_offset_rows ? " + " : " OFFSET ") + RenderRowCount(order.offset, false);
+  }
+  return block;
+}
+
+SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
+  if (operation.children.size() > kMaxCompoundTermCount) {
+    Fail(MakeError(sqlstate::kStatementTooComplex, "a UNION can have at most {} queries",
+                   kMaxCompoundTermCount));
+  }
+  const std::string name = fmt::format("w{}", ++name_count_);
+  if (operation.kind == Kind::kRecursiveUnion) work_table_names_[operation.recursion_id] = name;
+  const std::vector<VariableId> columns = SelectUsed(operation, operation.variables);
+  std::vector<std::string> selects;
+  for (size_t i = 0; i < operation.children.size(); ++i) {
+    const Relation& child = *operation.children[i];
+    Block block = Build(child);
+    if (block.IsOrdered() || (block.is_volatile && !block.has_work_table)) {
+      block = Wrap(block, child.used_variables);
+    }
+    std::vector<std::string> texts = GetTexts(SelectUsed(operation, operation.child_outputs[i]));
+    for (size_t j = 0; j < texts.size() && !operation.keeps_duplicates; ++j) {
+      texts[j] = AddCollation(texts[j], context_->GetVariable(columns[j]).type.oid);
+    }
+    selects.push_back(RenderSelect(block, texts));
+  }
+  const std::string select = fmt::format("{}", fmt::join(selects, GetSetOperator(operation)));
+  return BindColumns(AddWithEntry(select, columns.size(), name), columns);
+}
+
+void SqlGenerator::AddConditions(const ExpressionList& conditions,
+                                 std::vector<std::string>* texts) {
+  for (const ExpressionPtr& condition : conditions) {
+    const bool inlined_literals =
+        std::exchange(inlines_literals_, MayMatchIndexDefinition(*condition));
+    texts->push_back(Render(condition, Usage::kFilter));
+    inlines_literals_ = inlined_literals;
+  }
+}
+
+SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
+  if (++operator_count_ > kMaxOperatorCount) {
+    Fail(MakeError(sqlstate::kStatementTooComplex, "statement has more than {} operators",
+                   kMaxOperatorCount));
+  }
+  if (!status_.ok()) return {};
+  if (environment_->IsInput(relation)) return BuildInput(relation);
+  switch (relation.kind) {
+    case Kind::kTable:
+      return BuildScan(relation);
+    case Kind::kValues:
+      return BuildValues(relation);
+    case Kind::kFunction: {
+      const Expression& call = *relation.function;
+      Block block =
+          BindColumns(types::RenderCall(call.call, RenderList(call.arguments)), relation.variables);
+      Binding& ordinality = bindings_[relation.variables.back()];
+      ordinality.sql = ordinality.sql.substr(0, ordinality.sql.find('.')) + ".ordinality";
+      return block;
+    }
+    case Kind::kCommonTable:
+      return BuildCommonTable(relation);
+    case Kind::kWorkTable: {
+      Block block = BindColumns(work_table_names_.at(relation.recursion_id), relation.variables);
+      block.has_work_table = true;
+      return block;
+    }
+    case Kind::kFilter: {
+      Block block = BuildOpen(*relation.children[0]);
+      AddConditions(relation.conditions, &block.conditions);
+      return block;
+    }
+    case Kind::kCompute:
+      return BuildCompute(relation);
+    case Kind::kWindow:
+    case Kind::kAggregate:
+      return BuildAggregation(relation);
+    case Kind::kOrder:
+      return BuildOrder(relation);
+    case Kind::kInnerJoin:
+      return BuildInnerJoin(relation);
+    case Kind::kLeftJoin:
+      return BuildLeftJoin(*relation.children[0], *relation.children[1], relation.conditions);
+    case Kind::kFullJoin:
+      return BuildFullJoin(relation);
+    default:
+      return BuildSetOperation(relation);
+  }
+}
+
+Result<std::string> SqlGenerator::GenerateQuery(const Relation& relation,
+                                                const std::vector<VariableId>& columns) {
+  const std::string select = RenderSelect(relation, columns);
+  return Finish(RenderWithClause() + select);
+}
+
+}  // namespace kintsugi::sql

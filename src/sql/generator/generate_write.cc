@@ -1,0 +1,173 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/generator/sql_generator.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+std::vector<VariableId> GetValueVariables(const WriteAction& action) {
+  std::vector<VariableId> variables;
+  for (const auto& value : action.values) variables.push_back(value.second);
+  return variables;
+}
+
+std::vector<std::string> GetValueColumnNames(const WriteAction& action) {
+  std::vector<std::string> names;
+  for (const auto& value : action.values)
+    names.push_back(catalog::GetPhysicalColumnName(value.first));
+  return names;
+}
+
+}  // namespace
+
+// PostgreSQL fails if two proposed rows have the same key, where SQLite would update twice.
+SqlGenerator::Block SqlGenerator::RejectRepeatedKeys(const Block& source) {
+  const ConflictClause& conflict = *write_->conflict;
+  const std::vector<VariableId> variables = GetValueVariables(*write_);
+  const std::vector<std::string> names = GetValueColumnNames(*write_);
+  // The index's expressions name the table's columns, so the proposed rows take those names.
+  std::vector<std::string> columns = GetTexts(variables);
+  for (size_t i = 0; i < columns.size(); ++i) columns[i] += " AS " + names[i];
+  columns.emplace_back("row_number() OVER () AS position");
+  std::vector<std::string> partition_terms;
+  std::vector<std::string> tests;
+  for (size_t i = 0; i < conflict.keys.size(); ++i) {
+    partition_terms.push_back(AddCollation(conflict.keys[i], conflict.key_types[i]));
+    tests.push_back(conflict.keys[i] + " IS NOT NULL");
+  }
+  if (!conflict.predicate.empty()) {
+    partition_terms.push_back(conflict.predicate);
+    tests.push_back(conflict.predicate);
+  }
+  // With a condition, PostgreSQL's outcome depends on whether the first row updates anything.
+  const std::string failure =
+      conflict.condition == nullptr
+          ? RenderRaise(sqlstate::kCardinalityViolation,
+                        "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          : RenderRaise(sqlstate::kFeatureNotSupported,
+                        "a repeated key with ON CONFLICT DO UPDATE ... WHERE is not supported");
+  const std::string select =
+      fmt::format("SELECT {}, position, count(*) OVER (PARTITION BY {}) > 1 AND {} FROM ({})",
+                  fmt::join(names, ", "), fmt::join(partition_terms, ", "),
+                  JoinOperands(tests, "AND"), RenderSelect(source, columns));
+  std::vector<VariableId> outputs = variables;
+  const VariableId position = outputs.emplace_back(context_->AddVariable(types::oid::kInt8));
+  const VariableId is_repeated = outputs.emplace_back(context_->AddVariable(types::oid::kBool));
+  Block block = BindColumns(AddWithEntry(select, outputs.size()), outputs);
+  block.conditions = {
+      fmt::format("CASE WHEN {} THEN {} ELSE 1 END", bindings_[is_repeated].sql, failure)};
+  block.order_by = bindings_[position].sql;
+  return block;
+}
+
+std::string SqlGenerator::RenderConflictClause(const Relation& write) {
+  const ConflictClause& conflict = *write_->conflict;
+  std::string sql = " ON CONFLICT";
+  if (!conflict.keys.empty()) sql += fmt::format(" ({})", fmt::join(conflict.keys, ", "));
+  if (!conflict.predicate.empty()) sql += " WHERE " + conflict.predicate;
+  if (conflict.assignments.empty()) return sql + " DO NOTHING";
+  const std::string table_name = catalog::GetPhysicalTableName(write.table->id());
+  for (size_t i = 0; i < conflict.existing_variables.size(); ++i) {
+    const std::string column = GetPhysicalName(*write.table, i);
+    bindings_[conflict.existing_variables[i]] = {fmt::format("{}.{}", table_name, column)};
+    bindings_[conflict.excluded_variables[i]] = {"excluded." + column};
+  }
+  std::vector<std::string> assignments;
+  for (const auto& assignment : conflict.assignments) {
+    assignments.push_back(catalog::GetPhysicalColumnName(assignment.first) + " = " +
+                          Render(assignment.second));
+  }
+  sql += fmt::format(" DO UPDATE SET {}", fmt::join(assignments, ", "));
+  if (conflict.condition != nullptr) sql += " WHERE " + Render(conflict.condition, Usage::kFilter);
+  return sql;
+}
+
+std::string SqlGenerator::RenderInsert(const Relation& write) {
+  const Relation& source = *write.children[0];
+  const std::vector<VariableId> variables = GetValueVariables(*write_);
+  const VariableSet distinct(variables.begin(), variables.end());
+  const bool checks_keys =
+      write_->conflict && !write_->conflict->assignments.empty() && !HasAtMostOneRow(source);
+  Block block = Build(source);
+  const bool is_one_row =
+      block.from.empty() && block.conditions.empty() && !block.is_closed && !block.IsOrdered();
+  if (block.is_closed || (checks_keys && (block.IsOrdered() || block.is_volatile)) ||
+      (block.is_volatile && distinct.size() < variables.size())) {
+    block = Wrap(block, distinct);
+  }
+  if (checks_keys) block = RejectRepeatedKeys(block);
+  // Without a WHERE, SQLite's parser takes ON CONFLICT for a join condition.
+  if (block.conditions.empty() && write_->conflict) block.conditions = {"1"};
+  const std::vector<std::string> values = GetTexts(variables);
+  std::string sql = fmt::format(
+      "INSERT INTO {} ({}) {}", catalog::GetPhysicalTableName(write.table->id()),
+      fmt::join(GetValueColumnNames(*write_), ", "),
+      is_one_row && block.from.empty() ? fmt::format("VALUES ({})", fmt::join(values, ", "))
+                                       : RenderSelect(block, values));
+  return write_->conflict ? sql + RenderConflictClause(write) : sql;
+}
+
+std::string SqlGenerator::RenderUpdateOrDelete(const Relation& write) {
+  const catalog::Table& table = *write.table;
+  const Relation& source = *write.children[0];
+  Block block = Build(source);
+  // A subquery of SQLite's UPDATE or DELETE may see rows that the statement has already changed.
+  const bool rereads_table = ContainsRelation(source, [&](const Relation& node) {
+    return node.kind == Relation::Kind::kTable && node.table == &table &&
+           node.variables != write_->target_variables;
+  });
+  const bool is_direct = block.scan != nullptr &&
+                         block.scan->variables == write_->target_variables && !block.is_closed &&
+                         !block.IsOrdered() && !rereads_table;
+  std::string target = block.from;
+  std::string from;
+  std::vector<std::string> conditions = block.conditions;
+  if (!is_direct) {
+    target = catalog::GetPhysicalTableName(table.id());
+    block = Wrap(block, source.used_variables);
+    std::vector<size_t> indexes = GetIdentityIndexes(table);
+    if (indexes.back() == GetRowIdIndex(table)) indexes = {GetRowIdIndex(table)};
+    std::vector<std::string> columns;
+    std::vector<VariableId> identity;
+    for (const size_t index : indexes) {
+      columns.push_back(fmt::format("{}.{}", target, GetPhysicalName(table, index)));
+      identity.push_back(write_->target_variables[index]);
+    }
+    const std::vector<std::string> values = GetTexts(identity);
+    conditions.clear();
+    if (write_->command == Command::kDelete) {
+      conditions = {
+          fmt::format("({}) IN ({})", fmt::join(columns, ", "), RenderSelect(block, values))};
+    } else {
+      from = " FROM " + block.from;
+      for (size_t i = 0; i < columns.size(); ++i)
+        conditions.push_back(columns[i] + " = " + values[i]);
+    }
+  }
+  const std::string where = " WHERE " + JoinOperands(std::move(conditions), "AND");
+  if (write_->command == Command::kDelete) return "DELETE FROM " + target + where;
+  std::vector<std::string> assignments = GetValueColumnNames(*write_);
+  const std::vector<std::string> values = GetTexts(GetValueVariables(*write_));
+  for (size_t i = 0; i < values.size(); ++i) assignments[i] += " = " + values[i];
+  return fmt::format("UPDATE {} SET {}{}{}", target, fmt::join(assignments, ", "), from, where);
+}
+
+Result<std::string> SqlGenerator::GenerateWrite(const Relation& write,
+                                                const std::vector<VariableId>& columns) {
+  write_ = &*write.write;
+  std::string sql =
+      write_->command == Command::kInsert ? RenderInsert(write) : RenderUpdateOrDelete(write);
+  std::vector<std::string> names;
+  for (const VariableId column : columns) {
+    const auto position = std::find(write.variables.begin(), write.variables.end(), column);
+    names.push_back(
+        column == 0 ? "NULL" : GetPhysicalName(*write.table, position - write.variables.begin()));
+  }
+  if (!names.empty()) sql += fmt::format(" RETURNING {}", fmt::join(names, ", "));
+  return Finish(RenderWithClause() + sql);
+}
+
+}  // namespace kintsugi::sql

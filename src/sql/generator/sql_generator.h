@@ -1,0 +1,166 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "sql/tree/statement_context.h"
+
+namespace kintsugi::sql {
+
+// What generated SQL takes from outside.
+class SqlEnvironment {
+ public:
+  struct Input {
+    size_t number = 0;  // 1-based.
+    std::vector<VariableId> columns;
+  };
+
+  virtual ~SqlEnvironment() = default;
+  // Returns the 1-based number of the SQLite parameter that holds `value`.
+  virtual Result<size_t> AddParameter(const ExpressionPtr& value) = 0;
+  virtual bool IsInput(const Relation& relation) const = 0;
+  virtual Result<Input> AddInput(const Relation& relation) = 0;
+  virtual void AddScan(const Relation& scan) = 0;
+};
+
+// Generates one SQLite statement or expression. Use each instance once.
+//
+// Operators are merged into one SELECT as long as SQL's clause order allows. Then the SELECT
+// becomes an entry of the WITH clause, which keeps the text flat: SQLite's parser has a small
+// stack.
+class SqlGenerator {
+ public:
+  // `environment` may be null for an expression without parameters and subqueries.
+  SqlGenerator(StatementContext* context, SqlEnvironment* environment)
+      : context_(context), environment_(environment) {}
+
+  // A query for no columns returns one column.
+  Result<std::string> GenerateQuery(const Relation& relation,
+                                    const std::vector<VariableId>& columns);
+  // `columns` are the variables of `write` to return, or 0 for NULL.
+  Result<std::string> GenerateWrite(const Relation& write, const std::vector<VariableId>& columns);
+  Result<std::string> GenerateExpression(const ExpressionPtr& expression,
+                                         const std::map<VariableId, std::string>& columns);
+
+ private:
+  // The text of a variable in the SELECT that is being built.
+  struct Binding {
+    std::string sql;
+    bool is_not_null = false;
+    const Relation* scan = nullptr;  // Set for a table's column.
+  };
+
+  // A SELECT without its select list.
+  struct Block {
+    std::string from;
+    std::vector<std::string> conditions;
+    std::string group_by;
+    std::string order_by;
+    std::string limit;
+    size_t table_count = 0;
+    const Relation* scan = nullptr;  // Set if `from` is that scan alone.
+    bool is_grouped = false;
+    bool is_closed = false;     // Its variables may be used only in its own select list.
+    bool has_computed = false;  // Some variables are expressions and not columns.
+    bool is_expensive = false;  // Some of those should not be repeated.
+    bool is_volatile = false;
+    bool has_work_table = false;
+
+    bool IsOrdered() const { return !order_by.empty() || !limit.empty(); }
+  };
+
+  // How the value of a boolean expression is used.
+  enum class Usage {
+    kValue,
+    kJump,    // SQLite evaluates AND and OR lazily only here.
+    kFilter,  // Like kJump, and NULL is as good as false.
+  };
+
+  // generate_relation.cc
+  Block Build(const Relation& relation);
+  // Builds a block to which any clause can be added.
+  Block BuildOpen(const Relation& relation);
+  Block BuildScan(const Relation& scan);
+  Block BuildInput(const Relation& relation);
+  Block BuildValues(const Relation& values);
+  Block BuildCommonTable(const Relation& reference);
+  Block BuildCompute(const Relation& compute);
+  Block BuildAggregation(const Relation& relation);
+  Block BuildOrder(const Relation& order);
+  Block BuildSetOperation(const Relation& operation);
+  void AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block);
+  void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
+  std::string RenderRowCount(const ExpressionPtr& count, bool is_limit);
+  // Binds columns[i] to the column c<i + 1> of `table`, and returns a scan of it.
+  Block BindColumns(const std::string& table, const std::vector<VariableId>& columns);
+  // Chooses a name if `name` is empty. Returns the name.
+  std::string AddWithEntry(const std::string& select, size_t column_count, std::string name = "",
+                           std::string_view materialization = "");
+  // Turns `block` into an entry of the WITH clause, and returns a scan of that entry.
+  Block Wrap(const Block& block, const VariableSet& variables);
+  std::string RenderSelect(const Block& block, const std::vector<std::string>& columns);
+  std::string RenderSelect(const Relation& relation, const std::vector<VariableId>& columns);
+  // Runs `render_select` with a WITH clause and bindings of its own.
+  std::string RenderSubquery(const std::function<std::string()>& render_select);
+  std::string RenderWithClause() const;
+  std::vector<std::string> GetTexts(const std::vector<VariableId>& variables) const;
+
+  // generate_join.cc
+  Block BuildInnerJoin(const Relation& join);
+  Block BuildLeftJoin(const Relation& left, const Relation& right,
+                      const ExpressionList& conditions);
+  Block BuildFullJoin(const Relation& join);
+  Block BuildLateral(const Relation& relation);
+
+  // generate_expression.cc
+  std::string Render(const ExpressionPtr& expression, Usage usage = Usage::kValue);
+  std::string RenderNode(const ExpressionPtr& expression, Usage usage);
+  std::vector<std::string> RenderList(const ExpressionList& expressions, size_t first = 0);
+  // With the collation that comparisons of the type need.
+  std::string RenderCollated(const ExpressionPtr& expression);
+  std::string RenderSortTerm(const ExpressionPtr& expression, SortOrder order);
+  std::string RenderParameter(const ExpressionPtr& expression);
+  std::string RenderCall(const ExpressionPtr& expression);
+  std::string RenderLogical(const ExpressionPtr& expression, Usage usage);
+  std::string RenderCase(const Expression& expression);
+  std::string RenderCoalesce(const Expression& expression);
+  std::string RenderArrayComparison(const Expression& expression, Usage usage);
+  std::string RenderScalarSubquery(const Expression& expression);
+  std::string RenderAggregate(const Expression& call, const Relation& child);
+  bool NeedsTotalOrder(const Relation& rows) const;
+  bool MayMatchIndexDefinition(const Expression& condition) const;
+
+  // generate_write.cc
+  std::string RenderInsert(const Relation& write);
+  Block RejectRepeatedKeys(const Block& source);
+  std::string RenderConflictClause(const Relation& write);
+  std::string RenderUpdateOrDelete(const Relation& write);
+
+  void Fail(const Status& status);
+  Result<std::string> Finish(std::string sql) const;
+
+  StatementContext* const context_;
+  SqlEnvironment* const environment_;
+  Status status_;
+  const WriteAction* write_ = nullptr;
+  std::map<VariableId, Binding> bindings_;
+  // The WITH entries of the statement, then those of each subquery that is being generated.
+  std::vector<std::vector<std::string>> with_entries_{1};
+  std::map<const CommonTable*, std::string> common_table_names_;
+  std::map<VariableId, std::string> work_table_names_;
+  size_t name_count_ = 0;
+  size_t operator_count_ = 0;
+  bool inlines_literals_ = false;
+};
+
+// Appends the COLLATE that comparisons of `type` need.
+std::string AddCollation(const std::string& sql, types::Oid type);
+// Joins operands with AND or OR, within SQLite's limit on the depth of an expression.
+std::string JoinOperands(std::vector<std::string> operands, std::string_view keyword);
+std::string RenderRaise(std::string_view sqlstate, std::string_view message);
+// In GROUP BY and ORDER BY, SQLite reads an integer as the position of a result column.
+std::string AvoidColumnPosition(const std::string& sql);
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,184 @@
+#include <algorithm>
+
+#include "sql/parser.h"
+#include "sql/planner/distributor.h"
+#include "sql/planner/normalize.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+bool ContainsTarget(const Relation& relation, const WriteAction& action, bool enters_steps) {
+  const auto is_target = [&](const Relation& node) {
+    return node.kind == Kind::kTable && node.variables == action.target_variables;
+  };
+  return ContainsRelation(relation, is_target, enters_steps);
+}
+
+bool HasHostCall(const Relation& relation) {
+  const std::vector<const Expression*> expressions = GetExpressions(relation);
+  return std::any_of(expressions.begin(), expressions.end(), [](const Expression* expression) {
+    return ContainsNode(*expression, IsHostNode);
+  });
+}
+
+Status MakeHostCallError() {
+  return MakeUnsupportedError("a catalog function of the written row in this kind of write");
+}
+
+// Searches the chain of computations at the top of `source`.
+Definition* FindDefinition(Relation* source, VariableId variable) {
+  for (; source->kind == Kind::kCompute; source = source->children[0].get()) {
+    for (Definition& definition : source->definitions) {
+      if (definition.variable != variable) continue;
+      const VariableId original = GetHashedVariable(definition.expression);
+      return original == 0 ? &definition : FindDefinition(source->children[0].get(), original);
+    }
+  }
+  return nullptr;
+}
+
+// The columns by which a returned row is matched with the row that was proposed.
+std::vector<uint32_t> GetMatchingColumns(const catalog::Table& table, const WriteAction& action) {
+  if (action.conflict && !action.conflict->key_column_ids.empty()) {
+    return action.conflict->key_column_ids;
+  }
+  std::vector<uint32_t> column_ids;
+  if (const catalog::Index* primary_key = catalog::FindPrimaryKey(table)) {
+    for (const catalog::IndexKey& key : primary_key->keys()) column_ids.push_back(key.column_id());
+  } else {
+    for (const catalog::Column& column : table.columns()) column_ids.push_back(column.id());
+  }
+  return column_ids;
+}
+
+}  // namespace
+
+// The reference writer evaluates every operator above the scan of the written table.
+Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAction& action) {
+  if (!ContainsTarget(*relation, action, /*enters_steps=*/true)) {
+    RETURN_IF_ERROR(Distribute(relation));
+    RETURN_IF_ERROR(MoveOffShards(relation));
+    if (!relation->location.needs_coordinator) return {};
+    if (IsCorrelated(*relation)) return MakeHostCallError();
+    Gather(relation);
+    return {};
+  }
+  if (relation->IsStep()) return MakeUnsupportedError("nextval in an UPDATE of a reference table");
+  HoistHostCalls(relation);
+  if (HasHostCall(*relation)) return MakeHostCallError();
+  for (Relation* operand : GetOperands(*relation)) {
+    RETURN_IF_ERROR(DistributeReferenceSource(operand, action));
+  }
+  relation->is_located = true;
+  return {};
+}
+
+void Distributor::RouteInsert(Relation* write) {
+  WriteAction& action = *write->write;
+  Relation* source = write->children[0].get();
+  const Location& location = source->location;
+  const VariableId key = action.values.at(write->table->distribution_column_id());
+  if (const auto found = location.key_variables.find(key);
+      found != location.key_variables.end() && found->second &&
+      location.colocation_id == action.location.colocation_id) {
+    action.location.keys = location.keys;
+    return;
+  }
+  Definition* definition = FindDefinition(source, key);
+  if (definition != nullptr && GetFreeVariables(*definition->expression).empty() &&
+      !location.needs_coordinator) {
+    ExpressionPtr& value = definition->expression;
+    if (!IsStableValue(*value) && !ContainsSubquery(*value) && HasAtMostOneRow(*source)) {
+      value = MakeExpression(Expression::Kind::kOnce, value->type, {value});
+    }
+    Location destination = action.location;
+    destination.keys = {{.value = StripHashPreservingCasts(value)}};
+    if (IsStableValue(*value) && (location.kind == Location::Kind::kAnywhere ||
+                                  locator_.HaveSameShard(location, destination))) {
+      action.location = std::move(destination);
+      return;
+    }
+  }
+  // The shards compute what the key does not depend on, such as defaults.
+  RelationPtr rows = write->children[0];
+  const auto defines_key = [&](const Definition& item) { return item.variable == key; };
+  while (!action.returns_rows && rows->kind == Kind::kCompute && !HasHostCall(*rows) &&
+         GetSubqueries(*rows).empty() &&
+         std::none_of(rows->definitions.begin(), rows->definitions.end(), defines_key)) {
+    rows = rows->children[0];
+  }
+  if (rows->kind != Kind::kInput && !IsDirectRowList(*rows)) Gather(rows.get());
+  action.partitioned_rows = rows;
+  action.partition_variable = key;
+}
+
+// Clients match the rows of RETURNING with the inserted rows by position.
+Status Distributor::RestoreInputOrder(Relation* write) {
+  const catalog::Table& table = *write->table;
+  const WriteAction& action = *write->write;
+  VariableId position = 0;
+  Relation first_positions{
+      .kind = Kind::kAggregate,
+      .children = {MakeRowNumber(action.partitioned_rows, {}, {}, context_, &position)}};
+  ExpressionList conditions;
+  for (const uint32_t column_id : GetMatchingColumns(table, action)) {
+    const VariableId proposed = context_->AddDefinition(
+        context_->MakeReference(action.values.at(column_id)), &first_positions.keys);
+    const VariableId written = write->variables[GetColumnIndex(table, column_id)];
+    conditions.push_back(
+        MakeNotDistinct(context_->MakeReference(proposed), context_->MakeReference(written)));
+  }
+  const VariableId first_position = context_->AddDefinition(
+      MakeAggregateCall("min", {context_->MakeReference(position)}), &first_positions.definitions);
+  InsertParent(Kind::kLeftJoin, write);
+  write->children.push_back(MakeRelation(std::move(first_positions)));
+  write->conditions = std::move(conditions);
+  InsertParent(Kind::kOrder, write);
+  write->order_keys = {{context_->MakeReference(first_position)}};
+  return Distribute(write);
+}
+
+Status Distributor::DistributeWrite(Relation* write) {
+  const catalog::Table& table = *write->table;
+  WriteAction& action = *write->write;
+  Relation* source = write->children[0].get();
+  action.location = GetTableLocation(table);
+
+  HoistHostCalls(write);
+  if (HasHostCall(*write)) return MakeHostCallError();
+  for (const Expression* subquery : GetSubqueries(*write)) {
+    Relation* rows = subquery->relation.get();
+    RETURN_IF_ERROR(Distribute(rows));
+    if (!action.location.is_plain || !rows->location.is_plain) {
+      RETURN_IF_ERROR(DistributeReferenceSource(rows, action));
+    }
+  }
+  write->is_located = true;
+  if (table.kind() == catalog::TABLE_REFERENCE) return DistributeReferenceSource(source, action);
+
+  RETURN_IF_ERROR(Distribute(source));
+  if (action.location.is_plain) {
+    const bool is_sharded = source->location.kind == Location::Kind::kShards;
+    if (is_sharded ? !source->location.is_plain : source->location.needs_coordinator)
+      Gather(source);
+  } else if (action.command == Command::kInsert) {
+    RouteInsert(write);
+    if (action.returns_rows && action.partitioned_rows != nullptr && !HasAtMostOneRow(*source)) {
+      return RestoreInputOrder(write);
+    }
+  } else if (ContainsTarget(*source, action, /*enters_steps=*/false)) {
+    action.location.keys = source->location.keys;
+  } else {
+    // An earlier step has read and locked the rows. They are written by their identity.
+    Gather(source);
+    action.partitioned_rows = write->children[0];
+    action.partition_variable =
+        action.target_variables[GetColumnIndex(table, table.distribution_column_id())];
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "common/status.h"
+#include "sql/planner/location.h"
+#include "sql/tree/statement_context.h"
+
+namespace kintsugi::sql {
+
+// Cuts a tree of operators into parts that one SQLite statement can evaluate, by inserting gathers.
+// As much as possible stays on the shards; whatever cannot is finished on the coordinator.
+class Distributor {
+ public:
+  explicit Distributor(StatementContext* context) : context_(context), locator_(context) {}
+
+  // Afterwards every operator at or below `relation` has a location other than kNowhere.
+  Status Distribute(Relation* relation);
+
+ private:
+  // distributor.cc
+  Status ResolveLocation(Relation* relation);
+  // Makes the uncorrelated `relation` a step, unless it is one.
+  void Gather(Relation* relation);
+  // Gathers the largest uncorrelated parts of `relation` that are on shards.
+  Status MoveOffShards(Relation* relation);
+  Status MoveOperandsOffShards(Relation* relation);
+  Status GatherSubqueries(Relation* relation);
+  Status GatherSubquery(const Expression& subquery);
+  Status ResolveInnerJoin(Relation* join);
+  Status ResolveLeftJoin(Relation* join);
+  Status SplitFilter(Relation* filter);
+  // Limits `*rows` to those that `conditions` can match with the rows of a small gather.
+  Status AddSemiJoins(const ExpressionList& conditions, RelationPtr* rows);
+  void RouteByRows(Relation* relation);
+  // Evaluates the host calls that read no variable in an earlier step.
+  static void HoistHostCalls(Relation* relation);
+
+  // split_operators.cc
+  // These do nothing if the operator cannot be split.
+  void SplitAggregation(Relation* aggregation);
+  void SplitOrder(Relation* order);
+
+  // distribute_write.cc
+  Status DistributeWrite(Relation* write);
+  Status DistributeReferenceSource(Relation* relation, const WriteAction& action);
+  void RouteInsert(Relation* write);
+  Status RestoreInputOrder(Relation* write);
+
+  StatementContext* const context_;
+  const Locator locator_;
+  // For each variable of a small gather, a node that stands for the gather.
+  std::map<VariableId, RelationPtr> small_gathers_;
+};
+
+}  // namespace kintsugi::sql

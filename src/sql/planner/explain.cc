@@ -1,0 +1,100 @@
+#include "sql/planner/explain.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "types/io.h"
+
+namespace kintsugi::sql {
+namespace {
+
+std::string DescribeKey(const KeySource& key, types::Oid type) {
+  const ValueSource& source = key.value;
+  std::string text = "NULL";
+  if (source.kind == ValueSource::Kind::kParameter) {
+    text = fmt::format("${}", source.index + 1);
+  } else if (source.kind == ValueSource::Kind::kStepResult) {
+    text = fmt::format("result of step {}", source.index + 1);
+  } else if (!source.constant.is_null()) {
+    text = types::FormatText(key.is_array ? types::GetArrayType(type) : type, source.constant, {});
+  }
+  return key.is_array ? fmt::format("ANY ({})", text) : text;
+}
+
+std::string DescribeRoute(const Step& step, const catalog::Catalog& catalog) {
+  const catalog::ColocationGroup* group = catalog.FindGroup(step.colocation_id);
+  const std::string shards =
+      fmt::format("{} shards of co-location group {}", group == nullptr ? 0 : group->shard_count(),
+                  step.colocation_id);
+  switch (step.route) {
+    case Route::kCoordinator:
+      return "on the coordinator";
+    case Route::kKeys: {
+      std::vector<std::string> keys;
+      for (const KeySource& key : step.keys) keys.push_back(DescribeKey(key, step.key_type.oid));
+      const bool is_single = keys.size() == 1 && !step.keys[0].is_array;
+      return fmt::format("on {} of {}, by key: {}", is_single ? "one" : "some", shards,
+                         fmt::join(keys, ", "));
+    }
+    case Route::kAllShards:
+      return "on all " + shards;
+    case Route::kPlainShard:
+      return "on the shard of the plain tables";
+    case Route::kPartitionedInput:
+      return fmt::format("on some of {}, by the key of each input row", shards);
+    default:
+      return "in the reference writer";
+  }
+}
+
+std::string DescribeStep(const Step& step, const catalog::Catalog& catalog) {
+  if (step.route == Route::kRoutine) return "Call a function for each row";
+  if (step.route == Route::kNextSequenceValue) {
+    return "Draw from sequence " + catalog.FindSequence(step.sequence_id)->name();
+  }
+  std::string action = step.locks_rows ? "Lock and read" : "Read";
+  if (step.IsWrite()) action = "Write " + catalog.FindTable(step.written_table_id)->name();
+  return action + " " + DescribeRoute(step, catalog);
+}
+
+std::set<size_t> GetReadStepNumbers(const Step& step) {
+  std::set<size_t> numbers;
+  for (const ValueSource& parameter : step.parameters) {
+    if (parameter.kind == ValueSource::Kind::kStepResult) numbers.insert(parameter.index + 1);
+  }
+  for (const RowSource& input : step.inputs) {
+    if (input.kind == RowSource::Kind::kStepResult) numbers.insert(input.index + 1);
+  }
+  return numbers;
+}
+
+}  // namespace
+
+Plan MakeExplainPlan(const Plan& plan, const catalog::Catalog& catalog, bool is_verbose) {
+  RowSource lines{.kind = RowSource::Kind::kValues, .column_count = 1};
+  const auto add_line = [&](std::string line) {
+    lines.values.push_back({.constant = types::Value::Text(std::move(line))});
+  };
+  for (size_t i = 0; i < plan.steps.size(); ++i) {
+    const Step& step = plan.steps[i];
+    add_line(fmt::format("Step {}: {}", i + 1, DescribeStep(step, catalog)));
+    if (const std::set<size_t> numbers = GetReadStepNumbers(step); !numbers.empty()) {
+      add_line(fmt::format("  Input steps: {}", fmt::join(numbers, ", ")));
+    }
+    if (step.colocation_id != 0 && (step.IsWrite() || step.locks_rows)) {
+      add_line(step.touches_only_keys ? "  Locks: its keys" : "  Locks: whole shards");
+    }
+    if (is_verbose && !step.sql.empty()) add_line("  SQLite: " + step.sql);
+  }
+  return {.command = Command::kExplain,
+          .parameter_types = plan.parameter_types,
+          .returns_rows = true,
+          .result_columns = {{.name = "QUERY PLAN", .type = types::oid::kText}},
+          .tables = plan.tables,
+          .steps = {{.sql = "SELECT c1 FROM kintsugi_rows(-1)",
+                     .inputs = {std::move(lines)},
+                     .column_count = 1}}};
+}
+
+}  // namespace kintsugi::sql

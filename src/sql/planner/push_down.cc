@@ -1,0 +1,200 @@
+#include <algorithm>
+
+#include "sql/planner/normalize.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+ExpressionList SplitConjuncts(const ExpressionList& conditions) {
+  ExpressionList conjuncts;
+  for (const ExpressionPtr& condition : conditions) AppendConjuncts(condition, &conjuncts);
+  return conjuncts;
+}
+
+// Replaces each variable that `definitions` only rename by the original.
+ExpressionPtr UndoRenamings(const ExpressionPtr& expression,
+                            const std::vector<Definition>& definitions) {
+  if (expression->kind == Expression::Kind::kVariable) {
+    for (const Definition& definition : definitions) {
+      if (definition.variable == expression->id &&
+          definition.expression->kind == Expression::Kind::kVariable) {
+        return definition.expression;
+      }
+    }
+  }
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return UndoRenamings(argument, definitions);
+  });
+}
+
+bool ReadsDefinitions(const Expression& condition, const std::vector<Definition>& definitions) {
+  const VariableSet variables = GetFreeVariables(condition);
+  return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {
+    const Expression& value = *definition.expression;
+    const bool is_passed_through =
+        value.kind == Expression::Kind::kVariable && value.id == definition.variable;
+    return !is_passed_through && variables.contains(definition.variable);
+  });
+}
+
+// Whether `condition` reads only variables that partition every window of `relation`.
+bool KeepsWholePartitions(const Expression& condition, const Relation& relation) {
+  const VariableSet variables = GetFreeVariables(condition);
+  for (const Definition& definition : relation.definitions) {
+    const Expression& call = *definition.expression;
+    VariableSet remaining = variables;
+    for (size_t i = call.clauses.GetPartitionIndex(); i < call.clauses.GetSortIndex(); ++i) {
+      if (call.arguments[i]->kind == Expression::Kind::kVariable)
+        remaining.erase(call.arguments[i]->id);
+    }
+    if (!remaining.empty()) return false;
+  }
+  return true;
+}
+
+// Returns the only child whose variables `condition` reads, or -1.
+int FindReadChild(const Expression& condition, const std::vector<VariableSet>& child_variables) {
+  if (IsVolatile(condition)) return -1;
+  const VariableSet variables = GetFreeVariables(condition);
+  int found = -1;
+  for (size_t i = 0; i < child_variables.size(); ++i) {
+    if (!Intersects(variables, child_variables[i])) continue;
+    if (found >= 0) return -1;
+    found = static_cast<int>(i);
+  }
+  return found;
+}
+
+class ConditionPusher {
+ public:
+  // Makes `relation` apply `conditions` to its rows.
+  void Push(Relation* relation, ExpressionList conditions) {
+    ExpressionList remaining;
+    if (relation->is_located || (relation->IsStep() && !visited_.insert(relation).second)) {
+      remaining = std::move(conditions);
+    } else if (relation->kind == Kind::kFilter) {
+      ExpressionList all = SplitConjuncts(relation->conditions);
+      all.insert(all.end(), conditions.begin(), conditions.end());
+      // The child's address is kept, because other parents may share a step.
+      const RelationPtr child = relation->children[0];
+      if (!child->IsStep() && !child->is_located) {
+        *relation = std::move(*child);
+        return Push(relation, std::move(all));
+      }
+      relation->conditions = std::move(all);
+      Push(child.get(), {});
+      return VisitSubqueries(*relation);
+    } else {
+      remaining = PushIntoOperator(relation, std::move(conditions));
+    }
+    if (remaining.empty()) return;
+    InsertParent(Kind::kFilter, relation);
+    relation->conditions = std::move(remaining);
+    VisitSubqueries(*relation);
+  }
+
+ private:
+  void PushIntoChild(RelationPtr* child, ExpressionList conditions) {
+    if ((*child)->IsStep() || (*child)->is_located) {
+      *child = MakeFilter(*child, std::exchange(conditions, {}));
+    }
+    Push(child->get(), std::move(conditions));
+  }
+
+  void VisitSubqueries(const Relation& relation) {
+    for (const Expression* subquery : GetSubqueries(relation)) {
+      if (visited_.insert(subquery).second) Push(subquery->relation.get(), {});
+    }
+  }
+
+  static void MergeInnerJoins(Relation* join) {
+    std::vector<RelationPtr> children;
+    for (const RelationPtr& child : join->children) {
+      if (child->kind != Kind::kInnerJoin) {
+        children.push_back(child);
+        continue;
+      }
+      MergeInnerJoins(child.get());
+      children.insert(children.end(), child->children.begin(), child->children.end());
+      join->conditions.insert(join->conditions.begin(), child->conditions.begin(),
+                              child->conditions.end());
+    }
+    join->children = std::move(children);
+  }
+
+  // Returns the conditions that must stay above the join.
+  static ExpressionList DistributeOverJoin(Relation* join, const ExpressionList& conditions,
+                                           std::vector<ExpressionList>* pushed) {
+    std::vector<VariableSet> variables;
+    for (const RelationPtr& child : join->children) variables.push_back(GetOutputVariables(*child));
+    ExpressionList own = SplitConjuncts(std::exchange(join->conditions, {}));
+    ExpressionList remaining;
+    for (const ExpressionPtr& condition : conditions) {
+      if (join->kind == Kind::kInnerJoin) {
+        own.push_back(condition);
+      } else if (join->kind == Kind::kLeftJoin && FindReadChild(*condition, variables) == 0) {
+        (*pushed)[0].push_back(condition);
+      } else {
+        remaining.push_back(condition);
+      }
+    }
+    for (const ExpressionPtr& condition : own) {
+      const int child = FindReadChild(*condition, variables);
+      const bool can_push =
+          join->kind == Kind::kInnerJoin ? child >= 0 : join->kind == Kind::kLeftJoin && child == 1;
+      (can_push ? (*pushed)[child] : join->conditions).push_back(condition);
+    }
+    return remaining;
+  }
+
+  static bool CanPassThrough(const Relation& relation, const Expression& condition) {
+    if (IsVolatile(condition) || ReadsDefinitions(condition, relation.definitions)) return false;
+    switch (relation.kind) {
+      case Kind::kCompute:
+        return true;
+      case Kind::kAggregate:
+        return !relation.keys.empty() && !ReadsDefinitions(condition, relation.keys);
+      case Kind::kWindow:
+        return KeepsWholePartitions(condition, relation);
+      case Kind::kOrder:
+        return relation.limit == nullptr && relation.offset == nullptr;
+      default:
+        return false;
+    }
+  }
+
+  // Returns the conditions that must stay above `relation`.
+  ExpressionList PushIntoOperator(Relation* relation, ExpressionList conditions) {
+    if (relation->kind == Kind::kInnerJoin) MergeInnerJoins(relation);
+    std::vector<ExpressionList> pushed(relation->children.size());
+    ExpressionList remaining;
+    if (relation->kind >= Kind::kInnerJoin && relation->kind <= Kind::kFullJoin) {
+      remaining = DistributeOverJoin(relation, conditions, &pushed);
+    } else {
+      for (const ExpressionPtr& original : conditions) {
+        const ExpressionPtr condition = relation->kind == Kind::kCompute
+                                            ? UndoRenamings(original, relation->definitions)
+                                            : original;
+        (CanPassThrough(*relation, *condition) ? pushed[0] : remaining).push_back(condition);
+      }
+    }
+    for (size_t i = 0; i < pushed.size(); ++i) {
+      PushIntoChild(&relation->children[i], std::move(pushed[i]));
+    }
+    if (relation->common_table != nullptr && visited_.insert(relation->common_table.get()).second) {
+      Push(relation->common_table->body.get(), {});
+    }
+    VisitSubqueries(*relation);
+    return remaining;
+  }
+
+  std::set<const void*> visited_;
+};
+
+}  // namespace
+
+void PushDownConditions(Relation* root) { ConditionPusher().Push(root, {}); }
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,226 @@
+#include "sql/planner/step_builder.h"
+
+#include <algorithm>
+
+#include "catalog/catalog.h"
+#include "sql/planner/normalize.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+constexpr size_t kMaxStepCount = 10'000;
+
+std::vector<VariableId> ListUsedVariables(const Relation& relation) {
+  return {relation.used_variables.begin(), relation.used_variables.end()};
+}
+
+// Several gathers of one child are the same rows.
+const Relation& GetRowsIdentity(const Relation& relation) {
+  return relation.kind == Kind::kGather ? GetRowsIdentity(*relation.children[0]) : relation;
+}
+
+}  // namespace
+
+// Collects the parameters, inputs and tables of one step while its SQL is generated.
+class StepBuilder::Environment : public SqlEnvironment {
+ public:
+  Environment(StepBuilder* builder, Step* step) : builder_(builder), step_(step) {}
+
+  Result<size_t> AddParameter(const ExpressionPtr& value) override {
+    ASSIGN_OR_RETURN(ValueSource source, builder_->GetValueSource(value));
+    const auto [entry, is_new] =
+        parameter_numbers_.try_emplace({source.kind, source.index}, step_->parameters.size() + 1);
+    if (is_new) step_->parameters.push_back(std::move(source));
+    return entry->second;
+  }
+
+  bool IsInput(const Relation& relation) const override {
+    return relation.IsStep() || relation.kind == Kind::kInput || IsDirectRowList(relation);
+  }
+
+  Result<Input> AddInput(const Relation& relation) override {
+    ASSIGN_OR_RETURN(Rows rows, builder_->GetRows(relation));
+    const bool is_values = rows.source.kind == RowSource::Kind::kValues;
+    const InputKey key = {rows.source.kind, rows.source.index, is_values ? rows.columns[0] : 0};
+    const auto [entry, is_new] = input_numbers_.try_emplace(key, step_->inputs.size() + 1);
+    if (is_new) step_->inputs.push_back(std::move(rows.source));
+    return Input{entry->second, std::move(rows.columns)};
+  }
+
+  void AddScan(const Relation& scan) override {
+    step_->locks_rows |= scan.is_locked && !step_->IsWrite();
+    step_->fails_if_locked |= scan.fails_if_locked;
+    std::vector<TableId>& ids = step_->reference_table_ids;
+    if (scan.table->kind() == catalog::TABLE_REFERENCE &&
+        std::find(ids.begin(), ids.end(), scan.table->id()) == ids.end()) {
+      ids.push_back(scan.table->id());
+    }
+  }
+
+ private:
+  using InputKey = std::tuple<RowSource::Kind, size_t, VariableId>;
+
+  StepBuilder* const builder_;
+  Step* const step_;
+  std::map<std::pair<ValueSource::Kind, size_t>, size_t> parameter_numbers_;
+  std::map<InputKey, size_t> input_numbers_;
+};
+
+Result<ValueSource> StepBuilder::GetValueSource(const ExpressionPtr& value) {
+  if (value->kind == Expression::Kind::kParameter) {
+    return ValueSource{.kind = ValueSource::Kind::kParameter, .index = value->id};
+  }
+  if (value->kind == Expression::Kind::kConstant && !value->DependsOnLiteral()) {
+    return ValueSource{.kind = ValueSource::Kind::kConstant, .constant = value->value};
+  }
+  if (const auto found = value_sources_.find(value); found != value_sources_.end()) {
+    return found->second;
+  }
+  ValueSource source{.kind = ValueSource::Kind::kStepResult};
+  if (value->kind == Expression::Kind::kConstant) {
+    source = {.kind = ValueSource::Kind::kParameter, .index = template_parameters_.size()};
+    template_parameters_.push_back(value);
+  } else if (value->kind == Expression::Kind::kNextValue) {
+    source.index = AppendStep({.route = Route::kNextSequenceValue, .sequence_id = value->id}, {0})
+                       .source.index;
+  } else {
+    const bool is_wrapped = value->kind == Expression::Kind::kOnce;
+    ASSIGN_OR_RETURN(source, AddEvaluation(is_wrapped ? value->arguments[0] : value));
+  }
+  return value_sources_[value] = source;
+}
+
+Result<ValueSource> StepBuilder::AddEvaluation(const ExpressionPtr& value) {
+  std::vector<Definition> definitions;
+  const VariableId result = context_->AddDefinition(value, &definitions);
+  Relation* row = evaluations_.emplace_back(MakeCompute(MakeEmptyRow(), definitions)).get();
+  PushDownConditions(row);
+  RETURN_IF_ERROR(distributor_->Distribute(row));
+  MarkUsedVariables(row, {result});
+  ASSIGN_OR_RETURN(const Rows rows, AddQuery(*row, {result}));
+  return ValueSource{.kind = ValueSource::Kind::kStepResult, .index = rows.source.index};
+}
+
+StepBuilder::Rows StepBuilder::AppendStep(Step step, std::vector<VariableId> columns) {
+  step.column_count = columns.size();
+  plan_->steps.push_back(std::move(step));
+  return {{.kind = RowSource::Kind::kStepResult,
+           .index = plan_->steps.size() - 1,
+           .column_count = columns.size()},
+          std::move(columns)};
+}
+
+Status StepBuilder::SetRoute(const Location& location, Step* step) {
+  if (plan_->steps.size() >= kMaxStepCount) {
+    return MakeError(sqlstate::kStatementTooComplex, "statement needs more than {} steps",
+                     kMaxStepCount);
+  }
+  if (location.kind == Location::Kind::kAnywhere) return {};
+  step->colocation_id = location.colocation_id;
+  step->key_type = location.key_type;
+  step->route = location.keys.empty() ? Route::kAllShards : Route::kKeys;
+  if (location.is_plain) step->route = Route::kPlainShard;
+  for (const ShardKey& key : location.keys) {
+    ExpressionPtr value = key.value;
+    if (key.rows != nullptr) {
+      value = MakeAggregateSubquery(key.rows, MakeAggregateCall("array_agg", {value}), context_);
+    }
+    ASSIGN_OR_RETURN(ValueSource source, GetValueSource(value));
+    step->keys.push_back({std::move(source), key.is_array || key.rows != nullptr});
+  }
+  // Tables are joined on shards only through equal keys, so no other key's rows matter.
+  step->touches_only_keys = step->route == Route::kKeys && (step->IsWrite() || step->locks_rows);
+  return {};
+}
+
+Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
+                                                std::vector<VariableId> columns) {
+  Step step;
+  Environment environment(this, &step);
+  ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
+  RETURN_IF_ERROR(SetRoute(relation.location, &step));
+  if (columns.empty()) columns.push_back(0);
+  return AppendStep(std::move(step), std::move(columns));
+}
+
+Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
+                                                    std::vector<VariableId> columns) {
+  const WriteAction& action = *write.write;
+  if (columns.empty() && action.is_read) columns.push_back(0);
+  Step step{.written_table_id = write.table->id()};
+  Environment environment(this, &step);
+  if (action.partitioned_rows != nullptr) {
+    ASSIGN_OR_RETURN(const SqlEnvironment::Input input,
+                     environment.AddInput(*action.partitioned_rows));
+    step.key_column =
+        std::find(input.columns.begin(), input.columns.end(), action.partition_variable) -
+        input.columns.begin();
+  }
+  ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateWrite(write, columns));
+  RETURN_IF_ERROR(SetRoute(action.location, &step));
+  if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
+  if (action.partitioned_rows != nullptr) {
+    step.route = Route::kPartitionedInput;
+    step.touches_only_keys = true;
+  }
+  if (action.is_counted) plan_->counted_step = plan_->steps.size();
+  return AppendStep(std::move(step), std::move(columns));
+}
+
+Result<StepBuilder::Rows> StepBuilder::AddCall(const Relation& call) {
+  const Relation& child = *call.children[0];
+  Step step{.route = Route::kNextSequenceValue, .sequence_id = call.object_id};
+  Result<Rows> input = Rows();
+  if (call.kind == Kind::kSequence) {
+    input = GetRows(child);
+  } else {
+    const std::vector<VariableId>& arguments = call.child_outputs[0];
+    step = {
+        .route = Route::kRoutine, .routine_id = call.object_id, .argument_count = arguments.size()};
+    std::vector<VariableId> columns = ListUsedVariables(child);
+    std::erase_if(columns, [&](VariableId column) {
+      return std::find(arguments.begin(), arguments.end(), column) != arguments.end();
+    });
+    columns.insert(columns.end(), arguments.begin(), arguments.end());
+    input = AddQuery(child, std::move(columns));
+  }
+  RETURN_IF_ERROR(input.status());
+  step.inputs = {input->source};
+  input->columns.insert(input->columns.end(), call.variables.begin(), call.variables.end());
+  return AppendStep(std::move(step), input->columns);
+}
+
+Result<StepBuilder::Rows> StepBuilder::AddRows(const Relation& relation) {
+  if (relation.kind == Kind::kInput) return Rows{relation.source, relation.variables};
+  if (relation.kind == Kind::kWrite) return AddWriteStep(relation, ListUsedVariables(relation));
+  if (relation.IsStep()) return AddCall(relation);
+  if (!IsDirectRowList(relation)) return AddQuery(relation, ListUsedVariables(relation));
+  Rows rows{{.kind = RowSource::Kind::kValues, .column_count = relation.variables.size()},
+            relation.variables};
+  for (const ExpressionList& row : relation.rows) {
+    for (const ExpressionPtr& value : row) {
+      ASSIGN_OR_RETURN(rows.source.values.emplace_back(), GetValueSource(value));
+    }
+  }
+  return rows;
+}
+
+Result<StepBuilder::Rows> StepBuilder::GetRows(const Relation& relation) {
+  const Relation& identity = GetRowsIdentity(relation);
+  if (const auto found = rows_.find(&identity); found != rows_.end()) return found->second;
+  ASSIGN_OR_RETURN(Rows rows, AddRows(identity));
+  return rows_[&identity] = std::move(rows);
+}
+
+Status StepBuilder::AddWrite(const Relation& write) { return GetRows(write).status(); }
+
+Status StepBuilder::AddResult(const Relation& relation, const std::vector<VariableId>& columns) {
+  if (relation.kind == Kind::kWrite && !rows_.contains(&relation)) {
+    return AddWriteStep(relation, columns).status();
+  }
+  return AddQuery(relation, columns).status();
+}
+
+}  // namespace kintsugi::sql

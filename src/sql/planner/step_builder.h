@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "common/status.h"
+#include "sql/generator/sql_generator.h"
+#include "sql/plan.h"
+#include "sql/planner/distributor.h"
+#include "sql/tree/statement_context.h"
+
+namespace kintsugi::sql {
+
+// Turns distributed operators into the steps of a plan, each after the steps that it reads.
+class StepBuilder {
+ public:
+  StepBuilder(StatementContext* context, Distributor* distributor, Plan* plan)
+      : context_(context), distributor_(distributor), plan_(plan) {}
+
+  // These require that the relation is distributed and that its used variables are marked.
+  // Adds the steps of `write`, unless they exist.
+  Status AddWrite(const Relation& write);
+  // Adds steps of which the last returns `columns`.
+  Status AddResult(const Relation& relation, const std::vector<VariableId>& columns);
+
+  // The constants of a statement template that the plan takes as its parameters.
+  const ExpressionList& template_parameters() const { return template_parameters_; }
+
+ private:
+  class Environment;
+  struct Rows {
+    RowSource source;
+    std::vector<VariableId> columns;
+  };
+
+  Result<ValueSource> GetValueSource(const ExpressionPtr& value);
+  // Adds steps that evaluate an expression of no variables.
+  Result<ValueSource> AddEvaluation(const ExpressionPtr& value);
+  // Returns an input that holds the rows of `relation`, with at least its used variables.
+  Result<Rows> GetRows(const Relation& relation);
+  Result<Rows> AddRows(const Relation& relation);
+  Result<Rows> AddQuery(const Relation& relation, std::vector<VariableId> columns);
+  Result<Rows> AddWriteStep(const Relation& write, std::vector<VariableId> columns);
+  Result<Rows> AddCall(const Relation& call);
+  Rows AppendStep(Step step, std::vector<VariableId> columns);
+  Status SetRoute(const Location& location, Step* step);
+
+  StatementContext* const context_;
+  Distributor* const distributor_;
+  Plan* const plan_;
+  std::map<const Relation*, Rows> rows_;
+  std::map<ExpressionPtr, ValueSource> value_sources_;
+  ExpressionList template_parameters_;
+  std::vector<RelationPtr> evaluations_;  // Keeps the keys of rows_ alive.
+};
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,237 @@
+#include "sql/tree/relation.h"
+
+#include <algorithm>
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+void AddDefinedVariables(const Relation& relation, VariableSet* variables) {
+  variables->insert(relation.variables.begin(), relation.variables.end());
+  for (const Definition& key : relation.keys) variables->insert(key.variable);
+  for (const Definition& definition : relation.definitions) variables->insert(definition.variable);
+}
+
+bool ContainsRelationOnce(const Relation& relation,
+                          const std::function<bool(const Relation&)>& predicate, bool enters_steps,
+                          std::set<const Relation*>* visited) {
+  if (!visited->insert(&relation).second) return false;
+  if (predicate(relation)) return true;
+  if (relation.IsStep() && !enters_steps) return false;
+  for (const Relation* operand : GetOperands(relation)) {
+    if (ContainsRelationOnce(*operand, predicate, enters_steps, visited)) return true;
+  }
+  return false;
+}
+
+void AddReadVariables(const Expression& expression, VariableSet* variables) {
+  ContainsNode(expression, [&](const Expression& node) {
+    if (node.kind == Expression::Kind::kVariable) variables->insert(node.id);
+    return false;
+  });
+}
+
+bool HasVolatileNode(const Expression& expression) {
+  return ContainsNode(expression, [](const Expression& node) {
+    return GetNodeVolatility(node) == types::Volatility::kVolatile;
+  });
+}
+
+}  // namespace
+
+RelationPtr MakeRelation(Relation relation) {
+  return std::make_shared<Relation>(std::move(relation));
+}
+
+RelationPtr MakeEmptyRow() {
+  return MakeRelation({.kind = Kind::kValues, .rows = std::vector<ExpressionList>(1)});
+}
+
+bool IsEmptyRow(const Relation& relation) {
+  return relation.kind == Kind::kValues && relation.variables.empty() && relation.rows.size() == 1;
+}
+
+RelationPtr MakeFilter(RelationPtr child, ExpressionList conditions) {
+  if (conditions.empty()) return child;
+  return MakeRelation(
+      {.kind = Kind::kFilter, .children = {std::move(child)}, .conditions = std::move(conditions)});
+}
+
+RelationPtr MakeCompute(RelationPtr child, std::vector<Definition> definitions) {
+  if (definitions.empty()) return child;
+  return MakeRelation({.kind = Kind::kCompute,
+                       .children = {std::move(child)},
+                       .definitions = std::move(definitions)});
+}
+
+RelationPtr MakeJoin(Kind kind, RelationPtr left, RelationPtr right, ExpressionList conditions) {
+  return MakeRelation({.kind = kind,
+                       .children = {std::move(left), std::move(right)},
+                       .conditions = std::move(conditions)});
+}
+
+void InsertParent(Kind kind, Relation* relation) {
+  RelationPtr child = MakeRelation(std::move(*relation));
+  *relation = {.kind = kind, .children = {std::move(child)}};
+}
+
+std::vector<ExpressionPtr*> GetExpressionSlots(Relation* relation) {
+  std::vector<ExpressionPtr*> slots;
+  const auto add = [&](ExpressionPtr& expression) {
+    if (expression != nullptr) slots.push_back(&expression);
+  };
+  for (ExpressionList& row : relation->rows) std::for_each(row.begin(), row.end(), add);
+  std::for_each(relation->conditions.begin(), relation->conditions.end(), add);
+  for (Definition& key : relation->keys) add(key.expression);
+  for (Definition& definition : relation->definitions) add(definition.expression);
+  for (OrderKey& key : relation->order_keys) add(key.expression);
+  add(relation->function);
+  add(relation->limit);
+  add(relation->offset);
+  if (relation->write && relation->write->conflict) {
+    for (auto& assignment : relation->write->conflict->assignments) add(assignment.second);
+    add(relation->write->conflict->condition);
+  }
+  return slots;
+}
+
+std::vector<const Expression*> GetExpressions(const Relation& relation) {
+  std::vector<const Expression*> expressions;
+  for (const ExpressionPtr* slot : GetExpressionSlots(const_cast<Relation*>(&relation))) {
+    expressions.push_back(slot->get());
+  }
+  return expressions;
+}
+
+std::vector<const Expression*> GetSubqueries(const Relation& relation) {
+  std::vector<const Expression*> subqueries;
+  for (const Expression* expression : GetExpressions(relation)) {
+    ContainsNode(*expression, [&](const Expression& node) {
+      if (node.relation != nullptr) subqueries.push_back(&node);
+      return false;
+    });
+  }
+  return subqueries;
+}
+
+std::vector<Relation*> GetOperands(const Relation& relation) {
+  std::vector<Relation*> operands;
+  for (const RelationPtr& child : relation.children) operands.push_back(child.get());
+  if (relation.common_table != nullptr) operands.push_back(relation.common_table->body.get());
+  for (const Expression* subquery : GetSubqueries(relation)) {
+    operands.push_back(subquery->relation.get());
+  }
+  return operands;
+}
+
+bool ContainsRelation(const Relation& relation,
+                      const std::function<bool(const Relation&)>& predicate, bool enters_steps) {
+  std::set<const Relation*> visited;
+  return ContainsRelationOnce(relation, predicate, enters_steps, &visited);
+}
+
+VariableSet GetOutputVariables(const Relation& relation) {
+  VariableSet variables;
+  AddDefinedVariables(relation, &variables);
+  switch (relation.kind) {
+    case Kind::kAggregate:
+    case Kind::kUnion:
+    case Kind::kIntersect:
+    case Kind::kExcept:
+    case Kind::kRecursiveUnion:
+    case Kind::kWrite:
+      break;
+    default:
+      for (const RelationPtr& child : relation.children)
+        variables.merge(GetOutputVariables(*child));
+  }
+  return variables;
+}
+
+VariableSet GetFreeVariables(const Relation& relation) {
+  VariableSet read;
+  VariableSet defined;
+  ContainsRelation(relation, [&](const Relation& node) {
+    if (node.IsStep()) {
+      defined.merge(GetOutputVariables(node));
+      return false;
+    }
+    AddDefinedVariables(node, &defined);
+    if (node.kind == Kind::kRecursiveUnion) defined.insert(node.recursion_id);
+    if (node.kind == Kind::kWorkTable) read.insert(node.recursion_id);
+    for (const Expression* expression : GetExpressions(node)) AddReadVariables(*expression, &read);
+    return false;
+  });
+  std::erase_if(read, [&](VariableId variable) { return defined.contains(variable); });
+  return read;
+}
+
+VariableSet GetFreeVariables(const Expression& expression) {
+  VariableSet variables;
+  ContainsNode(expression, [&](const Expression& node) {
+    if (node.kind == Expression::Kind::kVariable) variables.insert(node.id);
+    if (node.relation != nullptr) variables.merge(GetFreeVariables(*node.relation));
+    return false;
+  });
+  return variables;
+}
+
+bool IsCorrelated(const Relation& relation) { return !GetFreeVariables(relation).empty(); }
+
+bool IsVolatile(const Relation& relation) {
+  return ContainsRelation(relation, [](const Relation& node) {
+    if (node.IsStep()) return false;
+    const std::vector<const Expression*> expressions = GetExpressions(node);
+    return std::any_of(expressions.begin(), expressions.end(),
+                       [](const Expression* expression) { return HasVolatileNode(*expression); });
+  });
+}
+
+bool IsVolatile(const Expression& expression) {
+  return HasVolatileNode(expression) || ContainsNode(expression, [](const Expression& node) {
+           return node.relation != nullptr && IsVolatile(*node.relation);
+         });
+}
+
+bool HasAtMostOneRow(const Relation& relation) {
+  switch (relation.kind) {
+    case Kind::kValues:
+      return relation.rows.size() == 1;
+    case Kind::kAggregate:
+      return relation.keys.empty();
+    case Kind::kOrder:
+      if (const Expression* limit = relation.limit.get();
+          limit != nullptr && !relation.keeps_offset_rows && !limit->DependsOnLiteral() &&
+          limit->kind == Expression::Kind::kConstant && limit->value == types::Value::Integer(1)) {
+        return true;
+      }
+      [[fallthrough]];
+    case Kind::kFilter:
+    case Kind::kCompute:
+    case Kind::kWindow:
+    case Kind::kSequence:
+      return HasAtMostOneRow(*relation.children[0]);
+    case Kind::kGather: {
+      const Location& location = relation.children[0]->location;
+      return (location.kind == Location::Kind::kAnywhere || location.IsSingleShard()) &&
+             HasAtMostOneRow(*relation.children[0]);
+    }
+    default:
+      return false;
+  }
+}
+
+uint64_t GetWeight(const Relation& relation) {
+  uint64_t weight = 1;
+  for (const Expression* expression : GetExpressions(relation)) weight += expression->weight;
+  for (const RelationPtr& child : relation.children) weight += GetWeight(*child);
+  return weight;
+}
+
+bool Intersects(const VariableSet& left, const VariableSet& right) {
+  return std::any_of(left.begin(), left.end(),
+                     [&](VariableId variable) { return right.contains(variable); });
+}
+
+}  // namespace kintsugi::sql

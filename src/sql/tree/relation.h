@@ -1,0 +1,222 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "sql/plan.h"
+#include "sql/tree/expression.h"
+
+namespace kintsugi::catalog {
+class Table;
+}  // namespace kintsugi::catalog
+
+// Relational operators. The binder builds them and the planner rewrites them in place.
+namespace kintsugi::sql {
+
+struct Definition {
+  VariableId variable = 0;
+  ExpressionPtr expression;
+};
+
+struct OrderKey {
+  ExpressionPtr expression;
+  SortOrder order;
+};
+
+// One or more values of a distribution column.
+struct ShardKey {
+  ExpressionPtr value;
+  bool is_array = false;
+  // If set, `value` is a variable of this gather, and each of its rows gives a key.
+  RelationPtr rows;
+};
+
+// Where a relation can be evaluated by one SQLite statement.
+struct Location {
+  enum class Kind {
+    kAnywhere,  // It reads only reference tables and inputs.
+    kShards,    // Its rows are the concatenation of its rows on the shards that own `keys`.
+    kNowhere,   // Some part of it must become a step of its own.
+  };
+  Kind kind = Kind::kAnywhere;
+
+  bool needs_coordinator = false;  // It calls a host function.
+  bool may_differ = false;         // Two evaluations may give different rows.
+  bool is_large = false;           // It reads an input that should not be sent to shards.
+
+  ColocationId colocation_id = 0;
+  types::Type key_type;
+  bool is_plain = false;
+  std::vector<ShardKey> keys;  // Empty means all shards.
+  bool is_pinned = false;      // On any but its one shard it would return spurious rows.
+  // Variables whose value, if not NULL, is the key of the row's shard. The mapped value is false if
+  // an outer join makes the variable NULL on other shards than that of the NULL key.
+  std::map<VariableId, bool> key_variables;
+
+  bool IsSingleShard() const {
+    return kind == Kind::kShards &&
+           (is_plain || (keys.size() == 1 && !keys[0].is_array && keys[0].rows == nullptr));
+  }
+};
+
+struct ConflictClause {
+  // The SQLite text of the arbiter index's keys and predicate. No keys means any index.
+  std::vector<std::string> keys;
+  std::vector<types::Oid> key_types;
+  std::vector<uint32_t> key_column_ids;  // Of the keys that are not expressions.
+  std::string predicate;
+  // DO UPDATE has assignments. Its expressions read these, which parallel the table's columns.
+  std::vector<VariableId> existing_variables;
+  std::vector<VariableId> excluded_variables;
+  std::vector<std::pair<uint32_t, ExpressionPtr>> assignments;  // By column id.
+  ExpressionPtr condition;
+};
+
+struct WriteAction {
+  Command command = Command::kInsert;
+  // The source's variable for each column of an INSERT and each assigned column of an UPDATE.
+  std::map<uint32_t, VariableId> values;
+  // UPDATE and DELETE: the variables of the source's scan of the written table.
+  std::vector<VariableId> target_variables;
+  std::optional<ConflictClause> conflict;
+  bool is_read = false;       // It has a RETURNING clause.
+  bool is_counted = false;    // It is the statement itself, and not a WITH query.
+  bool returns_rows = false;  // Both of these hold.
+
+  // Set by the planner. Unless rows of the source are split over the shards by
+  // `partition_variable`, the write runs with its whole source at `location`.
+  Location location;
+  RelationPtr partitioned_rows;
+  VariableId partition_variable = 0;
+};
+
+struct CommonTable {
+  RelationPtr body;
+  std::vector<VariableId> outputs;
+  size_t reference_count = 0;
+};
+
+struct Relation {
+  enum class Kind {
+    // `variables` are the columns of `table`, followed by the rowid.
+    kTable,
+    // `variables` are the columns of `source`.
+    kInput,
+    // `variables` are the columns of `rows`. One row of no columns stands for an absent FROM.
+    kValues,
+    // `variables` are the columns of the set-returning call `function`, and the ordinality.
+    kFunction,
+    // `variables` are the outputs of `common_table`.
+    kCommonTable,
+    // `variables` are the rows of the previous iteration of the recursive union `recursion_id`.
+    kWorkTable,
+    // The child's rows that satisfy `conditions`.
+    kFilter,
+    // The child's variables and `definitions`.
+    kCompute,
+    kWindow,
+    // `keys` and `definitions`, per group. A key that is a variable of the child keeps its id.
+    kAggregate,
+    // The child's rows sorted by `order_keys`, and cut by `limit` and `offset`.
+    kOrder,
+    // A child may refer to the variables of preceding children, except in a full join.
+    kInnerJoin,
+    kLeftJoin,
+    kFullJoin,
+    // `variables` correspond to `child_outputs` of each child.
+    kUnion,
+    kIntersect,
+    kExcept,
+    kRecursiveUnion,
+    // The remaining kinds are steps of the plan, which their parents read as inputs.
+    // The child's rows.
+    kGather,
+    // The child's variables and variables[0], the next value of the sequence `object_id`.
+    kSequence,
+    // The child's variables and `variables`, the result of the routine `object_id` on the child's
+    // variables child_outputs[0].
+    kRoutine,
+    // Applies `write` to `table` for each row of the child. `variables` are as for kTable, and hold
+    // the written rows.
+    kWrite,
+  };
+
+  Kind kind = Kind::kValues;
+  std::vector<RelationPtr> children;
+  std::vector<VariableId> variables;
+
+  const catalog::Table* table = nullptr;
+  bool is_locked = false;
+  bool fails_if_locked = false;
+  RowSource source;
+  std::vector<ExpressionList> rows;
+  ExpressionPtr function;
+  std::shared_ptr<CommonTable> common_table;
+  // A variable without a value that a recursive union defines and its work table refers to.
+  VariableId recursion_id = 0;
+  ExpressionList conditions;
+  std::vector<Definition> keys;
+  size_t dependent_key_count = 0;  // The last keys, which the other keys determine.
+  std::vector<Definition> definitions;
+  std::vector<OrderKey> order_keys;
+  ExpressionPtr limit;
+  ExpressionPtr offset;
+  bool keeps_offset_rows = false;  // Returns the first `offset` + `limit` rows.
+  std::vector<std::vector<VariableId>> child_outputs;
+  bool keeps_duplicates = false;
+  uint32_t object_id = 0;
+  std::optional<WriteAction> write;
+
+  // Set by the planner.
+  bool is_located = false;
+  Location location;
+  bool is_pruned = false;
+  VariableSet used_variables;  // Those of its variables that its parents read.
+
+  bool IsStep() const { return kind >= Kind::kGather; }
+};
+
+RelationPtr MakeRelation(Relation relation);
+RelationPtr MakeEmptyRow();
+bool IsEmptyRow(const Relation& relation);
+// These return `child` if the list is empty.
+RelationPtr MakeFilter(RelationPtr child, ExpressionList conditions);
+RelationPtr MakeCompute(RelationPtr child, std::vector<Definition> definitions);
+RelationPtr MakeJoin(Relation::Kind kind, RelationPtr left, RelationPtr right,
+                     ExpressionList conditions);
+// Moves the content of `relation` into a new node, which becomes its only child.
+void InsertParent(Relation::Kind kind, Relation* relation);
+
+// Every expression of this operator, without those of its children.
+std::vector<ExpressionPtr*> GetExpressionSlots(Relation* relation);
+std::vector<const Expression*> GetExpressions(const Relation& relation);
+// The subquery nodes in those expressions.
+std::vector<const Expression*> GetSubqueries(const Relation& relation);
+// The children, and the relations of the subqueries and of the common table.
+std::vector<Relation*> GetOperands(const Relation& relation);
+
+// Whether `predicate` holds for `relation` or any operand below it. Does not look below a step
+// unless `enters_steps` is set.
+bool ContainsRelation(const Relation& relation,
+                      const std::function<bool(const Relation&)>& predicate,
+                      bool enters_steps = false);
+
+// The variables that a parent may read.
+VariableSet GetOutputVariables(const Relation& relation);
+// The variables that are read but not defined inside: references to outer queries.
+VariableSet GetFreeVariables(const Relation& relation);
+VariableSet GetFreeVariables(const Expression& expression);
+bool IsCorrelated(const Relation& relation);
+bool IsVolatile(const Relation& relation);
+bool IsVolatile(const Expression& expression);
+// Whether the relation provably has at most one row.
+bool HasAtMostOneRow(const Relation& relation);
+uint64_t GetWeight(const Relation& relation);
+
+bool Intersects(const VariableSet& left, const VariableSet& right);
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/ids.h"
+#include "sql/plan.h"
+#include "sql/tree/expression.h"
+#include "sql/tree/relation.h"
+
+namespace kintsugi::sql {
+
+struct Variable {
+  types::Type type;
+  // The table column that the variable scans, or zeros.
+  TableId table_id = 0;
+  uint32_t column_id = 0;
+};
+
+// The state that all passes over one statement share.
+class StatementContext {
+ public:
+  VariableId AddVariable(Variable variable) {
+    variables_.push_back(variable);
+    return static_cast<VariableId>(variables_.size() - 1);
+  }
+  VariableId AddVariable(types::Type type) { return AddVariable(Variable{.type = type}); }
+  const Variable& GetVariable(VariableId id) const { return variables_[id]; }
+  ExpressionPtr MakeReference(VariableId id) const { return MakeVariable(id, variables_[id].type); }
+  // Appends a definition of a new variable as `expression`, and returns the variable.
+  VariableId AddDefinition(ExpressionPtr expression, std::vector<Definition>* definitions);
+
+  // A plan for a statement template must be right for every instance that satisfies the recorded
+  // constraints. So a pass may branch on a constant's value only through these two functions.
+  const types::Value& ReadConstant(const Expression& constant);
+  bool AreEqual(const Expression& left, const Expression& right);
+
+  // Records a conversion that can fail for other literals, even if the plan does not use it.
+  void AddLiteralCheck(ExpressionPtr constant) { literal_checks_.push_back(std::move(constant)); }
+
+  const std::set<size_t>& fixed_literals() const { return fixed_literals_; }
+  const std::set<std::pair<size_t, size_t>>& equal_literals() const { return equal_literals_; }
+  const ExpressionList& literal_checks() const { return literal_checks_; }
+
+ private:
+  using ConstantPairs = std::vector<std::pair<const Expression*, const Expression*>>;
+
+  bool Match(const Expression& left, const Expression& right, ConstantPairs* pairs) const;
+  void RequireEqualConstants(const Expression& left, const Expression& right);
+
+  std::vector<Variable> variables_{1};  // No variable has id 0.
+  std::set<size_t> fixed_literals_;
+  std::set<std::pair<size_t, size_t>> equal_literals_;
+  ExpressionList literal_checks_;
+};
+
+// Keeps the first row, in the order of `order_keys`, for each value of `distinct_keys`.
+RelationPtr MakeDistinctOn(RelationPtr child, const ExpressionList& distinct_keys,
+                           const std::vector<OrderKey>& order_keys, StatementContext* context);
+// Adds the variable `*row_number`: row_number() over the given window.
+RelationPtr MakeRowNumber(RelationPtr child, const ExpressionList& partition_keys,
+                          const std::vector<OrderKey>& order_keys, StatementContext* context,
+                          VariableId* row_number);
+// Returns the scalar subquery (SELECT `aggregate` FROM `child`).
+ExpressionPtr MakeAggregateSubquery(RelationPtr child, ExpressionPtr aggregate,
+                                    StatementContext* context);
+
+}  // namespace kintsugi::sql
