@@ -20,6 +20,7 @@
 //   a[i], a[i:j]           "array_subscript"(a, i), "array_slice"(a, i, j); for an omitted bound
 //                          pass the int32 limit
 //   CURRENT_DATE, ...      "current_date", "current_timestamp", "localtime", "localtimestamp"
+//   f(a) WITHIN GROUP      "f within group"(a, x), rendered with the ORDER BY x of the call
 //   LIKE, ILIKE, ~         the operators "~~", "~~*", "~" and their negations
 // COALESCE, NULLIF, CASE, IN, BETWEEN, IS and the logical operators are SQLite's own.
 namespace kintsugi::types {

@@ -20,6 +20,7 @@ void RegisterJsonConstructors(Registry& registry);
 void RegisterJsonFunctions(Registry& registry);
 void RegisterNumberFormatting(Registry& registry);
 void RegisterNumericFunctions(Registry& registry);
+void RegisterOrderedSetAggregates(Registry& registry);
 void RegisterPatternFunctions(Registry& registry);
 void RegisterStatisticalAggregates(Registry& registry);
 void RegisterStringFunctions(Registry& registry);

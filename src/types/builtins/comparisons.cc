@@ -19,17 +19,21 @@ constexpr Comparison kComparisons[] = {{"=", {false, true, false}}, {"<>", {true
                                        {"<", {true, false, false}}, {"<=", {true, true, false}},
                                        {">", {false, false, true}}, {">=", {false, true, true}}};
 
+void AddComparison(Registry& registry, std::string_view symbol, const Comparison& comparison,
+                   Oid left, Oid right) {
+  const auto compare = [left, &comparison](const Call& call) {
+    const int order = CompareValues(left == kAnyArray ? kTextArray : left, call[0], call[1]);
+    return Value::Boolean(comparison.results[1 + CompareThreeWay(order, 0)]);
+  };
+  registry.Add(symbol, {left, right}, kBool, compare).function.comparison = comparison.symbol;
+}
+
 // Registers every comparison between any two of `types`, which must share one encoding.
 void AddComparisons(Registry& registry, std::initializer_list<Oid> types) {
   for (Oid left : types) {
     for (Oid right : types) {
       for (const Comparison& comparison : kComparisons) {
-        const auto compare = [left, &comparison](const Call& call) {
-          const int order = CompareValues(left == kAnyArray ? kTextArray : left, call[0], call[1]);
-          return Value::Boolean(comparison.results[1 + CompareThreeWay(order, 0)]);
-        };
-        registry.Add(comparison.symbol, {left, right}, kBool, compare).function.comparison =
-            comparison.symbol;
+        AddComparison(registry, comparison.symbol, comparison, left, right);
       }
     }
   }
@@ -60,6 +64,12 @@ void RegisterComparisons(Registry& registry) {
   for (Oid type : {kBool, kBytea, kChar, kOid, kXid, kBpchar, kNumeric, kDate, kTime, kTimestamp,
                    kTimestamptz, kInterval, kUuid, kJsonb, kAnyArray}) {
     AddComparisons(registry, {type});
+  }
+  // These compare bytes, as the C.UTF-8 collation does anyway.
+  for (const Comparison& comparison : std::span(kComparisons).subspan(2)) {
+    for (Oid type : {kText, kBpchar}) {
+      AddComparison(registry, fmt::format("~{}~", comparison.symbol), comparison, type, type);
+    }
   }
   registry.Add("greatest", {kAnyCompatible}, kAnyCompatible, SelectExtreme<1>)
       .SetVariadic()

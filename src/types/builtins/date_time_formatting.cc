@@ -19,10 +19,10 @@ using std::string_view;
 
 // A longer pattern precedes its prefixes. Each matches in upper case and in lower case.
 constexpr string_view kPatterns[] = {
-    "A.D.", "A.M.", "AD",  "AM",   "B.C.", "BC",    "CC",   "DAY",   "DDD",  "DD",  "DY",
+    "A.D.", "A.M.", "AD",  "AM",   "B.C.", "BC",    "CC",   "DAY",   "DDD",  "DD",   "DY",
     "D",    "FF1",  "FF2", "FF3",  "FF4",  "FF5",   "FF6",  "FX",    "HH24", "HH12", "HH",
-    "IDDD", "ID",   "IW",  "IYYY", "IYY",  "IY",    "I",    "J",     "MI",   "MM",  "MONTH",
-    "MON",  "MS",   "OF",  "P.M.", "PM",   "Q",     "RM",   "SSSSS", "SSSS", "SS",  "TZH",
+    "IDDD", "ID",   "IW",  "IYYY", "IYY",  "IY",    "I",    "J",     "MI",   "MM",   "MONTH",
+    "MON",  "MS",   "OF",  "P.M.", "PM",   "Q",     "RM",   "SSSSS", "SSSS", "SS",   "TZH",
     "TZM",  "TZ",   "US",  "WW",   "W",    "Y,YYY", "YYYY", "YYY",   "YY",   "Y"};
 // These also match with only the first letter in upper case.
 constexpr string_view kNamePatterns[] = {"Day", "Dy", "Month", "Mon"};
@@ -57,7 +57,9 @@ size_t MatchPattern(string_view text) {
     if (text.starts_with(pattern)) return pattern.size();
   }
   for (string_view pattern : kPatterns) {
-    const auto is_lower_case_of = [](char upper, char c) { return absl::ascii_tolower(upper) == c; };
+    const auto is_lower_case_of = [](char upper, char c) {
+      return absl::ascii_tolower(upper) == c;
+    };
     const string_view start = text.substr(0, pattern.size());
     if (start == pattern ||
         std::equal(pattern.begin(), pattern.end(), start.begin(), start.end(), is_lower_case_of)) {
@@ -192,7 +194,8 @@ class TemplateWriter {
     }
     const bool is_full = pattern == "OF";
     output_ += fmt::format("{}{:0{}}", sign, minutes / 60, is_full && item_->is_compact ? 1 : 2);
-    if (is_full && fields_.offset_seconds % 3600 != 0) output_ += fmt::format(":{:02}", minutes % 60);
+    if (is_full && fields_.offset_seconds % 3600 != 0)
+      output_ += fmt::format(":{:02}", minutes % 60);
     return true;
   }
 
@@ -296,7 +299,8 @@ class TemplateReader {
     int64_t hour = GetField("HH");
     if (is_twelve_hour_clock_) {
       if (hour < 1 || hour > 12) {
-        Fail(sqlstate::kInvalidDatetimeFormat, "hour \"{}\" is invalid for the 12-hour clock", hour);
+        Fail(sqlstate::kInvalidDatetimeFormat, "hour \"{}\" is invalid for the 12-hour clock",
+             hour);
       }
       hour = hour % 12 + 12 * GetField("PM");
     }
@@ -412,11 +416,15 @@ class TemplateReader {
     if (pattern == "YY") {
       const int64_t year = ReadNumber(item, 2, is_fixed);
       if (digit_count_ >= 4 || year >= 1000) return SetField("YYYY", year);
-      return SetField("YYYY", year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
+      return SetField("YYYY", year + (year < 70    ? 2000
+                                      : year < 100 ? 1900
+                                      : year < 520 ? 2000
+                                                   : 1000));
     }
     if (pattern == "MS" || pattern == "US") {
       int64_t fraction = ReadNumber(item, pattern == "MS" ? 3 : 6, is_fixed);
-      for (size_t i = pattern == "MS" ? std::min<size_t>(digit_count_, 3) : digit_count_; i < 6; ++i) {
+      for (size_t i = pattern == "MS" ? std::min<size_t>(digit_count_, 3) : digit_count_; i < 6;
+           ++i) {
         fraction *= 10;
       }
       return SetField(pattern, fraction);
@@ -450,7 +458,9 @@ class TemplateReader {
 int64_t ReadDate(string_view input, string_view text) {
   TemplateReader reader(input);
   reader.Read(text);
+  // The unused fields must be valid too.
   reader.GetTime();
+  reader.GetZone(TimeZone());
   return CheckDateRange(reader.GetDate());
 }
 
@@ -471,7 +481,7 @@ void RegisterDateTimeFormatting(Registry& registry) {
                         return FormatTimestamp(timestamp, nullptr, text);
                       }),
         &registry.Add("to_char", {kTimestamptz, kText}, kText,
-                      [](const Call& call, int64_t timestamp, string_view text) {
+                      [](const Call&call, int64_t timestamp, string_view text) {
                         return FormatTimestamp(timestamp, &call.time_zone(), text);
                       }),
         &registry.Add("to_char", {kInterval, kText}, kText, FormatInterval),

@@ -45,7 +45,8 @@ const Json* FollowPath(const Json* json, Path path) {
 Json ParseContainer(ValueView value, JsonKind kind) {
   Json json = ParseJson(value.bytes());
   if (json.kind != kind) {
-    FailArgument(fmt::format("argument must be a JSON {}", kind == JsonKind::kArray ? "array" : "object"));
+    FailArgument(
+        fmt::format("argument must be a JSON {}", kind == JsonKind::kArray ? "array" : "object"));
   }
   return json;
 }
@@ -139,7 +140,8 @@ std::string DeleteKeys(string_view text, Path keys) {
   Json json = ParseEditable(text);
   for (ValueView key : keys) {
     if (key.is_null()) continue;
-    std::erase_if(json.children, [&](const Json& child) { return IsNamed(json, child, key.bytes()); });
+    std::erase_if(json.children,
+                  [&](const Json& child) { return IsNamed(json, child, key.bytes()); });
   }
   return FormatJsonb(json);
 }
@@ -256,8 +258,9 @@ void AddSharedFunctions(Registry& registry, Oid type) {
     return ParseContainer(value, JsonKind::kArray).children.size();
   });
   registry.Add(prefix + "_typeof", {type}, kText, [](string_view text) {
-    constexpr string_view kNames[] = {"null", "string", "number", "boolean", "array", "object"};
-    return kNames[static_cast<int>(ParseJson(text).kind)];
+    constexpr string_view kNames[] = {"null", "string", "boolean", "boolean", "array", "object"};
+    const size_t index = string_view("n\"tf[{").find_first_of(TrimSpace(text).substr(0, 1));
+    return index == string_view::npos ? "number" : kNames[index];
   });
   registry.Add(prefix + "_strip_nulls", {type}, type, [type](const Call& call) {
     Json json = ParseJson(call[0].bytes());

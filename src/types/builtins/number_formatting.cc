@@ -46,8 +46,9 @@ NumberTemplate ParseNumberTemplate(std::string_view text) {
       ++(format.has_point ? format.fraction_digits : format.integer_digits);
     format.items.push_back(item);
   }
-  if (format.integer_digits == 0 && !format.items.empty()) {
-    FailUnsupported("a number template without integer digits");
+  if ((format.integer_digits == 0 && !format.items.empty()) ||
+      (format.has_point && format.fraction_digits == 0)) {
+    FailUnsupported("a number template without digits on one side of the point");
   }
   return format;
 }

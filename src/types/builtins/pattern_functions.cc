@@ -165,8 +165,9 @@ void AddMatchOperators(Registry& registry, Oid type, bool is_negated) {
                  });
   };
   if (type == kBytea) {
-    return add("~~",
-               [](string_view text, string_view pattern) { return MatchLike(text, pattern, false); });
+    return add("~~", [](string_view text, string_view pattern) {
+      return MatchLike(text, pattern, false);
+    });
   }
   add("~~", [](string_view text, string_view pattern) { return MatchLike(text, pattern, true); });
   add("~~*", [](string_view text, string_view pattern) {
@@ -209,9 +210,7 @@ void DeclareUnsupportedOverloads(Registry& registry) {
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4}, kText);
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText}, kText);
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, kText);
-  for (const char* symbol : {"~<~", "~<=~", "~>~", "~>=~", "@@"}) {
-    registry.Declare(symbol, {kText, kText}, kBool);
-  }
+  registry.Declare("@@", {kText, kText}, kBool);
 }
 
 }  // namespace

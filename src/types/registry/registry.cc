@@ -30,8 +30,8 @@ Registry::Registry() {
         RegisterDateTimeFields, RegisterDateTimeFormatting, RegisterDateTimeFunctions,
         RegisterEncodingFunctions, RegisterFloatFunctions, RegisterIntegerFunctions,
         RegisterInternalFunctions, RegisterJsonConstructors, RegisterJsonFunctions,
-        RegisterNumberFormatting, RegisterNumericFunctions, RegisterPatternFunctions,
-        RegisterStatisticalAggregates, RegisterStringFunctions}) {
+        RegisterNumberFormatting, RegisterNumericFunctions, RegisterOrderedSetAggregates,
+        RegisterPatternFunctions, RegisterStatisticalAggregates, RegisterStringFunctions}) {
     register_group(*this);
   }
 }
@@ -107,8 +107,9 @@ std::span<const Function* const> FindFunctions(std::string_view name) {
 
 Result<Value> EvaluateCall(const ResolvedCall& call, std::span<const ValueView> arguments,
                            EvaluationContext* context) {
-  return CatchFailure(
-      [&] { return EvaluateScalar(*call.function, {arguments, call.argument_types, context}); });
+  return CatchFailure([&] {
+    return EvaluateScalar(*call.function, {arguments, call.argument_types, context});
+  });
 }
 
 RowGenerator GenerateRows(std::vector<Value> values, size_t column_count) {

@@ -71,9 +71,11 @@ class ArrayLiteralParser {
 
   int32_t ParseBound() {
     int32_t bound = 0;
+    if (rest_.starts_with('+')) rest_.remove_prefix(1);
     const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), bound);
     if (error != std::errc()) FailMalformed();
     rest_.remove_prefix(end - rest_.begin());
+    if (!rest_.empty() && IsSpace(rest_[0])) FailMalformed();
     return bound;
   }
 

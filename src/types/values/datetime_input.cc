@@ -92,6 +92,7 @@ class DateTimeParser {
                                             tokens->back().kind == DateTokenKind::kDate));
     for (const DateToken& token : *tokens) ParseToken(token);
     if (is_after_time_marker_) errors_.FailSyntax();
+    ValidateDate();
     if (special_timestamp_) {
       return type_ == oid::kDate ? ConvertTimestampToDate(*special_timestamp_)
                                  : *special_timestamp_;
@@ -321,7 +322,6 @@ class DateTimeParser {
   }
 
   int64_t ComputeResult() {
-    ValidateDate();
     ClockTime clock = time_.value_or(ClockTime());
     if (is_afternoon_) {
       if (clock.hours > 12) errors_.FailFieldOverflow();

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -99,8 +100,9 @@ class Tokenizer {
       const std::string name = absl::AsciiStrToLower(std::string(month));
       if (word == name || word == name.substr(0, 3)) return true;
     }
-    return word == "am" || word == "pm" || word == "mon" ||
-           (word.size() == 1 && std::string_view("dhjmsty").find(word) != std::string_view::npos);
+    constexpr std::string_view kKeywords[] = {"ad", "am", "bc",  "d",  "epoch", "h", "infinity",
+                                              "j",  "m",  "mon", "pm", "s",     "t", "y"};
+    return std::find(std::begin(kKeywords), std::end(kKeywords), word) != std::end(kKeywords);
   }
 
   const std::string text_;

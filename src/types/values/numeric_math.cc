@@ -185,9 +185,15 @@ Numeric ComputePower(const Numeric& base, const Numeric& exponent) {
   }
   if (logarithm >= kMaxExponentArgument) FailNumericOverflow();
   if (logarithm <= -kMaxExponentArgument) return {0, kMaxDisplayScale};
-  return RaiseToPower(
-      base, exponent, weight,
-      SelectResultScale(static_cast<int>(weight), std::max(base.scale(), exponent.scale())));
+  // PostgreSQL selects the scale from a logarithm of 8 significant digits, which matters when the
+  // result is close to a power of ten.
+  const int coarse_scale = std::max(8 - EstimateLogarithmWeight(base.Abs()), 0);
+  const Numeric coarse_logarithm =
+      BigFloat(base.Abs(), coarse_scale).Apply(mpfr_log).ToNumeric(coarse_scale) * exponent;
+  const auto coarse_weight =
+      static_cast<int>(coarse_logarithm.Round(coarse_scale).ToDouble() * kLog10OfE);
+  return RaiseToPower(base, exponent, weight,
+                      SelectResultScale(coarse_weight, std::max(base.scale(), exponent.scale())));
 }
 
 }  // namespace kintsugi::types
