@@ -48,7 +48,7 @@ void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& na
     std::string flag = "--" + setting.key;
     std::replace(flag.begin(), flag.end(), '_', '-');
     auto add_setting = [options, key = setting.key](const std::string& value) {
-      options->settings.push_back(key + "=" + value);
+      options->settings.push_back(fmt::format("{}={}", key, value));
     };
     command->add_option_function<std::string>(flag, add_setting, setting.description)
         ->type_name(setting.default_value);
@@ -62,6 +62,13 @@ void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& na
     RETURN_IF_ERROR(ApplySettings(config, options->settings));
     return RunNode(config);
   });
+}
+
+Status PrintSettings() {
+  for (const SettingDescription& setting : DescribeSettings()) {
+    fmt::print("\n# {}\n#{} = {}\n", setting.description, setting.key, setting.default_value);
+  }
+  return {};
 }
 
 void AddTopologyOptions(CLI::App* command, ClusterOptions& options) {
@@ -153,7 +160,8 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--duration", options->duration_seconds, 0, "Seconds to measure; 0 only loads");
   add_number("--drift", options->drift_period_seconds, 0, "Seconds between moves of the hot set");
   add_number("--threads", options->thread_count, 0, "0 chooses by the cores");
-  add_number("--connections", options->connection_count, 1, "In total, over all URLs");
+  add_number("--connections", options->connection_count, 0,
+             "Over all URLs; 0 is 1024 for Kintsugi, else 64");
   add_number("--pipeline", options->pipeline_depth, 1, "The most requests on one connection");
   add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
 
@@ -204,6 +212,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddBenchCommand(app, dispatcher);
   AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
   AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);
+  dispatcher.SetAction(app.add_subcommand("settings", "Prints every setting as commented TOML"),
+                       PrintSettings);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -26,14 +26,17 @@ Status MakeBenchError(fmt::format_string<Arguments...> format, Arguments&&... ar
 Result<Generators> ConnectGenerators(const BenchOptions& options,
                                      const std::vector<DatabaseUrl>& urls, Checker& checker,
                                      const ShardMap& shard_map) {
-  const int default_thread_count = std::clamp<int>(std::thread::hardware_concurrency() / 8, 1, 8);
-  const size_t thread_count =
-      std::min(options.thread_count > 0 ? options.thread_count : default_thread_count,
-               options.connection_count);
+  // Each thread needs more connections than there are stalled flows. PostgreSQL allows 100.
+  const int default_connection_count = shard_map.is_kintsugi() ? 1024 : 64;
+  const int connection_count =
+      options.connection_count > 0 ? options.connection_count : default_connection_count;
+  const int default_thread_count = std::clamp<int>(std::thread::hardware_concurrency() / 6, 1, 8);
+  const size_t thread_count = std::min(
+      options.thread_count > 0 ? options.thread_count : default_thread_count, connection_count);
   Generators generators;
   size_t first_index = 0;
   for (size_t i = 1; i <= thread_count; ++i) {
-    const size_t end_index = options.connection_count * i / thread_count;
+    const size_t end_index = connection_count * i / thread_count;
     const TrafficOptions traffic{
         .urls = urls,
         .first_url_index = first_index,

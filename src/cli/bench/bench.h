@@ -23,8 +23,8 @@ struct BenchOptions {
   int duration_seconds = 20;
   int drift_period_seconds = 0;
 
-  int thread_count = 0;  // 0 chooses by the cores.
-  int connection_count = 256;
+  int thread_count = 0;      // 0 chooses by the cores.
+  int connection_count = 0;  // 0 chooses by the server.
   int pipeline_depth = 4;
   int request_timeout_seconds = 30;
 

@@ -10,6 +10,8 @@ namespace {
 
 // A flow with requests in flight and no answer for this long is stalled.
 constexpr int64_t kStallThresholdUs = 10000;
+// The threshold while fewer than half of the connections are idle.
+constexpr int64_t kBusyStallThresholdUs = 1000;
 // A request is pipelined only on a connection that has made progress within this time.
 constexpr int64_t kPipelineProgressUs = 2000;
 constexpr size_t kMaxSlotProbeCount = 8;
@@ -161,11 +163,13 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, bool may_pipeli
   for (; !queue.empty(); queue.pop_front()) {
     const Request& request = queue.front();
     Flow& flow = GetFlow(request);
+    const int64_t stall_threshold_us =
+        idle_slots_.size() * 2 < slots_.size() ? kBusyStallThresholdUs : kStallThresholdUs;
     if (now_us - request.scheduled_time_us > options_.request_timeout_us) {
       RecordError(MakeError("57014", "the request timed out in the client's queue"));
       Finish(request, /*is_failed=*/true, now_us);
     } else if (shard_map_.is_kintsugi() && flow.in_flight_count > 0 &&
-               now_us - flow.last_progress_time_us > kStallThresholdUs) {
+               now_us - flow.last_progress_time_us > stall_threshold_us) {
       flow.held.push_back(request);
     } else if (Slot* slot = FindSlot(may_pipeline, now_us)) {
       Send(*slot, request, now_us);

@@ -1,0 +1,37 @@
+# Example Prometheus alert rules, for nodes scraped as the job "kintsugi".
+groups:
+  - name: kintsugi
+    rules:
+      - alert: KintsugiShardsUnavailable
+        expr: max(kintsugi_shards_unavailable) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards have no usable placement."}
+      - alert: KintsugiRedundancyLost
+        expr: max(kintsugi_shards_degraded) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards have only one active placement."}
+      - alert: KintsugiRepairStalled
+        expr: >
+          max(kintsugi_shards_degraded) > 0
+          and sum(rate(kintsugi_repair_progress_bytes_total[5m])) == 0
+          and sum(rate(kintsugi_repairs_completed_total[5m])) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Shards are degraded and no repair makes progress."}
+      - alert: KintsugiNoPrimary
+        expr: absent(kintsugi_is_primary == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No coordinator is the primary."}
+      - alert: KintsugiNodeDown
+        expr: up{job="kintsugi"} == 0 or kintsugi_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not serve requests."}
+      - alert: KintsugiDiskFillingUp
+        expr: predict_linear(kintsugi_worker_free_disk_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} will run out of disk space in 6 hours."}

@@ -1,0 +1,26 @@
+"""The Debian package, and the reference of its settings."""
+
+import re
+
+from harness import BINARY, REPOSITORY, run_command, run_kintsugi
+
+
+def test_package_has_a_self_contained_binary_and_valid_configuration(tmp_path):
+    run_command(REPOSITORY / "scripts" / "build_package", BINARY.parent, tmp_path)
+    [package] = tmp_path.glob("*.deb")
+    run_command("dpkg-deb", "--extract", package, tmp_path / "root")
+    binary = tmp_path / "root/usr/bin/kintsugi"
+    libraries = re.findall(r"NEEDED +(\S+)\.so", run_command("objdump", "-p", binary).stdout)
+    assert {name for name in libraries if not name.startswith("ld-linux")} <= {
+        "libc", "libm", "libgcc_s", "libstdc++"}
+    for role in ["coordinator", "worker"]:
+        result = run_command(binary, role, "--config", "cluster.toml", "--config", f"{role}.toml",
+                             cwd=tmp_path / "root/etc/kintsugi", check=False)
+        assert result.stderr == 'kintsugi: setting "name" is required\n'
+
+
+def test_documentation_lists_every_setting_with_its_default():
+    settings = re.findall(r"^#(\w+) = (.*)$", run_kintsugi("settings").stdout, re.MULTILINE)
+    page = (REPOSITORY / "docs" / "configuration.md").read_text()
+    assert settings
+    assert [key for key, default in settings if f"| `{key}` | `{default}` |" not in page] == []
