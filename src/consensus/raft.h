@@ -148,6 +148,7 @@ class Raft {
   uint64_t recovery_nonce_;
   std::set<PeerId> recovered_peer_ids_;
   std::set<PeerId> lost_peer_ids_;
+  LogPosition reported_position_;   // The highest in the answers to recovery_nonce_.
   LogPosition recovered_position_;  // No vote goes to a log behind this, the own log included.
 
   Time election_deadline_;

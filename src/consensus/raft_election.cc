@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/probe.h"
 #include "consensus/raft.h"
 
 namespace kintsugi::consensus {
@@ -16,7 +17,6 @@ constexpr int kFastElectionCount = 5;
 
 std::vector<PeerId> Raft::ListAwaitedPeers() const {
   std::vector<PeerId> peer_ids;
-  if (role_ != Role::kRecovering) return peer_ids;
   for (PeerId id : options_.member_ids) {
     if (id != options_.id && !recovered_peer_ids_.contains(id) && !lost_peer_ids_.contains(id)) {
       peer_ids.push_back(id);
@@ -32,7 +32,7 @@ void Raft::SetLostPeers(std::set<PeerId> peer_ids, Time now) {
 }
 
 void Raft::RequestRecovery() {
-  election_deadline_ = now_ + options_.heartbeat_interval;
+  if (role_ == Role::kRecovering) election_deadline_ = now_ + options_.heartbeat_interval;
   for (PeerId id : options_.member_ids) {
     if (id == options_.id || recovered_peer_ids_.contains(id)) continue;
     outbox_.emplace_back(MakeMessage(id)).mutable_recovery_request()->set_nonce(recovery_nonce_);
@@ -52,19 +52,23 @@ void Raft::HandleRecoveryRequest(const Message& message) {
 
 void Raft::HandleRecoveryResponse(const Message& message) {
   const RecoveryResponse& response = message.recovery_response();
-  if (role_ != Role::kRecovering || response.nonce() != recovery_nonce_) return;
+  if (response.nonce() != recovery_nonce_) return;
   recovered_peer_ids_.insert(message.from());
-  recovered_position_ =
-      std::max(recovered_position_, LogPosition{response.last_term(), response.last_index()});
-  term_ = std::max(term_, message.term());
+  reported_position_ =
+      std::max(reported_position_, LogPosition{response.last_term(), response.last_index()});
+  if (role_ == Role::kRecovering && KINTSUGI_SAFETY_RULE("raft_recovers_term")) {
+    term_ = std::max(term_, message.term());
+  }
   FinishRecoveryIfComplete();
 }
 
 void Raft::FinishRecoveryIfComplete() {
-  if (role_ != Role::kRecovering || !ListAwaitedPeers().empty() ||
-      recovered_peer_ids_.size() + 1 < GetQuorumSize()) {
+  if (!ListAwaitedPeers().empty() || recovered_peer_ids_.size() + 1 < GetQuorumSize()) return;
+  if (role_ != Role::kRecovering) {
+    recovered_position_ = std::min(recovered_position_, reported_position_);
     return;
   }
+  if (KINTSUGI_SAFETY_RULE("raft_recovers_log_position")) recovered_position_ = reported_position_;
   role_ = Role::kFollower;
   voted_for_ = kUnknownVote;
   is_vote_unwritten_ = true;
@@ -118,7 +122,14 @@ void Raft::Campaign(bool is_pre_vote, bool is_transfer) {
   // A real election waits for two disk writes, so it always gets the full timeout.
   if (!is_pre_vote) fast_elections_left_ = 0;
   ResetElectionDeadline();
-  if (log_.last() < recovered_position_) return;
+  if (log_.last() < recovered_position_) {
+    // The reported entries may have been lost uncommitted since, so that no log will ever reach
+    // that position. Asking again is as safe as restarting.
+    recovery_nonce_ = random_();
+    recovered_peer_ids_.clear();
+    reported_position_ = {};
+    return RequestRecovery();
+  }
   role_ = is_pre_vote ? Role::kPreCandidate : Role::kCandidate;
   if (!is_pre_vote) {
     ++term_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/check.h"
+#include "common/probe.h"
 #include "consensus/raft.h"
 
 namespace kintsugi::consensus {
@@ -191,7 +192,8 @@ void Raft::AdvanceCommitIndex() {
   std::sort(indexes.begin(), indexes.end(), std::greater<>());
   Index index = indexes[GetQuorumSize() - 1];
   // Only an entry of the current term commits by counting replicas.
-  if (index > commit_index_ && index >= term_start_) commit_index_ = index;
+  if (index < term_start_ && KINTSUGI_SAFETY_RULE("raft_commits_own_term")) return;
+  commit_index_ = std::max(commit_index_, index);
 }
 
 }  // namespace kintsugi::consensus

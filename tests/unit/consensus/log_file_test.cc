@@ -1,0 +1,80 @@
+#include "consensus/log_file.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/io/temporary_directory.h"
+
+namespace kintsugi::consensus {
+namespace {
+
+PersistentState MakeWrite(Term term, Index index, const std::string& data) {
+  PersistentState write{.term = term, .voted_for = 2};
+  Entry& entry = write.entries.emplace_back();
+  entry.set_term(term);
+  entry.set_index(index);
+  entry.set_data(data);
+  return write;
+}
+
+class LogFileTest : public testing::Test {
+ protected:
+  void WriteAll(const std::vector<PersistentState>& writes) {
+    LogFile file(file_system_, path_);
+    ASSERT_TRUE(file.Open(false).ok());
+    for (const PersistentState& write : writes) ASSERT_TRUE(file.Write(write).ok());
+  }
+  Result<LogFile::Content> Reopen(bool tolerates_damage) {
+    return LogFile(file_system_, path_).Open(tolerates_damage);
+  }
+
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.path() + "/log";
+  FileSystem& file_system_ = GetPosixFileSystem();
+};
+
+TEST_F(LogFileTest, LaterWritesReplaceEntriesAndImageReplacesEverything) {
+  PersistentState with_image = MakeWrite(2, 8, "after image");
+  with_image.image = {{2, 7}, std::make_shared<const std::string>("image")};
+  WriteAll({MakeWrite(1, 1, "a"), with_image, MakeWrite(2, 9, "old"), MakeWrite(3, 9, "new")});
+  PersistentState state = Reopen(false)->state;
+  EXPECT_EQ(state.term, 3);
+  EXPECT_EQ(state.voted_for, 2);
+  EXPECT_EQ(*state.image.data, "image");
+  ASSERT_EQ(state.entries.size(), 2);
+  EXPECT_EQ(state.entries[1].data(), "new");
+}
+
+TEST_F(LogFileTest, TornLastRecordIsCutOffAtEveryLength) {
+  WriteAll({MakeWrite(1, 1, "kept"), MakeWrite(1, 2, "torn")});
+  const std::string content = *file_system_.ReadFile(path_);
+  for (size_t size = content.find("kept") + 4; size < content.size(); ++size) {
+    ASSERT_TRUE(file_system_.WriteFileAtomically(path_, content.substr(0, size)).ok());
+    WriteAll({MakeWrite(1, 2, "next")});
+    PersistentState state = Reopen(false)->state;
+    ASSERT_EQ(state.entries.size(), 2);
+    EXPECT_EQ(state.entries[1].data(), "next");
+  }
+}
+
+TEST_F(LogFileTest, FlippedBitBeforeLastRecordIsDamage) {
+  WriteAll({MakeWrite(1, 1, "first"), MakeWrite(1, 2, "second"), MakeWrite(1, 3, "third")});
+  const std::string content = *file_system_.ReadFile(path_);
+  for (size_t offset = content.find("first") + 5; offset < content.find("second") + 6; ++offset) {
+    std::string damaged = content;
+    damaged[offset] ^= 4;
+    ASSERT_TRUE(file_system_.WriteFileAtomically(path_, damaged).ok());
+    EXPECT_TRUE(Reopen(false).status().HasCode(sqlstate::kDataCorrupted));
+    Result<LogFile::Content> tolerated = Reopen(true);
+    EXPECT_TRUE(tolerated->was_damaged);
+    EXPECT_EQ(tolerated->state.entries.size(), 1);
+    EXPECT_EQ(*file_system_.ReadFile(path_ + ".damaged"), damaged);
+  }
+}
+
+TEST_F(LogFileTest, NewerFormatIsRefused) {
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT02").ok());
+  EXPECT_FALSE(Reopen(true).ok());
+}
+
+}  // namespace
+}  // namespace kintsugi::consensus

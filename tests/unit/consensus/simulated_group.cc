@@ -1,0 +1,128 @@
+#include "unit/consensus/simulated_group.h"
+
+#include <fmt/core.h>
+
+namespace kintsugi::consensus {
+
+using std::chrono::milliseconds;
+
+SimulatedGroup::SimulatedGroup(size_t member_count, uint64_t seed, RaftOptions options)
+    : options_(std::move(options)), random_(seed) {
+  for (PeerId id = 1; id <= member_count; ++id) options_.member_ids.push_back(id);
+  for (PeerId id : options_.member_ids) Start(id);
+}
+
+void SimulatedGroup::Start(PeerId id) {
+  Member& member = members_[id];
+  RaftOptions options = options_;
+  options.id = id;
+  options.random_seed = random_();
+  member.raft = std::make_unique<Raft>(options, member.disk, now_);
+  member.state.clear();
+  member.applied_index = 0;
+}
+
+void SimulatedGroup::Crash(PeerId id) {
+  Member& member = members_.at(id);
+  if (member.write && Happens(0.5)) member.disk.ApplyWrite(*member.write);
+  member.write.reset();
+  member.raft.reset();
+}
+
+PeerId SimulatedGroup::FindLeader() const {
+  PeerId leader_id = 0;
+  for (const auto& [id, member] : members_) {
+    if (member.raft != nullptr && member.raft->role() == Raft::Role::kLeader &&
+        (leader_id == 0 || member.raft->term() > members_.at(leader_id).raft->term())) {
+      leader_id = id;
+    }
+  }
+  return leader_id;
+}
+
+// A deposed leader gets proposals too.
+bool SimulatedGroup::Propose(const std::string& data) {
+  bool is_accepted = false;
+  for (auto& [id, member] : members_) {
+    if (member.raft == nullptr || !member.raft->CanPropose()) continue;
+    member.raft->Propose(fmt::format("{}@{};", data, id));
+    is_accepted = true;
+  }
+  return is_accepted;
+}
+
+void SimulatedGroup::Compact(PeerId id) {
+  Member& member = members_.at(id);
+  if (member.raft == nullptr) return;
+  member.raft->Compact(member.applied_index, std::make_shared<const std::string>(member.state));
+}
+
+void SimulatedGroup::RunFor(milliseconds duration) {
+  for (Time end = now_ + duration; now_ < end && violation_.empty();) Step();
+}
+
+void SimulatedGroup::Step() {
+  now_ += milliseconds(1);
+  while (!network_.empty() && network_.begin()->first <= now_ && violation_.empty()) {
+    Message message = std::move(network_.extract(network_.begin()).mapped());
+    Member& member = members_.at(message.to());
+    if (member.raft == nullptr || cut_links.contains({message.from(), message.to()})) continue;
+    // Raft itself aborts on these, so the checker reports them first.
+    for (const Entry& entry : message.append_request().entries()) {
+      auto known = states_.find(entry.index());
+      if (message.term() >= member.raft->term() && entry.index() <= member.raft->commit_index() &&
+          known != states_.end() &&
+          !known->second.ends_with(fmt::format("{}:{}", entry.term(), entry.data()))) {
+        violation_ = fmt::format("committed entry {} is being replaced", entry.index());
+        return;
+      }
+    }
+    member.raft->Receive(message, now_);
+    Service(message.to(), member);
+  }
+  for (auto& [id, member] : members_) {
+    if (member.raft == nullptr) continue;
+    if (member.write && member.write_done_at <= now_) {
+      member.disk.ApplyWrite(*std::exchange(member.write, std::nullopt));
+      member.raft->OnWriteDurable();
+    }
+    member.raft->Tick(now_);
+    Service(id, member);
+  }
+}
+
+void SimulatedGroup::Service(PeerId id, Member& member) {
+  Raft& raft = *member.raft;
+  if (raft.role() == Raft::Role::kLeader && leaders_.emplace(raft.term(), id).first->second != id) {
+    violation_ = fmt::format("term {} has two leaders", raft.term());
+  }
+  if (std::optional<PersistentState> write = raft.TakeWrite()) {
+    member.write = std::move(write);
+    member.write_done_at = now_ + milliseconds(1 + Draw(faults.max_write_ms));
+  }
+  for (const Message& message : raft.TakeMessages()) {
+    if (Happens(faults.loss_probability)) continue;
+    do {
+      network_.emplace(now_ + milliseconds(1 + Draw(faults.max_delay_ms)), message);
+    } while (Happens(faults.duplication_probability));
+  }
+  if (std::optional<StateImage> image = raft.TakeImageToRestore()) {
+    member.state = *image->data;
+    member.applied_index = image->position.index;
+    restored_image_count_ += image->position.index > member.disk.image.position.index;
+    CheckState(member);
+  }
+  while (const Entry* entry = raft.TakeCommittedEntry()) {
+    if (entry->index() != ++member.applied_index) violation_ = "an entry was skipped";
+    member.state += fmt::format("{}:{}", entry->term(), entry->data());
+    CheckState(member);
+  }
+}
+
+void SimulatedGroup::CheckState(const Member& member) {
+  if (states_.try_emplace(member.applied_index, member.state).first->second != member.state) {
+    violation_ = fmt::format("members applied different entries at {}", member.applied_index);
+  }
+}
+
+}  // namespace kintsugi::consensus

@@ -1,0 +1,78 @@
+#include <set>
+
+#include "unit/metadata/state_fixture.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+struct Topology {
+  int worker_count;
+  int rack_count;
+  uint32_t shard_count;
+};
+
+class PlacementTest : public StateFixture {};
+class TopologyTest : public StateFixture, public testing::WithParamInterface<Topology> {};
+
+TEST_P(TopologyTest, SpreadsEvenlyAcrossRacksWithinCopysets) {
+  const Topology topology = GetParam();
+  AddWorkers(topology.worker_count, topology.rack_count);
+  CreateParcelSchema(topology.shard_count);
+  std::map<NodeId, std::set<NodeId>> partners;
+  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+    const Node& leader = *state().FindNode(GetShard(id).leader.node_id);
+    const Node& follower = *state().FindNode(GetShard(id).follower.node_id);
+    ASSERT_NE(leader.id, follower.id);
+    ASSERT_TRUE(topology.rack_count == 1 || leader.rack != follower.rack);
+    partners[leader.id].insert(follower.id);
+    partners[follower.id].insert(leader.id);
+  }
+  const WorkerLoads loads = PlacementPolicy::ComputeLoads(state());
+  const double mean = static_cast<double>(topology.shard_count) / topology.worker_count;
+  for (const auto& [id, ids] : partners) {
+    EXPECT_LE(ids.size(), config_.copyset_width);
+    EXPECT_GE(ids.size(), std::min({2.0, mean, topology.worker_count - 1.0}));
+    EXPECT_NEAR(loads[id].leader_count, mean, 1);
+    EXPECT_NEAR(loads[id].placement_count, 2 * mean, 2);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Topologies, TopologyTest,
+                         testing::Values(Topology{2, 1, 8}, Topology{5, 1, 32}, Topology{6, 3, 24},
+                                         Topology{6, 2, 48}, Topology{7, 3, 100},
+                                         Topology{400, 20, 64000}, Topology{1000, 20, 64000}));
+
+TEST_F(PlacementTest, SingleWorkerGetsOnePlacementAndNoWorkerIsAnError) {
+  EXPECT_TRUE(PlacementPolicy(state(), config_)
+                  .PlaceGroup(state(), kGroupId, 4)
+                  .status()
+                  .HasCode(sqlstate::kInsufficientResources));
+  AddWorkers(1, 1);
+  CreateParcelSchema(4);
+  EXPECT_EQ(GetShard(2).GetActiveCount(), 1);
+}
+
+TEST_F(PlacementTest, TargetNeedsDiskSpaceAndSharesRackOnlyAsLastResort) {
+  AddWorkers(4, 2);
+  CreateParcelSchema(1);
+  const Shard& shard = GetShard(2);
+  PlacementPolicy policy(state(), config_);
+  auto choose = [&](bool requires_other_rack) {
+    return policy.ChooseTarget(state(), PlacementPolicy::ComputeLoads(state()),
+                               {.shard = shard,
+                                .source_id = shard.leader.node_id,
+                                .requires_other_rack = requires_other_rack});
+  };
+  const std::string& source_rack = state().FindNode(shard.leader.node_id)->rack;
+  const NodeId target_id = choose(false);
+  EXPECT_NE(state().FindNode(target_id)->rack, source_rack);
+
+  machine_.observations().shard_sizes.Edit(shard.id) = {shard.id, 1000};
+  machine_.observations().free_disk.Edit(target_id) = {
+      target_id, static_cast<uint64_t>(config_.min_free_disk_bytes) + 999};
+  EXPECT_EQ(state().FindNode(choose(false))->rack, source_rack);
+  EXPECT_EQ(choose(true), 0);
+}
+
+}  // namespace
+}  // namespace kintsugi::metadata
