@@ -241,13 +241,24 @@ SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
   const Relation& child = *relation.children[0];
   Block block = BuildOpen(child);
   // SQLite assigns an aggregate whose text names only outer columns to the outer query.
-  if ((block.has_computed && with_entries_.size() > 1) || block.has_work_table) {
-    block = Wrap(block, child.used_variables);
+  bool needs_wrap = (block.has_computed && with_entries_.size() > 1) || block.has_work_table;
+  VariableSet inputs = child.used_variables;
+  std::vector<Definition> keys = relation.keys;
+  for (Definition& key : keys) {
+    // SQLite does not resolve an outer query's columns in GROUP BY.
+    const VariableSet read = GetFreeVariables(*key.expression);
+    if (std::includes(inputs.begin(), inputs.end(), read.begin(), read.end())) continue;
+    const VariableId input = context_->AddVariable(key.expression->type);
+    AddComputed(input, key.expression, &block);
+    key.expression = context_->MakeReference(input);
+    inputs.insert(input);
+    needs_wrap = true;
   }
+  if (needs_wrap) block = Wrap(block, inputs);
   std::vector<std::pair<VariableId, Binding>> results;
   std::vector<std::string> terms;
   for (size_t i = 0; i < relation.keys.size(); ++i) {
-    const Definition& key = relation.keys[i];
+    const Definition& key = keys[i];
     const std::string sql = Render(key.expression);
     results.emplace_back(key.variable, Binding{sql});
     if (i + relation.dependent_key_count >= relation.keys.size()) continue;
@@ -288,13 +299,17 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
       });
   const bool is_cut = order.limit != nullptr || order.offset != nullptr;
   const bool needs_total_order = is_cut && NeedsTotalOrder(child);
+  // SQLite does not resolve an outer query's columns in ORDER BY.
+  const bool may_read_outer_query = block.has_computed && with_entries_.size() > 1;
   if (block.is_closed || block.IsOrdered() || block.has_work_table ||
-      ((sorts_by_expression || needs_total_order) && (block.is_volatile || block.is_expensive))) {
+      ((sorts_by_expression || needs_total_order) &&
+       (block.is_volatile || block.is_expensive || may_read_outer_query))) {
     block = Wrap(block, child.used_variables);
   }
   std::vector<std::string> terms;
   VariableSet unsorted = order.used_variables;
   for (const OrderKey& key : order.order_keys) {
+    if (!child.used_variables.contains(key.expression->id)) continue;  // Of an outer query.
     terms.push_back(RenderSortTerm(key.expression, key.order));
     unsorted.erase(key.expression->id);
   }

@@ -128,7 +128,8 @@ Status Distributor::MoveOffShards(Relation* relation) {
     Gather(relation);
     return {};
   }
-  if (relation->kind == Kind::kFilter) {
+  // Above a correlated child, the local conditions would be split off again without end.
+  if (relation->kind == Kind::kFilter && !IsCorrelated(*relation->children[0])) {
     ExpressionList local;
     std::erase_if(relation->conditions, [&](const ExpressionPtr& condition) {
       const bool is_local =
