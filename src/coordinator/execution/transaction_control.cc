@@ -146,6 +146,7 @@ void TransactionControl::BeginStatement() {
   KINTSUGI_CHECK(!is_running_);
   is_running_ = true;
   session_.cancellation.Reset();
+  session_.schema_transaction.set_lock_timeout_ms(session_.settings.lock_timeout_ms);
   session_.statement_start_time_us = session_.context.loop().GetWallTimeUs();
   if (!session_.is_in_transaction) {
     session_.transaction_start_time_us = session_.statement_start_time_us;

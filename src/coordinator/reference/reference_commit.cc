@@ -20,6 +20,29 @@ bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   return child != nullptr && !child->is_unwritten();
 }
 
+using RowMap = std::map<std::pair<TableId, uint64_t>, const rpc::ReferenceRow*>;
+
+void AddRow(const rpc::ReferenceRow* row, RowMap* rows) {
+  if (row != nullptr) (*rows)[{row->table_id(), row->row_id()}] = row;
+}
+
+// A key can pass from one row to another before it is removed, so a removal's own row need not be
+// the published one that holds its key.
+void AddRowsThatLoseKeys(const storage::ReferenceSnapshot& references,
+                         const rpc::ReferenceChange& change, const catalog::Constraint& constraint,
+                         RowMap* rows) {
+  for (const auto* changed_rows : {&change.deleted_rows(), &change.upserted_rows()}) {
+    for (const rpc::ReferenceRow& row : *changed_rows) {
+      if (row.table_id() != constraint.referenced_table_id()) continue;
+      const rpc::ReferenceRow* old_row = references.FindRow(row.table_id(), row.row_id());
+      if (old_row == nullptr) continue;
+      for (catalog::ColumnId id : constraint.referenced_column_ids()) {
+        if (GetColumn(row.values(), id) != GetColumn(old_row->values(), id)) AddRow(old_row, rows);
+      }
+    }
+  }
+}
+
 class ReferenceCommit {
  public:
   ReferenceCommit(SchemaService& service, SchemaLocks& locks, Interruption& interruption,
@@ -66,14 +89,18 @@ class ReferenceCommit {
     operation.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
     statements_.clear();
     std::set<catalog::ObjectId> cascading_ids;
-    std::map<std::pair<TableId, uint64_t>, const rpc::ReferenceRow*> retiring_rows;
+    std::set<catalog::ObjectId> constraint_ids;
+    RowMap retiring_rows;
     for (const ReferenceEffect& effect : effects_) {
       for (const KeyRemoval& removal : effect.removals) {
-        const TableId parent_id =
-            catalog.FindConstraint(removal.constraint_id).constraint->referenced_table_id();
+        const catalog::Constraint& constraint =
+            *catalog.FindConstraint(removal.constraint_id).constraint;
         for (uint64_t row_id : removal.row_ids) {
-          const rpc::ReferenceRow* row = snapshot.references->FindRow(parent_id, row_id);
-          if (row != nullptr) retiring_rows[{parent_id, row_id}] = row;
+          AddRow(snapshot.references->FindRow(constraint.referenced_table_id(), row_id),
+                 &retiring_rows);
+        }
+        if (constraint_ids.insert(constraint.id()).second) {
+          AddRowsThatLoseKeys(*snapshot.references, change_, constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
         RemovalStatements statements = CompileRemoval(catalog, removal);

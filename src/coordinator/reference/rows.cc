@@ -20,6 +20,12 @@ Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t valu
   return bytes.substr(0, bytes.size() - reader.remaining().size());
 }
 
+types::ValueView GetColumn(std::string_view values, catalog::ColumnId column_id) {
+  types::RowReader reader(values);
+  types::ValueView value;
+  return reader.SkipValues(column_id - 1) && reader.ReadValue(&value) ? value : types::ValueView();
+}
+
 rpc::ReferenceChange MergeEffects(std::span<const ReferenceEffect> effects) {
   if (effects.size() == 1) return effects.front().change;
   std::map<std::pair<TableId, uint64_t>, std::pair<const rpc::ReferenceRow*, bool>> last_writes;

@@ -22,6 +22,9 @@ Status CheckReferenceChangeSize(size_t size_bytes);
 // Returns the bytes of the next `value_count` values.
 Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count);
 
+// Returns NULL beyond the end of `values`.
+types::ValueView GetColumn(std::string_view values, catalog::ColumnId column_id);
+
 // Returns one change with the result of all the effects, in order.
 rpc::ReferenceChange MergeEffects(std::span<const ReferenceEffect> effects);
 

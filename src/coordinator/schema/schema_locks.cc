@@ -10,7 +10,19 @@ namespace {
 // Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
 constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
+Status MakeLockTimeoutError() {
+  return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
 }  // namespace
+
+bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
+  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
+    const auto& ids = operation.blocked_table_ids();
+    if (std::find(ids.begin(), ids.end(), table_id) != ids.end()) return true;
+  }
+  return false;
+}
 
 bool SchemaLocks::Covers(const std::set<TableId>& table_ids) const {
   return std::includes(table_ids_.begin(), table_ids_.end(), table_ids.begin(), table_ids.end());
@@ -36,11 +48,15 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
   std::set_difference(table_ids.begin(), table_ids.end(), table_ids_.begin(), table_ids_.end(),
                       std::back_inserter(missing_ids));
   if (!missing_ids.empty()) {
-    const int64_t timeout_us =
-        handles_.empty() ? 0 : kDeadlockTimeoutUs + service_.loop().GetRandom() % kDeadlockTimeoutUs;
+    const int64_t deadlock_timeout_us =
+        kDeadlockTimeoutUs + service_.loop().GetRandom() % kDeadlockTimeoutUs;
+    const bool detects_deadlock =
+        !handles_.empty() && (timeout_us_ == 0 || deadlock_timeout_us < timeout_us_);
+    const int64_t timeout_us = detects_deadlock ? deadlock_timeout_us : timeout_us_;
     Result<metadata::LockHandle> handle =
         co_await service_.metadata().AcquireLocks(metadata::LOCK_SCHEMA, missing_ids, timeout_us);
     if (handle.status().HasCode(sqlstate::kLockNotAvailable)) {
+      if (!detects_deadlock) co_return MakeLockTimeoutError();
       co_return MakeError(sqlstate::kDeadlockDetected,
                           "deadlock suspected: the transaction waited {} ms for a schema lock while "
                           "holding another",
@@ -57,10 +73,21 @@ Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids) {
   ReleaseExclusive();
   const std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
   Result<metadata::LockHandle> handle =
-      co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, 0);
+      co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, timeout_us_);
+  if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();
   CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
   exclusive_handle_ = *std::move(handle);
   exclusive_table_ids_ = std::move(table_ids);
+  co_return Status();
+}
+
+Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
+  const int64_t deadline_us = service_.loop().GetMonotonicTimeUs() + timeout_us_;
+  while (AreWritesBlocked(*service_.metadata().snapshot()->catalog, table_id)) {
+    const int64_t remaining_us = deadline_us - service_.loop().GetMonotonicTimeUs();
+    if (timeout_us_ != 0 && remaining_us <= 0) co_return MakeLockTimeoutError();
+    co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us : kMicrosecondsPerSecond);
+  }
   co_return Status();
 }
 

@@ -11,6 +11,9 @@
 
 namespace kintsugi::coordinator {
 
+// Whether a pending operation blocks writes to the table.
+bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id);
+
 // The metadata locks of one transaction. It asks for its schema locks in one request while it holds
 // nothing, and for exclusive locks only on tables whose schema locks it holds, so transactions
 // cannot deadlock. The exception is a transaction that writes reference tables in several
@@ -18,6 +21,9 @@ namespace kintsugi::coordinator {
 class SchemaLocks {
  public:
   explicit SchemaLocks(SchemaService& service) : service_(service) {}
+
+  // A longer wait fails with 55P03. 0 means no limit.
+  void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
 
   const std::set<TableId>& table_ids() const { return table_ids_; }
   bool Covers(const std::set<TableId>& table_ids) const;
@@ -29,6 +35,8 @@ class SchemaLocks {
   Task<Status> Acquire(std::set<TableId> table_ids);
   // Replaces the exclusive lock.
   Task<Status> AcquireExclusive(std::set<TableId> table_ids);
+  // Waits while AreWritesBlocked.
+  Task<Status> WaitUntilWritable(TableId table_id);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
   void AddTo(metadata::SchemaChange* change, bool releases) const;
@@ -37,6 +45,7 @@ class SchemaLocks {
 
  private:
   SchemaService& service_;
+  int64_t timeout_us_ = 0;
   std::set<TableId> table_ids_;
   std::vector<metadata::LockHandle> handles_;
   std::set<TableId> exclusive_table_ids_;

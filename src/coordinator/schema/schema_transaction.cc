@@ -30,14 +30,6 @@ bool HasStep(const sql::Plan& plan, bool (*predicate)(const sql::Step&)) {
   return std::any_of(plan.steps.begin(), plan.steps.end(), predicate);
 }
 
-bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
-  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-    const auto& ids = operation.blocked_table_ids();
-    if (std::find(ids.begin(), ids.end(), table_id) != ids.end()) return true;
-  }
-  return false;
-}
-
 bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   const catalog::Constraint& constraint = *catalog.FindConstraint(removal.constraint_id).constraint;
   const catalog::ReferentialAction action =
@@ -178,6 +170,8 @@ class SchemaTransaction::Implementation {
     explicit Call(Implementation& implementation) : implementation_(implementation) {
       implementation_.interruption.Clear();
       implementation_.idle_timer_.Cancel();
+      implementation_.locks_.set_timeout_us(implementation_.owner_.lock_timeout_ms_ *
+ kMicrosecondsPerMillisecond);
     }
     ~Call() { implementation_.StartIdleTimer(kIdleLockTimeoutUs); }
 
@@ -297,10 +291,7 @@ class SchemaTransaction::Implementation {
     for (TableId id : shard_table_ids) {
       CO_RETURN_IF_ERROR(co_await service_.MarkTableWritten(id));
       // The operation waits for open transactions, so the guard triggers refuse those instead.
-      while (!owner_.has_shard_writes_ &&
-             AreWritesBlocked(*service_.metadata().snapshot()->catalog, id)) {
-        co_await service_.metadata().WaitForChange(kMicrosecondsPerSecond);
-      }
+      if (!owner_.has_shard_writes_) CO_RETURN_IF_ERROR(co_await locks_.WaitUntilWritable(id));
     }
     if (reference_table_ids.empty()) co_return Status();
     co_return co_await LockReferenceTables(std::move(reference_table_ids));

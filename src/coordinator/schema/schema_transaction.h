@@ -100,6 +100,8 @@ class SchemaTransaction {
   // Makes the call in flight, if any, fail with `reason` as soon as it safely can: a cancel request
   // or a timeout. It may still succeed.
   void Interrupt(Status reason);
+  // Limits each later wait for a lock; 0 means no limit.
+  void set_lock_timeout_ms(int64_t timeout_ms) { lock_timeout_ms_ = timeout_ms; }
 
  private:
   class Implementation;
@@ -109,6 +111,7 @@ class SchemaTransaction {
   SchemaService& service_;
   Savepoint state_;
   bool has_shard_writes_ = false;
+  int64_t lock_timeout_ms_ = 0;
   std::unique_ptr<Implementation> implementation_;  // Created on first use.
 };
 

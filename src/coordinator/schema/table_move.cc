@@ -64,9 +64,7 @@ class TableCopy {
   }
 
   void AddShardRow(const metadata::Group& group, std::string_view values) {
-    types::RowReader reader(values);
-    types::ValueView key;
-    KINTSUGI_CHECK(reader.SkipValues(move_.distribution_column_id - 1) && reader.ReadValue(&key));
+    const types::ValueView key = GetColumn(values, move_.distribution_column_id);
     rpc::RowSet& batch = batches_[group.GetShardId(types::HashValue(move_.distribution_type_oid, key))];
     batch.set_column_count(move_.column_count);
     batch.set_row_count(batch.row_count() + 1);
