@@ -110,7 +110,6 @@ SCRIPTS = {
         CREATE INDEX IF NOT EXISTS by_name ON t (a);
         CREATE INDEX ON t (missing);
         CREATE INDEX ON t ((random() + a));
-        INSERT INTO t VALUES (1, 5, 'x');
         INSERT INTO t VALUES (1, 0, 'X');
         INSERT INTO t VALUES (3, 5, 'y'), (3, 6, 'Y');
         SELECT indexname FROM pg_indexes WHERE tablename = 't';

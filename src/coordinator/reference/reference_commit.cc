@@ -134,11 +134,10 @@ class ReferenceCommit {
   Task<Status> FinishOperation() {
     KINTSUGI_PROBE("reference.keys_retiring");
     Status status = co_await interruption_.Run(ApplyActions());
-    if (status.ok() && transaction_ != nullptr) {
-      KINTSUGI_PROBE("reference.cascade_executed");
-      status = CheckOwnership();
-      if (status.ok()) co_return co_await CommitCascade();
-    }
+    if (status.ok() && transaction_ != nullptr) KINTSUGI_PROBE("reference.cascade_executed");
+    // After a takeover, a failure may be only an effect of the rollback.
+    if (const Status ownership = CheckOwnership(); !ownership.ok()) status = ownership;
+    if (status.ok() && transaction_ != nullptr) co_return co_await CommitCascade();
     transaction_.reset();
     if (status.ok()) co_return co_await Publish();
     // If this fails, recovery finds no record of a cascade and rolls back too.
@@ -189,9 +188,10 @@ class ReferenceCommit {
   Task<Status> ApplyActions() {
     for (const auto& entry : statements_) {
       const ColocationId group_id = entry.first;
-      CO_RETURN_IF_ERROR(co_await service_.FenceGroup(group_id));
-      Task<Status> search = service_.VisitShards(
-          service_.ListShards(group_id), [this, group_id](ShardId id) { return Search(group_id, id); });
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
+      Task<Status> search =
+          service_.VisitShards(service_.ListShards(group_id),
+                               [this, group_id](ShardId id) { return Search(group_id, id); });
       CO_RETURN_IF_ERROR(co_await search);
     }
     if (referencing_shards_.empty()) co_return Status();
@@ -207,8 +207,8 @@ class ReferenceCommit {
 
   Task<Status> Search(ColocationId group_id, ShardId shard_id) {
     for (const RemovalStatements& statements : statements_[group_id]) {
-      // After the first cascade with rows, the later statements run only in its transaction, because
-      // it may remove the rows that would refuse them.
+      // After the first cascade with rows, the later statements run only in its transaction,
+      // because it may remove the rows that would refuse them.
       const rpc::Statement& query = statements.is_cascading ? statements.probe : statements.action;
       CO_ASSIGN_OR_RETURN(const std::string rows,
                           co_await service_.shard_runner().Read(shard_id, query));

@@ -21,7 +21,8 @@ namespace {
 namespace ddl = sql::ddl;
 
 Status ValidateLocally(const std::string& sql, const storage::ReferenceSnapshot& references) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<storage::Database> database, storage::Database::OpenLocal());
+  ASSIGN_OR_RETURN(const std::unique_ptr<storage::Database> database,
+                   storage::Database::OpenLocal());
   rpc::Statement statement;
   statement.set_sql(sql);
   return database->Execute(statement, {.reference_snapshot = &references}).status;
@@ -50,7 +51,8 @@ class SchemaCommit {
     Status status;
     while (status.ok() && !is_published_) status = co_await RunStep();
     if (status.ok() || status.HasCode(sqlstate::kOutcomeUnknown)) co_return status;
-    // Without its operation, a failure may be only an effect of the rollback by another coordinator.
+    // Without its operation, a failure may be only an effect of the rollback by another
+    // coordinator.
     if (operation_id_ != 0 && !OwnsOperation()) co_return MakeLostOperationError();
     // If this fails, recovery rolls the operation back.
     (void)co_await RollBack();
@@ -80,7 +82,8 @@ class SchemaCommit {
   Status Replay() {
     snapshot_ = service_.metadata().snapshot();
     if (operation_id_ != 0 && !OwnsOperation()) return MakeLostOperationError();
-    draft_ = {.catalog = snapshot_->catalog->data(), .reserved_colocation_ids = reserved_group_ids_};
+    draft_ = {.catalog = snapshot_->catalog->data(),
+              .reserved_colocation_ids = reserved_group_ids_};
     RemoveOperation(operation_id_, &draft_.catalog);
     ddl::RemoveUnusedGroups(&draft_.catalog);
     RETURN_IF_ERROR(ReplayEdits(request_.edits, &draft_));
@@ -150,7 +153,7 @@ class SchemaCommit {
 
   Task<Status> MoveAndValidate() {
     for (ColocationId group_id : plan_.operation.colocation_ids()) {
-      CO_RETURN_IF_ERROR(co_await service_.FenceGroup(group_id));
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
     }
     for (const ddl::TableMove& move : plan_.moves) {
       CO_RETURN_IF_ERROR(co_await MoveTable(service_, move, &moved_rows_));
@@ -165,7 +168,8 @@ class SchemaCommit {
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
     if (validation.colocation_id == 0) {
       auto work = [sql = validation.sql, references] { return ValidateLocally(sql, *references); };
-      const Future<Status> result = RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
+      const Future<Status> result =
+          RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
       co_return co_await result;
     }
     rpc::Statement statement;
@@ -175,10 +179,9 @@ class SchemaCommit {
       *statement.add_inputs() =
           ExportRows(*new_catalog_->FindTable(validation.input_table_id), *references);
     }
-    Task<Status> visit =
-        service_.VisitShards(service_.ListShards(validation.colocation_id), [&](ShardId id) {
-          return ValidateShard(&service_.shard_runner(), id, statement);
-        });
+    Task<Status> visit = service_.VisitShards(
+        service_.ListShards(validation.colocation_id),
+        [&](ShardId id) { return ValidateShard(&service_.shard_runner(), id, statement); });
     co_return co_await visit;
   }
 
@@ -192,10 +195,12 @@ class SchemaCommit {
     for (TableId id : table_ids) {
       const catalog::Table* old_table = old_catalog.FindTable(id);
       const catalog::Table* new_table = new_catalog_->FindTable(id);
-      const bool was_reference = old_table != nullptr && old_table->kind() == catalog::TABLE_REFERENCE;
+      const bool was_reference =
+          old_table != nullptr && old_table->kind() == catalog::TABLE_REFERENCE;
       if (!was_reference && !written_table_ids_.contains(id)) continue;
       const bool is_cleared = new_table == nullptr || draft_.truncated_table_ids.contains(id);
-      if (!is_cleared && old_table != nullptr && !ddl::HasNewInitialValues(*old_table, *new_table)) {
+      if (!is_cleared && old_table != nullptr &&
+          !ddl::HasNewInitialValues(*old_table, *new_table)) {
         continue;
       }
       // Replaces the table's whole content.
@@ -219,7 +224,8 @@ class SchemaCommit {
     KINTSUGI_PROBE("schema.locked");
     ddl::MigrationOptions options{.truncated_table_ids = draft_.truncated_table_ids};
     for (const ddl::TableMove& move : plan_.moves) {
-      if (move.colocation_id != 0) options.staged_table_names[move.table_id] = move.staged_table_name;
+      if (move.colocation_id != 0)
+        options.staged_table_names[move.table_id] = move.staged_table_name;
     }
     metadata::SchemaChange change = MakeSchemaChange(*snapshot_->catalog, draft_.catalog, options);
     rpc::ReferenceChange reference_change = MakeReferenceChange();

@@ -57,10 +57,11 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
         co_await service_.metadata().AcquireLocks(metadata::LOCK_SCHEMA, missing_ids, timeout_us);
     if (handle.status().HasCode(sqlstate::kLockNotAvailable)) {
       if (!detects_deadlock) co_return MakeLockTimeoutError();
-      co_return MakeError(sqlstate::kDeadlockDetected,
-                          "deadlock suspected: the transaction waited {} ms for a schema lock while "
-                          "holding another",
-                          timeout_us / kMicrosecondsPerMillisecond);
+      co_return MakeError(
+          sqlstate::kDeadlockDetected,
+          "deadlock suspected: the transaction waited {} ms for a schema lock while "
+          "holding another",
+          timeout_us / kMicrosecondsPerMillisecond);
     }
     CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
     handles_.push_back(*std::move(handle));
@@ -86,9 +87,20 @@ Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
   while (AreWritesBlocked(*service_.metadata().snapshot()->catalog, table_id)) {
     const int64_t remaining_us = deadline_us - service_.loop().GetMonotonicTimeUs();
     if (timeout_us_ != 0 && remaining_us <= 0) co_return MakeLockTimeoutError();
-    co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us : kMicrosecondsPerSecond);
+    co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us
+                                                                : kMicrosecondsPerSecond);
   }
   co_return Status();
+}
+
+Task<Status> SchemaLocks::FenceGroup(ColocationId group_id) {
+  if (timeout_us_ == 0) co_return co_await service_.FenceGroup(group_id);
+  const Promise<Status> result(service_.loop());
+  TaskScope scope;
+  scope.Spawn(ForwardResult(service_.FenceGroup(group_id), result));
+  const Future<Status> future = result.GetFuture();
+  const std::optional<Status> status = co_await future.WaitFor(timeout_us_);
+  co_return status.value_or(MakeLockTimeoutError());
 }
 
 void SchemaLocks::AddTo(metadata::SchemaChange* change, bool releases) const {

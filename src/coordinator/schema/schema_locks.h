@@ -37,6 +37,8 @@ class SchemaLocks {
   Task<Status> AcquireExclusive(std::set<TableId> table_ids);
   // Waits while AreWritesBlocked.
   Task<Status> WaitUntilWritable(TableId table_id);
+  // SchemaService::FenceGroup, which waits for the locks of open transactions.
+  Task<Status> FenceGroup(ColocationId group_id);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
   void AddTo(metadata::SchemaChange* change, bool releases) const;
