@@ -3,7 +3,7 @@ BUILD_DIRECTORY ?= build
 export JOBS
 
 .PHONY: build demo lint test unit-test cluster-test sanitizer-test package format clean \
-        test-packages
+        fuzz-test test-packages
 
 build:
 	@scripts/install_packages scripts/packages.txt
@@ -17,6 +17,7 @@ test:
 	$(MAKE) cluster-test
 	$(MAKE) lint
 	$(MAKE) sanitizer-test
+	$(MAKE) fuzz-test
 
 test-packages:
 	@scripts/install_packages scripts/packages.txt scripts/test_packages.txt
@@ -35,6 +36,9 @@ sanitizer-test: test-packages
 	scripts/test_with_sanitizers build-asan address,undefined
 	scripts/test_with_sanitizers build-tsan thread
 
+fuzz-test: test-packages
+	scripts/run_fuzzers build-fuzz 30
+
 package: build
 	scripts/build_package $(BUILD_DIRECTORY)
 
@@ -42,4 +46,4 @@ format:
 	git ls-files -z '*.cc' '*.h' | xargs -0 clang-format -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan
+	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz

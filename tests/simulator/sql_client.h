@@ -35,6 +35,8 @@ class SqlClient {
   // Connects and authenticates with SCRAM-SHA-256. On failure the client is not connected.
   Task<> Connect(std::string address, int64_t timeout_us);
   void Disconnect();
+  // Sends raw protocol messages. Their replies are dropped, so no Query() may follow.
+  void SendBytes(std::string_view bytes) { connection_->Write(bytes); }
 
   // Uses the extended protocol if there are parameters. Disconnects after the timeout.
   Task<QueryResult> Query(std::string sql, std::vector<std::string> parameters, int64_t timeout_us);
