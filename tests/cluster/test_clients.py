@@ -172,7 +172,8 @@ def test_sqlalchemy_creates_inserts_queries_and_reflects(module_cluster):
         totals = (session.query(Author.name, sqlalchemy.func.sum(Book.price)).join(Author.books)
                   .group_by(Author.name).order_by(Author.name).all())
         assert totals == [("Ada", Decimal("3.00")), ("Bo", Decimal("9.99"))]
-        ada = session.query(Author).options(orm.joinedload(Author.books)).filter_by(name="Ada").one()
+        authors = session.query(Author).options(orm.joinedload(Author.books))
+        ada = authors.filter_by(name="Ada").one()
         assert [book.title for book in ada.books] == ["A", "B"]
         session.delete(ada)
         session.commit()

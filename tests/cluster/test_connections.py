@@ -74,8 +74,8 @@ def test_privileges_are_checked_for_each_role_of_a_shared_plan(module_cluster):
 
 def test_tls_with_channel_binding_can_be_required(start_cluster, tmp_path):
     certificate, key = tmp_path / "server.crt", tmp_path / "server.key"
-    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=127.0.0.1",
-                "-keyout", key, "-out", certificate)
+    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes",
+                "-subj", "/CN=127.0.0.1", "-keyout", key, "-out", certificate)
     cluster = start_cluster(workers=3, tls_certificate_file=certificate, tls_key_file=key,
                             sql_require_tls=True)
     with cluster.connect(sslmode="verify-full", sslrootcert=str(certificate),
@@ -129,6 +129,36 @@ def test_cancel_request_reaches_a_session_on_any_loop(module_cluster):
         with module_cluster.connect() as first, module_cluster.connect() as second:
             assert_cancel_interrupts_sleep(first)
             assert_cancel_interrupts_sleep(second)
+
+
+def test_cancel_request_stops_a_query_of_many_short_statements(module_cluster):
+    module_cluster.query("CREATE TABLE counters (id integer)")
+    with module_cluster.connect() as connection:
+        timer = threading.Timer(0.1, connection.cancel)
+        timer.start()
+        with pytest.raises(errors.QueryCanceled):
+            connection.execute("INSERT INTO counters VALUES (1);" + "SELECT 1;" * 200000)
+        timer.join()
+    assert module_cluster.query("SELECT * FROM counters") == []
+
+
+def test_long_statement_does_not_delay_other_sessions(start_cluster):
+    cluster = start_cluster(workers=3, sql_thread_count=1)
+    sql = "SELECT count(*) FROM (VALUES " + ", ".join(["(1, 'abc')"] * 200000) + ") v"
+    with WireClient(cluster.url) as slow, cluster.connect() as fast:
+        slow.log_in()
+        slow.send(encode_query(sql))
+        started_at = time.monotonic()
+        replies = []
+        reader = threading.Thread(target=lambda: replies.extend(slow.read_until("Z")))
+        reader.start()
+        latencies = []
+        while reader.is_alive():
+            sent_at = time.monotonic()
+            fast.execute("SELECT 1")
+            latencies.append(time.monotonic() - sent_at)
+        assert ("D", b"\0\1\0\0\0\006200000") in replies
+        assert max(latencies) < (time.monotonic() - started_at) / 3
 
 
 def test_cancel_request_with_a_wrong_key_is_ignored(module_cluster):

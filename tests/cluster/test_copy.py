@@ -150,7 +150,8 @@ def test_output_equals_that_of_postgres_and_loads_again(connections, options):
     assert data == dump_table(postgres, options)
     kintsugi.execute("DELETE FROM goods")
     rows = postgres.execute("SELECT * FROM goods ORDER BY id").fetchall()
-    assert load_file(kintsugi, options.replace(", FORCE_QUOTE *", ""), data, 7) == (None, None, rows)
+    input_options = options.replace(", FORCE_QUOTE *", "")
+    assert load_file(kintsugi, input_options, data, 7) == (None, None, rows)
 
 
 def test_error_at_the_end_of_a_large_file_stores_no_row(connections):

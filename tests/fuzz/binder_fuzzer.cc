@@ -23,8 +23,8 @@ void AddTable(std::string_view name, catalog::TableKind kind, ColocationId group
   table.set_colocation_id(group_id);
   if (kind == catalog::TABLE_DISTRIBUTED) table.set_distribution_column_id(1);
   constexpr std::pair<const char*, types::Oid> kColumns[] = {
-      {"k", types::oid::kInt8},        {"i", types::oid::kInt4}, {"n", types::oid::kNumeric},
-      {"t", types::oid::kText},        {"b", types::oid::kBool}, {"j", types::oid::kJsonb},
+      {"k", types::oid::kInt8},        {"i", types::oid::kInt4},     {"n", types::oid::kNumeric},
+      {"t", types::oid::kText},        {"b", types::oid::kBool},     {"j", types::oid::kJsonb},
       {"d", types::oid::kTimestamptz}, {"a", types::oid::kInt4Array}};
   for (const auto& [column_name, type] : kColumns) {
     catalog::Column& column = *table.add_columns();

@@ -44,10 +44,10 @@ void SendRequestBatches(FuzzCluster& fixture, FuzzInput& input) {
   static uint32_t origin = 1 << 16;
   ++origin;
   const NodeConfig& target = input.TakeElement(fixture.cluster().workers())->config();
-  const auto channel = rpc::Channel::Connect(
-      fixture.cluster().client_loop(), {"fuzzer", target.cluster_secret}, target.listen_address,
-      target.name, rpc::Service::kData,
-      {.on_message = [](auto, auto) {}, .on_close = [](const Status&) {}});
+  const auto channel =
+      rpc::Channel::Connect(fixture.cluster().client_loop(), {"fuzzer", target.cluster_secret},
+                            target.listen_address, target.name, rpc::Service::kData,
+                            {.on_message = [](auto, auto) {}, .on_close = [](const Status&) {}});
   while (!input.empty()) {
     const std::string_view message = input.TakeChunk();
     rpc::RequestBatch batch;

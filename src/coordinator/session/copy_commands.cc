@@ -159,6 +159,8 @@ Task<Result<uint64_t>> CopyFromClient(SessionState& session, const CompiledState
 
 Task<Result<uint64_t>> CopyToClient(SessionState& session, const CompiledStatement& statement,
                                     pgwire::CopyOptions options) {
+  // Encoding a row can fail, so a write must not commit before its rows are sent.
+  if (!statement.write_name.empty()) session.transaction.BeginImplicit();
   CopySender sender(session, std::move(options));
   const std::span<const types::Value> no_parameters;
   CO_ASSIGN_OR_RETURN(const uint64_t row_count,

@@ -21,14 +21,13 @@ Task<Status> Session::HandleParse(std::string_view payload) {
       state_.plan_cache.Find(message.query, message.parameter_types, *state_.catalog);
   if (statement == nullptr) {
     CO_RETURN_IF_ERROR(types::ValidateUtf8(message.query));
-    CO_ASSIGN_OR_RETURN(auto statements, sql::ParseQuery(message.query));
+    CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(message.query));
     if (statements.size() > 1) {
       co_return MakeError(sqlstate::kSyntaxError,
                           "cannot insert multiple commands into a prepared statement");
     }
-    if (statements.empty()) statements.emplace_back();
     CO_ASSIGN_OR_RETURN(statement,
-                        CompileForSession(state_, statements[0], true, message.parameter_types));
+                        co_await CompileParsed(statements[0], true, message.parameter_types));
   }
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(statement.get()));
   CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(statement)));
@@ -39,6 +38,12 @@ Task<Status> Session::HandleParse(std::string_view payload) {
 Status Session::HandleBind(std::string_view payload) {
   RETURN_IF_ERROR(pgwire::DecodeBind(payload, bind_));
   ASSIGN_OR_RETURN(auto statement, state_.prepared_statements.Find(bind_.statement_name));
+  RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
+  state_.PrepareForStatement();
+  // Without a lease the catalog may be stale, so Execute waits for one and tries again.
+  if (Status status = Revalidate(state_, *statement); !status.ok() && state_.context.is_serving()) {
+    return status;
+  }
   const sql::Plan& plan = statement->compiled->plan();
   if (bind_.parameters.size() != plan.parameter_types.size()) {
     return MakeError(
@@ -46,7 +51,6 @@ Status Session::HandleBind(std::string_view payload) {
         "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
         bind_.parameters.size(), bind_.statement_name, plan.parameter_types.size());
   }
-  RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
   ASSIGN_OR_RETURN(const auto portal,
                    state_.portals.Open(bind_.portal_name, state_.transaction.savepoint_count()));
   portal->statement = std::move(statement);
@@ -60,7 +64,6 @@ Status Session::HandleBind(std::string_view payload) {
 }
 
 Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
-  state_.PrepareForStatement();
   portal.parameters.clear();
   for (size_t i = 0; i < bind_.parameters.size(); ++i) {
     types::ValueView value;
@@ -135,6 +138,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
       {.formats = pgwire::FormatCodes(portal->result_formats),
        .max_row_count = max_row_count,
        .is_last_fetch = state_.transaction.state() == TransactionBlock::State::kNone});
+  CO_RETURN_IF_ERROR(cancel_reason_);
   metrics_.statement_count.Add();
   portal->state = Portal::State::kDone;
   for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {

@@ -5,7 +5,7 @@
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr size_t kMaxQueryBytes = size_t{32} << 10;
+constexpr size_t kMaxQueryBytes = size_t{16} << 10;
 constexpr size_t kMaxGenerationEntryCount = 1024;
 // A syntax tree and a plan take some tens of times the size of their text.
 constexpr size_t kMaxGenerationKeyBytes = size_t{512} << 10;

@@ -16,7 +16,8 @@ void MarkClosed(Portal& portal) {
 }  // namespace
 
 Status PreparedStatementTable::Add(std::string_view name, CompiledStatementPtr compiled) {
-  auto statement = std::make_shared<PreparedStatement>(PreparedStatement{std::move(compiled)});
+  auto statement =
+      std::make_shared<PreparedStatement>(PreparedStatement{std::move(compiled), !name.empty()});
   if (name.empty()) {
     unnamed_ = std::move(statement);
     return {};

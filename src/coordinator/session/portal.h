@@ -16,6 +16,7 @@ namespace kintsugi::coordinator {
 // `compiled` is replaced after a catalog change; its parameter and result types never change.
 struct PreparedStatement {
   CompiledStatementPtr compiled;
+  bool is_named = false;
 };
 
 struct Portal {

@@ -9,6 +9,8 @@ namespace {
 
 // A pipeline of statements that never wait yields to other clients after this many messages.
 constexpr int kMessagesPerYield = 128;
+// Parsing and compiling this much text takes a few milliseconds.
+constexpr size_t kMaxInlineStatementBytes = size_t{16} << 10;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
 
 }  // namespace
@@ -110,7 +112,9 @@ Task<Status> Session::Run() {
 }
 
 void Session::Cancel() {
-  state_.Cancel(MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
+  if (is_idle_) return;
+  cancel_reason_ = MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  state_.Cancel(cancel_reason_);
 }
 
 bool Session::RequestStop(Status reason) {
@@ -154,6 +158,7 @@ void Session::SendReadyForQuery() {
   pgwire::AppendReadyForQuery(state_.transaction.GetStatus(), output);
   state_.stream.Flush();
   is_idle_ = true;
+  cancel_reason_ = Status();
   StartIdleTimer();
 }
 
@@ -166,6 +171,34 @@ void Session::SendCommandTag(const CommandTag& tag) {
   } else {
     pgwire::AppendCommandComplete(tag.name, output);
   }
+}
+
+Task<Result<std::vector<sql::ParsedStatement>>> Session::ParseStatements(std::string_view query) {
+  auto parse = [text = std::string(query)] {
+    Result<std::vector<sql::ParsedStatement>> statements = sql::ParseQuery(text);
+    if (statements.ok() && statements->empty()) statements->emplace_back();
+    return statements;
+  };
+  if (query.size() <= kMaxInlineStatementBytes) co_return parse();
+  const auto result = RunInBackground(state_.context.loop(), Lane::kGeneral, std::move(parse));
+  co_return co_await result;
+}
+
+Task<Result<CompiledStatementPtr>> Session::CompileParsed(const sql::ParsedStatement& parsed,
+                                                          bool is_whole_query,
+                                                          std::vector<types::Oid> parameter_types) {
+  state_.PrepareForStatement();
+  if (parsed.text.size() <= kMaxInlineStatementBytes) {
+    co_return CompileForSession(state_, parsed, is_whole_query, parameter_types);
+  }
+  if (!parsed.node->has_transaction_stmt()) {
+    CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
+  }
+  auto compile = [parsed, is_whole_query, parameter_types, catalog = state_.catalog] {
+    return CompileStatement(parsed, is_whole_query, parameter_types, *catalog);
+  };
+  const auto result = RunInBackground(state_.context.loop(), Lane::kGeneral, std::move(compile));
+  co_return co_await result;
 }
 
 // A client can always end its transaction, and an operator can always call the functions that

@@ -49,6 +49,13 @@ class Session {
   // Whether the catalog may be stale for `query`, so that the session must wait before compiling.
   bool MustWaitForLease(std::string_view query) const;
 
+  // These move the work for a long statement off the event loop. ParseStatements() returns one
+  // statement without a tree for an empty query.
+  Task<Result<std::vector<sql::ParsedStatement>>> ParseStatements(std::string_view query);
+  Task<Result<CompiledStatementPtr>> CompileParsed(const sql::ParsedStatement& parsed,
+                                                   bool is_whole_query,
+                                                   std::vector<types::Oid> parameter_types);
+
   // simple_query.cc
   Task<Status> HandleQuery(std::string_view payload);
   Task<Status> RunSimpleStatement(CompiledStatementPtr statement, bool is_last);
@@ -70,6 +77,8 @@ class Session {
   Status stop_reason_;
   // Set from ReadyForQuery until the next message.
   bool is_idle_ = false;
+  // A cancel request for the current request, in case it arrives between two of its statements.
+  Status cancel_reason_;
   // After an error in the extended protocol, messages are skipped until Sync.
   bool is_skipping_ = false;
 

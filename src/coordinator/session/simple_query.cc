@@ -30,17 +30,17 @@ Task<Status> Session::HandleQuery(std::string_view payload) {
 
 Task<Status> Session::RunParsedStatements(std::string_view query) {
   literals_.clear();
-  CO_ASSIGN_OR_RETURN(std::vector<sql::ParsedStatement> statements, sql::ParseQuery(query));
-  if (statements.empty()) statements.emplace_back();
+  CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(query));
+  const std::vector<types::Oid> no_parameter_types;
   const bool is_single = statements.size() == 1;
   for (const sql::ParsedStatement& parsed : statements) {
     if (!is_single) state_.transaction.BeginImplicit();
     const bool is_last = &parsed == &statements.back();
     for (int attempt = 1;; ++attempt) {
-      state_.PrepareForStatement();
       CO_ASSIGN_OR_RETURN(CompiledStatementPtr statement,
-                          CompileForSession(state_, parsed, is_single, {}));
+                          co_await CompileParsed(parsed, is_single, no_parameter_types));
       CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
+      CO_RETURN_IF_ERROR(cancel_reason_);
       const Status status = co_await RunSimpleStatement(std::move(statement), is_last);
       if (status.ok()) break;
       if (!status.HasCode(kCatalogChanged)) co_return status;

@@ -161,7 +161,11 @@ Status Revalidate(SessionState& session, PreparedStatement& statement) {
   ASSIGN_OR_RETURN(CompiledStatementPtr fresh,
                    CompileForSession(session, stale.parsed, stale.is_whole_query, parameter_types));
   if (stale.kind == Kind::kPlan && !HaveSameResult(stale.plan(), fresh->plan())) {
-    return MakeError(sqlstate::kFeatureNotSupported, "{}", kResultTypeChangedMessage);
+    // PostgreSQL holds table locks from Parse on, so a client of the unnamed statement does not
+    // expect 0A000 here.
+    return MakeError(
+        statement.is_named ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure, "{}",
+        kResultTypeChangedMessage);
   }
   statement.compiled = std::move(fresh);
   return {};

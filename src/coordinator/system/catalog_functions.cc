@@ -110,7 +110,9 @@ Result<Value> FormatTypeName(Arguments arguments, Context) {
 }
 
 // A pg_node_tree holds the expression's text.
-Result<Value> GetExpression(Arguments arguments, Context) { return Value(arguments[0]); }
+Result<Value> GetExpression(Arguments arguments, Context) {
+  return MakeText(FormatExpression(arguments[0].bytes(), GetFlag(arguments, 2)));
+}
 
 Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
   const catalog::TableIndex entry = context.catalog.FindIndex(GetOid(arguments[0]));

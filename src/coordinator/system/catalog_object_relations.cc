@@ -83,7 +83,7 @@ void AddAttribute(types::Oid relation, std::string_view name, types::Type type, 
                          : source.identity() == catalog::IDENTITY_BY_DEFAULT ? "d"
                                                                              : "";
   rows.Add({relation, name, type.oid, info.length, number, info.category == types::Category::kArray,
-            type.typmod, info.length < 0 ? "x" : "p", source.is_not_null(),
+            type.typmod, GetStorageCode(type.oid), source.is_not_null(),
             !GetDefaultSource(source).empty(), identity, GetCollationOid(type.oid)});
 }
 

@@ -20,7 +20,7 @@ void ReadTypes(const SystemContext&, RowBuilder& rows) {
     rows.Add({type.oid, type.name, type.length, type.length > 0 && type.length <= 8,
               is_pseudo ? "p" : "b", std::string_view(&category, 1), type.is_preferred,
               type.element_type, type.array_type,
-              type.name.starts_with('_') ? kArrayInputFunctionOid : 0, type.length < 0 ? "x" : "p",
+              type.name.starts_with('_') ? kArrayInputFunctionOid : 0, GetStorageCode(type.oid),
               GetCollationOid(type.oid)});
   }
 }

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "sql/lexer.h"
 #include "types/io.h"
 
 namespace kintsugi::coordinator {
@@ -59,9 +60,25 @@ types::Oid GetCollationOid(types::Oid type) {
   return info.category == types::Category::kString ? kDefaultCollationOid : 0;
 }
 
+std::string_view GetStorageCode(types::Oid type) {
+  if (type == types::oid::kNumeric) return "m";
+  return types::GetTypeInfo(type).length < 0 ? "x" : "p";
+}
+
 std::string_view GetDefaultSource(const catalog::Column& column) {
   if (column.identity() != catalog::IDENTITY_NONE) return {};
   return column.default_value().source();
+}
+
+std::string_view FormatExpression(std::string_view source, bool is_pretty) {
+  if (!is_pretty || !source.starts_with('(')) return source;
+  sql::Lexer lexer(source);
+  sql::Token token = lexer.ReadToken();
+  for (int depth = 1; depth > 0 && token.kind != sql::Token::Kind::kEnd;) {
+    token = lexer.ReadToken();
+    depth += token.IsSymbol('(') - token.IsSymbol(')');
+  }
+  return token.offset + 1 == source.size() ? source.substr(1, source.size() - 2) : source;
 }
 
 std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key) {
@@ -90,16 +107,14 @@ std::string FormatIndex(const catalog::Table& table, const catalog::Index& index
                   fmt::join(keys, ", "), FormatIncludedColumns(table, &index));
   const std::string& predicate = index.predicate().source();
   if (predicate.empty()) return text;
-  return is_pretty ? fmt::format("{} WHERE {}", text, predicate)
-                   : fmt::format("{} WHERE ({})", text, predicate);
+  return fmt::format("{} WHERE {}", text, FormatExpression(predicate, is_pretty));
 }
 
 std::string FormatConstraint(const catalog::Catalog& catalog, const catalog::Table& table,
                              const catalog::Constraint& constraint, bool is_pretty) {
   std::string text;
   if (constraint.kind() == catalog::CONSTRAINT_CHECK) {
-    const std::string& source = constraint.check().source();
-    text = is_pretty ? fmt::format("CHECK ({})", source) : fmt::format("CHECK (({}))", source);
+    text = fmt::format("CHECK ({})", FormatExpression(constraint.check().source(), is_pretty));
   } else if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
     text = FormatForeignKey(catalog, table, constraint);
   } else {

@@ -15,9 +15,13 @@ inline constexpr types::Oid kCCollationOid = 950;
 types::Type GetColumnType(const catalog::Column& column);
 // The OID in pg_collation, or 0 for a type that is not collatable.
 types::Oid GetCollationOid(types::Oid type);
+// pg_type.typstorage.
+std::string_view GetStorageCode(types::Oid type);
 // Empty if the column has no default, or is an identity column.
 std::string_view GetDefaultSource(const catalog::Column& column);
 
+// pg_get_expr. The pretty form omits parentheses around the whole expression.
+std::string_view FormatExpression(std::string_view source, bool is_pretty);
 // The column name, or the expression.
 std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key);
 // pg_get_indexdef. The pretty form omits the schema.

@@ -32,7 +32,7 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     Add(kCatalogSchema.name, "pg_partition_ancestors",
         {.arguments = {{"partitionid", oid::kRegclass}},
          .result_columns = {{"relid", oid::kRegclass}},
-         .expression = "unnest('{}'::regclass[])",
+         .expression = "'{}'::regclass[]",
          .returns_set = true});
   }
 

@@ -266,6 +266,15 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
   if (is_plain_call) {
     ASSIGN_OR_RETURN(ExpressionList arguments, BindArguments(call, clause));
     ASSIGN_OR_RETURN(const SystemFunction* routine, ResolveSystemFunction(call, &arguments));
+    if (routine != nullptr && routine->returns_set && !routine->expression.empty()) {
+      // The macro's expression is an array of its rows.
+      ASSIGN_OR_RETURN(ExpressionPtr rows, BindSystemExpression(routine->expression, arguments));
+      ASSIGN_OR_RETURN(rows, ApplyFunction("unnest", {rows}));
+      item = MakeFunctionItem(rows);
+      item.name = name;
+      item.columns[0].name = routine->result_columns[0].name;
+      return {};
+    }
     if (routine != nullptr && routine->expression.empty() && routine->host_function.empty()) {
       std::vector<VariableId> results;
       for (const SystemColumn& column : routine->result_columns) {

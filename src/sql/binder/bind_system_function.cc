@@ -119,7 +119,12 @@ Result<ExpressionPtr> Binder::ApplySystemFunction(const SystemFunction& function
   const types::Type type = function.result_columns[0].type;
   if (!function.expression.empty()) {
     ASSIGN_OR_RETURN(ExpressionPtr body, BindSystemExpression(function.expression, arguments));
-    return CoerceExplicitly(std::move(body), type);
+    if (!function.returns_set) return CoerceExplicitly(std::move(body), type);
+    if (!clause.Allows(Clause::kSetCalls)) {
+      return MakeUnsupportedError(fmt::format("{} in {}", name, clause.name));
+    }
+    ASSIGN_OR_RETURN(ExpressionPtr rows, ApplyFunction("unnest", {std::move(body)}));
+    return DeferCall(std::move(rows), &clause.scope->set_calls);
   }
   if (!function.host_function.empty()) {
     return MakeExpression({.kind = Kind::kHostCall,

@@ -80,9 +80,11 @@ TEST(CopyTest, ErrorNamesTheLineAndColumn) {
 }
 
 TEST(CopyTest, TruncatedBinaryRowIsAnError) {
-  const std::string data = WriteValues(CopyFormat::kBinary, {Value::Integer(1), Value::Text("abc")});
-  EXPECT_TRUE(
-      ReadValues(CopyFormat::kBinary, data.substr(0, data.size() - 3), 4).status().HasCode("22P04"));
+  const std::string data =
+      WriteValues(CopyFormat::kBinary, {Value::Integer(1), Value::Text("abc")});
+  EXPECT_TRUE(ReadValues(CopyFormat::kBinary, data.substr(0, data.size() - 3), 4)
+                  .status()
+                  .HasCode("22P04"));
 }
 
 }  // namespace

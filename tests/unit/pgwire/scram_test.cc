@@ -9,7 +9,8 @@ constexpr std::string_view kSalt = "0123456789abcdef";
 constexpr std::string_view kServerRandomBytes = "abcdefghijklmnopqr";
 constexpr std::string_view kClientFirst = "n,,n=,r=client";
 // The constants below were computed with Python's hashlib and hmac for the password "pencil".
-constexpr std::string_view kClientFinal = "c=biws,r=clientYWJjZGVmZ2hpamtsbW5vcHFy,p=/9e1pH/i+ZSvu9XZi5kz1/am54Jyttioe8XWwU207C4=";
+constexpr std::string_view kClientFinal =
+    "c=biws,r=clientYWJjZGVmZ2hpamtsbW5vcHFy,p=/9e1pH/i+ZSvu9XZi5kz1/am54Jyttioe8XWwU207C4=";
 constexpr std::string_view kServerFinal = "v=AExrtBsuLLyS/IucxwO9gnF+aRyD9CL66BV0omRk1Kw=";
 
 ScramExchange StartExchange(std::string_view password, std::string certificate_hash = "") {
@@ -42,7 +43,8 @@ TEST(ScramTest, RejectsAFinalMessageWithoutAFirstOne) {
 
 TEST(ScramTest, DetectsARemovedOfferOfChannelBinding) {
   EXPECT_TRUE(StartExchange("pencil").HandleClientFirst("SCRAM-SHA-256", "y,,n=,r=c").ok());
-  EXPECT_FALSE(StartExchange("pencil", "hash").HandleClientFirst("SCRAM-SHA-256", "y,,n=,r=c").ok());
+  EXPECT_FALSE(
+      StartExchange("pencil", "hash").HandleClientFirst("SCRAM-SHA-256", "y,,n=,r=c").ok());
 }
 
 TEST(ScramTest, VerifierRoundTripsThroughText) {
