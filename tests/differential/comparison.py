@@ -15,7 +15,12 @@ from calls import load_signatures
 from statement import Statement
 from workloads import WORKLOADS
 
-FEATURE_NOT_SUPPORTED = "0A000"
+# The statement was not applied, and the summary reports how often and why.
+REFUSALS = {
+    "0A000",  # Not supported.
+    "54001",  # Nested too deeply.
+    "40P01",  # Parallel seeds use different tables but the same shards, so they can deadlock.
+}
 FLOAT_FORMATS = {700: ">f", 701: ">d"}
 ARRAY_OIDS = {1000, 1007, 1009, 1016, 1022, 1182, 1185, 1231, 3807}
 
@@ -120,7 +125,7 @@ def compare_statements(seed, statements, kintsugi, postgres):
             assert not actual.sqlstate, f"seed {seed}: {statement.sql}: {actual.message}"
             continue
         report.statement_counts[statement.category] += 1
-        if actual.sqlstate == FEATURE_NOT_SUPPORTED:
+        if actual.sqlstate in REFUSALS:
             report.refused_counts[statement.category] += 1
             report.refusal_reasons[re.sub(r'".*"|\(.*\)|\d+', "*", actual.message)] += 1
             if postgres.pgconn.transaction_status == pq.TransactionStatus.INTRANS:

@@ -67,7 +67,7 @@ TEMPLATES = {
     "date": ["(<date> + (<int>)::int)", "(<timestamptz>)::date"],
     "timestamptz": ["(<timestamptz> + <interval>)", "date_trunc('month', <timestamptz>)",
                     "(<date>)::timestamptz", "(<timestamptz> AT TIME ZONE 'Asia/Tokyo')"],
-    "interval": ["(<interval> + <interval>)"],
+    "interval": ["(<interval> + <interval>)", "make_interval(mins => (<int>)::int)"],
     "jsonb": ["(<jsonb> -> 'a')", "to_jsonb(<int>)", "jsonb_build_object('a', <text>)",
               "(<jsonb> || <jsonb>)"],
     "array": ["ARRAY[(<int>)::int, (<int>)::int]", "(<array> || <array>)", "(<array>)[2:3]"],

@@ -151,7 +151,8 @@ class QueryGenerator:
         return call
 
     def _choose_group_keys(self, scope):
-        return self._random.sample(scope, min(len(scope), self._random.choice([0, 1, 1, 2])))
+        keys = self._random.sample(scope, min(len(scope), self._random.choice([0, 1, 1, 2])))
+        return keys + ([(f"({scope[0][0]} % 2)", "int")] if self._chance(0.15) else [])
 
     def _generate_grouping(self, types, source, scope):
         keys = self._choose_group_keys(scope)
@@ -175,7 +176,9 @@ class QueryGenerator:
         items.append(self._random.choice([
             f"array_agg({value} {order})", f"array_agg(DISTINCT {value})",
             f"string_agg({value}::text, ',' {order})", f"jsonb_agg({value} {order})",
-            f"json_agg({value} {order})"]))
+            f"json_agg({value} {order})", f"mode() WITHIN GROUP ({order})",
+            f"percentile_disc(0.4) WITHIN GROUP ({order})",
+            f"percentile_cont(0.75) WITHIN GROUP (ORDER BY {scope[0][0]} DESC)"]))
         group_by = f" GROUP BY {', '.join(keys)}" if keys else ""
         return Statement("query", f"SELECT {', '.join(keys + items)} {source}{group_by}")
 
@@ -192,6 +195,8 @@ class QueryGenerator:
                  f"dense_rank() OVER ({peers})", f"cume_dist() OVER ({peers})",
                  f"percent_rank() OVER ({peers})", f"ntile(3) OVER ({total})",
                  f"lag({value}) OVER ({total})", f"lead({value}, 2, {value}) OVER ({total})",
+                 f"{aggregate} OVER ({peers} GROUPS 1 PRECEDING EXCLUDE TIES)",
+                 f"{aggregate} OVER (ORDER BY w.k RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING)",
                  f"first_value({value}) OVER ({total}{frame})", f"{aggregate} OVER ({peers})",
                  f"nth_value({value}, 2) OVER ({total}{frame})",
                  f"{aggregate} OVER ({total}{frame})"]

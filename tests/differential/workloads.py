@@ -117,7 +117,16 @@ class RelationalWorkload:
             definition = random.choice([f"({column})", f"({column} DESC, id)", f"(k, {column})",
                                         f"({column}) WHERE id > 1", "((id + k))"])
             yield Statement("schema", f"CREATE INDEX ON {name} {definition}")
+        if random.random() < 0.15:
+            yield Statement("schema", f"CREATE UNIQUE INDEX ON {name} (k, c0, id)")
         self._tables.append(Table(name, [("k", "int"), ("id", "int"), *columns]))
+
+    def _add_column(self, table):
+        type_name = self._expressions.choose_type()
+        yield Statement("schema", f"ALTER TABLE {table.name} ADD COLUMN c5 "
+                                  f"{COLUMN_TYPES[type_name][0]} "
+                                  f"DEFAULT {self._expressions.generate_value(type_name)}")
+        table.columns.append(("c5", type_name))
 
     def _generate_returning(self, scope):
         expression = self._expressions.generate(self._expressions.choose_type(), scope)
@@ -182,6 +191,8 @@ class RelationalWorkload:
         table = self._random.choice(self._tables)
         is_insert = self._random.random() < insert_share
         sql = self._generate_insert(table) if is_insert else self._generate_update_or_delete(table)
+        if sql.endswith("RETURNING t.*") and self._random.random() < 0.3:
+            sql = f"WITH w AS ({sql}) SELECT k, count(*) FROM w GROUP BY k"
         yield Statement("write", sql, has_unordered_errors=True)
         if not is_insert or " SELECT " in sql:
             yield Statement("table content", f"SELECT * FROM {table.name}")
@@ -201,7 +212,9 @@ class RelationalWorkload:
                                           common_kind or random.choice(TABLE_KINDS))
         for _ in range(30):
             yield from self._generate_write(insert_share=1)
-        for _ in range(300):
+        for index in range(300):
+            if index == 150:
+                yield from self._add_column(random.choice(self._tables))
             draw = random.random()
             if draw < 0.75:
                 yield self._queries.generate_statement()

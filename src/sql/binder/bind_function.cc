@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "sql/binder/binder.h"
 #include "types/io.h"
@@ -105,7 +106,48 @@ ExpressionPtr MakeRowJsonText(const std::vector<NamedValue>& columns) {
   return parts[0];
 }
 
+// Returns the arguments of make_interval by position. Omitted ones are zero.
+Result<ExpressionList> ArrangeIntervalFields(const pg_query::FuncCall& node,
+                                             const ExpressionList& arguments) {
+  constexpr std::array<std::string_view, 7> kNames = {"years", "months", "weeks", "days",
+                                                      "hours", "mins",   "secs"};
+  const ExpressionPtr zero = MakeInteger(oid::kInt4, 0);
+  ExpressionList fields(kNames.size(), zero);
+  for (int i = 0; i < node.args_size(); ++i) {
+    size_t index = i;
+    if (node.args(i).has_named_arg_expr()) {
+      index = std::find(kNames.begin(), kNames.end(), node.args(i).named_arg_expr().name()) -
+              kNames.begin();
+    }
+    if (index >= fields.size() || fields[index] != zero) {
+      return MakeError(sqlstate::kUndefinedFunction,
+                       "function make_interval with these argument names does not exist");
+    }
+    fields[index] = arguments[i];
+  }
+  return fields;
+}
+
 }  // namespace
+
+Result<ExpressionPtr> Binder::BindOrderedSetCall(const pg_query::FuncCall& node,
+                                                 const std::string& name, const Clause& clause) {
+  const std::string registry_name = name + " within group";
+  if (types::FindFunctions(registry_name).empty() || node.agg_order_size() != 1 ||
+      node.has_over()) {
+    return MakeUnsupportedError(fmt::format("this use of WITHIN GROUP with {}", name));
+  }
+  const Clause argument_clause = GetAggregateArgumentClause(clause);
+  ASSIGN_OR_RETURN(ExpressionList arguments, BindArguments(node, argument_clause));
+  for (const ExpressionPtr& argument : arguments) {
+    if (!GetFreeVariables(*argument).empty() || IsVolatile(*argument)) {
+      return MakeUnsupportedError(fmt::format("a varying direct argument of {}", name));
+    }
+  }
+  ASSIGN_OR_RETURN(arguments.emplace_back(),
+                   BindExpression(node.agg_order(0).sort_by().node(), argument_clause));
+  return BindRegistryCall(node, registry_name, std::move(arguments), clause);
+}
 
 Result<ExpressionPtr> Binder::ApplyFunction(std::string_view name, ExpressionList arguments) {
   std::vector<types::Oid> oids;
@@ -116,14 +158,19 @@ Result<ExpressionPtr> Binder::ApplyFunction(std::string_view name, ExpressionLis
 }
 
 Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const Clause& clause) {
-  RETURN_IF_ERROR(CheckHandledFields(node, {"funcname", "args", "agg_order", "agg_filter", "over",
-                                            "agg_star", "agg_distinct", "funcformat"}));
+  RETURN_IF_ERROR(
+      CheckHandledFields(node, {"funcname", "args", "agg_order", "agg_filter", "over", "agg_star",
+                                "agg_distinct", "agg_within_group", "funcformat"}));
   const std::vector<std::string> names = GetNames(node.funcname());
   const std::string& name = names.back();
   const bool is_builtin = names.size() == 1 || (names.size() == 2 && names[0] == "pg_catalog");
   if (static_cast<size_t>(node.args_size()) > kMaxArgumentCount) {
     return MakeError(sqlstate::kTooManyArguments,
                      "cannot pass more than {} arguments to a function", kMaxArgumentCount);
+  }
+  if (node.agg_within_group()) {
+    if (!is_builtin) return MakeUnsupportedError("WITHIN GROUP for " + name);
+    return BindOrderedSetCall(node, name, clause);
   }
   if (is_builtin && name == "nextval") {
     RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
@@ -145,7 +192,8 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
   }
   if (std::any_of(node.args().begin(), node.args().end(),
                   [](const Node& argument) { return argument.has_named_arg_expr(); })) {
-    return MakeUnsupportedError(fmt::format("a named argument of {}", name));
+    if (name != "make_interval") return MakeUnsupportedError("a named argument of " + name);
+    ASSIGN_OR_RETURN(arguments, ArrangeIntervalFields(node, arguments));
   }
   if (arguments.size() == 1 && types::FindFunctions(name).empty() &&
       CheckNoAggregateSyntax(node, name).ok()) {

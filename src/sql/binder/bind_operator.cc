@@ -152,8 +152,12 @@ Result<ExpressionPtr> Binder::BindNullIf(const pg_query::A_Expr& node, const Cla
   ASSIGN_OR_RETURN(ExpressionPtr left, BindExpression(node.lexpr(), clause));
   ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(node.rexpr(), clause));
   ASSIGN_OR_RETURN(const ExpressionPtr equality, ApplyOperator("=", {left, right}));
-  left = equality->arguments[0];
-  if (IsNativeEquality(*equality)) {
+  // PostgreSQL compares dates and timestamps without a cast, so the first keeps its type.
+  if (types::GetTypeInfo(left->type.oid).category != types::Category::kDateTime ||
+      left->type.oid == oid::kTime) {
+    left = equality->arguments[0];
+  }
+  if (IsNativeEquality(*equality) && left->type.oid == equality->arguments[0]->type.oid) {
     return MakeExpression(Kind::kNullIf, left->type, equality->arguments);
   }
   return MakeExpression(Kind::kCase, left->type, {equality, MakeNull(left->type), left});

@@ -156,6 +156,8 @@ class Binder {
   // bind_function.cc
   Result<ExpressionPtr> BindFunction(const pg_query::FuncCall& node, const Clause& clause);
   Result<ExpressionPtr> ApplyFunction(std::string_view name, ExpressionList arguments);
+  Result<ExpressionPtr> BindOrderedSetCall(const pg_query::FuncCall& node, const std::string& name,
+                                           const Clause& clause);
   Result<ExpressionPtr> BindRegistryCall(const pg_query::FuncCall& node, std::string_view name,
                                          ExpressionList arguments, const Clause& clause);
   Result<ExpressionPtr> BindAggregate(const pg_query::FuncCall& node, Expression call,

@@ -62,7 +62,10 @@ Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAct
     RETURN_IF_ERROR(Distribute(relation));
     RETURN_IF_ERROR(MoveOffShards(relation));
     if (!relation->location.needs_coordinator) return {};
-    if (IsCorrelated(*relation)) return MakeHostCallError();
+    if (IsCorrelated(*relation)) {
+      return MakeUnsupportedError(
+          "a correlated subquery that needs a coordinator step in a write to a reference table");
+    }
     Gather(relation);
     return {};
   }

@@ -174,6 +174,13 @@ std::string RenderUnpackRows(const std::string& packed) {
 std::string RenderAggregate(const ResolvedCall& call, Operands arguments,
                             const AggregateClauses& clauses) {
   const Function& function = *call.function;
+  if (clauses.window && !clauses.filter.empty() &&
+      (function.name == "min" || function.name == "max")) {
+    // SQLite 3.40 ignores their FILTER if the start of the frame moves.
+    const std::string filtered =
+        fmt::format("CASE WHEN {} THEN {} END", clauses.filter, arguments[0]);
+    return RenderAggregate(call, {&filtered, 1}, {.window = clauses.window});
+  }
   std::string sql;
   if (!function.implementation->sqlite_name.empty()) {
     sql = RenderNativeAggregate(call, arguments, clauses.is_distinct);

@@ -120,6 +120,14 @@ TEST_F(SqliteFunctionsTest, AggregatesWithDistinctOrderAndMovingFrames) {
   EXPECT_EQ(Query("SELECT " + sum + " FROM t"), (Strings{"1", "3", "5", "6"}));
 }
 
+TEST_F(SqliteFunctionsTest, FilterOfMaxAppliesToAMovingFrame) {
+  CreateTable(oid::kInt4, {"1", "2", "3"});
+  const std::string maximum =
+      RenderAggregate(Resolve("max", {oid::kInt4}), Strings{"v"},
+                      {.filter = "v <> 2", .window = "ORDER BY v ROWS 1 PRECEDING"});
+  EXPECT_EQ(Query("SELECT " + maximum + " FROM t"), (Strings{"1", "1", "3"}));
+}
+
 TEST_F(SqliteFunctionsTest, SplitAggregatesEqualWholeOnes) {
   CreateTable(oid::kInt8, {"1", "2", "4", "9223372036854775807", "9223372036854775806"});
   for (const char* name : {"count", "sum", "avg", "min", "stddev", "bit_xor"}) {
