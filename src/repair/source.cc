@@ -177,10 +177,12 @@ void Source::CatchUp(replication::Leader& leader, replication::Replica& target) 
                        elapsed_us / kThrottlePeriodUs % 2 == 0);
   if (!is_near && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
   if (!report_.is_ready_for_cutover()) {
+    KINTSUGI_PROBE("repair.source_ready_for_cutover");
     report_.set_is_ready_for_cutover(true);
     has_news_ = true;
   }
   if (!placement_.config().repair().is_cutover_granted()) return;
+  KINTSUGI_PROBE("repair.source_cutover_granted");
   target.is_required = KINTSUGI_SAFETY_RULE("catch_up_before_activation");
   cutover_lsn_ = last_lsn;
   cutover_start_time_us_ = host_.loop().GetMonotonicTimeUs();
@@ -196,6 +198,7 @@ void Source::CutOver(replication::Replica& target) {
   proposal.set_repair_id(order_.repair_id());
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
   proposal.set_bytes_copied(report_.bytes_copied());
+  KINTSUGI_PROBE("repair.source_proposes_activation");
   has_proposed_ = true;
   placement_.Propose(std::move(proposal));
 }

@@ -102,6 +102,9 @@ void Target::ReplaceFile(replication::Placement& placement) {
   auto finish = lifetime_.Guard([this, &placement](const Status& status) {
     rpc::CopyReply reply;
     if (status.ok()) {
+      if (messages_.front().request.kind() == rpc::CopyRequest::INSTALL) {
+        KINTSUGI_PROBE("repair.target_file_installed");
+      }
       placement.FollowAsTarget(messages_.front().request.repair_id());
       reply.set_applied_lsn(placement.store().file_lsn());
       reply.set_applied_epoch(placement.store().last_epoch());

@@ -114,10 +114,11 @@ Leader::Step Leader::RunStatement(const RequestPointer& request) {
     if (!transaction && drain_deadline_us_ != 0) return Step::kBlocked;
     if (!transaction) {
       transaction = transactions_.Begin(message.transaction(), request->connection_id);
+      // Only messages count as activity later, so a paused coordinator's waiters expire together.
+      transaction->last_active_time_us = host_.GetRunningTimeUs();
     }
     // An abort while this request waits must not look like a new beginning.
     request->request.set_begins_transaction(false);
-    transaction->last_active_time_us = host_.GetRunningTimeUs();
   }
   if (const std::optional<Step> step = CheckVersions(*request)) return *step;
   if (message.operation() == rpc::WRITE) {

@@ -4,6 +4,7 @@ other and with the acknowledged writes."""
 import contextlib
 import itertools
 import resource
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -275,9 +276,8 @@ def test_a_transaction_that_spans_a_cutover_is_on_both_placements(start_cluster)
 CUTOVER_STEPS = [
     ("source", "repair.source_ready_for_cutover"),
     ("source", "repair.source_cutover_granted"),
-    ("source", "repair.source_proposed_activation"),
+    ("source", "repair.source_proposes_activation"),
     ("target", "repair.target_file_installed"),
-    ("target", "repair.target_caught_up"),
     ("primary", "repair.cutover_locked"),
     ("primary", "repair.cutover_granted"),
     ("primary", "repair.activated"),
@@ -308,7 +308,7 @@ def resume_stopped_nodes(cluster):
         result.result()
 
 
-def repair_until_probe(cluster, shard_id):
+def repair_until_probe(cluster, shard_id, probe):
     """Starts a repair of the shard, and returns the node that stops at the probe."""
     def find_stopped_nodes():
         return [name for name in cluster.get_node_names()
@@ -316,7 +316,13 @@ def repair_until_probe(cluster, shard_id):
 
     assert not find_stopped_nodes()
     follower = get_placement_nodes(cluster, 1)[1]
-    cluster.query("SELECT kintsugi.deactivate_placement(%s, %s)", [shard_id, follower])
+    if probe == "repair.target_file_installed":
+        # A placement that keeps its file would catch up from the log instead.
+        cluster.kill(follower)
+        shutil.rmtree(cluster.get_node(follower)["data_directory"])
+        cluster.start_node(follower, fault=f"pause:{probe}")
+    else:
+        cluster.query("SELECT kintsugi.deactivate_placement(%s, %s)", [shard_id, follower])
     return wait_until(find_stopped_nodes)[0]
 
 
@@ -333,7 +339,7 @@ def test_writes_resume_after_a_kill_between_cutover_steps(start_cluster, monkeyp
     coordinator = min(set(cluster.get_node_names("coordinator")) - {names["primary"]})
     with Repeater(cluster, increment_balance, coordinator, {"40001"}) as writer:
         writer.wait_for_successes()
-        assert repair_until_probe(cluster, shard_id) == names[stopped_role]
+        assert repair_until_probe(cluster, shard_id, probe) == names[stopped_role]
         cluster.kill(names[victim_role])
         with resume_stopped_nodes(cluster):
             # The source holds the only active placement, so writes need it back.
@@ -372,15 +378,12 @@ def test_a_long_read_neither_tears_nor_stalls_a_repair(start_cluster):
     assert_incremented_once_per_write(cluster, writer)
 
 
-def test_a_counter_rises_once_per_write_if_io_fails_after_the_file_is_installed(start_cluster,
-                                                                                monkeypatch):
-    monkeypatch.setenv("KINTSUGI_FAULT", "pause:repair.target_file_installed")
+def test_a_counter_rises_once_per_write_if_io_fails_after_the_file_is_installed(start_cluster):
     cluster = start_cluster(workers=2, racks=2, **SLOW_REPAIR)
-    monkeypatch.delenv("KINTSUGI_FAULT")
     shard_id = create_one_shard(cluster, padding_row_count=1000)
     with Repeater(cluster, increment_balance) as writer:
         writer.wait_for_successes()
-        target = repair_until_probe(cluster, shard_id)
+        target = repair_until_probe(cluster, shard_id, "repair.target_file_installed")
         # Every later write of the target to a file fails.
         resource.prlimit(cluster.get_node(target)["pid"], resource.RLIMIT_FSIZE, (0, 0))
         cluster.resume(target)

@@ -57,7 +57,9 @@ rpc::TransactionId ShardClient::MakeTransactionId(int64_t start_time_us) {
 }
 
 void ShardClient::OnClusterChanged() {
-  for (const std::unique_ptr<WorkerConnection>& connection : connections_) {
+  // CloseConnection() may add connections.
+  for (size_t node_id = 0; node_id < connections_.size(); ++node_id) {  // NOLINT
+    WorkerConnection* connection = connections_[node_id].get();
     if (connection == nullptr ||
         connection->incarnation() == cluster_.GetIncarnation(connection->node_id())) {
       continue;
