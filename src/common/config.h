@@ -48,14 +48,14 @@ struct NodeConfig {
   bool sql_require_tls = false;
 
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
-  int64_t background_thread_count = 4;
+  int64_t background_thread_count = 8;
   // io_uring saved 7-30% of socket CPU with 256 busy connections, and nothing measurable with 16.
   // It is off because it needs Linux 6.1 and container runtimes often forbid it. Turn it on for
   // coordinators with many clients. See journal/event_loop.md.
   IoBackend io_backend = IoBackend::kEpoll;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
-  int64_t cache_size_bytes = int64_t{256} << 20;
+  int64_t cache_size_bytes = int64_t{2} << 30;
   int64_t max_open_shard_count = 1024;
   int64_t log_retention_bytes = int64_t{1} << 30;
   int64_t scrub_bytes_per_second = int64_t{4} << 20;

@@ -11,7 +11,7 @@ constexpr int kMaxUnacknowledgedChunkCount = 24;
 constexpr int64_t kReplyTimeoutUs = 30 * kMicrosecondsPerSecond;
 // Replaying an entry takes about as long as copying this much.
 constexpr uint64_t kEntryCostBytes = 1024;
-constexpr uint64_t kAlwaysReplayedEntryCount = 200'000;
+constexpr uint64_t kAlwaysReplayedEntryCount = 500'000;
 // The source keeps its log from the start of the copy.
 constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
 // The target's lag at which the cutover may begin.
@@ -106,9 +106,9 @@ void Source::ChooseMethod(replication::Leader& leader) {
 }
 
 bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
-  if (lsn == 0) return store_.last_lsn() == 0;
+  if (lsn == 0 && !target_position_.had_entries()) return store_.last_lsn() == 0;
   // Equal LSNs are the same entry only in the same epoch.
-  if (store_.state().GetEpochAt(lsn) != epoch) return false;
+  if (lsn != 0 && store_.state().GetEpochAt(lsn) != epoch) return false;
   if (lsn == store_.last_lsn()) return true;
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
   return range && range->first_lsn <= lsn + 1 &&

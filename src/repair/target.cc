@@ -99,8 +99,10 @@ void Target::WriteChunk() {
 void Target::ReplaceFile(replication::Placement& placement) {
   const rpc::CopyRequest& request = messages_.front().request;
   replication::ShardStore& store = placement.store();
-  auto finish = lifetime_.Guard([this, &placement](const Status& status) {
+  const bool had_entries = store.last_lsn() != 0 && store.fault().ok();
+  auto finish = lifetime_.Guard([this, &placement, had_entries](const Status& status) {
     rpc::CopyReply reply;
+    reply.set_had_entries(had_entries);
     if (status.ok()) {
       if (messages_.front().request.kind() == rpc::CopyRequest::INSTALL) {
         KINTSUGI_PROBE("repair.target_file_installed");

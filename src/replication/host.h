@@ -91,8 +91,8 @@ class Host {
   virtual void SchedulePoll(ShardId shard_id) = 0;
   // Calls Placement::Poll once the log's current changes are durable.
   virtual void SchedulePollAfterSync(ShardId shard_id) = 0;
-  // Calls ShardStore::Maintain periodically until it returns false.
-  virtual void ScheduleMaintenance(ShardId shard_id) = 0;
+  // Notes that the shard's file has a commit that needs a checkpoint.
+  virtual void NoteCommit(ShardId shard_id) = 0;
   // Notes that the shard's file was opened, so that the least recently used one can be closed.
   virtual void NoteFileOpened(ShardId shard_id) = 0;
 

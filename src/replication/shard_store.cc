@@ -15,12 +15,6 @@ constexpr uint64_t kCommitSizeBytes = 2 << 20;
 constexpr uint64_t kCommitEntryCount = 2048;
 constexpr int64_t kCommitIntervalUs = kMicrosecondsPerSecond;
 
-// These bound memory and the replay after a crash.
-constexpr uint64_t kCheckpointSizeBytes = 8 << 20;
-constexpr uint64_t kCheckpointPoolBytes = 32 << 20;
-constexpr uint64_t kCheckpointEntryCount = 50'000;
-constexpr int64_t kCheckpointIntervalUs = 60 * kMicrosecondsPerSecond;
-
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
 // Storing a prepared bulk load in the state record would cost more than the commit saves.
@@ -213,31 +207,29 @@ std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
   return is_accessible ? core_->file.CreateSnapshot() : nullptr;
 }
 
-bool ShardStore::Maintain(bool is_urgent) {
-  if (checkpointed_lsn_ == file_lsn_) return false;
-  if (is_checkpointing_) return true;
-  const uint64_t size_bytes = core_->file.GetUncheckpointedBytes();
-  const bool is_due =
-      is_urgent || size_bytes >= kCheckpointSizeBytes ||
-      directory_->GetPoolMemoryBytes() >= kCheckpointPoolBytes ||
-      file_lsn_ - checkpointed_lsn_ >= kCheckpointEntryCount ||
-      host_.GetRunningTimeUs() - first_uncheckpointed_time_us_ >= kCheckpointIntervalUs;
-  if (!is_due) return true;
+ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
+  return {file_lsn_ - checkpointed_lsn_, core_->file.GetUncheckpointedBytes(),
+          first_uncheckpointed_time_us_, last_commit_time_us_};
+}
 
+void ShardStore::Checkpoint(Callback done) {
   is_checkpointing_ = true;
   auto status = std::make_shared<Status>();
+  auto finish = [this, status, lsn = file_lsn_, file = file_lifetime_.GetToken()] {
+    is_checkpointing_ = false;
+    host_.SchedulePoll(shard_id_);
+    if (file.expired()) return;
+    first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
+    if (!status->ok()) return ReportFault(*status);
+    checkpointed_lsn_ = lsn;
+    UpdateTrimLsn();
+  };
   host_.loop().RunInBackground(
       Lane::kBulk, [core = core_, status] { *status = core->file.Checkpoint(); },
-      lifetime_.Guard([this, status, lsn = file_lsn_, file = file_lifetime_.GetToken()] {
-        is_checkpointing_ = false;
-        host_.SchedulePoll(shard_id_);
-        if (file.expired()) return;
-        first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
-        if (!status->ok()) return ReportFault(*status);
-        checkpointed_lsn_ = lsn;
-        UpdateTrimLsn();
+      lifetime_.Guard([finish, done = std::move(done)]() mutable {
+        finish();
+        done();
       }));
-  return true;
 }
 
 bool ShardStore::TryClose() {
@@ -349,12 +341,10 @@ void ShardStore::StartRevert() {
 }
 
 void ShardStore::NoteCommitted() {
-  if (checkpointed_lsn_ == file_lsn_) {
-    first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
-    host_.ScheduleMaintenance(shard_id_);
-  }
+  last_commit_time_us_ = host_.GetRunningTimeUs();
+  if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
   file_lsn_ = applied_lsn_;
-  if (core_->file.GetUncheckpointedBytes() >= kCheckpointSizeBytes) Maintain(/*is_urgent=*/true);
+  host_.NoteCommit(shard_id_);
 }
 
 void ShardStore::UpdateTrimLsn() {

@@ -81,8 +81,16 @@ class ShardStore {
   // Returns the last commit, or null if it is not accessible now.
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
   uint64_t GetSizeBytes() const { return core_->file.GetSizeBytes(); }
-  // Starts a checkpoint if one is due, or `is_urgent`. Returns whether one will be needed later.
-  bool Maintain(bool is_urgent);
+  // The commits that are not durable in the file.
+  struct Backlog {
+    uint64_t entry_count;
+    uint64_t size_bytes;
+    int64_t first_commit_time_us;
+    int64_t last_commit_time_us;
+  };
+  Backlog GetCheckpointBacklog() const;
+  // Makes them durable in the background, and lets the log drop their entries.
+  void Checkpoint(Callback done);
   // Closes the connection unless it is in use, or was used since the last call.
   bool TryClose();
 
@@ -142,6 +150,7 @@ class ShardStore {
 
   int64_t first_uncommitted_time_us_ = 0;
   int64_t first_uncheckpointed_time_us_ = 0;
+  int64_t last_commit_time_us_ = 0;
   Lifetime lifetime_;
   // Expires when the file is replaced, which makes a running checkpoint meaningless.
   Lifetime file_lifetime_;

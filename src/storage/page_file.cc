@@ -11,6 +11,9 @@ constexpr std::string_view kRedoMagic = "KREDO001";
 constexpr size_t kRedoHeaderSize = kRedoMagic.size() + sizeof(uint64_t);
 constexpr size_t kRedoEntrySize = sizeof(uint64_t) + kPageSize;
 constexpr size_t kMaxWriteSize = 256 << 10;
+// One more request costs a disk about as much as this many more bytes.
+constexpr size_t kMaxGapSize = 32 << 10;
+constexpr size_t kMaxUnsyncedSize = 2 << 20;
 
 void AppendNumber(uint64_t number, std::string* output) {
   output->append(reinterpret_cast<const char*>(&number), sizeof(number));
@@ -27,20 +30,48 @@ Status AppendPage(const PooledPage& page, std::string* output) {
   return page.Read(output->data() + output->size() - kPageSize);
 }
 
-// Writes each run of consecutive pages with one call.
-Status WritePages(File& file, PageMap::const_iterator begin, PageMap::const_iterator end) {
-  std::string run;
-  uint64_t run_offset = 0;
-  for (auto entry = begin; entry != end; ++entry) {
-    const uint64_t offset = GetPageOffset(entry->first);
-    if (!run.empty() && (offset != run_offset + run.size() || run.size() >= kMaxWriteSize)) {
-      RETURN_IF_ERROR(file.Write(run_offset, run));
-      run.clear();
-    }
-    if (run.empty()) run_offset = offset;
-    RETURN_IF_ERROR(AppendPage(*entry->second, &run));
+// Syncs a large update in steps, so that the log's syncs never queue behind much of it.
+class PacedWriter {
+ public:
+  explicit PacedWriter(File& file) : file_(file) {}
+
+  Status Write(uint64_t offset, std::string_view bytes) {
+    RETURN_IF_ERROR(file_.Write(offset, bytes));
+    unsynced_bytes_ += std::max(bytes.size(), kMaxGapSize);
+    if (unsynced_bytes_ < kMaxUnsyncedSize) return {};
+    unsynced_bytes_ = 0;
+    return file_.Sync();
   }
-  return run.empty() ? Status() : file.Write(run_offset, run);
+
+ private:
+  File& file_;
+  size_t unsynced_bytes_ = 0;
+};
+
+// Writes each run of nearby pages with one call. The pages in its gaps are rewritten as they are,
+// which is harmless even if the write is torn.
+Status WritePages(File& file, PageMap::const_iterator begin, PageMap::const_iterator end) {
+  PacedWriter writer(file);
+  std::string run;
+  while (begin != end) {
+    const uint64_t run_offset = GetPageOffset(begin->first);
+    uint64_t end_offset = run_offset;
+    bool has_gaps = false;
+    auto run_end = begin;
+    for (; run_end != end && end_offset - run_offset < kMaxWriteSize; ++run_end) {
+      const uint64_t offset = GetPageOffset(run_end->first);
+      if (offset > end_offset + kMaxGapSize) break;
+      has_gaps |= offset != end_offset;
+      end_offset = offset + kPageSize;
+    }
+    run.resize(end_offset - run_offset);
+    if (has_gaps) RETURN_IF_ERROR(file.Read(run_offset, run).status());
+    for (; begin != run_end; ++begin) {
+      RETURN_IF_ERROR(begin->second->Read(&run[GetPageOffset(begin->first) - run_offset]));
+    }
+    RETURN_IF_ERROR(writer.Write(run_offset, run));
+  }
+  return {};
 }
 
 }  // namespace
@@ -123,12 +154,13 @@ Status PageFile::UpdatePages(const PageMap& pages) {
 
 Status PageFile::WriteRedoFile(PageMap::const_iterator begin, PageMap::const_iterator end) {
   ASSIGN_OR_RETURN(auto redo, file_system_->Open(paths_.GetTemporary(), OpenMode::kTruncate));
+  PacedWriter writer(*redo);
   std::string buffer(kRedoMagic);
   AppendNumber(std::distance(begin, end), &buffer);
   uint64_t offset = 0;
   for (auto entry = begin; entry != end; ++entry) {
     if (buffer.size() >= kMaxWriteSize) {
-      RETURN_IF_ERROR(redo->Write(offset, buffer));
+      RETURN_IF_ERROR(writer.Write(offset, buffer));
       offset += buffer.size();
       buffer.clear();
     }

@@ -59,6 +59,11 @@ Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
   return page;
 }
 
+uint64_t PagePool::GetUsedBytes() {
+  const std::lock_guard lock(mutex_);
+  return GetMemoryBytes() + (slot_count_ - free_slots_.size()) * kPageSize;
+}
+
 Result<uint64_t> PagePool::AllocateSlot() {
   const std::lock_guard lock(mutex_);
   if (!spill_file_) {

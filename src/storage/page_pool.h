@@ -55,6 +55,9 @@ class PagePool {
   Result<PageHandle> Store(const char* bytes, bool is_bulk);
 
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
+  uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }
+  // In memory and in the spill file.
+  uint64_t GetUsedBytes();
 
  private:
   friend class PooledPage;

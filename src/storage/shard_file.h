@@ -40,8 +40,9 @@ class ShardDirectory {
   // Blocking.
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
 
-  // Checkpoint sooner when this nears Options::pool_bytes.
-  uint64_t GetPoolMemoryBytes() const { return pool_->GetMemoryBytes(); }
+  // Checkpoint sooner when the first nears the second.
+  uint64_t GetPoolUsedBytes() const { return pool_->GetUsedBytes(); }
+  uint64_t GetPoolLimitBytes() const { return pool_->GetMemoryLimitBytes(); }
 
  private:
   friend class ShardFile;

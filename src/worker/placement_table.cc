@@ -8,7 +8,6 @@ namespace {
 // These bound the time for which one flush holds the event loop.
 constexpr size_t kMaxPollsPerFlush = 128;
 constexpr size_t kMaxCloseAttemptCount = 16;
-constexpr int kMaxCheckpointsPerRound = 256;
 
 }  // namespace
 
@@ -88,10 +87,6 @@ void PlacementTable::SchedulePollAfterSync(ShardId shard_id) {
       {host_.log().GetLastSequence(), shard_id, host_.loop().GetMonotonicTimeUs()});
 }
 
-void PlacementTable::ScheduleMaintenance(ShardId shard_id) {
-  maintained_shard_ids_.insert(shard_id);
-}
-
 void PlacementTable::NoteFileOpened(ShardId shard_id) {
   if (!std::exchange(FindSlot(shard_id)->is_listed_as_open, true)) {
     open_shard_ids_.push_back(shard_id);
@@ -127,30 +122,6 @@ bool PlacementTable::Tick() {
   }
   tick_shard_ids_.clear();
   return has_waiters;
-}
-
-void PlacementTable::Maintain() {
-  int checkpoint_count = 0;
-  auto maintain = [&](ShardId shard_id, bool is_urgent) {
-    replication::Placement* placement = Find(shard_id);
-    if (placement == nullptr) return false;
-    const bool needs_more = placement->store().Maintain(is_urgent);
-    checkpoint_count += placement->store().is_checkpointing() ? 1 : 0;
-    resized_shard_ids_.insert(shard_id);
-    return needs_more;
-  };
-  for (const ShardId shard_id : host_.log().Trim()) {
-    if (checkpoint_count < kMaxCheckpointsPerRound) maintain(shard_id, /*is_urgent=*/true);
-  }
-  // Each round continues where the last one stopped.
-  auto next = maintained_shard_ids_.upper_bound(last_maintained_shard_id_);
-  for (size_t count = maintained_shard_ids_.size();
-       count > 0 && checkpoint_count < kMaxCheckpointsPerRound; --count) {
-    if (next == maintained_shard_ids_.end()) next = maintained_shard_ids_.begin();
-    last_maintained_shard_id_ = *next;
-    next =
-        maintain(*next, /*is_urgent=*/false) ? std::next(next) : maintained_shard_ids_.erase(next);
-  }
 }
 
 void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {

@@ -52,7 +52,7 @@ class PlacementTable {
 
   void SchedulePoll(ShardId shard_id);
   void SchedulePollAfterSync(ShardId shard_id);
-  void ScheduleMaintenance(ShardId shard_id);
+  void NoteResize(ShardId shard_id) { resized_shard_ids_.insert(shard_id); }
   void NoteFileOpened(ShardId shard_id);
 
   // Returns how long the oldest placement waited for this sync, or zero.
@@ -60,8 +60,6 @@ class PlacementTable {
   void RunPolls();
   // Schedules the placements that wait for something. Returns whether there are any.
   bool Tick();
-  // Checkpoints and trims the log. Call it periodically.
-  void Maintain();
 
   void AddRepairReports(rpc::WorkerMessage& message) const;
   // Adds the sizes of led shards that may have changed since the last call.
@@ -108,8 +106,6 @@ class PlacementTable {
   std::vector<ShardId> tick_shard_ids_;
   std::deque<SyncWaiter> sync_waiters_;
   std::deque<ShardId> open_shard_ids_;
-  std::set<ShardId> maintained_shard_ids_;
-  ShardId last_maintained_shard_id_ = 0;
   std::set<ShardId> resized_shard_ids_;
   std::set<ShardId> source_shard_ids_;
 };

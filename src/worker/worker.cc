@@ -5,8 +5,9 @@
 namespace kintsugi::worker {
 namespace {
 
-// For pages that wait for a checkpoint, and for journals and sorts. The excess spills to disk.
-constexpr uint64_t kPagePoolBytes = 96 << 20;
+// Three quarters of the cache, and this much more, hold the pages that wait for a checkpoint, and
+// journals and sorts. The excess spills to disk.
+constexpr uint64_t kExtraPoolBytes = 32 << 20;
 
 }  // namespace
 
@@ -20,12 +21,12 @@ Worker::Worker(const NodeConfig& config, EventLoop& loop, FileSystem& file_syste
 Worker::~Worker() = default;
 
 Status Worker::Start() {
+  const auto cache_bytes = static_cast<uint64_t>(config_.cache_size_bytes);
   ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
-  ASSIGN_OR_RETURN(
-      auto directory,
-      storage::ShardDirectory::Open(&file_system_, config_.data_directory + "/shards",
-                                    {.cache_bytes = static_cast<uint64_t>(config_.cache_size_bytes),
-                                     .pool_bytes = kPagePoolBytes}));
+  ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
+                                       &file_system_, config_.data_directory + "/shards",
+                                       {.cache_bytes = cache_bytes / 4,
+                                        .pool_bytes = cache_bytes / 4 * 3 + kExtraPoolBytes}));
   node_ = std::make_unique<WorkerNode>(config_, loop_, file_system_, std::move(credentials),
                                        std::move(directory), std::move(fatal_handler_));
   return node_->Start();

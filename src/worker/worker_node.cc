@@ -42,6 +42,11 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& fi
                        [this](const rpc::RepairReport& report) {
                          *control_.GetMessage().add_repair_reports() = report;
                        }}),
+      checkpoints_(*this, directory_,
+                   [this](ShardId shard_id) {
+                     replication::Placement* placement = placements_.Find(shard_id);
+                     return placement == nullptr ? nullptr : &placement->store();
+                   }),
       peers_(*this, scheduler_, credentials_, cluster_, placements_),
       clients_(*this, scheduler_, placements_, peers_),
       control_(*this, scheduler_, credentials_,
@@ -165,7 +170,7 @@ void WorkerNode::SendHeartbeat() {
   heartbeat_timer_.Start(kHeartbeatIntervalUs, [this] { SendHeartbeat(); });
   scheduler_.AdvanceClock();
   loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
-  if (cluster_.own_incarnation != 0) placements_.Maintain();
+  if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));
   log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));
   if (const auto space = file_system_.GetDiskSpace(config_.data_directory); space.ok()) {

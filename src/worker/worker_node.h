@@ -6,6 +6,7 @@
 #include "io/file_system.h"
 #include "repair/pacer.h"
 #include "repair/target.h"
+#include "worker/checkpoint_scheduler.h"
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
 #include "worker/data_service.h"
@@ -39,7 +40,10 @@ class WorkerNode : public replication::Host {
   void SchedulePollAfterSync(ShardId shard_id) override {
     placements_.SchedulePollAfterSync(shard_id);
   }
-  void ScheduleMaintenance(ShardId shard_id) override { placements_.ScheduleMaintenance(shard_id); }
+  void NoteCommit(ShardId shard_id) override {
+    placements_.NoteResize(shard_id);
+    checkpoints_.NoteCommit(shard_id);
+  }
   void NoteFileOpened(ShardId shard_id) override { placements_.NoteFileOpened(shard_id); }
   void Propose(rpc::ShardProposal proposal) override { control_.Propose(std::move(proposal)); }
   void SendShardRequest(rpc::Request request, Function<void(const rpc::Response&)> done) override {
@@ -76,6 +80,7 @@ class WorkerNode : public replication::Host {
   Scheduler scheduler_;
   repair::Pacer pacer_;
   PlacementTable placements_;
+  CheckpointScheduler checkpoints_;
   PeerNetwork peers_;
   DataService clients_;
   ControlClient control_;

@@ -19,12 +19,12 @@ constexpr std::string_view kSchema =
 Status CommitRound(ShardFile& shard, int round) {
   Database& database = shard.database();
   if (round == 0) RETURN_IF_ERROR(database.ExecuteScript(kSchema).status);
-  RETURN_IF_ERROR(database
-                      .ExecuteScript(fmt::format(
-                          "INSERT OR IGNORE INTO t SELECT i, 0, zeroblob(300) FROM {};"
-                          "UPDATE t SET v = {}",
-                          GenerateSeries(100 + 10 * round), round))
-                      .status);
+  RETURN_IF_ERROR(
+      database
+          .ExecuteScript(fmt::format("INSERT OR IGNORE INTO t SELECT i, 0, zeroblob(300) FROM {};"
+                                     "UPDATE t SET v = {}",
+                                     GenerateSeries(100 + 10 * round), round))
+          .status);
   return shard.Commit(std::to_string(round));
 }
 
@@ -86,7 +86,7 @@ TEST_F(ShardFileTest, CloseKeepsCommitsAndDropsTheRest) {
   shard_.Close();
   ASSERT_OK(shard_.Checkpoint());
   EXPECT_EQ(shard_.GetUncheckpointedBytes(), 0);
-  EXPECT_EQ(node_.directory->GetPoolMemoryBytes(), 0);
+  EXPECT_EQ(node_.directory->GetPoolUsedBytes(), 0);
 
   Node restarted(&disk_);
   EXPECT_EQ(restarted.directory->initial_shard_ids(), std::vector<ShardId>{1});
@@ -140,7 +140,8 @@ TEST_F(ShardFileTest, DigestsIgnoreRowOrderButNotValues) {
   std::vector<uint64_t> effects;
   std::vector<uint64_t> contents;
   ShardId shard_id = 2;
-  for (const std::string rows : {"(1, 'a'), (2, 'b')", "(2, 'b'), (1, 'a')", "(1, 'b'), (2, 'a')"}) {
+  for (const std::string rows :
+       {"(1, 'a'), (2, 'b')", "(2, 'b'), (1, 'a')", "(1, 'b'), (2, 'a')"}) {
     ShardFile shard(node_.directory, ++shard_id);
     ASSERT_OK(shard.Open());
     Query(shard.database(), "CREATE TABLE u(a, b)");
