@@ -17,6 +17,8 @@ add_link_options(-fuse-ld=mold)
 if(KINTSUGI_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${KINTSUGI_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # Clang 14 cannot compile coroutines with the function check of -fsanitize=undefined.
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
   add_link_options(-fsanitize=${KINTSUGI_SANITIZERS})
 endif()
 

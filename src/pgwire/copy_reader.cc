@@ -203,7 +203,8 @@ void CopyReader::AddCsvField(std::string_view text, bool is_quoted) {
   } else if (is_quoted) {
     is_null = false;
   }
-  fields_.push_back(is_null ? Field() : Field(text));
+  Field& field = fields_.emplace_back();
+  if (!is_null) field.emplace(text.data(), text.size());
 }
 
 Status CopyReader::CheckHeader() {

@@ -203,6 +203,22 @@ def test_client_that_does_not_read_uses_bounded_memory(module_cluster):
         assert [client.read_message()[0] for _ in range(3)] == ["T", "D", "D"]
 
 
+def test_session_without_a_majority_can_log_in_time_out_and_roll_back(start_cluster):
+    cluster = start_cluster(workers=3, session_lease_ms=1000)
+    cluster.query("CREATE TABLE notes (id integer)")
+    with cluster.connect(options="-c statement_timeout=500") as connection:
+        connection.execute("BEGIN; INSERT INTO notes VALUES (1)")
+        cluster.kill("coordinator-2", "coordinator-3")
+        time.sleep(1.5)
+        with pytest.raises(errors.QueryCanceled):
+            connection.execute("SELECT * FROM missing")
+        connection.execute("ROLLBACK")
+        cluster.connect().close()
+        cluster.start()
+        connection.execute("SET statement_timeout = 0")
+        assert connection.execute("SELECT * FROM notes").fetchall() == []
+
+
 def test_shutdown_lets_an_open_transaction_commit(start_cluster):
     cluster = start_cluster(workers=3)
     cluster.query("CREATE TABLE notes (id integer)")

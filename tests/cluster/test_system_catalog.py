@@ -22,6 +22,7 @@ CREATE INDEX orders_by_total ON orders (total DESC NULLS LAST, id) WHERE quantit
 CREATE INDEX orders_by_note ON orders (lower(note));
 COMMENT ON TABLE orders IS 'One row per order';
 COMMENT ON COLUMN orders.total IS 'With tax';
+GRANT SELECT, DELETE ON orders TO PUBLIC;
 """
 
 
@@ -36,7 +37,7 @@ def urls(module_cluster, postgres):
 
 @pytest.mark.parametrize("command", [
     r"\dt", r"\di", r"\d", r"\ds", r"\dv", r"\d customers", r"\d orders", r"\d orders_pkey",
-    r"\d orders_id_seq", r"\dt cust*", r"\d+ orders"])
+    r"\d orders_id_seq", r"\dt cust*", r"\d+ orders", r"\dp"])
 def test_psql_prints_what_it_prints_for_postgres(urls, command):
     actual, expected = (run_command("psql", "-X", url, "-c", command).stdout for url in urls)
     assert actual == expected
@@ -70,6 +71,11 @@ def test_psql_prints_what_it_prints_for_postgres(urls, command):
 def test_catalog_query_equals_that_of_postgres(urls, sql):
     actual, expected = (run_command("psql", "-X", url, "-c", sql).stdout for url in urls)
     assert actual == expected
+
+
+def test_missing_system_relation_is_refused_as_unsupported(module_cluster):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pg_stat_activity"):
+        module_cluster.query("SELECT * FROM pg_stat_activity")
 
 
 def test_every_system_relation_is_readable(module_cluster, urls):

@@ -5,6 +5,7 @@
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/relation.h"
 #include "types/array.h"
+#include "types/io.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -50,27 +51,49 @@ std::string_view GetRoleName(const SystemContext& context, catalog::RoleId id) {
   return role == nullptr ? std::string_view() : role->name();
 }
 
+// An array of aclitem texts, or NULL if only the owner has privileges.
+Value FormatGrants(const SystemContext& context, const catalog::AccessControl& access,
+                   std::string_view owner_codes) {
+  if (access.grants().empty()) return Value::Null();
+  constexpr std::string_view kCodeOfBit = "arwdDxtXU";
+  const std::string owner = types::QuoteIdentifier(GetRoleName(context, access.owner_role_id()));
+  std::vector<Value> items = {Value::Text(fmt::format("{0}={1}/{0}", owner, owner_codes))};
+  for (const catalog::Grant& grant : access.grants()) {
+    if (grant.role_id() == access.owner_role_id()) continue;
+    std::string codes;
+    for (size_t bit = 0; bit < kCodeOfBit.size(); ++bit) {
+      if ((grant.privileges() >> bit & 1) != 0) codes.push_back(kCodeOfBit[bit]);
+    }
+    const std::string grantee = grant.role_id() == catalog::kPublicRoleId
+                                    ? ""
+                                    : types::QuoteIdentifier(GetRoleName(context, grant.role_id()));
+    items.push_back(Value::Text(fmt::format("{}={}/{}", grantee, codes, owner)));
+  }
+  return types::MakeArray(oid::kText, items);
+}
+
 void ReadClasses(const SystemContext& context, RowBuilder& rows) {
   for (const Relation& relation : GetSystemRelations()) {
     const bool is_table = relation.schema.oid == kCatalogSchema.oid;
     rows.Add({relation.definition.oid, relation.definition.name, relation.schema.oid,
               catalog::kBootstrapRoleId, is_table ? kHeapOid : 0, false, is_table ? "r" : "v",
-              relation.constants.size(), 0, false, "n"});
+              relation.constants.size(), 0, false, "n", nullptr});
   }
   for (const Table& table : context.catalog.data().tables()) {
     const catalog::RoleId owner = table.access().owner_role_id();
     rows.Add({table.id(), table.name(), kPublicSchema.oid, owner, kHeapOid,
               table.indexes_size() > 0, "r", table.last_column_id(),
               CountConstraints(table, catalog::CONSTRAINT_CHECK),
-              HasForeignKeys(context.catalog, table), "d"});
+              HasForeignKeys(context.catalog, table), "d",
+              FormatGrants(context, table.access(), "arwdDxt")});
     for (const catalog::Index& index : table.indexes()) {
       rows.Add({index.id(), index.name(), kPublicSchema.oid, owner, kBtreeOid, false, "i",
-                CountIndexColumns(index), 0, false, "n"});
+                CountIndexColumns(index), 0, false, "n", nullptr});
     }
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     rows.Add({sequence.id(), sequence.name(), kPublicSchema.oid, sequence.access().owner_role_id(),
-              0, false, "S", 3, 0, false, "n"});
+              0, false, "S", 3, 0, false, "n", FormatGrants(context, sequence.access(), "rwU")});
   }
 }
 
@@ -228,7 +251,7 @@ constexpr RelationDefinition kRelations[] = {
      "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool=f, "
      "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, "
      "relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, "
-     "relispartition bool=f, relrewrite oid=0, reloptions _text=null, "
+     "relispartition bool=f, relrewrite oid=0, relacl _text, reloptions _text=null, "
      "relpartbound pg_node_tree=null",
      ReadClasses},
     {1249, "pg_attribute",
@@ -236,7 +259,7 @@ constexpr RelationDefinition kRelations[] = {
      "attndims int4, atttypmod int4, attstorage char, attcompression char=, attnotnull bool, "
      "atthasdef bool, atthasmissing bool=f, attidentity char, attgenerated char=, "
      "attisdropped bool=f, attislocal bool=t, attinhcount int4=0, attcollation oid, "
-     "attoptions _text=null, attfdwoptions _text=null",
+     "attacl _text=null, attoptions _text=null, attfdwoptions _text=null",
      ReadAttributes},
     {2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", ReadDefaults},
     {2610, "pg_index",

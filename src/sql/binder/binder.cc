@@ -177,6 +177,11 @@ Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& na
       return MakeError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.relname());
     }
   }
+  const bool is_catalog_name =
+      (schema.empty() || schema == "pg_catalog") && name.relname().starts_with("pg_");
+  if ((is_catalog_name || schema == "information_schema") && FindSystemRelation(name) == nullptr) {
+    return MakeUnsupportedError("the system relation " + name.relname());
+  }
   return AddLocation(MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist",
                                schema, schema.empty() ? "" : ".", name.relname()),
                      name.location());
