@@ -1,4 +1,5 @@
 #include <array>
+#include <cmath>
 #include <optional>
 #include <utility>
 
@@ -65,7 +66,8 @@ class ColumnClauses {
       case pg_query::CONSTR_NOTNULL:
         return SetNullability(clause.contype() == pg_query::CONSTR_NOTNULL);
       case pg_query::CONSTR_DEFAULT:
-        if (std::exchange(has_default_, true)) return MakeConflict("multiple default values specified");
+        if (std::exchange(has_default_, true))
+          return MakeConflict("multiple default values specified");
         return SetDefault(editor_, table_, column_, clause.raw_expr());
       case pg_query::CONSTR_IDENTITY:
         if (std::exchange(has_default_, true)) {
@@ -120,8 +122,9 @@ TableExpressionOptions MakeDefaultOptions(Editor& editor, const catalog::Table& 
                                           const catalog::Column& column) {
   TableExpressionOptions options =
       editor.MakeExpressionOptions(table, TableExpressionKind::kDefault);
-  options.target = {
-      .id = column.id(), .name = column.name(), .type = {column.type_oid(), column.type_modifier()}};
+  options.target = {.id = column.id(),
+                    .name = column.name(),
+                    .type = {column.type_oid(), column.type_modifier()}};
   return options;
 }
 
@@ -183,12 +186,14 @@ Status RecompileExpressions(Editor& editor, catalog::Table* table, const catalog
 bool IsWidening(types::Type source, types::Type target) {
   if (source == target) return true;
   const std::optional<types::Cast> cast = types::FindCast(source.oid, target.oid);
-  if (!cast.has_value() || !cast->is_identity || cast->context != types::CoercionContext::kImplicit ||
+  if (!cast.has_value() || !cast->is_identity ||
+      cast->context != types::CoercionContext::kImplicit ||
       types::GetCollation(source.oid) != types::GetCollation(target.oid)) {
     return false;
   }
   if (target.typmod == -1) return true;
-  if (source.oid != target.oid || source.typmod == -1 || target.typmod < source.typmod) return false;
+  if (source.oid != target.oid || source.typmod == -1 || target.typmod < source.typmod)
+    return false;
   constexpr int32_t kScaleMask = 0xFFFF;
   return source.oid == types::oid::kVarchar ||
          (source.oid == types::oid::kNumeric &&
@@ -262,6 +267,13 @@ Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Col
     return {};
   }
   ASSIGN_OR_RETURN(const types::Value value, editor.context().evaluate_constant(compiled.sql));
+  // The value is stored as text in the shard's schema, and SQLite misreads numbers below about
+  // 1e-290.
+  if (value.storage_class() == types::StorageClass::kReal && value.real() != 0 &&
+      std::fabs(value.real()) < 1e-280) {
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "adding a column with a floating-point default below 1e-280 is not supported");
+  }
   if (!value.is_null()) types::AppendValue(value, column->mutable_initial_value());
   return {};
 }

@@ -83,9 +83,6 @@ void RegisterComparisons(Registry& registry) {
            [](const Call& call) { return std::ssize(call) - CountNulls(call); })
       .SetVariadic()
       .SetNonStrict();
-  registry.Add("pg_typeof", {kAny}, kRegtype, [](const Call& call) { return call.types[0]; })
-      .SetNonStrict()
-      .SetStable();
 }
 
 }  // namespace kintsugi::types

@@ -98,7 +98,9 @@ std::string RenderColumnDefault(ValueView value) {
                                  : std::to_string(value.integer());
     case StorageClass::kReal:
       if (std::isinf(value.real())) return value.real() < 0 ? "(-9e999)" : "9e999";
-      return fmt::format("({:.18e})", value.real());
+      if (value == ValueView::Real(-0.0)) return "(-CAST('0' AS REAL))";
+      // Without the cast SQLite would read a whole number as an integer.
+      return fmt::format("(CAST('{:.17e}' AS REAL))", value.real());
     case StorageClass::kText: {
       const std::string literal = RenderTextLiteral(value.bytes());
       return literal.starts_with('\'') ? literal : "(" + literal + ")";

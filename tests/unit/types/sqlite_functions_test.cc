@@ -91,6 +91,16 @@ TEST_F(SqliteFunctionsTest, IndexesSortAndFindValuesAsPostgresDoes) {
   }
 }
 
+TEST_F(SqliteFunctionsTest, AddedColumnsKeepTheStorageClassOfARealDefault) {
+  for (const double value : {64.0, -0.0, 0.1}) {
+    CreateTable(oid::kInt4, {"1"});
+    Query(fmt::format("ALTER TABLE t ADD COLUMN f {} DEFAULT {}", RenderColumnType(oid::kFloat8),
+                      RenderColumnDefault(ValueView::Real(value))));
+    EXPECT_EQ(Query("SELECT typeof(f) FROM t", oid::kText), Strings{"real"});
+    EXPECT_EQ(Query("SELECT f FROM t", oid::kFloat8), Strings{fmt::format("{}", value)});
+  }
+}
+
 TEST_F(SqliteFunctionsTest, ReportsPostgresErrorsThroughTheContext) {
   const ResolvedCall add = Resolve("+", {oid::kInt4, oid::kInt4});
   EXPECT_EQ(Query("SELECT " + RenderCall(add, Strings{"2147483647", "1"})), Strings{"22003"});
