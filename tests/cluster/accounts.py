@@ -139,7 +139,8 @@ class TransferLoad:
                 return
             try:
                 with psycopg.connect(url, autocommit=True, connect_timeout=2) as connection:
-                    while not self._stop.is_set():
+                    # Moving on keeps clients on every coordinator after one has restarted.
+                    for _ in range(generator.randint(1, 20)):
                         self._transfer(connection, generator)
             except Exception as error:
                 sqlstate = getattr(error, "sqlstate", None)

@@ -41,9 +41,11 @@ def test_transfers_keep_their_total_through_failures(cluster):
             load.wait_for_commits(100)
         for name in ["rack-3", "coordinator-3", cluster.get_primary_name()]:
             cluster.pause(name)
-            time.sleep(1)
-            load.wait_for_commits(300)
-            cluster.resume(name)
+            try:
+                time.sleep(1)
+                load.wait_for_commits(300)
+            finally:
+                cluster.resume(name)
             cluster.wait_for_redundancy()
             load.wait_for_commits(100)
         cluster.kill(*cluster.get_node_names())
