@@ -335,6 +335,30 @@ def test_unsupported_statement_is_refused_without_effect(cluster, statement):
     assert cluster.query("SELECT * FROM t") == [(1, 1)]
 
 
+@pytest.mark.parametrize("template", [
+    "ALTER TABLE t ADD CONSTRAINT x CHECK ({expression} > 0)",
+    "CREATE INDEX x ON t (({expression}))",
+    "CREATE UNIQUE INDEX x ON t (id) WHERE {expression} > 0",
+    "CREATE INDEX x ON t (id) WHERE {expression} = ANY (list)",
+])
+def test_an_expression_at_the_depth_limit_never_disables_a_shard(cluster, template):
+    with cluster.connect() as connection:
+        run_script(connection, """
+            SET statement_timeout = '10s';
+            CREATE TABLE t (id int, list int[]);
+            DISTRIBUTE t;
+            INSERT INTO t VALUES (1, '{1}');
+        """)
+        for depth in range(0, 60):
+            sqlstate = get_sqlstate(
+                connection, template.format(expression="abs(" * depth + "id" + ")" * depth))
+            assert sqlstate in (None, "0A000", "54001")
+            connection.execute("INSERT INTO t VALUES (%s, '{1}')", [depth + 2])
+            connection.execute("ALTER TABLE t DROP CONSTRAINT IF EXISTS x; DROP INDEX IF EXISTS x")
+        assert sqlstate is not None
+    cluster.assert_placements_match()
+
+
 def test_distribution_arguments_choose_the_colocation_group(cluster):
     def get_shard_ids(table):
         return [cluster.query_value("SELECT get_shard_id_for_distribution_column(%s, %s)",

@@ -28,6 +28,20 @@ Status ValidateLocally(const std::string& sql, const storage::ReferenceSnapshot&
   return database->Execute(statement, {.reference_snapshot = &references}).status;
 }
 
+Status ExecuteDryRuns(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                      const ddl::MigrationOptions& options) {
+  for (const std::string& script : ddl::GenerateDryRuns(old_catalog, new_catalog, options)) {
+    ASSIGN_OR_RETURN(const auto database, storage::Database::OpenLocal());
+    const Status status = database->ExecuteScript(script).status;
+    if (status.ok()) continue;
+    if (!status.HasCode(sqlstate::kInternalError)) return status;
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "the definition is not supported by the storage engine: {}",
+                     status.error().message);
+  }
+  return {};
+}
+
 Task<Status> ValidateShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
   const Result<std::string> rows = co_await runner->Read(shard_id, std::move(statement));
   co_return rows.status();
@@ -68,6 +82,10 @@ class SchemaCommit {
     CO_RETURN_IF_ERROR(CheckReferenceWrites());
     plan_ = ddl::PlanChange(*snapshot_->catalog, *new_catalog_, draft_, written_table_ids_,
                             operation_id_ != 0 ? operation_id_ : snapshot_->catalog->version());
+    // The staged objects change if a table that was unwritten is written.
+    if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
+      co_return co_await DryRun();
+    }
     const bool has_work = !plan_.moves.empty() || !plan_.validations.empty();
     if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : has_work) {
       if (finished_plan_.has_value()) co_return co_await RollBack();
@@ -118,10 +136,28 @@ class SchemaCommit {
     return {};
   }
 
+  Task<Status> DryRun() {
+    const catalog::CatalogPtr old_catalog = snapshot_->catalog;
+    const catalog::CatalogPtr staged_catalog =
+        plan_.is_staged() ? std::make_shared<const catalog::Catalog>(MakeStagedCatalog()) : nullptr;
+    auto work = [old_catalog, staged_catalog, new_catalog = new_catalog_,
+                 options = MakeMigrationOptions()]() -> Status {
+      if (staged_catalog == nullptr) return ExecuteDryRuns(*old_catalog, *new_catalog, options);
+      RETURN_IF_ERROR(ExecuteDryRuns(*old_catalog, *staged_catalog, {}));
+      return ExecuteDryRuns(*staged_catalog, *new_catalog, options);
+    };
+    const Future<Status> result = RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
+    CO_RETURN_IF_ERROR(co_await result);
+    dry_run_object_count_ = plan_.operation.objects_size();
+    co_return Status();
+  }
+
   Task<Status> StageAndValidate() {
     locks_.ReleaseExclusive();
     if (plan_.is_staged()) {
-      const Status status = co_await service_.metadata().CommitSchemaChange(MakeStage());
+      metadata::SchemaChange change = MakeSchemaChange(*snapshot_->catalog, MakeStagedCatalog());
+      locks_.AddTo(&change, false);
+      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
       if (status.HasCode(metadata::kCatalogVersionConflict)) co_return Status();
       CO_RETURN_IF_ERROR(ConvertStageError(status));
       operation_id_ = plan_.operation.id();
@@ -134,7 +170,7 @@ class SchemaCommit {
     co_return Status();
   }
 
-  metadata::SchemaChange MakeStage() const {
+  catalog::CatalogData MakeStagedCatalog() const {
     catalog::CatalogData data = snapshot_->catalog->data();
     catalog::PendingOperation& operation = *data.add_pending_operations();
     operation = plan_.operation;
@@ -146,9 +182,7 @@ class SchemaCommit {
       group = *new_catalog_->FindGroup(id);
       group.clear_is_default();
     }
-    metadata::SchemaChange change = MakeSchemaChange(*snapshot_->catalog, std::move(data));
-    locks_.AddTo(&change, false);
-    return change;
+    return data;
   }
 
   Task<Status> MoveAndValidate() {
@@ -220,14 +254,19 @@ class SchemaCommit {
     return change;
   }
 
-  Task<Status> Publish() {
-    KINTSUGI_PROBE("schema.locked");
+  ddl::MigrationOptions MakeMigrationOptions() const {
     ddl::MigrationOptions options{.truncated_table_ids = draft_.truncated_table_ids};
     for (const ddl::TableMove& move : plan_.moves) {
       if (move.colocation_id != 0)
         options.staged_table_names[move.table_id] = move.staged_table_name;
     }
-    metadata::SchemaChange change = MakeSchemaChange(*snapshot_->catalog, draft_.catalog, options);
+    return options;
+  }
+
+  Task<Status> Publish() {
+    KINTSUGI_PROBE("schema.locked");
+    metadata::SchemaChange change =
+        MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
     rpc::ReferenceChange reference_change = MakeReferenceChange();
     if (const size_t size_bytes = reference_change.ByteSizeLong(); size_bytes > 0) {
       CO_RETURN_IF_ERROR(CheckReferenceChangeSize(size_bytes));
@@ -248,6 +287,7 @@ class SchemaCommit {
   // Discards the work of step 2.
   Task<Status> RollBack() {
     locks_.ReleaseExclusive();
+    dry_run_object_count_.reset();
     finished_plan_.reset();
     reserved_group_ids_.clear();
     moved_rows_.Clear();
@@ -286,6 +326,7 @@ class SchemaCommit {
   std::optional<ddl::ChangePlan> finished_plan_;
   rpc::ReferenceChange moved_rows_;
 
+  std::optional<int> dry_run_object_count_;  // The staged objects of the last dry run.
   bool is_published_ = false;
 };
 

@@ -23,12 +23,14 @@ struct SchemaCommitRequest {
 
 // Publishes a transaction's schema edits in one command, by replaying them on the current catalog:
 //
-// 1. It takes the schema locks of the tables that the result changes or depends on.
+// 1. It takes the schema locks of the tables that the result changes or depends on, and tries
+//    the migration on empty tables.
 // 2. If rows on shards must be validated or moved, a pending operation installs guard triggers. It
 //    fences the shards, and then moves and validates. Recovery rolls such an operation back.
 // 3. It takes the exclusive locks, and swaps the catalog.
 //
-// Any concurrent catalog change causes another replay, which repeats step 2 only if the work differs.
+// Any concurrent catalog change causes another replay, which repeats step 2 only if the work
+// differs.
 Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
                                Interruption& interruption, SchemaCommitRequest request);
 

@@ -40,7 +40,8 @@ Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& cla
 
 Result<ExpressionPtr> Binder::BindCondition(const Node& node, const Clause& clause) {
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
-  Result<ExpressionPtr> condition = CoerceArgument(std::move(value), oid::kBool, clause.name);
+  Result<ExpressionPtr> condition = CoerceArgument(
+      std::move(value), oid::kBool, clause.name == "check constraints" ? "CHECK" : clause.name);
   return condition.ok() ? condition : AddLocation(condition, GetLocation(node));
 }
 

@@ -98,8 +98,6 @@ Status AddForeignKey(Editor& editor, catalog::Table* table,
   if (!definition.fk_del_set_cols().empty()) {
     return MakeUnsupportedError("ON DELETE SET NULL with a column list");
   }
-  ASSIGN_OR_RETURN(const catalog::Table* referenced_table,
-                   editor.ResolveTable(definition.pktable()));
   catalog::Constraint constraint;
   constraint.set_kind(catalog::CONSTRAINT_FOREIGN_KEY);
   constraint.set_name(definition.conname().empty()
@@ -107,6 +105,8 @@ Status AddForeignKey(Editor& editor, catalog::Table* table,
                                               "fkey", Editor::NameUse::kConstraint)
                           : definition.conname());
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, constraint.name()));
+  ASSIGN_OR_RETURN(const catalog::Table* referenced_table,
+                   editor.ResolveTable(definition.pktable()));
   RETURN_IF_ERROR(
       ResolveForeignKeyColumns(*table, definition.fk_attrs(), constraint.mutable_column_ids()));
   RETURN_IF_ERROR(ResolveReferencedKey(*referenced_table, definition.pk_attrs(), &constraint));
@@ -144,9 +144,9 @@ bool IsRedundantKey(const pg_query::Constraint& constraint,
       constraint.keys().empty() || !constraint.including().empty()) {
     return false;
   }
-  return std::any_of(earlier_constraints.begin(), earlier_constraints.end(), [&](const auto& other) {
-    return GetNames(other.keys()) == GetNames(constraint.keys());
-  });
+  return std::any_of(
+      earlier_constraints.begin(), earlier_constraints.end(),
+      [&](const auto& other) { return GetNames(other.keys()) == GetNames(constraint.keys()); });
 }
 
 bool IsTextType(types::Oid type) {
@@ -211,7 +211,8 @@ Status CheckForeignKeyTypes(const catalog::Table& table, const catalog::Constrai
         (types::GetTypeInfo(type).category == types::Category::kDateTime &&
          types::CanCoerce(referenced_type, type, types::CoercionContext::kImplicit));
     if (is_valid_in_postgresql) {
-      return AddErrorDetail(MakeUnsupportedError("a foreign key that converts its values"), columns);
+      return AddErrorDetail(MakeUnsupportedError("a foreign key that converts its values"),
+                            columns);
     }
     return AddErrorDetail(
         MakeError(sqlstate::kDatatypeMismatch,

@@ -58,9 +58,9 @@ Result<catalog::IndexKey> MakeIndexKey(Editor& editor, const catalog::Table& tab
   }
   catalog::IndexKey key;
   key.set_is_descending(element.ordering() == pg_query::SORTBY_DESC);
-  key.set_is_nulls_first(element.nulls_ordering() == pg_query::SORTBY_NULLS_FIRST ||
-                         (key.is_descending() &&
-                          element.nulls_ordering() != pg_query::SORTBY_NULLS_LAST));
+  key.set_is_nulls_first(
+      element.nulls_ordering() == pg_query::SORTBY_NULLS_FIRST ||
+      (key.is_descending() && element.nulls_ordering() != pg_query::SORTBY_NULLS_LAST));
   if (element.has_expr()) {
     ASSIGN_OR_RETURN(
         catalog::Expression expression,
@@ -96,6 +96,15 @@ Status CheckIndexStatement(Editor& editor, const pg_query::IndexStmt& statement)
   return CheckKeyCount(statement.index_params_size() + statement.index_including_params_size());
 }
 
+Status CheckPrimaryKeyIsFirst(const catalog::Table& table, const pg_query::Constraint& definition) {
+  if (definition.contype() == pg_query::CONSTR_PRIMARY &&
+      catalog::FindPrimaryKey(table) != nullptr) {
+    return MakeError(sqlstate::kInvalidTableDefinition,
+                     "multiple primary keys for table \"{}\" are not allowed", table.name());
+  }
+  return {};
+}
+
 Result<catalog::Index*> AddConstraintIndex(Editor& editor, catalog::Table* table,
                                            const pg_query::Constraint& definition) {
   const bool is_primary = definition.contype() == pg_query::CONSTR_PRIMARY;
@@ -119,6 +128,7 @@ Result<catalog::Index*> AddConstraintIndex(Editor& editor, catalog::Table* table
     AddDistinctName(name, &column_names);
     index.add_included_column_ids(column->id());
   }
+  RETURN_IF_ERROR(CheckPrimaryKeyIsFirst(*table, definition));
   if (is_primary) column_names.clear();
   index.set_name(definition.conname().empty()
                      ? editor.ChooseName(table->name(), column_names, is_primary ? "pkey" : "key",
@@ -154,6 +164,7 @@ Result<catalog::Index*> AdoptIndex(Editor& editor, catalog::Table* table,
                      "\"{}\" is not a complete unique index on columns in their default order",
                      name);
   }
+  RETURN_IF_ERROR(CheckPrimaryKeyIsFirst(*table, definition));
   if (!definition.conname().empty() && definition.conname() != name) {
     RETURN_IF_ERROR(editor.CheckRelationNameIsFree(definition.conname()));
     index->set_name(definition.conname());
@@ -189,11 +200,12 @@ Status CreateIndex(Editor& editor, const pg_query::IndexStmt& statement) {
   }
 
   pg_query::RangeVar relation;
-  relation.set_relname(statement.idxname().empty() ? editor.ChooseName(table->name(), column_names,
-                                                                       "idx",
-                                                                       Editor::NameUse::kRelation)
-                                                   : statement.idxname());
-  ASSIGN_OR_RETURN(const bool is_created, editor.CheckCreation(relation, statement.if_not_exists()));
+  relation.set_relname(
+      statement.idxname().empty()
+          ? editor.ChooseName(table->name(), column_names, "idx", Editor::NameUse::kRelation)
+          : statement.idxname());
+  ASSIGN_OR_RETURN(const bool is_created,
+                   editor.CheckCreation(relation, statement.if_not_exists()));
   if (!is_created) return {};
   index.set_id(editor.AllocateId());
   index.set_name(relation.relname());
@@ -206,10 +218,6 @@ Status AddKeyConstraint(Editor& editor, catalog::Table* table,
   if (!definition.indexspace().empty()) return MakeUnsupportedError("a tablespace");
   RETURN_IF_ERROR(CheckStorageOptions(definition.options()));
   const bool is_primary = definition.contype() == pg_query::CONSTR_PRIMARY;
-  if (is_primary && catalog::FindPrimaryKey(*table) != nullptr) {
-    return MakeError(sqlstate::kInvalidTableDefinition,
-                     "multiple primary keys for table \"{}\" are not allowed", table->name());
-  }
   ASSIGN_OR_RETURN(catalog::Index * index, definition.indexname().empty()
                                                ? AddConstraintIndex(editor, table, definition)
                                                : AdoptIndex(editor, table, definition));

@@ -70,8 +70,8 @@ class GroupMigration {
     for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
       for (const catalog::StagedObject& object : operation.objects()) {
         if (object.colocation_id() != group_id_) continue;
-        objects.push_back(
-            {object.is_trigger() ? Kind::kTrigger : Kind::kTable, object.name(), object.create_sql()});
+        objects.push_back({object.is_trigger() ? Kind::kTrigger : Kind::kTable, object.name(),
+                           object.create_sql()});
       }
     }
     for (TableId id : table_ids_) {
@@ -111,7 +111,8 @@ class GroupMigration {
     const std::string name = catalog::GetPhysicalTableName(id);
     const catalog::Table* old_table = FindTable(old_catalog_, id);
     const catalog::Table* new_table = FindTable(new_catalog_, id);
-    if (old_table != nullptr && (new_table == nullptr || options_.truncated_table_ids.contains(id))) {
+    if (old_table != nullptr &&
+        (new_table == nullptr || options_.truncated_table_ids.contains(id))) {
       Add("DROP TABLE {}", name);
       old_table = nullptr;
     }
@@ -151,6 +152,39 @@ class GroupMigration {
   std::vector<std::string> statements_;
 };
 
+// The tables whose SQLite objects can differ between the catalogs.
+std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
+                                     const catalog::Catalog& new_catalog,
+                                     const MigrationOptions& options) {
+  const std::set<TableId> changed_ids = FindChangedTables(old_catalog, new_catalog);
+  std::set<TableId> table_ids = changed_ids;
+  table_ids.insert(options.truncated_table_ids.begin(), options.truncated_table_ids.end());
+  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
+    for (TableId id : changed_ids) {
+      if (const catalog::Table* table = catalog->FindTable(id)) {
+        AddRelatedTables(*catalog, *table, &table_ids);
+      }
+    }
+    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
+      for (catalog::ObjectId id : operation.cascading_constraint_ids()) {
+        if (const catalog::Table* table = catalog->FindConstraint(id).table) {
+          table_ids.insert(table->id());
+        }
+      }
+    }
+  }
+  return table_ids;
+}
+
+// Statements that change no row, but make SQLite compile the table's triggers and indexes.
+std::vector<std::string> GenerateEmptyWrites(const catalog::Table& table) {
+  const std::string name = catalog::GetPhysicalTableName(table.id());
+  const std::string columns = Join(RenderColumns(GetColumnIds(table)));
+  return {fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {0}", name, columns),
+          fmt::format("UPDATE {0} SET ({1}) = ({1})", name, columns),
+          fmt::format("DELETE FROM {}", name)};
+}
+
 }  // namespace
 
 std::string RenderCreateTable(const catalog::Table& table, const std::string& name) {
@@ -171,9 +205,10 @@ std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
     if (index.is_primary() && table.kind() != catalog::TABLE_REFERENCE) continue;
     std::vector<std::string> keys;
     for (const catalog::IndexKey& key : index.keys()) {
-      keys.push_back(key.column_id() != 0 ? catalog::GetPhysicalColumnName(key.column_id())
-                                          : fmt::format("({}){}", key.expression().sql(),
-                                                        RenderCollation(key.expression().type_oid())));
+      keys.push_back(key.column_id() != 0
+                         ? catalog::GetPhysicalColumnName(key.column_id())
+                         : fmt::format("({}){}", key.expression().sql(),
+                                       RenderCollation(key.expression().type_oid())));
       if (key.is_descending()) keys.back() += " DESC";
     }
     const std::string name = catalog::GetPhysicalIndexName(index.id());
@@ -223,23 +258,7 @@ void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& tab
 std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
     const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
     const MigrationOptions& options) {
-  const std::set<TableId> changed_ids = FindChangedTables(old_catalog, new_catalog);
-  std::set<TableId> table_ids = changed_ids;
-  table_ids.insert(options.truncated_table_ids.begin(), options.truncated_table_ids.end());
-  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
-    for (TableId id : changed_ids) {
-      if (const catalog::Table* table = catalog->FindTable(id)) {
-        AddRelatedTables(*catalog, *table, &table_ids);
-      }
-    }
-    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
-      for (catalog::ObjectId id : operation.cascading_constraint_ids()) {
-        if (const catalog::Table* table = catalog->FindConstraint(id).table) {
-          table_ids.insert(table->id());
-        }
-      }
-    }
-  }
+  const std::set<TableId> table_ids = FindMigratedTables(old_catalog, new_catalog, options);
   std::map<ColocationId, std::vector<std::string>> migrations;
   for (const catalog::ColocationGroup& group : new_catalog.data().groups()) {
     std::vector<std::string> statements =
@@ -247,6 +266,43 @@ std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
     if (!statements.empty()) migrations[group.id()] = std::move(statements);
   }
   return migrations;
+}
+
+std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
+                                         const catalog::Catalog& new_catalog,
+                                         const MigrationOptions& options) {
+  // The migrated tables' triggers and the staged objects name further tables.
+  std::set<TableId> written_ids = FindMigratedTables(old_catalog, new_catalog, options);
+  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
+    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
+      written_ids.insert(operation.table_ids().begin(), operation.table_ids().end());
+    }
+  }
+  std::set<TableId> table_ids = written_ids;
+  std::set<ColocationId> group_ids;
+  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
+    for (TableId id : written_ids) {
+      const catalog::Table* table = catalog->FindTable(id);
+      if (table == nullptr) continue;
+      AddRelatedTables(*catalog, *table, &table_ids);
+      group_ids.insert(table->colocation_id());
+    }
+  }
+
+  const catalog::Catalog empty_catalog({});
+  std::vector<std::string> scripts;
+  for (ColocationId group_id : group_ids) {
+    std::string& script = scripts.emplace_back();
+    const auto append = [&script](const std::vector<std::string>& statements) {
+      for (const std::string& statement : statements) script += statement + ";";
+    };
+    append(GroupMigration(empty_catalog, old_catalog, {}, table_ids, group_id).Generate());
+    append(GroupMigration(old_catalog, new_catalog, options, table_ids, group_id).Generate());
+    for (const catalog::Table* table : new_catalog.GetGroupTables(group_id)) {
+      if (written_ids.contains(table->id())) append(GenerateEmptyWrites(*table));
+    }
+  }
+  return scripts;
 }
 
 }  // namespace kintsugi::sql::ddl

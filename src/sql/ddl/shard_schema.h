@@ -38,4 +38,11 @@ std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
     const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
     const MigrationOptions& options = {});
 
+// Returns scripts that each rebuild part of the old schema in an empty database, migrate it and
+// compile its writes. A migration that fails on a shard disables the shard, so whatever SQLite
+// refuses, such as too deep an expression, must be found by running these first.
+std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
+                                         const catalog::Catalog& new_catalog,
+                                         const MigrationOptions& options = {});
+
 }  // namespace kintsugi::sql::ddl

@@ -1,0 +1,107 @@
+"""Seeded sequences of schema changes and writes leave the same rows as on PostgreSQL."""
+
+import os
+import random
+
+import psycopg
+import pytest
+
+from schema_scripts import (POSTGRES_DISTRIBUTION_FUNCTIONS, drop_all_objects, get_outcome,
+                            get_sqlstate)
+
+SEED_COUNT = int(os.environ.get("KINTSUGI_SCHEMA_SEED_COUNT", 6))
+TABLES = ["t", "u", "v"]
+ACTIONS = ["NO ACTION", "RESTRICT", "CASCADE", "SET NULL"]
+# Each template has a weight.
+SCHEMA_CHANGES = {
+    "CREATE TABLE {table} (id int PRIMARY KEY, a int, b int)": 6,
+    "CREATE TABLE {table} (id int, a int DEFAULT 1, UNIQUE (id, a))": 4,
+    "DROP TABLE {table} CASCADE": 2,
+    "TRUNCATE {table} CASCADE": 1,
+    "ALTER TABLE {table} ADD {column} int": 2,
+    "ALTER TABLE {table} ADD {column} int NOT NULL DEFAULT {value}": 2,
+    "ALTER TABLE {table} DROP {column} CASCADE": 2,
+    "ALTER TABLE {table} RENAME {column} TO {other_column}": 1,
+    "ALTER TABLE {table} RENAME TO {other_table}": 1,
+    "ALTER TABLE {table} ALTER {column} SET NOT NULL": 1,
+    "ALTER TABLE {table} ALTER {column} DROP NOT NULL": 1,
+    "ALTER TABLE {table} ALTER {column} TYPE bigint": 1,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} CHECK ({column} <> {value})": 2,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} PRIMARY KEY (id)": 2,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} PRIMARY KEY ({column}, id)": 1,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} UNIQUE (id, {column})": 2,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} FOREIGN KEY ({key}) REFERENCES {other_table} (id) "
+    "ON DELETE {action} ON UPDATE {other_action}": 10,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} FOREIGN KEY (id, {column}) "
+    "REFERENCES {other_table} (id, a) ON DELETE {action} ON UPDATE {other_action}": 4,
+    "ALTER TABLE {table} DROP CONSTRAINT IF EXISTS {name} CASCADE": 4,
+    "ALTER TABLE {table} DROP CONSTRAINT IF EXISTS {table}_pkey CASCADE": 1,
+    "CREATE INDEX ON {table} ((10 / {column})) WHERE id > {value}": 1,
+    "CREATE UNIQUE INDEX ON {table} (id, ({column} % 2))": 1,
+    "SELECT create_distributed_table('{table}', 'id')": 3,
+    "SELECT create_reference_table('{table}')": 3,
+}
+WRITES = {
+    "INSERT INTO {table} (id) VALUES ({value})": 4,
+    "INSERT INTO {table} (id, {column}) VALUES ({value}, {other_value})": 8,
+    "INSERT INTO {table} (id) SELECT generate_series(0, 5) ON CONFLICT DO NOTHING": 2,
+    "UPDATE {table} SET {column} = {other_value} WHERE id = {value}": 4,
+    "UPDATE {table} SET id = {other_value} WHERE id = {value}": 2,
+    "DELETE FROM {table} WHERE id = {value}": 4,
+}
+
+
+def generate_statement(generator, templates):
+    [template] = generator.choices(list(templates), templates.values())
+    choices = {"table": TABLES, "column": "abc", "value": range(6), "action": ACTIONS,
+               "key": ["id", "a", "b"], "name": [f"k{number}" for number in range(8)]}
+    return template.format(**{prefix + name: generator.choice(values)
+                              for name, values in choices.items() for prefix in ("", "other_")})
+
+
+def generate_transaction(generator):
+    templates = generator.choice([WRITES, WRITES, SCHEMA_CHANGES, {**WRITES, **SCHEMA_CHANGES}])
+    return [generate_statement(generator, templates)
+            for _ in range(generator.choice([1, 1, 2, 4]))]
+
+
+def run_until_failure(connection, statements):
+    """Returns the statements that ran, and the SQLSTATE of the last."""
+    for index, statement in enumerate(statements):
+        if sqlstate := get_sqlstate(connection, statement):
+            return statements[:index + 1], sqlstate
+    return statements, None
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed):
+    generator = random.Random(seed)
+    drop_all_objects(module_cluster)
+    history = []
+    with module_cluster.connect(seed % 3, prepare_threshold=None) as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True, prepare_threshold=None) as postgres:
+        kintsugi.execute("SET statement_timeout = '20s'")
+        postgres.execute(POSTGRES_DISTRIBUTION_FUNCTIONS)
+        for _ in range(500):
+            statements, expected = run_until_failure(
+                postgres, ["BEGIN", *generate_transaction(generator)])
+            ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"])
+            if actual is not None:
+                kintsugi.execute("ROLLBACK")
+            postgres.execute("ROLLBACK" if actual else "COMMIT")
+            context = ";\n".join(history + statements)
+            # PostgreSQL's stand-ins for the distribution functions never fail.
+            if actual == "0A000" or (actual and "_table(" in ran[-1]):
+                continue
+            # The order of two errors may differ within a transaction, and between two indexes.
+            if len(statements) > 2 or {actual, expected} == {"23505", "22012"}:
+                assert bool(actual) == bool(expected), f"{context}\n{expected} {actual}"
+            else:
+                assert actual == expected, f"{context}\n{expected} {actual}"
+            if actual is None:
+                history += ran
+            for table in TABLES:
+                query = f"SELECT * FROM {table}"
+                assert get_outcome(kintsugi, query) == get_outcome(postgres, query), context
+    assert len(history) > 200
+    module_cluster.assert_placements_match()
