@@ -140,6 +140,8 @@ size_t SqlClient::HandleInput(std::string_view input) {
 }
 
 void SqlClient::HandleMessage(char type, std::string_view body) {
+  // An error after ReadyForQuery announces the end of the connection, and is not the query's.
+  if (is_ready_->is_set()) return;
   if (type == 'R') {
     HandleAuthentication(body);
   } else if (type == 'D') {
