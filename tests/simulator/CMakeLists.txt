@@ -17,3 +17,8 @@ add_test(NAME history_test COMMAND history_test)
 
 add_executable(simulator main.cc)
 target_link_libraries(simulator PRIVATE kintsugi_simulated_cluster)
+if(NOT KINTSUGI_SANITIZERS)
+  target_link_libraries(simulator PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${jemalloc_path}>")
+endif()
+add_test(NAME simulator_seeds COMMAND simulator run --seeds 300)
+add_test(NAME simulator_determinism COMMAND simulator run --seeds 20 --check-determinism)
