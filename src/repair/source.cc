@@ -46,6 +46,7 @@ Source::Source(replication::Host& host, replication::Placement& placement, Pacer
 void Source::Poll() {
   if (stage_ == Stage::kEnded) return;
   replication::Leader* leader = placement_.leader();
+  if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");
   if (host_.log().GetSizeBytes() > host_.config().log_retention_bytes + kMaxPinnedLogBytes) {
     return Abandon("the source's log grew too large during the repair");
@@ -99,6 +100,7 @@ void Source::ChooseMethod(replication::Leader& leader) {
   image_ = leader.TakeImage(start_lsn_);
   if (!image_) return;
   KINTSUGI_PROBE("repair.copies");
+  KINTSUGI_PROBE("repair.phase.copy");
   store_.PinLog(start_lsn_);
   report_.set_bytes_total(start_lsn_ == 0 ? 0 : image_->GetSizeBytes());
   SetStage(Stage::kCopying, rpc::COPY);
@@ -164,6 +166,7 @@ void Source::StartCatchUp(Lsn lsn) {
   if (placement_.leader() == nullptr) return Abandon("the source does not serve");
   store_.PinLog(start_lsn_ = lsn);
   placement_.leader()->replicator().AddTarget(order_, lsn);
+  KINTSUGI_PROBE("repair.phase.catch_up");
   SetStage(Stage::kCatchingUp, rpc::CATCH_UP);
 }
 
@@ -186,6 +189,7 @@ void Source::CatchUp(replication::Leader& leader, replication::Replica& target) 
   target.is_required = KINTSUGI_SAFETY_RULE("catch_up_before_activation");
   cutover_lsn_ = last_lsn;
   cutover_start_time_us_ = host_.loop().GetMonotonicTimeUs();
+  KINTSUGI_PROBE("repair.phase.cutover");
   SetStage(Stage::kCuttingOver, rpc::CUTOVER);
 }
 
@@ -200,6 +204,7 @@ void Source::CutOver(replication::Replica& target) {
   proposal.set_bytes_copied(report_.bytes_copied());
   KINTSUGI_PROBE("repair.source_proposes_activation");
   has_proposed_ = true;
+  KINTSUGI_PROBE("repair.phase.activation");
   placement_.Propose(std::move(proposal));
 }
 

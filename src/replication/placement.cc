@@ -14,6 +14,10 @@ constexpr int64_t kWaitingRequestTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kFaultRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
+std::tuple<Epoch, Lsn> GetLogPosition(const rpc::PlacementReport& report) {
+  return {report.last_entry_epoch(), report.last_lsn()};
+}
+
 }  // namespace
 
 Placement::Placement(Host& host, std::shared_ptr<storage::ShardDirectory> directory,
@@ -199,7 +203,13 @@ void Placement::RecoverFromFault() {
 bool Placement::SupervisePeer() {
   const NodeId peer_node_id = GetPeerNodeId();
   if (!store_.fault().ok()) {
-    if (peer_node_id != 0) SendReport();
+    if (peer_node_id == 0) return true;
+    SendReport();
+    // A restarted peer takes over only if its log is as long as the reported one.
+    if (peer_report_ && HasPeerRestarted() && !is_removing_peer_ &&
+        GetLogPosition(*peer_report_) < GetLogPosition(MakeReport())) {
+      RemovePeer("its worker restarted, and its log is older", /*is_cooperative=*/true);
+    }
     return true;
   }
   if (peer_node_id != 0 && !is_removing_peer_) {
@@ -246,16 +256,23 @@ bool Placement::Reconcile() {
     Propose(MakeProposal(0, 0, "restarted"));
   }
   SendReport();
-  if (peer_report_ && peer_report_->incarnation() > GetPeerConfiguredIncarnation() &&
-      !has_proposed_ && store_.fault().ok() && store_.GetDurableLsn() == store_.last_lsn()) {
+  if (!peer_report_ || has_proposed_ || !store_.fault().ok() ||
+      store_.GetDurableLsn() != store_.last_lsn()) {
+    return true;
+  }
+  if (peer_report_->incarnation() > GetPeerConfiguredIncarnation()) {
     ReconcileWith(*peer_report_);
+  } else if (peer_report_->is_faulty() &&
+             GetLogPosition(MakeReport()) >= GetLogPosition(*peer_report_)) {
+    KINTSUGI_PROBE("placement.replaces_faulty_peer");
+    Propose(MakeProposal(0, 0, "it is faulty, and its log is not newer"));
   }
   return true;
 }
 
 void Placement::ReconcileWith(const rpc::PlacementReport& peer) {
-  const auto own_position = std::tuple(store_.last_epoch(), store_.last_lsn());
-  const auto peer_position = std::tuple(peer.last_entry_epoch(), peer.last_lsn());
+  const auto own_position = GetLogPosition(MakeReport());
+  const auto peer_position = GetLogPosition(peer);
   if (own_position == peer_position && !peer.is_faulty()) {
     if (!IsConfiguredLeader()) return;
     KINTSUGI_PROBE("placement.reconciled_equal");
@@ -294,14 +311,21 @@ void Placement::SendReport() {
   const int64_t now_us = host_.GetRunningTimeUs();
   if (now_us < next_report_time_us_ || store_.GetDurableLsn() != store_.last_lsn()) return;
   next_report_time_us_ = now_us + kReportIntervalUs;
+  host_.peers().SendReport(GetPeerNodeId(), MakeReport());
+}
+
+rpc::PlacementReport Placement::MakeReport() const {
   rpc::PlacementReport report;
   report.set_shard_id(config_.shard_id());
   report.set_epoch(config_.epoch());
   report.set_incarnation(host_.cluster().own_incarnation);
-  report.set_last_entry_epoch(store_.last_epoch());
-  report.set_last_lsn(store_.last_lsn());
+  // A damaged placement can never serve its log, so it must not outrank its peer.
+  if (!store_.fault().HasCode(sqlstate::kDataCorrupted)) {
+    report.set_last_entry_epoch(store_.last_epoch());
+    report.set_last_lsn(store_.last_lsn());
+  }
   report.set_is_faulty(!store_.fault().ok());
-  host_.peers().SendReport(GetPeerNodeId(), report);
+  return report;
 }
 
 void Placement::DispatchWaitingRequests() {

@@ -77,6 +77,7 @@ class Placement {
   void RemovePeer(const std::string& reason, bool is_cooperative);
   void ProposeSwap();
   void SendReport();
+  rpc::PlacementReport MakeReport() const;
   void DispatchWaitingRequests();
 
   Host& host_;

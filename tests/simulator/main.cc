@@ -36,15 +36,15 @@ SimulationReport RunSimulationTwice(uint64_t seed) {
 
 // Prints the faults by repair phase, and returns the number of pairs that never met.
 int PrintRepairCoverage(Counters& counters) {
-  constexpr std::string_view kPhases[] = {"queued", "copy", "catch_up", "cutover"};
+  constexpr std::string_view kPhases[] = {"queued", "copy", "catch_up", "cutover", "activation"};
   int missing_count = 0;
   fmt::print("{:20}{:>10}", "fault", "total");
-  for (const std::string_view phase : kPhases) fmt::print("{:>10}", phase);
+  for (const std::string_view phase : kPhases) fmt::print("{:>11}", phase);
   for (const Fault& fault : GetFaults()) {
     fmt::print("\n{:20}{:10}", fault.name, counters[fmt::format("fault/{}", fault.name)]);
     for (const std::string_view phase : kPhases) {
       const int64_t count = counters[fmt::format("trigger/repair.phase.{}/{}", phase, fault.name)];
-      fmt::print("{:10}", count);
+      fmt::print("{:11}", count);
       if (count == 0) ++missing_count;
     }
   }
@@ -103,7 +103,8 @@ bool CatchMissingRule(const Arguments& arguments, const std::string& rule_name) 
     const bool is_caused = !report.violation.empty() && RunSimulation(seed).violation.empty();
     return is_caused ? report : SimulationReport();
   };
-  RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count, run_seed, handle_report);
+  RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count, run_seed,
+           handle_report);
   if (!is_caught) fmt::print("{}: NOT caught by {} seeds\n", rule_name, arguments.seed_count);
   return is_caught;
 }

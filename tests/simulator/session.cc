@@ -24,11 +24,15 @@ bool IsExpectedError(const QueryResult& result, std::string_view sql) {
 }  // namespace
 
 Session::Session(Cluster* cluster, Verdict* verdict, std::string name)
-    : cluster_(cluster), verdict_(verdict), name_(std::move(name)), client_(cluster->client_loop()) {}
+    : cluster_(cluster),
+      verdict_(verdict),
+      name_(std::move(name)),
+      client_(cluster->client_loop()) {}
 
 Task<> Session::EnsureConnected() {
   if (client_.is_connected()) co_return;
-  const Machine& coordinator = *cluster_->scheduler().random().DrawElement(cluster_->coordinators());
+  const Machine& coordinator =
+      *cluster_->scheduler().random().DrawElement(cluster_->coordinators());
   coordinator_name_ = coordinator.name();
   co_await client_.Connect(coordinator.config().sql_listen_address, kConnectTimeoutUs);
 }
@@ -36,11 +40,13 @@ Task<> Session::EnsureConnected() {
 Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> parameters) {
   const int64_t start_time_us = cluster_->scheduler().now_us();
   QueryResult result = co_await client_.Query(sql, parameters, timeout_us_);
-  const std::string value = result.rows.empty() ? "" : fmt::format("{}", fmt::join(result.rows[0], "|"));
-  LOG_DEBUG("query", "session", name_, "via", coordinator_name_, "began", start_time_us / 1e6, "sql",
-            sql.substr(0, 200), "parameters", fmt::format("{}", fmt::join(parameters, ",")), "result",
-            result.ok() ? result.command_tag : result.sqlstate + " " + result.message, "first_row_end",
-            value.substr(value.size() - std::min<size_t>(value.size(), 40)));
+  const std::string value =
+      result.rows.empty() ? "" : fmt::format("{}", fmt::join(result.rows[0], "|"));
+  LOG_DEBUG("query", "session", name_, "via", coordinator_name_, "began", start_time_us / 1e6,
+            "sql", sql.substr(0, 200), "parameters",
+            fmt::format("{}", fmt::join(parameters, ",")).substr(0, 60), "result",
+            result.ok() ? result.command_tag : result.sqlstate + " " + result.message,
+            "first_row_end", value.substr(value.size() - std::min<size_t>(value.size(), 40)));
   if (!result.ok() && !IsExpectedError(result, sql)) {
     verdict_->ReportViolation(
         fmt::format("unexpected error: {} {}: {}", result.sqlstate, result.message, sql));

@@ -18,8 +18,9 @@ constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
 constexpr int64_t kQuietPeriodUs = 2 * kSecondUs;
 constexpr std::string_view kRepairPhasePrefix = "repair.phase.";
 
-// A run is a few episodes under load, and then an audit of all data. An episode starts from a healthy
-// cluster, injects faults that overlap, heals them, and requires the cluster to be healthy again.
+// A run is a few episodes under load, and then an audit of all data. An episode starts from a
+// healthy cluster, injects faults that overlap, heals them, and requires the cluster to be healthy
+// again.
 class Simulation {
  public:
   explicit Simulation(uint64_t seed);
@@ -42,7 +43,9 @@ class Simulation {
   void RequireHealth();
   // Returns what is wrong with the cluster, or "".
   std::string DiagnoseCluster();
-  bool AcceptExplainedLosses();
+  void AcceptExplainedLosses();
+  void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
+                  const Machine& successor);
   void RequireAudit();
 
   bool RunUntil(Function<bool()> condition, int64_t timeout_us);
@@ -160,8 +163,8 @@ void Simulation::InjectOverlappingFaults() {
     // The node that hit the probe is the most interesting victim.
     Machine* victim = cluster_.FindMachine(scheduler_.current_host());
     if (trigger.empty() || victim == nullptr || random_.DrawPercent(50)) {
-      victim =
-          random_.DrawElement(random_.DrawPercent(70) ? cluster_.workers() : cluster_.coordinators());
+      victim = random_.DrawElement(random_.DrawPercent(70) ? cluster_.workers()
+                                                           : cluster_.coordinators());
     }
     const Fault& fault = DrawFault(*victim);
     if (!trigger.empty()) ++counters_[fmt::format("trigger/{}/{}", trigger, fault.name)];
@@ -180,8 +183,9 @@ void Simulation::InjectSingleDiskLoss() {
     return;
   }
   may_lose_data_ = false;
-  InjectFault(FindFault(random_.DrawElement<std::string_view>({"empty_disk", "old_disk", "bit_flip"})),
-              victim, random_.DrawLogarithmic(kSecondUs / 100, 4 * kSecondUs));
+  InjectFault(
+      FindFault(random_.DrawElement<std::string_view>({"empty_disk", "old_disk", "bit_flip"})),
+      victim, random_.DrawLogarithmic(kSecondUs / 100, 4 * kSecondUs));
 }
 
 // A dead coordinator's locks, in the lock table and on shards, are gone after 10 seconds.
@@ -210,8 +214,9 @@ void Simulation::InjectCoordinatorDeath() {
       result = operator_session_.QueryBlocking(sql);
     }
     if (!result.ok() || !result.rows.empty()) {
-      verdict_.ReportViolation(fmt::format("lock outlives its coordinator: {}: {}: {}", victim->name(),
-                                           sql, result.rows.empty() ? result.message : result.rows[0][0]));
+      verdict_.ReportViolation(
+          fmt::format("lock outlives its coordinator: {}: {}: {}", victim->name(), sql,
+                      result.rows.empty() ? result.message : result.rows[0][0]));
     }
   }
   heal();
@@ -233,7 +238,8 @@ void Simulation::RequestRepair() {
       "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1, 2");
   if (placements.rows.empty() || !repair_requests_.empty()) return;
   const std::vector<std::string>& row = random_.DrawElement(placements.rows);
-  repair_requests_.Spawn(SendRepairRequest(&repair_session_, row[0], row[1], random_.DrawPercent(50)));
+  repair_requests_.Spawn(
+      SendRepairRequest(&repair_session_, row[0], row[1], random_.DrawPercent(50)));
 }
 
 std::string Simulation::WaitForTrigger(bool is_repair_phase) {
@@ -300,7 +306,7 @@ void Simulation::RequireHealth() {
     const std::string problem = DiagnoseCluster();
     if (problem.empty()) break;
     if (scheduler_.now_us() > deadline_us) verdict_.ReportViolation("no progress: " + problem);
-    if (AcceptExplainedLosses()) continue;
+    AcceptExplainedLosses();
     RunFor(kSecondUs / 2);
   }
   for (Machine* machine : cluster_.machines()) {
@@ -335,21 +341,37 @@ std::string Simulation::DiagnoseCluster() {
 
 // A shard must wait for an operator if a fault destroyed its only active placement. The history
 // cannot be checked after that, so the clients stop, and the run ends once the cluster is healthy.
-bool Simulation::AcceptExplainedLosses() {
+void Simulation::AcceptExplainedLosses() {
   const QueryResult distrusted = operator_session_.QueryBlocking(
       "SELECT shard_id, node_name FROM kintsugi.placements WHERE is_distrusted ORDER BY 1");
-  if (distrusted.rows.empty()) return false;
+  for (const std::vector<std::string>& row : distrusted.rows) {
+    Machine& machine = *cluster_.FindMachine(row[1]);
+    AcceptLoss(row[0], machine, machine.may_have_lost_data, machine);
+  }
+  const QueryResult damaged = operator_session_.QueryBlocking(
+      "SELECT p.shard_id, p.node_name FROM kintsugi.placements p "
+      "JOIN kintsugi.shards s USING (shard_id) WHERE p.state = 'active' "
+      "AND s.active_placement_count = 1 AND (SELECT count(*) FROM kintsugi.repairs r "
+      "WHERE r.shard_id = p.shard_id AND r.source_node_name = p.node_name "
+      "AND r.end_reason LIKE '%: the source is %XX001%') >= 3 ORDER BY 1");
+  for (const std::vector<std::string>& row : damaged.rows) {
+    Machine& machine = *cluster_.FindMachine(row[1]);
+    const auto& workers = cluster_.workers();
+    AcceptLoss(row[0], machine, machine.has_flipped_bits, *workers[workers[0] == &machine ? 1 : 0]);
+  }
+}
+
+void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
+                            const Machine& successor) {
+  if (!may_lose_data_ || !is_explained) {
+    verdict_.ReportViolation(
+        fmt::format("needless data loss: shard {} on {}", shard_id, machine.name()));
+  }
+  has_lost_data_ = true;
   workload_.Stop();
   RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
-  for (const std::vector<std::string>& row : distrusted.rows) {
-    if (!may_lose_data_ || !cluster_.FindMachine(row[1])->may_have_lost_data) {
-      verdict_.ReportViolation(fmt::format("needless data loss: shard {} on {}", row[0], row[1]));
-    }
-    has_lost_data_ = true;
-    operator_session_.QueryBlocking(
-        fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", row[0], row[1]));
-  }
-  return true;
+  operator_session_.QueryBlocking(
+      fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", shard_id, successor.name()));
 }
 
 void Simulation::RequireAudit() {

@@ -9,6 +9,7 @@ constexpr int64_t kPermanentDepot = -1;
 // Clients race for the depot and the event slot of the current period.
 constexpr int64_t kDepotPeriodUs = 400 * kMicrosecondsPerMillisecond;
 constexpr int64_t kSlotPeriodUs = 50 * kMicrosecondsPerMillisecond;
+constexpr size_t kFragmentedParameterBytes = 400 << 10;
 constexpr size_t kMaxAddedColumnCount = 8;
 
 }  // namespace
@@ -35,7 +36,9 @@ Workload::Workload(Cluster* cluster, Verdict* verdict)
       history_(verdict),
       key_count_(random_.DrawBetween(2, 10)),
       shard_count_(random_.DrawBetween(1, 5)),
-      max_think_time_us_(random_.DrawLogarithmic(30'000, 300'000)) {
+      max_think_time_us_(random_.DrawLogarithmic(30'000, 300'000)),
+      has_long_statements_(random_.DrawPercent(25)),
+      has_cascade_(random_.DrawPercent(40)) {
   const std::vector<Operation> optional_operations = {
       {&Workload::ReadAllLists, 5},     {&Workload::ReadReferenceListOnWorker, 5},
       {&Workload::AppendToTwoLists, 8}, {&Workload::RunTransaction, 12},
@@ -48,6 +51,7 @@ Workload::Workload(Cluster* cluster, Verdict* verdict)
   };
   add({&Workload::ReadList, 40});
   add({&Workload::AppendToList, 25});
+  if (has_long_statements_ && random_.DrawPercent(40)) add({&Workload::WriteLargeReferenceRow, 1});
   // Leaving operations out lets the others meet more often.
   for (const Operation& operation : optional_operations) {
     if (random_.DrawPercent(60)) add(operation);
@@ -62,15 +66,18 @@ std::vector<std::string> Workload::ListSetupStatements() const {
       "SELECT create_reference_table('depots')",
       "CREATE TABLE reference_lists (key bigint PRIMARY KEY, items text NOT NULL)",
       "SELECT create_reference_table('reference_lists')",
+      "CREATE TABLE blobs (key bigint PRIMARY KEY, padding text)",
+      "SELECT create_reference_table('blobs')",
       "CREATE TABLE plain_lists (key bigint PRIMARY KEY, items text NOT NULL)",
       "CREATE TABLE lists (key bigint PRIMARY KEY, items text NOT NULL, touched_at timestamptz)",
       fmt::format("SELECT create_distributed_table('lists', 'key', shard_count => {})",
                   shard_count_),
       ("CREATE TABLE events (key bigint, slot bigint, write_id bigint NOT NULL, "
-      "depot_id bigint NOT NULL, reference_length integer, token uuid DEFAULT gen_random_uuid(), "
-      "created_at timestamptz DEFAULT now(), PRIMARY KEY (key, slot))"),
+       "depot_id bigint NOT NULL, reference_length integer, token uuid DEFAULT gen_random_uuid(), "
+       "created_at timestamptz DEFAULT now(), PRIMARY KEY (key, slot))"),
       "SELECT create_distributed_table('events', 'key', colocate_with => 'lists')",
-      "ALTER TABLE events ADD FOREIGN KEY (depot_id) REFERENCES depots (depot_id)",
+      fmt::format("ALTER TABLE events ADD FOREIGN KEY (depot_id) REFERENCES depots ON DELETE {}",
+                  has_cascade_ ? "CASCADE" : "NO ACTION"),
       "ALTER TABLE events ADD FOREIGN KEY (key) REFERENCES lists (key)",
       "CREATE TABLE scratch (key bigint PRIMARY KEY, padding text)",
       "SELECT create_distributed_table('scratch', 'key', colocate_with => 'lists')",
@@ -129,8 +136,8 @@ void Workload::EndWrite(WriteId write_id, const QueryResult& result) {
 
 bool Workload::CheckRowCount(const QueryResult& result, size_t expected_row_count) {
   if (result.ok() && result.rows.size() != expected_row_count) {
-    verdict_->ReportViolation(fmt::format("wrong row count: {}, expected {} rows", result.command_tag,
-                                          expected_row_count));
+    verdict_->ReportViolation(fmt::format("wrong row count: {}, expected {} rows",
+                                          result.command_tag, expected_row_count));
   }
   return result.ok() && result.rows.size() == expected_row_count;
 }
@@ -158,8 +165,12 @@ Workload::Interval Workload::EndInterval(int64_t start_time_us, const QueryResul
 
 Task<> Workload::ReadList(Session& session) {
   const List list = DrawList();
-  const size_t known_length = history_.GetKnownLength(list.GetName());
-  auto query = session.Query(fmt::format("SELECT items FROM {} WHERE key = $1", list.table), list.key);
+  const size_t known_length = list.table == "reference_lists"
+                                  ? history_.GetAcknowledgedLength(list.GetName())
+                                  : history_.GetKnownLength(list.GetName());
+  auto query = session.Query(
+      fmt::format("SELECT items FROM {} WHERE key = $1{}", list.table, DrawExtraCondition()),
+      list.key);
   const QueryResult result = co_await query;
   if (CheckRowCount(result, 1)) {
     history_.ObserveList(list.GetName(), ParseItems(result.rows[0][0]), known_length);
@@ -181,19 +192,31 @@ Task<> Workload::ReadAllLists(Session& session) {
 }
 
 Task<> Workload::ReadReferenceListOnWorker(Session& session) {
-  const size_t known_length = history_.GetKnownLength("reference_lists/0");
+  const size_t known_length = history_.GetAcknowledgedLength("reference_lists/0");
   auto query = session.Query(
-      "SELECT r.items FROM lists l JOIN reference_lists r ON r.key = 0 WHERE l.key = $1", DrawKey());
+      "SELECT r.items FROM lists l JOIN reference_lists r ON r.key = 0 WHERE l.key = $1",
+      DrawKey());
   const QueryResult result = co_await query;
   if (CheckRowCount(result, 1)) {
     history_.ObserveList("reference_lists/0", ParseItems(result.rows[0][0]), known_length);
   }
 }
 
-Task<QueryResult> Workload::StartAppend(Session& session, const List& list, WriteId write_id) const {
-  return session.Query(
-      fmt::format("UPDATE {} SET items = items || $2 WHERE key = $1 RETURNING items", list.table),
-      list.key, fmt::format("{},", write_id));
+Task<QueryResult> Workload::StartAppend(Session& session, const List& list, WriteId write_id) {
+  const std::string sql =
+      fmt::format("UPDATE {} SET items = items || $2 WHERE key = $1", list.table);
+  const std::string item = fmt::format("{},", write_id);
+  if (has_long_statements_ && random_.DrawBetween(1, 200) == 1) {
+    return session.Query(sql + " AND $3 > items RETURNING items", list.key, item,
+                         std::string(kFragmentedParameterBytes, 'x'));
+  }
+  return session.Query(sql + DrawExtraCondition() + " RETURNING items", list.key, item);
+}
+
+// A condition that is always true, but sometimes too long for a worker's event loop.
+std::string Workload::DrawExtraCondition() {
+  if (!has_long_statements_ || !random_.DrawPercent(4)) return "";
+  return " AND (SELECT max(n + key) FROM generate_series(1, 30000) n) > 0";
 }
 
 Task<> Workload::AppendToList(Session& session) {
@@ -268,13 +291,22 @@ Task<> Workload::InsertEvent(Session& session) {
       "SELECT l.key, $2, $3, $4, length(r.items) FROM lists l, reference_lists r WHERE l.key = $1",
       key, slot, write_id, depot_id);
   const QueryResult result = co_await query;
-  EndWrite(write_id, result);
+  // A cascade may delete the row, so its acknowledgment proves nothing about the final state.
+  if (!result.ok() || !has_cascade_ || depot_id == kPermanentDepot) EndWrite(write_id, result);
 }
 
 Task<> Workload::ChangeDepot(Session& session) {
   auto query = random_.DrawPercent(60)
                    ? session.Query("INSERT INTO depots VALUES ($1)", DrawDepot() + 1)
                    : session.Query("DELETE FROM depots WHERE depot_id = $1", DrawDepot());
+  co_await query;
+}
+
+// Makes Raft compact its log, so that a coordinator that is behind needs an image.
+Task<> Workload::WriteLargeReferenceRow(Session& session) {
+  auto query = session.Query(
+      "INSERT INTO blobs VALUES (0, $1) ON CONFLICT (key) DO UPDATE SET padding = excluded.padding",
+      std::string(random_.DrawBetween(500'000, 1'000'000), 'x'));
   co_await query;
 }
 
@@ -304,10 +336,11 @@ Task<> Workload::AddColumn(Session& session) {
       (!column_write_ids_.empty() && random_.DrawPercent(40))) {
     const WriteId write_id = column_write_ids_.back();
     const bool must_exist = history_.GetWriteState(write_id) == WriteState::kAcknowledged;
-    auto query =
-        session.Query(fmt::format("SELECT added_{} FROM lists WHERE key = $1", write_id), DrawKey());
+    auto query = session.Query(fmt::format("SELECT added_{} FROM lists WHERE key = $1", write_id),
+                               DrawKey());
     const QueryResult result = co_await query;
-    if (CheckRowCount(result, 1)) history_.ObserveMember("columns", ParseItems(result.rows[0][0])[0]);
+    if (CheckRowCount(result, 1))
+      history_.ObserveMember("columns", ParseItems(result.rows[0][0])[0]);
     if (must_exist && result.sqlstate == sqlstate::kUndefinedColumn) {
       verdict_->ReportViolation(fmt::format("stale schema: column added_{} is missing", write_id));
     }

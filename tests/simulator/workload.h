@@ -58,13 +58,15 @@ class Workload {
   Task<> RunTransaction(Session& session);
   Task<> InsertEvent(Session& session);
   Task<> ChangeDepot(Session& session);
+  Task<> WriteLargeReferenceRow(Session& session);
   Task<> InsertScratchRow(Session& session);
   Task<> TruncateScratch(Session& session);
   Task<> AddColumn(Session& session);
   Task<> ChangeIndex(Session& session);
   Task<> VerifyPlacements(Session& session);
 
-  Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id) const;
+  Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id);
+  std::string DrawExtraCondition();
   List DrawList();
   int64_t DrawKey();
   int64_t DrawDepot();
@@ -90,6 +92,8 @@ class Workload {
   const int64_t key_count_;
   const int64_t shard_count_;
   const int64_t max_think_time_us_;
+  const bool has_long_statements_;
+  const bool has_cascade_;
   // Each operation appears as often as its weight in this run.
   std::vector<Operation> operations_;
   std::vector<WriteId> column_write_ids_;
