@@ -1,0 +1,178 @@
+"""The other checks. Each yields (violation name, evidence), as those of list_checks.py do."""
+
+import bisect
+import math
+from collections import defaultdict
+
+from .client import CONNECTION_LOST, NOT_CONNECTED
+from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
+from .schema import ACCOUNT_COUNT, INITIAL_BALANCE
+
+CUTOVER_WAIT_LIMIT = 2.0
+LOCK_RELEASE_LIMIT = 10.0
+RETRYABLE_CODES = ("40001", "40P01")
+FOREIGN_KEY_VIOLATION = "23503"
+DISK_FULL = "53100"
+SERVER_SHUTDOWN = "57P01"
+EXPECTED_CODES = {"", "rollback", CONNECTION_LOST, NOT_CONNECTED, "08007", DISK_FULL,
+                  SERVER_SHUTDOWN, *RETRYABLE_CODES}
+
+
+def get_error_code(operation):
+    return operation.error.partition(":")[0]
+
+
+def check_error_codes(operations):
+    for operation in operations:
+        code = get_error_code(operation)
+        if code not in EXPECTED_CODES and not (
+                code == FOREIGN_KEY_VIOLATION
+                and operation.kind in ("insert_child", "delete_parent")):
+            yield "unexpected_error", str(operation)
+
+
+def check_balances(balances, source):
+    if (len(balances) != ACCOUNT_COUNT
+            or sum(map(int, balances)) != ACCOUNT_COUNT * INITIAL_BALANCE):
+        yield "atomicity", f"{source} has the balances {balances}"
+
+
+def check_audits(audits):
+    for audit in audits:
+        if audit.outcome == ACKNOWLEDGED:
+            yield from check_balances(audit.data["values"], audit)
+
+
+def check_foreign_key_race(race, has_parent, has_child):
+    """race maps insert_parent, delete_parent and insert_child to the operations on one key."""
+    insert, delete, child = race["insert_parent"], race["delete_parent"], race["insert_child"]
+    is_deleted = delete.outcome == ACKNOWLEDGED and bool(delete.data["values"])
+    if has_parent and (insert.outcome == REFUSED or is_deleted):
+        yield "reference_row_present", str(race)
+    if insert.outcome == ACKNOWLEDGED:
+        if not has_parent and delete.outcome == REFUSED:
+            yield "lost_write", str(race)
+        if delete.outcome == ACKNOWLEDGED and not is_deleted:
+            yield "stale_reference_read", str(race)
+        if get_error_code(child) == FOREIGN_KEY_VIOLATION and (
+                delete.outcome == REFUSED or child.end < delete.start):
+            yield "false_foreign_key_error", str(race)
+    if get_error_code(delete) == FOREIGN_KEY_VIOLATION and not has_child:
+        yield "false_foreign_key_error", str(race)
+    if child.outcome != UNKNOWN and has_child != (child.outcome == ACKNOWLEDGED):
+        yield "refused_write_applied" if has_child else "lost_write", str(race)
+
+
+def check_foreign_keys(operations, parents, children, key_limit=math.inf):
+    races = defaultdict(dict)
+    for operation in operations:
+        races[operation.data["key"]][operation.kind] = operation
+    for key in children - parents:
+        if key < key_limit:
+            yield "orphan", f"children[{key}] has no parent: {races.get(key)}"
+    for key, race in races.items():
+        if key < key_limit:
+            yield from check_foreign_key_race(race, key in parents, key in children)
+
+
+def check_truncates(operations):
+    """A row is readable until a TRUNCATE, which may be an earlier one of unknown outcome."""
+    has_pending_truncate = False
+    for operation in sorted(operations, key=lambda operation: operation.start):
+        if operation.kind == "truncate":
+            if operation.outcome != REFUSED:
+                has_pending_truncate = operation.outcome == UNKNOWN
+        elif operation.outcome == ACKNOWLEDGED:
+            if operation.data.get("is_truncated"):
+                if operation.data["values"]:
+                    yield "truncated_row_read", str(operation)
+            elif not operation.data["values"] and not has_pending_truncate:
+                yield "lost_write", str(operation)
+
+
+def check_reported_cutovers(repair_polls):
+    for poll in repair_polls:
+        for repair in poll.data:
+            if float(repair[3] or 0) > CUTOVER_WAIT_LIMIT * 1000:
+                yield "cutover_wait", f"kintsugi.repairs reports {repair} at {poll.start}"
+
+
+def measure_repair_waits(windows, appends):
+    """Yields (seconds spent inside the window, append) for appends that start in a window."""
+    windows = sorted(windows, key=lambda window: window.start)
+    starts = [window.start for window in windows]
+    for append in appends:
+        index = bisect.bisect(starts, append.start) - 1
+        if index >= 0 and append.start < windows[index].end and len(append.data[2]) == 1:
+            yield min(append.end, windows[index].end) - append.start, append
+
+
+def check_repair_waits(waits):
+    for wait, append in waits:
+        is_retryable = get_error_code(append) in RETRYABLE_CODES
+        if wait > CUTOVER_WAIT_LIMIT and not is_retryable:
+            yield "cutover_wait", f"{append} waited {wait:.3f} s while only repairs ran"
+
+
+def find_outages(lock_polls):
+    """Returns (node_name, coordinator, start, end) of each run of polls without an answer."""
+    outages, first_failures = [], {}
+    for poll in sorted(lock_polls, key=lambda poll: poll.start):
+        if poll.outcome != ACKNOWLEDGED:
+            first = first_failures.setdefault(poll.coordinator, [poll.start, poll.start])
+            first[1] = poll.start
+            if first[0] == poll.start:
+                outages.append((poll.data["node_name"], poll.coordinator, first))
+        else:
+            first_failures.pop(poll.coordinator, None)
+    return [(node_name, coordinator, *interval) for node_name, coordinator, interval in outages]
+
+
+def find_dead_coordinators(lock_polls):
+    """Returns the outages that outlast LOCK_RELEASE_LIMIT while all other coordinators answer.
+
+    An outage of another coordinator counts only if it has two failed polls, so that a
+    coordinator that stalls briefly because of the death does not excuse it.
+    """
+    outages = [outage for outage in find_outages(lock_polls) if outage[3] > outage[2]]
+    return [(node_name, coordinator, start, end)
+            for node_name, coordinator, start, end in outages
+            if end > start + LOCK_RELEASE_LIMIT and not any(
+                other != coordinator and other_start < start + LOCK_RELEASE_LIMIT
+                and other_end > start for _, other, other_start, other_end in outages)]
+
+
+def select_takeovers(deaths, takeovers):
+    """Returns the takeovers of locks that were held when their coordinator died."""
+    return [takeover for takeover in takeovers if any(
+        takeover.coordinator == coordinator and abs(takeover.start - start) < 1
+        for _, coordinator, start, _ in deaths)]
+
+
+def check_lock_release(lock_polls, takeovers):
+    deaths = find_dead_coordinators(lock_polls)
+    for node_name, _, start, end in deaths:
+        for poll in lock_polls:
+            if (start + LOCK_RELEASE_LIMIT < poll.start and poll.end < end
+                    and node_name in poll.data.get("owners", ())):
+                yield "lock_release", f"{node_name} died at {start}, but {poll}"
+    for takeover in select_takeovers(deaths, takeovers):
+        if takeover.end - takeover.start > LOCK_RELEASE_LIMIT:
+            yield "lock_release", str(takeover)
+
+
+def check_state(state, static_row_count):
+    yield from check_balances([balance for balance, in state["balances"]], "the final state")
+    if state["intact_static_keys"] != list(range(static_row_count)):
+        yield "lost_write", (f"{len(state['intact_static_keys'])} of {static_row_count} static "
+                             "rows are intact")
+    for shard_id in sorted(state["shard_ids"]):
+        if state["placements"].get(shard_id) != "t":
+            yield "placements_differ", f"verify_placements does not confirm shard {shard_id}"
+
+
+def check_states_match(states):
+    for index, state in enumerate(states):
+        for name, content in state.items():
+            if content != states[0][name]:
+                yield "coordinators_differ", f"{name} differs between coordinators 0 and {index}"

@@ -1,0 +1,105 @@
+"""Samples the system views, triggers repairs, and reads the state that the checks compare."""
+
+import contextlib
+import random
+import time
+
+from .client import Client, QueryError
+from .history import ACKNOWLEDGED, Operation
+from .schema import LIST_TABLES, generate_static_payload
+from .workloads import LONG_TIMEOUT
+
+POLL_TIMEOUT = 1
+
+
+def run_lock_poll(session):
+    """Data: {"node_name": the polled coordinator, "owners": the nodes that own locks there}."""
+    data = {"node_name": f"coordinator-{session.coordinator + 1}"}
+
+    def poll(client):
+        rows = client.execute("SELECT owner_node_name FROM kintsugi.locks WHERE is_granted")
+        data["owners"] = sorted({owner for owner, in rows})
+
+    session.perform("lock_poll", data, poll)
+
+
+def run_repair_poll(session, known_repairs):
+    """Data: the newly ended repairs, as [repair_id, shard_id, phase, cutover_wait_ms]."""
+    repairs = []
+
+    def poll(client):
+        for row in client.execute("SELECT repair_id, shard_id, phase, cutover_wait_ms FROM "
+                                  "kintsugi.repairs WHERE phase IN ('done', 'abandoned')"):
+            if tuple(row) not in known_repairs:
+                known_repairs.add(tuple(row))
+                repairs.append(row)
+
+    session.perform("repair_poll", repairs, poll, random.randrange(len(session.clients)))
+
+
+def is_healthy(url):
+    with Client(url, 5) as client, contextlib.suppress(QueryError):
+        return (not client.execute("SELECT node_name FROM kintsugi.nodes WHERE NOT is_up")
+                and not client.execute(
+                    "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2")
+                and bool(client.execute("SELECT count(*) FROM accounts")))
+    return False
+
+
+def wait_for_health(urls, timeout):
+    """Returns whether, within timeout, all coordinators serve and report full redundancy."""
+    deadline = time.monotonic() + timeout
+    while not all(map(is_healthy, urls)):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+def move_random_placement(client):
+    placements = client.execute(
+        "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active'")
+    racks = dict(client.execute("SELECT node_name, rack FROM kintsugi.nodes WHERE role = 'worker'"))
+    shard_id, node_name = random.choice(placements)
+    used_racks = {racks[name] for shard, name in placements if shard == shard_id}
+    targets = [name for name, rack in racks.items() if rack not in used_racks] or [node_name]
+    client.execute("SELECT kintsugi.deactivate_placement($1, $2)", shard_id, node_name)
+    client.execute("SELECT kintsugi.repair_placement($1, $2)", shard_id, random.choice(targets))
+
+
+def record_repair_window(urls, duration, writer):
+    """Rebuilds placements for duration seconds, in which the caller must inject no other fault.
+
+    Data: the number of rebuilt placements.
+    """
+    start, repair_count, errors = time.monotonic(), 0, []
+    while time.monotonic() < start + duration:
+        with Client(random.choice(urls), LONG_TIMEOUT) as client:
+            try:
+                move_random_placement(client)
+                repair_count += 1
+            except QueryError as error:
+                errors.append(str(error))
+                time.sleep(0.2)
+    writer.write(Operation("repair_window", 0, start, time.monotonic(), ACKNOWLEDGED, "",
+                           repair_count))
+    return repair_count, errors
+
+
+def read_state(url):
+    """Returns the content of the tables. Static rows are compared here, to save memory."""
+    with Client(url, 120) as client:
+        state = {table: {int(key): items for key, items in
+                         client.execute(f"SELECT key, items FROM {table}")}
+                 for table in LIST_TABLES}
+        for table in ("parents", "children"):
+            state[table] = {int(key) for key, in client.execute(f"SELECT key FROM {table}")}
+        state["balances"] = client.execute("SELECT balance FROM accounts ORDER BY key FOR UPDATE")
+        state["intact_static_keys"] = sorted(
+            int(key) for key, payload in client.execute("SELECT key, payload FROM static_rows")
+            if payload == generate_static_payload(key))
+        state["placements"] = dict(client.execute(
+            "SELECT shard_id, is_consistent FROM kintsugi.verify_placements()"))
+        state["shard_ids"] = {shard_id for shard_id, in
+                              client.execute("SELECT shard_id FROM kintsugi.shards")}
+        return state

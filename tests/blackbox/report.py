@@ -1,0 +1,73 @@
+"""Runs all checks on a record, and summarizes what the record covers."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from . import checks
+from .history import ACKNOWLEDGED, get_first_key
+from .list_checks import check_lists
+from .schema import LIST_TABLES
+from .workloads import get_id_at
+
+EXAMPLE_COUNT = 3
+
+
+def measure_longest_gap(operations):
+    """Returns the longest time without an acknowledgment, in seconds."""
+    ends = sorted(operation.end for operation in operations if operation.outcome == ACKNOWLEDGED)
+    return max((later - earlier for earlier, later in zip(ends, ends[1:])), default=0)
+
+
+def build_report(operations, state, static_row_count, state_violations=(), time_limit=None):
+    """With time_limit, keys that clients began to use after that time are not checked."""
+    by_kind = defaultdict(list)
+    for operation in operations:
+        by_kind[operation.kind].append(operation)
+
+    def select(*kinds):
+        return itertools.chain.from_iterable(by_kind[kind] for kind in kinds)
+
+    key_limit = math.inf if time_limit is None else get_first_key(time_limit)
+    id_limit = math.inf if time_limit is None else get_id_at(time_limit)
+    waits = list(checks.measure_repair_waits(by_kind["repair_window"], by_kind["append"]))
+    violations = defaultdict(list)
+    for name, evidence in itertools.chain(
+            state_violations,
+            checks.check_state(state, static_row_count),
+            check_lists(select("append", "read"), {table: state[table] for table in LIST_TABLES},
+                        key_limit),
+            checks.check_audits(by_kind["audit"]),
+            checks.check_foreign_keys(select("insert_parent", "delete_parent", "insert_child"),
+                                      state["parents"], state["children"], id_limit),
+            checks.check_truncates(select("truncate", "read_before_truncate",
+                                          "read_after_truncate")),
+            checks.check_reported_cutovers(by_kind["repair_poll"]),
+            checks.check_repair_waits(waits),
+            checks.check_lock_release(by_kind["lock_poll"], by_kind["lock_takeover"]),
+            checks.check_error_codes(operations)):
+        violations[name].append(evidence)
+
+    deaths = checks.find_dead_coordinators(by_kind["lock_poll"])
+    takeovers = checks.select_takeovers(deaths, by_kind["lock_takeover"])
+    repairs = [repair for poll in by_kind["repair_poll"] for repair in poll.data]
+    return {
+        "duration_seconds": round(max(operation.end for operation in operations)
+                                  - min(operation.start for operation in operations)),
+        "outcomes": {kind: Counter(operation.outcome for operation in group)
+                     for kind, group in sorted(by_kind.items())},
+        "errors": Counter(checks.get_error_code(operation) for operation in operations
+                          if operation.error),
+        "repairs": Counter(repair[2] for repair in repairs),
+        "max_reported_cutover_wait_ms": max((float(repair[3] or 0) for repair in repairs),
+                                            default=0),
+        "repair_window_write_count": len(waits),
+        "max_repair_window_write_seconds": round(max((wait for wait, _ in waits), default=0), 3),
+        "dead_coordinator_count": len(deaths),
+        "lock_takeover_count": len(takeovers),
+        "max_lock_takeover_seconds": round(max(
+            (takeover.end - takeover.start for takeover in takeovers), default=0), 3),
+        "max_seconds_without_write": round(measure_longest_gap(by_kind["append"]), 3),
+        "violations": {name: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
+                       for name, evidence in violations.items()},
+    }

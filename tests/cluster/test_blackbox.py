@@ -1,0 +1,161 @@
+"""Runs the black-box checker of tests/blackbox while local nodes fail under load.
+
+$KINTSUGI_FAULT_ROUNDS repeats all faults, and $KINTSUGI_FAULT_SEED changes their order and targets.
+"""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness import REPOSITORY, run_command
+
+ROUND_COUNT = int(os.environ.get("KINTSUGI_FAULT_ROUNDS", 1))
+SEED = int(os.environ.get("KINTSUGI_FAULT_SEED", 0))
+# Longer than the 10 s in which a dead coordinator's locks must be released.
+COORDINATOR_OUTAGE_SECONDS = 13
+
+
+class Checker:
+    def __init__(self, directory):
+        self.directory = directory
+
+    def format_command(self, command, *arguments):
+        return [sys.executable, "-m", "blackbox", command, str(self.directory), *arguments]
+
+    def run(self, *arguments, **options):
+        return run_command(*self.format_command(*arguments), cwd=REPOSITORY / "tests", **options)
+
+
+class FaultDriver:
+    """Each fault method returns with all nodes running, but perhaps not yet recovered."""
+
+    def __init__(self, cluster, checker, generator):
+        self._cluster = cluster
+        self._checker = checker
+        self._generator = generator
+
+    def _choose_target(self, scope):
+        if scope == "all":
+            return self._cluster.get_node_names()
+        if scope == "primary":
+            self._checker.run("wait")
+            return [self._cluster.get_primary_name()]
+        if scope == "rack":
+            return [self._generator.choice(self._cluster.nodes[3:])["rack"]]
+        return [self._generator.choice(self._cluster.get_node_names(scope))]
+
+    def _sleep(self, duration=None):
+        time.sleep(duration or self._generator.uniform(0.2, 4))
+
+    def kill(self, scope, duration=None):
+        names = self._choose_target(scope)
+        self._cluster.kill(*names)
+        self._sleep(duration)
+        if scope == "all":
+            self._cluster.start()
+        else:
+            self._cluster.start_node(*names)
+
+    def pause(self, scope, duration=None):
+        names = self._choose_target(scope)
+        self._cluster.pause(*names)
+        self._sleep(duration)
+        self._cluster.resume(*names)
+
+    def restart_gracefully(self, scope):
+        names = self._choose_target(scope)
+        self._cluster.terminate(*names)
+        self._cluster.start_node(*names)
+
+    def kill_during_repair(self, scope):
+        """Kills a second node while the placements of a dead worker are being rebuilt."""
+        first_name, second_name = self._choose_target("worker") + self._choose_target(scope)
+        self._cluster.kill(first_name)
+        time.sleep(self._generator.uniform(2, 3))
+        self._cluster.restart(second_name)
+        if first_name != second_name:
+            self._cluster.start_node(first_name)
+
+    def _has_only_active_placement(self, name):
+        return bool(self._cluster.query(
+            "SELECT shard_id FROM kintsugi.placements JOIN kintsugi.shards USING (shard_id) "
+            "WHERE node_name = %s AND state = 'active' AND active_placement_count = 1", [name]))
+
+    def replace_disk(self, role, is_empty):
+        """Restarts a node with an empty or old disk, at a time when the promises cover its loss."""
+        name, = self._choose_target(role)
+        data_directory = self._cluster.get_node(name)["data_directory"]
+        old_directory = f"{data_directory}.old"
+        if not is_empty:
+            self._cluster.kill(name)
+            shutil.copytree(data_directory, old_directory)
+            self._cluster.start_node(name)
+            time.sleep(2)
+        while True:
+            self._checker.run("wait")
+            self._cluster.kill(name)
+            if role == "coordinator" or not self._has_only_active_placement(name):
+                break
+            self._cluster.start_node(name)
+        shutil.rmtree(data_directory)
+        if not is_empty:
+            shutil.move(old_directory, data_directory)
+        self._cluster.start_node(name)
+        self._checker.run("wait")
+
+    def kill_coordinator_past_lock_limit(self, fault):
+        self._checker.run("wait")
+        time.sleep(2)
+        fault("primary", COORDINATOR_OUTAGE_SECONDS)
+
+    def rebuild_placements(self):
+        self._checker.run("repair", "--duration=6")
+
+    def run_round(self):
+        faults = [(fault, scope) for fault in (self.kill, self.pause)
+                  for scope in ("worker", "rack", "coordinator", "all")]
+        faults += [(fault, role) for fault in (self.restart_gracefully, self.kill_during_repair)
+                   for role in ("worker", "coordinator")]
+        faults += [(self.replace_disk, role, is_empty) for role in ("worker", "coordinator")
+                   for is_empty in (False, True)]
+        faults += [(self.kill_coordinator_past_lock_limit, self.kill),
+                   (self.kill_coordinator_past_lock_limit, self.pause), (self.rebuild_placements,)]
+        self._generator.shuffle(faults)
+        for fault, *arguments in faults:
+            print(f"{time.monotonic():.3f} ({time.strftime('%T', time.gmtime())})", fault.__name__,
+                  *(getattr(argument, "__name__", argument) for argument in arguments))
+            fault(*arguments)
+            time.sleep(self._generator.uniform(0.5, 2))
+
+
+@pytest.mark.timeout(600 * ROUND_COUNT)
+def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
+    cluster = start_cluster(repair_bytes_per_second=8_000_000)
+    checker = Checker(tmp_path)
+    checker.run("setup", *cluster.urls, "--shards=12")
+    with subprocess.Popen(checker.format_command("record", f"--duration={600 * ROUND_COUNT}"),
+                          cwd=REPOSITORY / "tests") as recorder:
+        try:
+            driver = FaultDriver(cluster, checker, random.Random(SEED))
+            for _ in range(ROUND_COUNT):
+                driver.run_round()
+        finally:
+            (tmp_path / "stop").touch()
+    assert recorder.returncode == 0
+
+    result = checker.run("check", check=False)
+    print(result.stdout, result.stderr)
+    report = json.loads(result.stdout)
+    assert report["violations"] == {}
+    for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
+                 "truncate"):
+        assert report["outcomes"][kind]["acknowledged"] > 0
+    assert report["repairs"]["done"] > 0
+    assert report["repair_window_write_count"] > 0
+    assert report["lock_takeover_count"] > 0
