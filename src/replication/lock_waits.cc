@@ -23,7 +23,8 @@ bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) 
 
 LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* transaction) {
   std::vector<Transaction*> blockers =
-      transactions_.FindBlockers(transaction, request.key_hashes());
+      request.IsFence() ? FindFenceBlockers(request)
+                        : transactions_.FindBlockers(transaction, request.key_hashes());
   const bool must_yield = has_shard_waiter_ && transaction != nullptr &&
                           transaction->key_hashes.empty() && !transaction->locks_shard;
   if (blockers.empty() && !must_yield) return Verdict::kGranted;
@@ -44,7 +45,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   const int64_t timeout_us = request.request.lock_timeout_ms() * kMicrosecondsPerMillisecond;
   if (timeout_us != 0 && waited_us >= timeout_us) return Verdict::kTimedOut;
 
-  if (request.key_hashes().empty()) has_shard_waiter_ = true;
+  if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
   if (transaction != nullptr && now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
     request.last_probe_initiator = {};
@@ -65,6 +66,20 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
   const TransactionKey key = MakeTransactionKey(initiator);
   if (std::exchange(request.last_probe_initiator, key) == key && blockers.size() > 1) return;
   SendProbes(initiator, blockers, probe.hop_count() + 1);
+}
+
+std::vector<Transaction*> LockWaits::FindFenceBlockers(PendingRequest& request) const {
+  if (!request.earlier_transactions) {
+    request.earlier_transactions.emplace();
+    for (const auto& [key, open] : transactions_.transactions()) {
+      request.earlier_transactions->push_back(open);
+    }
+  }
+  std::vector<Transaction*> blockers;
+  for (const std::shared_ptr<Transaction>& earlier : *request.earlier_transactions) {
+    if (!earlier->has_ended) blockers.push_back(earlier.get());
+  }
+  return blockers;
 }
 
 void LockWaits::SendProbes(const rpc::TransactionId& initiator,

@@ -28,6 +28,7 @@ class LockWaits {
   void ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request);
 
  private:
+  std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   void SendProbes(const rpc::TransactionId& initiator, const std::vector<Transaction*>& blockers,
                   uint32_t hop_count);
 

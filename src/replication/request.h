@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "replication/host.h"
-#include "replication/shard_state.h"
+#include "replication/transaction_table.h"
 
 namespace kintsugi::replication {
 
@@ -13,6 +15,12 @@ namespace kintsugi::replication {
 struct PendingRequest {
   std::span<const uint64_t> key_hashes() const {
     return {request.key_hashes().data(), static_cast<size_t>(request.key_hashes_size())};
+  }
+
+  // A fence is a WRITE that does nothing but wait for the transactions that are open.
+  bool IsFence() const {
+    return !request.has_transaction() && request.key_hashes().empty() &&
+           request.statement().sql().empty();
   }
 
   rpc::Request request;
@@ -25,6 +33,8 @@ struct PendingRequest {
   int64_t blocked_since_us = 0;  // When it first waited for a lock, or zero.
   int64_t last_probe_time_us = 0;
   TransactionKey last_probe_initiator;
+  // For a fence: the transactions that were open when it first ran.
+  std::optional<std::vector<std::shared_ptr<Transaction>>> earlier_transactions;
 };
 
 // Shared with the background job that runs it.

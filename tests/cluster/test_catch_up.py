@@ -15,7 +15,7 @@ from test_known_faults import Repeater, create_one_shard, wait_for_phase
 
 SHARD_MEGABYTES = int(os.environ.get("KINTSUGI_CATCH_UP_MEGABYTES", 4))
 COPY_SECONDS = int(os.environ.get("KINTSUGI_CATCH_UP_SECONDS", 10))
-PADDING_ROWS_PER_MEGABYTE = 1000
+PADDING_ROWS_PER_MEGABYTE = 1290
 TABLES = ["depots", "items", "scratch", "remote"]
 SCHEMA = [
     "CREATE TABLE depots (depot_id integer PRIMARY KEY, name text NOT NULL)",

@@ -40,7 +40,6 @@ Task<> VisitRemainingShards(ShardVisit* state) {
 
 Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id) {
   rpc::Statement statement;
-  statement.set_sql("SELECT 1");
   const Result<std::string> rows = co_await runner->Write(shard_id, std::move(statement));
   co_return rows.status();
 }
@@ -48,7 +47,8 @@ Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id) {
 Task<Status> FindAnyRow(ShardRunner* runner, ShardId shard_id, std::string sql, bool* is_found) {
   rpc::Statement statement;
   statement.set_sql(std::move(sql));
-  CO_ASSIGN_OR_RETURN(const std::string rows, co_await runner->Write(shard_id, std::move(statement)));
+  CO_ASSIGN_OR_RETURN(const std::string rows,
+                      co_await runner->Write(shard_id, std::move(statement)));
   *is_found |= !rows.empty();
   co_return Status();
 }
@@ -99,7 +99,8 @@ std::shared_ptr<ReferenceWorkspace> SchemaService::TakeWorkspace(TableId table_i
   return entry.empty() ? std::make_shared<ReferenceWorkspace>() : std::move(entry.mapped());
 }
 
-void SchemaService::ReturnWorkspace(TableId table_id, std::shared_ptr<ReferenceWorkspace> workspace) {
+void SchemaService::ReturnWorkspace(TableId table_id,
+                                    std::shared_ptr<ReferenceWorkspace> workspace) {
   if (workspaces_.size() >= kMaxCachedWorkspaceCount) workspaces_.erase(workspaces_.begin());
   workspaces_[table_id] = std::move(workspace);
 }
@@ -178,7 +179,8 @@ Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
     const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
     const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
     if (operation == nullptr || operation->cascading_constraint_ids().empty()) break;
-    // The driver commits a cascade only if it sees no later attempt while it holds the shards' locks.
+    // The driver commits a cascade only if it sees no later attempt while it holds the shards'
+    // locks.
     catalog::CatalogData data = catalog->data();
     for (catalog::PendingOperation& candidate : *data.mutable_pending_operations()) {
       if (candidate.id() == operation_id) candidate.set_attempt(candidate.attempt() + 1);
@@ -194,7 +196,8 @@ Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
     is_committed = *cascade;
     break;
   }
-  LOG_INFO("resolving pending operation", "operation_id", operation_id, "is_committed", is_committed);
+  LOG_INFO("resolving pending operation", "operation_id", operation_id, "is_committed",
+           is_committed);
   CO_RETURN_IF_ERROR(co_await EndOperation(operation_id, is_committed));
   co_return is_committed;
 }
