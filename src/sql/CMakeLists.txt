@@ -15,3 +15,6 @@ target_link_libraries(pg_query_tree PUBLIC protobuf::libprotobuf)
 
 kintsugi_library(sql kintsugi_catalog kintsugi_types kintsugi_common pg_query_tree
                  third_party::pg_query)
+
+# The compiler's tests run plans on real connections.
+target_link_libraries(sql_test PRIVATE kintsugi_storage)

@@ -74,11 +74,17 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   Distributor distributor(context);
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
+  std::vector<RelationPtr> early_reads;
+  for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
   StepBuilder builder(context, &distributor, &plan);
-  for (const RelationPtr& write : statement.modifying_tables)
-    RETURN_IF_ERROR(builder.AddWrite(*write));
+  for (const RelationPtr& read : early_reads) {
+    if (read->is_pruned) RETURN_IF_ERROR(builder.AddSteps(*read));
+  }
+  for (const RelationPtr& write : statement.modifying_tables) {
+    RETURN_IF_ERROR(builder.AddSteps(*write));
+  }
   RETURN_IF_ERROR(builder.AddResult(*result, columns));
   if (template_parameters != nullptr) *template_parameters = builder.template_parameters();
   return plan;

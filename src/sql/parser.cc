@@ -138,7 +138,6 @@ std::string DescribeField(std::string_view name) {
       {"grouping_func", "GROUPING"},
       {"range_table_sample", "TABLESAMPLE"},
       {"range_table_func", "XMLTABLE"},
-
       {"func_variadic", "VARIADIC"},
       {"coldeflist", "a column definition list"},
       {"row_expr", "a row constructor in this position"},

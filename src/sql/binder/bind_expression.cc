@@ -18,6 +18,8 @@ constexpr int kMaxParameterCount = 65535;
 // BETWEEN and the like repeat an operand, so nesting them grows an expression exponentially.
 constexpr uint32_t kMaxExpressionWeight = 1'000'000;
 
+constexpr size_t kMaxBoundNodeCount = 2'000'000;
+
 int GetLocation(const Node& node) {
   const auto* field = Node::descriptor()->FindFieldByNumber(node.node_case());
   if (field == nullptr) return -1;
@@ -29,6 +31,10 @@ int GetLocation(const Node& node) {
 }  // namespace
 
 Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& clause) {
+  if (++bound_node_count_ > kMaxBoundNodeCount) {
+    return MakeError(sqlstate::kStatementTooComplex, "statement has more than {} expression nodes",
+                     kMaxBoundNodeCount);
+  }
   Result<ExpressionPtr> expression = BindNode(node, clause);
   if (!expression.ok()) return AddLocation(expression.status(), GetLocation(node));
   if ((*expression)->weight > kMaxExpressionWeight) {
@@ -344,14 +350,34 @@ Result<ExpressionPtr> Binder::BindArray(const pg_query::A_ArrayExpr& node, const
   return MakeExpression(std::move(result));
 }
 
+Result<ExpressionPtr> Binder::BindJsonSubscripts(ExpressionPtr value, const NodeList& subscripts,
+                                                 const Clause& clause) {
+  ExpressionList path;
+  for (const Node& subscript : subscripts) {
+    if (!subscript.has_a_indices()) return MakeUnsupportedError("selecting a field of jsonb");
+    if (subscript.a_indices().is_slice()) {
+      return MakeError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
+    }
+    ASSIGN_OR_RETURN(const ExpressionPtr key, BindExpression(subscript.a_indices().uidx(), clause));
+    if (!types::CanCoerce(key->type.oid, oid::kText, types::CoercionContext::kImplicit) &&
+        !types::CanCoerce(key->type.oid, oid::kInt4, types::CoercionContext::kImplicit)) {
+      return MakeError(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
+                       types::FormatType(key->type.oid));
+    }
+    ASSIGN_OR_RETURN(path.emplace_back(), CoerceExplicitly(key, oid::kText));
+  }
+  return MakeOperatorCall("#>", std::move(value), MakeFunctionCall("array", std::move(path)));
+}
+
 Result<ExpressionPtr> Binder::BindSubscript(const pg_query::A_Indirection& node,
                                             const Clause& clause) {
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
+  if (value->type.oid == oid::kJsonb) return BindJsonSubscripts(value, node.indirection(), clause);
   for (const Node& step : node.indirection()) {
     if (!step.has_a_indices())
       return MakeUnsupportedError("selecting a field of a composite value");
     const pg_query::A_Indices& indexes = step.a_indices();
-    if (value->type.oid == oid::kJsonb) return MakeUnsupportedError("a subscript of jsonb");
+
     if (types::GetElementType(value->type.oid) == oid::kInvalid) {
       return MakeError(sqlstate::kDatatypeMismatch,
                        "cannot subscript type {} because it does not support subscripting",
@@ -364,7 +390,9 @@ Result<ExpressionPtr> Binder::BindSubscript(const pg_query::A_Indirection& node,
       return CoerceArgument(std::move(result), oid::kInt4, "array subscript");
     };
     const int32_t typmod = value->type.typmod;
-    ExpressionList arguments = {value};
+    ExpressionList arguments;
+    arguments.reserve(3);
+    arguments.push_back(value);
     if (indexes.is_slice()) {
       ASSIGN_OR_RETURN(arguments.emplace_back(),
                        bind_index(indexes.lidx(), std::numeric_limits<int32_t>::min()));

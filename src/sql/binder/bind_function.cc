@@ -19,18 +19,14 @@ Clause GetAggregateArgumentClause(const Clause& clause) {
   return clause.Without(kAllFeatures, "aggregate function arguments");
 }
 
-Clause GetWindowArgumentClause(const Clause& clause) {
-  return clause.Without(~unsigned{Clause::kAggregates}, "window function calls");
-}
-
 Clause GetArgumentClause(const pg_query::FuncCall& node, std::string_view name,
                          const Clause& clause) {
-  if (node.has_over()) return GetWindowArgumentClause(clause);
+  if (node.has_over()) return clause.GetWindowArgumentClause();
   const auto overloads = types::FindFunctions(name);
   if (overloads.empty()) return clause;
   if (overloads[0]->kind == FunctionKind::kAggregate) return GetAggregateArgumentClause(clause);
   if (overloads[0]->kind != FunctionKind::kSetReturning) return clause;
-  return clause.Without(Clause::kSetCalls | Clause::kStepCalls, "set-returning function arguments");
+  return clause.Without(Clause::kStepCalls, "set-returning function arguments");
 }
 
 Status CheckNoAggregateSyntax(const pg_query::FuncCall& node, std::string_view name) {
@@ -47,63 +43,6 @@ Status CheckNoAggregateSyntax(const pg_query::FuncCall& node, std::string_view n
   if (syntax.empty()) return {};
   return MakeError(sqlstate::kWrongObjectType, "{} specified, but {} is not an aggregate function",
                    syntax, name);
-}
-
-// Returns the definition with the clauses that it inherits. Only the first `visible_count` named
-// windows may be referenced.
-Result<pg_query::WindowDef> ResolveWindow(const pg_query::WindowDef& node,
-                                          const std::string& base_name, const NodeList* windows,
-                                          int visible_count) {
-  if (base_name.empty()) return node;
-  int index = 0;
-  while (index < visible_count && windows->Get(index).window_def().name() != base_name) ++index;
-  if (index == visible_count) {
-    return MakeError(sqlstate::kUndefinedObject, "window \"{}\" does not exist", base_name);
-  }
-  const pg_query::WindowDef& named = windows->Get(index).window_def();
-  ASSIGN_OR_RETURN(const pg_query::WindowDef base,
-                   ResolveWindow(named, named.refname(), windows, index));
-  if (node.refname().empty()) return base;
-  const auto make_error = [&](std::string_view action) {
-    return MakeError(sqlstate::kWindowingError, "cannot {} window \"{}\"", action, base_name);
-  };
-  if (!node.partition_clause().empty()) return make_error("override PARTITION BY clause of");
-  if (!node.order_clause().empty() && !base.order_clause().empty()) {
-    return make_error("override ORDER BY clause of");
-  }
-  if ((base.frame_options() & frame_option::kNonDefault) != 0) {
-    return make_error("copy the frame clause of");
-  }
-  pg_query::WindowDef result = node;
-  *result.mutable_partition_clause() = base.partition_clause();
-  if (node.order_clause().empty()) *result.mutable_order_clause() = base.order_clause();
-  return result;
-}
-
-// The text of row_to_json for a row with these columns.
-ExpressionPtr MakeRowJsonText(const std::vector<NamedValue>& columns) {
-  const auto to_json_text = [](ExpressionPtr value) {
-    return MakeCast(MakeFunctionCall("to_json", {std::move(value)}), oid::kText,
-                    types::CoercionContext::kExplicit);
-  };
-  ExpressionList parts = {MakeText("{")};
-  for (const NamedValue& column : columns) {
-    if (parts.size() > 1) parts.push_back(MakeText(","));
-    parts.push_back(to_json_text(MakeText(column.name)));
-    parts.push_back(MakeText(":"));
-    parts.push_back(MakeExpression(Kind::kCoalesce, oid::kText,
-                                   {to_json_text(column.value), MakeText("null")}));
-  }
-  parts.push_back(MakeText("}"));
-  while (parts.size() > 1) {
-    ExpressionList groups;
-    for (size_t start = 0; start < parts.size(); start += kMaxArgumentCount) {
-      const size_t end = std::min(parts.size(), start + kMaxArgumentCount);
-      groups.push_back(MakeFunctionCall("concat", {parts.begin() + start, parts.begin() + end}));
-    }
-    parts = std::move(groups);
-  }
-  return parts[0];
 }
 
 // Returns the arguments of make_interval by position. Omitted ones are zero.
@@ -306,113 +245,6 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
                      clause.name);
   }
   return DeferCall(std::move(aggregate), &clause.scope->aggregates);
-}
-
-Result<ExpressionPtr> Binder::BindWindowCall(const pg_query::FuncCall& node, Expression call,
-                                             const Clause& clause) {
-  if (node.agg_distinct()) return MakeUnsupportedError("DISTINCT in a window function");
-  if (!node.agg_order().empty()) return MakeUnsupportedError("ORDER BY in a window function call");
-  if (!clause.Allows(Clause::kWindows)) {
-    return MakeError(sqlstate::kWindowingError, "window functions are not allowed in {}",
-                     clause.name);
-  }
-  call.kind = Kind::kWindow;
-  const pg_query::WindowDef& over = node.over();
-  const NodeList* windows = clause.scope->window_clause;
-  ASSIGN_OR_RETURN(const pg_query::WindowDef window,
-                   ResolveWindow(over, over.name().empty() ? over.refname() : over.name(), windows,
-                                 windows == nullptr ? 0 : windows->size()));
-  RETURN_IF_ERROR(BindWindow(window, GetWindowArgumentClause(clause), &call));
-  return DeferCall(MakeExpression(std::move(call)), &clause.scope->windows);
-}
-
-Status Binder::BindWindow(const pg_query::WindowDef& node, const Clause& clause, Expression* call) {
-  for (const Node& item : node.partition_clause()) {
-    ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(item, clause));
-    ASSIGN_OR_RETURN(call->arguments.emplace_back(),
-                     CoerceToComparable(std::move(key), "equality"));
-    ++call->clauses.partition_key_count;
-  }
-  for (const Node& item : node.order_clause()) {
-    ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(item.sort_by().node(), clause));
-    ASSIGN_OR_RETURN(const OrderKey key, BindOrderKey(item.sort_by(), std::move(value)));
-    call->arguments.push_back(key.expression);
-    call->clauses.sort_orders.push_back(key.order);
-  }
-  if ((node.frame_options() & frame_option::kNonDefault) == 0) return {};
-  call->clauses.frame_options = node.frame_options();
-  const bool is_groups = (node.frame_options() & (frame_option::kRange | frame_option::kRows)) == 0;
-  if (is_groups && node.order_clause().empty()) {
-    return MakeError(sqlstate::kWindowingError, "GROUPS mode requires an ORDER BY clause");
-  }
-  if (node.has_start_offset()) {
-    ASSIGN_OR_RETURN(call->clauses.start_offset,
-                     BindFrameOffset(node.start_offset(), *call, "starting", clause));
-  }
-  if (node.has_end_offset()) {
-    ASSIGN_OR_RETURN(call->clauses.end_offset,
-                     BindFrameOffset(node.end_offset(), *call, "ending", clause));
-  }
-  return {};
-}
-
-Result<int64_t> Binder::BindFrameOffset(const Node& node, const Expression& call,
-                                        std::string_view bound_name, const Clause& clause) {
-  if ((call.clauses.frame_options & frame_option::kRange) != 0) {
-    if (call.clauses.sort_orders.size() != 1) {
-      return MakeError(
-          sqlstate::kWindowingError,
-          "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
-    }
-    if (!IsIntegerType(call.arguments.back()->type.oid)) {
-      return MakeUnsupportedError("RANGE with an offset on a column that is not an integer");
-    }
-  }
-  ASSIGN_OR_RETURN(const ExpressionPtr offset, BindExpression(node, clause));
-  if (offset->kind != Kind::kConstant || !IsIntegerType(offset->type.oid)) {
-    return MakeUnsupportedError("a frame offset that is not an integer constant");
-  }
-  const types::Value& value = context_->ReadConstant(*offset);
-  if (value.is_null()) {
-    return MakeError(sqlstate::kNullValueNotAllowed, "frame {} offset must not be null",
-                     bound_name);
-  }
-  if (value.integer() < 0) {
-    return MakeError(sqlstate::kInvalidPrecedingOrFollowingSize,
-                     "frame {} offset must not be negative", bound_name);
-  }
-  return value.integer();
-}
-
-Result<ExpressionPtr> Binder::BindWholeRowCall(const pg_query::FuncCall& node,
-                                               std::string_view name, const Clause& clause) {
-  const bool is_jsonb = name == "to_jsonb" || name == "jsonb_agg";
-  const bool is_json = name == "row_to_json" || name == "to_json" || name == "json_agg";
-  if ((!is_json && !is_jsonb) || node.args_size() != 1 || !node.args(0).has_column_ref()) {
-    return ExpressionPtr();
-  }
-  const pg_query::ColumnRef& reference = node.args(0).column_ref();
-  const ScopeItem* item = nullptr;
-  if (reference.fields_size() == 1) {
-    const std::string& item_name = reference.fields(0).string().sval();
-    ASSIGN_OR_RETURN(const ExpressionPtr column, FindVisibleColumn(*clause.scope, item_name));
-    if (column == nullptr && !item_name.empty()) item = FindScopeItem(*clause.scope, item_name);
-  } else if (reference.fields().rbegin()->has_a_star()) {
-    ASSIGN_OR_RETURN(item, FindQualifiedItem(reference, *clause.scope));
-  }
-  if (item == nullptr || item->is_scalar) return ExpressionPtr();
-  if (item->is_nullable || node.agg_distinct()) {
-    return MakeUnsupportedError("a whole-row reference with DISTINCT or an outer join");
-  }
-  for (const NamedValue& column : item->columns) RecordColumnRead(*column.value);
-  ExpressionPtr text = MakeRowJsonText(item->columns);
-  if (name.ends_with("_agg")) {
-    ASSIGN_OR_RETURN(text, BindRegistryCall(node, "string_agg", {text, MakeText(", \n ")}, clause));
-    text = MakeOperatorCall("||", MakeOperatorCall("||", MakeText("["), text), MakeText("]"));
-  } else {
-    RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
-  }
-  return MakeCast(text, is_jsonb ? oid::kJsonb : oid::kJson, types::CoercionContext::kExplicit);
 }
 
 }  // namespace kintsugi::sql

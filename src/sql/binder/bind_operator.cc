@@ -56,6 +56,24 @@ Result<ExpressionList> Binder::BindRow(const Node& node, const Clause& clause) {
   return ExpressionList(1, value);
 }
 
+// Each field evaluates the subquery for itself.
+Result<ExpressionList> Binder::BindSubqueryRow(const pg_query::SubLink& node,
+                                               const Clause& clause) {
+  ASSIGN_OR_RETURN(const BoundQuery query,
+                   ResolveOutputs(BindSelect(node.subselect().select_stmt(), clause.scope)));
+  if (query.outputs.size() > 1 && IsVolatile(*query.relation)) {
+    return MakeUnsupportedError("a volatile subquery that returns several columns");
+  }
+  ExpressionList fields;
+  for (const NamedValue& output : query.outputs) {
+    fields.push_back(MakeExpression({.kind = Kind::kScalarSubquery,
+                                     .type = output.value->type,
+                                     .relation = query.relation,
+                                     .outputs = {output.value->id}}));
+  }
+  return fields;
+}
+
 Result<ExpressionPtr> Binder::ApplyOperator(std::string_view symbol, ExpressionList arguments) {
   std::vector<types::Oid> oids;
   for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
@@ -118,9 +136,13 @@ Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const C
     ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(node.rexpr(), clause));
     return ApplyOperator(symbol, {std::move(operand)});
   }
-  RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
+  const bool has_row_subquery = node.lexpr().has_row_expr() && options_.catalog != nullptr &&
+                                node.rexpr().sub_link().sub_link_type() == pg_query::EXPR_SUBLINK;
+  if (!has_row_subquery) RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
   ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
-  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
+  ASSIGN_OR_RETURN(const ExpressionList right,
+                   has_row_subquery ? BindSubqueryRow(node.rexpr().sub_link(), clause)
+                                    : BindRow(node.rexpr(), clause));
   return CompareRows(symbol, left, right);
 }
 

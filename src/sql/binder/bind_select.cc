@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
-#include "sql/binder/grouping.h"
+#include "sql/binder/select_clauses.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -16,13 +16,6 @@ constexpr size_t kMaxTargetCount = 1664;
 
 bool IsStar(const Node& node) {
   return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();
-}
-
-bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions) {
-  const VariableSet variables = GetFreeVariables(expression);
-  return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {
-    return variables.contains(definition.variable);
-  });
 }
 
 // Returns the member of `candidates` that equals `value`, or null.
@@ -55,18 +48,6 @@ Status LockTables(Relation* relation, bool fails_if_locked, std::vector<TableId>
 }
 
 }  // namespace
-
-// The expressions of a query that are evaluated after WHERE.
-struct Binder::SelectClauses {
-  std::vector<NamedValue> targets;
-  ExpressionList group_keys;
-  ExpressionPtr having;
-  std::vector<OrderKey> order_keys;
-  bool is_distinct = false;
-  ExpressionList distinct_on_keys;
-  ExpressionPtr limit;
-  ExpressionPtr offset;
-};
 
 Result<ScopeItem> Binder::BindValues(const NodeList& rows, Scope* outer) {
   Scope scope{.parent = outer};
@@ -253,23 +234,25 @@ Status Binder::BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope,
     }
   }
   for (const Node* item : group_items) {
-    ASSIGN_OR_RETURN(ExpressionPtr key,
-                     BindTargetReference(*item, {scope, "GROUP BY"}, &clauses->targets));
+    ASSIGN_OR_RETURN(
+        ExpressionPtr key,
+        BindTargetReference(*item, {scope, "GROUP BY", Clause::kSetCalls}, &clauses->targets));
     if (ReadsAny(*key, scope->aggregates)) {
       return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
     }
     if (ReadsAny(*key, scope->windows)) {
       return MakeError(sqlstate::kWindowingError, "window functions are not allowed in GROUP BY");
     }
-    if (ReadsAny(*key, scope->set_calls) || !scope->step_calls.empty()) {
-      return MakeUnsupportedError("GROUP BY with a set-returning function or nextval");
+    const auto is_read = [&](const StepCall& call) {
+      return GetFreeVariables(*key).contains(call.variable);
+    };
+    if (std::any_of(scope->step_calls.begin(), scope->step_calls.end(), is_read)) {
+      return MakeUnsupportedError("grouping by nextval or an administrative function");
     }
     ASSIGN_OR_RETURN(clauses->group_keys.emplace_back(), CoerceToComparable(key, "equality"));
   }
   if (!node.distinct_clause().empty()) RETURN_IF_ERROR(BindDistinctClause(node, scope, clauses));
-  if (node.limit_option() == pg_query::LIMIT_OPTION_WITH_TIES) {
-    return MakeUnsupportedError("FETCH FIRST ... WITH TIES");
-  }
+  clauses->keeps_ties = node.limit_option() == pg_query::LIMIT_OPTION_WITH_TIES;
   if (node.has_limit_offset()) {
     ASSIGN_OR_RETURN(clauses->offset, BindRowCount(node.limit_offset(), "OFFSET", scope));
   }
@@ -322,92 +305,6 @@ Status Binder::ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope
   }
   for (const TableId table_id : table_ids) GetAccess(table_id).needs_update = true;
   return {};
-}
-
-Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
-  Grouping grouping(*scope, clauses->group_keys, context_);
-  std::vector<ExpressionPtr*> slots;
-  for (NamedValue& target : clauses->targets) slots.push_back(&target.value);
-  for (OrderKey& key : clauses->order_keys) slots.push_back(&key.expression);
-  for (ExpressionPtr& key : clauses->distinct_on_keys) slots.push_back(&key);
-  for (Definition& window : scope->windows) slots.push_back(&window.expression);
-  for (Definition& call : scope->set_calls) slots.push_back(&call.expression);
-  for (StepCall& call : scope->step_calls) {
-    for (ExpressionPtr& argument : call.arguments) slots.push_back(&argument);
-  }
-  if (clauses->having != nullptr) slots.push_back(&clauses->having);
-  for (ExpressionPtr* slot : slots) {
-    ASSIGN_OR_RETURN(*slot, grouping.Rewrite(*slot));
-  }
-  *relation = grouping.MakeAggregation(*relation);
-  if (clauses->having != nullptr) *relation = MakeFilter(*relation, {clauses->having});
-  return {};
-}
-
-RelationPtr Binder::ApplySetCalls(RelationPtr relation, const std::vector<Definition>& calls) {
-  if (calls.empty()) return relation;
-  ScopeItem rows;
-  if (calls.size() == 1) {
-    rows = MakeFunctionItem(calls[0].expression, calls[0].variable);
-  } else {
-    std::vector<ScopeItem> functions;
-    functions.reserve(calls.size());
-    for (const Definition& call : calls) functions.push_back(MakeFunctionItem(call.expression));
-    ZipFunctions(functions, &rows);
-    for (size_t i = 0; i < calls.size(); ++i) {
-      rows.relation->definitions[i].variable = calls[i].variable;
-    }
-  }
-  return MakeJoin(Kind::kInnerJoin, std::move(relation), rows.relation, {});
-}
-
-RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
-                                  SelectClauses* clauses) {
-  // Calls with side effects run only for the rows that LIMIT keeps, unless they choose those rows.
-  VariableSet step_variables;
-  for (const StepCall& call : scope.step_calls) step_variables.insert(call.variable);
-  const auto needs_step = [&](const ExpressionPtr& value) {
-    return !step_variables.empty() && Intersects(GetFreeVariables(*value), step_variables);
-  };
-  const bool defers_steps =
-      !clauses->is_distinct && clauses->distinct_on_keys.empty() &&
-      std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
-                   [&](const OrderKey& key) { return needs_step(key.expression); });
-  if (!defers_steps) relation = ApplyStepCalls(relation, scope.step_calls);
-
-  std::vector<ExpressionPtr*> values;
-  std::vector<ExpressionPtr*> deferred_values;
-  for (NamedValue& target : clauses->targets) {
-    if (target.value->type.oid == oid::kUnknown) continue;
-    (defers_steps && needs_step(target.value) ? deferred_values : values).push_back(&target.value);
-  }
-  for (OrderKey& key : clauses->order_keys) values.push_back(&key.expression);
-  for (ExpressionPtr& key : clauses->distinct_on_keys) values.push_back(&key);
-  MaterializeValues(values, &relation);
-
-  if (clauses->is_distinct) {
-    Relation groups{.kind = Kind::kAggregate, .children = {relation}};
-    VariableSet seen;
-    for (const NamedValue& target : clauses->targets) {
-      if (seen.insert(target.value->id).second)
-        groups.keys.push_back({target.value->id, target.value});
-    }
-    relation = MakeRelation(std::move(groups));
-  } else if (!clauses->distinct_on_keys.empty()) {
-    relation = MakeDistinctOn(relation, clauses->distinct_on_keys, clauses->order_keys, context_);
-  }
-  if (!clauses->order_keys.empty() || clauses->limit != nullptr || clauses->offset != nullptr) {
-    relation = MakeRelation({.kind = Kind::kOrder,
-                             .children = {relation},
-                             .order_keys = clauses->order_keys,
-                             .limit = clauses->limit,
-                             .offset = clauses->offset});
-  }
-  if (defers_steps && !scope.step_calls.empty()) {
-    relation = ApplyStepCalls(relation, scope.step_calls);
-    MaterializeValues(deferred_values, &relation);
-  }
-  return relation;
 }
 
 Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* outer) {

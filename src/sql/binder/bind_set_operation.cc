@@ -8,6 +8,9 @@ namespace {
 using Kind = Relation::Kind;
 using pg_query::Node;
 
+// SQLite copies a common table's syntax tree for each reference.
+constexpr uint64_t kMaxRepeatedWeight = 200'000;
+
 std::vector<VariableId> GetOutputIds(const BoundQuery& query) {
   std::vector<VariableId> ids;
   for (const NamedValue& output : query.outputs) ids.push_back(output.value->id);
@@ -105,7 +108,7 @@ Result<BoundQuery> Binder::CombineQueries(const pg_query::SelectStmt& node, Boun
       ExpressionList values;
       for (const NamedValue& output : query->outputs) values.push_back(output.value);
       query->relation =
-          MakeRowNumber(query->relation, values, {}, context_, &outputs.emplace_back());
+          MakeRanking("row_number", query->relation, values, {}, context_, &outputs.emplace_back());
     }
     operation.children.push_back(query->relation);
   }
@@ -204,7 +207,8 @@ Status Binder::BindWith(const pg_query::WithClause& node, Scope* scope) {
                                       : ResolveOutputs(BindQuery(definition.ctequery(), scope)));
     CommonTableEntry entry{.name = definition.ctename()};
     ASSIGN_OR_RETURN(entry.column_names, GetColumnNames(definition, query));
-    entry.table = std::make_shared<CommonTable>(CommonTable{query.relation, GetOutputIds(query)});
+    entry.table = std::make_shared<CommonTable>(
+        CommonTable{query.relation, GetOutputIds(query), 0, GetWeight(*query.relation)});
     if (is_write) modifying_tables_.push_back(last_write_);
     if (is_write && query.outputs.empty()) {
       entry.error = MakeError(sqlstate::kFeatureNotSupported,
@@ -218,7 +222,12 @@ Status Binder::BindWith(const pg_query::WithClause& node, Scope* scope) {
 
 Result<ScopeItem> Binder::BindCommonTableReference(const CommonTableEntry& entry) {
   RETURN_IF_ERROR(entry.error);
-  ++entry.table->reference_count;
+  if (++entry.table->reference_count > 1) repeated_weight_ += entry.table->weight;
+  if (repeated_weight_ > kMaxRepeatedWeight) {
+    return MakeError(sqlstate::kStatementTooComplex,
+                     "repeated references to WITH queries expand to more than {} nodes",
+                     kMaxRepeatedWeight);
+  }
   Relation reference{.kind = Kind::kWorkTable, .recursion_id = entry.recursion_id};
   if (entry.recursion_id == 0)
     reference = {.kind = Kind::kCommonTable, .common_table = entry.table};

@@ -55,12 +55,19 @@ std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node) {
 
 Result<ExpressionList> Binder::BindArguments(const pg_query::FuncCall& node, const Clause& clause) {
   ExpressionList arguments;
+  const std::string& name = node.funcname().rbegin()->string().sval();
+  const bool builds_json = name.starts_with("json_build_") || name.starts_with("jsonb_build_");
   bool has_named_argument = false;
   for (const Node& argument : node.args()) {
     if (has_named_argument && !argument.has_named_arg_expr()) {
       return MakeError(sqlstate::kSyntaxError, "positional argument cannot follow named argument");
     }
     has_named_argument = argument.has_named_arg_expr();
+    ASSIGN_OR_RETURN(const WholeRow row, builds_json ? BindWholeRow(argument, clause) : WholeRow());
+    if (row.text != nullptr) {
+      arguments.push_back(MakeCast(row.text, oid::kJson, types::CoercionContext::kExplicit));
+      continue;
+    }
     ASSIGN_OR_RETURN(
         arguments.emplace_back(),
         BindExpression(has_named_argument ? argument.named_arg_expr().arg() : argument, clause));

@@ -58,19 +58,9 @@ Result<ExpressionPtr> Binder::BindRowAssignment(const pg_query::MultiAssignRef& 
         sqlstate::kFeatureNotSupported,
         "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
   }
-  // Each column evaluates its own copy of the subquery.
-  ASSIGN_OR_RETURN(
-      const BoundQuery query,
-      ResolveOutputs(BindSelect(node.source().sub_link().subselect().select_stmt(), clause.scope)));
-  if (query.outputs.size() != static_cast<size_t>(node.ncolumns())) return count_error;
-  if (IsVolatile(*query.relation)) {
-    return MakeUnsupportedError("a volatile subquery that assigns several columns");
-  }
-  const ExpressionPtr& output = query.outputs[node.colno() - 1].value;
-  return MakeExpression({.kind = Expression::Kind::kScalarSubquery,
-                         .type = output->type,
-                         .relation = query.relation,
-                         .outputs = {output->id}});
+  ASSIGN_OR_RETURN(const ExpressionList fields, BindSubqueryRow(node.source().sub_link(), clause));
+  if (fields.size() != static_cast<size_t>(node.ncolumns())) return count_error;
+  return fields[node.colno() - 1];
 }
 
 Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(

@@ -17,6 +17,37 @@ const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
   return &node.select_stmt().with_clause();
 }
 
+// All parts of a PostgreSQL statement see the tables as they were at its start, but a step sees the
+// writes of earlier steps. So a scan of a written table must be in the write's own source, or else
+// be read before every write.
+Status MarkEarlyReads(const BoundStatement& statement) {
+  Relation all{.kind = Relation::Kind::kInnerJoin, .children = statement.modifying_tables};
+  all.children.push_back(statement.query.relation);
+  const std::vector<Relation*> relations = ListRelations(&all);
+  std::set<const catalog::Table*> written_tables;
+  for (Relation* write : relations) {
+    if (write->kind != Relation::Kind::kWrite) continue;
+    if (!written_tables.insert(write->table).second) {
+      return MakeUnsupportedError(
+          fmt::format("modifying table \"{}\" twice in one statement", write->table->name()));
+    }
+    // A common table may also be read outside the source, and later.
+    const std::vector<Relation*> source = ListRelations(write->children[0].get());
+    std::set<const Relation*> own(source.begin(), source.end());
+    for (const Relation* reference : source) {
+      if (reference->common_table == nullptr || reference->common_table->reference_count == 1)
+        continue;
+      for (const Relation* shared : ListRelations(reference->common_table->body.get()))
+        own.erase(shared);
+    }
+    for (Relation* scan : relations) {
+      const bool scans_table = scan->kind == Relation::Kind::kTable && scan->table == write->table;
+      scan->is_read_first |= scans_table && !own.contains(scan);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Binder::Binder(const BinderOptions& options, StatementContext* context)
@@ -121,38 +152,9 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   statement.modifying_tables = modifying_tables_;
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   if (statement.write != nullptr || !modifying_tables_.empty()) {
-    RETURN_IF_ERROR(CheckWriteVisibility(statement));
+    RETURN_IF_ERROR(MarkEarlyReads(statement));
   }
   return statement;
-}
-
-// All parts of a PostgreSQL statement see the tables as they were at its start, but a step sees the
-// writes of earlier steps. So only a write's own source may read the written table.
-Status Binder::CheckWriteVisibility(const BoundStatement& statement) const {
-  std::vector<RelationPtr> roots = statement.modifying_tables;
-  roots.push_back(statement.query.relation);
-  const Relation all{.kind = Relation::Kind::kInnerJoin, .children = roots};
-  std::vector<const Relation*> writes;
-  std::vector<const Relation*> accesses;
-  const auto collect = [&](const Relation& node) {
-    if (node.kind == Relation::Kind::kWrite) writes.push_back(&node);
-    if (node.table != nullptr) accesses.push_back(&node);
-    return false;
-  };
-  ContainsRelation(all, collect, /*enters_steps=*/true);
-  for (const Relation* write : writes) {
-    for (const Relation* access : accesses) {
-      if (access == write || access->table != write->table) continue;
-      const auto is_access = [&](const Relation& node) { return &node == access; };
-      const bool is_in_source = ContainsRelation(*write->children[0], is_access, true);
-      if (is_in_source && access->kind == Relation::Kind::kTable) continue;
-      return MakeUnsupportedError(fmt::format(
-          "using table \"{}\" in RETURNING, ON CONFLICT or another query of a statement that "
-          "modifies it",
-          write->table->name()));
-    }
-  }
-  return {};
 }
 
 Status Binder::AddLocation(const Status& status, int location) const {

@@ -73,13 +73,17 @@ class Binder {
     RelationPtr relation;
     std::vector<ScopeItem> items;  // The last one has all the columns.
   };
+  struct WholeRow {
+    ExpressionPtr text;      // As JSON.
+    ExpressionPtr presence;  // False where an outer join added the row. Null if none can.
+  };
   struct SelectClauses;
   struct WriteTarget;
 
   // binder.cc
   Result<BoundQuery> BindQuery(const pg_query::Node& node, Scope* outer);
   Result<BoundStatement> FinishStatement(BoundStatement statement);
-  Status CheckWriteVisibility(const BoundStatement& statement) const;
+
   Status AddLocation(const Status& status, int location) const;
   template <typename T>
   Result<T> AddLocation(Result<T> result, int location) const {
@@ -132,6 +136,8 @@ class Binder {
   Result<ExpressionPtr> BindArray(const pg_query::A_ArrayExpr& node, const Clause& clause,
                                   std::optional<types::Oid> element_type);
   Result<ExpressionPtr> BindSubscript(const pg_query::A_Indirection& node, const Clause& clause);
+  Result<ExpressionPtr> BindJsonSubscripts(ExpressionPtr value, const NodeList& subscripts,
+                                           const Clause& clause);
   Result<ExpressionPtr> BindValueFunction(const pg_query::SQLValueFunction& node,
                                           const Clause& clause);
 
@@ -139,6 +145,7 @@ class Binder {
   Result<ExpressionPtr> BindOperator(const pg_query::A_Expr& node, const Clause& clause);
   // Binds a row constructor's fields, or any other expression as one field.
   Result<ExpressionList> BindRow(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionList> BindSubqueryRow(const pg_query::SubLink& node, const Clause& clause);
   Result<ExpressionPtr> ApplyOperator(std::string_view symbol, ExpressionList arguments);
   Result<ExpressionPtr> CompareRows(std::string_view symbol, const ExpressionList& left,
                                     const ExpressionList& right);
@@ -162,14 +169,21 @@ class Binder {
                                          ExpressionList arguments, const Clause& clause);
   Result<ExpressionPtr> BindAggregate(const pg_query::FuncCall& node, Expression call,
                                       const Clause& clause);
-  Result<ExpressionPtr> BindWindowCall(const pg_query::FuncCall& node, Expression call,
-                                       const Clause& clause);
-  Status BindWindow(const pg_query::WindowDef& node, const Clause& clause, Expression* call);
-  Result<int64_t> BindFrameOffset(const pg_query::Node& node, const Expression& call,
-                                  std::string_view bound_name, const Clause& clause);
   Result<OrderKey> BindOrderKey(const pg_query::SortBy& node, ExpressionPtr value);
   // Returns the variable of `call` in `*definitions`, where it is added unless it is present.
   ExpressionPtr DeferCall(ExpressionPtr call, std::vector<Definition>* definitions);
+
+  // bind_window.cc
+  Result<ExpressionPtr> BindWindowCall(const pg_query::FuncCall& node, Expression call,
+                                       const Clause& clause);
+  Status BindWindow(const pg_query::WindowDef& node, const Clause& clause, Expression* call);
+  Result<int64_t> BindFrameOffset(const pg_query::Node& node, Expression* call,
+                                  std::string_view bound_name, const Clause& clause);
+
+  // bind_whole_row.cc
+  // The text of the result is null unless `node` refers to a whole row.
+  Result<WholeRow> BindWholeRow(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionPtr> BindRowPresence(const ScopeItem& item, Scope* scope);
   // Returns null unless the call takes a whole row, as in row_to_json(t).
   Result<ExpressionPtr> BindWholeRowCall(const pg_query::FuncCall& node, std::string_view name,
                                          const Clause& clause);
@@ -219,8 +233,12 @@ class Binder {
   Result<ExpressionPtr> BindRowCount(const pg_query::Node& node, std::string_view name,
                                      Scope* scope);
   Status ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope);
+
+  // build_select.cc
   Status ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation);
-  RelationPtr ApplySetCalls(RelationPtr relation, const std::vector<Definition>& calls);
+  RelationPtr ApplySetCalls(RelationPtr relation, std::vector<Definition> calls);
+  RelationPtr JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls);
+  RelationPtr KeepTies(RelationPtr relation, SelectClauses* clauses);
   RelationPtr ApplyOrdering(RelationPtr relation, const Scope& scope, SelectClauses* clauses);
 
   // bind_set_operation.cc
@@ -265,6 +283,8 @@ class Binder {
   std::vector<RelationPtr> modifying_tables_;
   RelationPtr last_write_;
   const pg_query::WithClause* top_level_with_ = nullptr;
+  size_t bound_node_count_ = 0;
+  uint64_t repeated_weight_ = 0;  // Of the second and later references to common tables.
   size_t system_text_depth_ = 0;  // Above zero, locations do not refer to options_.query.
 };
 

@@ -79,6 +79,9 @@ struct Clause {
   Clause Without(unsigned removed, std::string_view new_name) const {
     return {scope, new_name, features & ~removed};
   }
+  Clause GetWindowArgumentClause() const {
+    return {scope, "window function calls", features & kAggregates};
+  }
 };
 
 // These return null if nothing matches, and fail if several things do.

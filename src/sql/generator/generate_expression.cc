@@ -12,6 +12,7 @@ using Kind = Expression::Kind;
 
 constexpr size_t kMaxOperandsPerLevel = 64;
 constexpr size_t kMaxNestedCallCount = 6;
+constexpr size_t kMaxRepeatedConditionBytes = 1 << 20;
 
 // An explicit COLLATE inside an expression becomes the collation of the whole expression, and of a
 // subquery's column. This restores that of the expression's own type.
@@ -72,15 +73,15 @@ bool CountsRows(const Expression& call) {
           (options & (frame_option::kExcludeGroup | frame_option::kExcludeTies)) == 0);
 }
 
-bool IsUsedInIndexExpression(const catalog::Table& table, uint32_t column_id) {
+bool IsUsedInIndex(const catalog::Table& table, uint32_t column_id, bool is_predicate) {
   const auto uses_column = [&](const catalog::Expression& expression) {
     const auto& ids = expression.column_ids();
     return std::find(ids.begin(), ids.end(), column_id) != ids.end();
   };
   for (const catalog::Index& index : table.indexes()) {
-    if (uses_column(index.predicate())) return true;
+    if (is_predicate && uses_column(index.predicate())) return true;
     for (const catalog::IndexKey& key : index.keys()) {
-      if (uses_column(key.expression())) return true;
+      if (!is_predicate && uses_column(key.expression())) return true;
     }
   }
   return false;
@@ -119,12 +120,18 @@ std::string AvoidColumnPosition(const std::string& sql) {
 }
 
 // SQLite uses a partial or expression index only if the query has the same literals as the index.
-bool SqlGenerator::MayMatchIndexDefinition(const Expression& condition) const {
-  return !ContainsSubquery(condition) && ContainsNode(condition, [&](const Expression& node) {
+// So in a condition they are inlined if they may be part of an index's predicate or key.
+bool SqlGenerator::MayMatchIndexDefinition(const Expression& expression) const {
+  if (!is_in_condition_ || inlines_literals_ ||
+      (expression.kind != Kind::kCall && expression.kind != Kind::kIn))
+    return false;
+  const bool is_predicate =
+      expression.kind == Kind::kIn || !expression.call.function->comparison.empty();
+  return !ContainsSubquery(expression) && ContainsNode(expression, [&](const Expression& node) {
     const auto binding = bindings_.find(node.kind == Kind::kVariable ? node.id : 0);
     return binding != bindings_.end() && binding->second.scan != nullptr &&
-           IsUsedInIndexExpression(*binding->second.scan->table,
-                                   context_->GetVariable(node.id).column_id);
+           IsUsedInIndex(*binding->second.scan->table, context_->GetVariable(node.id).column_id,
+                         is_predicate);
   });
 }
 
@@ -193,6 +200,10 @@ std::string SqlGenerator::RenderLogical(const ExpressionPtr& expression, Usage u
   const bool is_and = expression->kind == Kind::kAnd;
   std::string sql = fmt::format("({})", JoinOperands(std::move(operands), is_and ? "AND" : "OR"));
   if (!needs_jump) return sql;
+  if (sql.size() > kMaxRepeatedConditionBytes) {
+    Fail(MakeError(sqlstate::kStatementTooComplex, "boolean expression is too large"));
+    return "NULL";
+  }
   return fmt::format("CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END", sql);
 }
 
@@ -316,8 +327,10 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
     case Kind::kCall:
       return RenderCall(expression);
     case Kind::kCast:
-      return types::RenderCast(Render(arguments[0]), arguments[0]->type, expression->type,
-                               expression->coercion);
+      // Without a modifier the context changes nothing, and equal casts should have equal text.
+      return types::RenderCast(
+          Render(arguments[0]), arguments[0]->type, expression->type,
+          expression->type.typmod < 0 ? types::CoercionContext::kImplicit : expression->coercion);
     case Kind::kHostCall:
       return types::RenderHostCall(expression->text, RenderList(arguments));
     case Kind::kAnd:
@@ -366,7 +379,11 @@ std::string SqlGenerator::Render(const ExpressionPtr& expression, Usage usage) {
   if (!status_.ok()) return "NULL";
   if (expression->kind == Kind::kVariable) return GetTexts({expression->id})[0];
   if (expression->kind != Kind::kConstant) {
-    return RestoreCollation(RenderNode(expression, usage), expression->type.oid);
+    const bool inlined_literals = inlines_literals_;
+    inlines_literals_ |= MayMatchIndexDefinition(*expression);
+    std::string sql = RenderNode(expression, usage);
+    inlines_literals_ = inlined_literals;
+    return RestoreCollation(std::move(sql), expression->type.oid);
   }
   if (expression->DependsOnLiteral() && !inlines_literals_) return RenderParameter(expression);
   return types::RenderLiteral(context_->ReadConstant(*expression));

@@ -13,6 +13,8 @@ using Kind = Relation::Kind;
 
 constexpr size_t kMaxNarrowColumnCount = 64;
 constexpr size_t kMaxRepeatedTextBytes = 200;
+// SQLite merges subqueries by copying expressions, which can grow them exponentially.
+constexpr uint64_t kMaxMergedWeight = 10'000;
 // A full join generates each side twice, so nested ones grow exponentially.
 constexpr size_t kMaxOperatorCount = 20'000;
 constexpr size_t kMaxCompoundTermCount = 500;
@@ -51,11 +53,12 @@ Result<std::string> SqlGenerator::Finish(std::string sql) const {
   return sql;
 }
 
-std::vector<std::string> SqlGenerator::GetTexts(const std::vector<VariableId>& variables) const {
+std::vector<std::string> SqlGenerator::GetTexts(const std::vector<VariableId>& variables) {
   std::vector<std::string> texts;
   for (const VariableId variable : variables) {
     const auto binding = bindings_.find(variable);
-    KINTSUGI_CHECK(binding != bindings_.end() || !status_.ok());
+    if (binding == bindings_.end())
+      Fail(MakeError(sqlstate::kInternalError, "variable {} is not in scope", variable));
     texts.push_back(binding == bindings_.end() ? "NULL" : binding->second.sql);
   }
   return texts;
@@ -124,7 +127,14 @@ SqlGenerator::Block SqlGenerator::Wrap(const Block& block, const VariableSet& va
   // SQLite would otherwise merge the queries, and evaluate the expression at each of its uses.
   if (block.is_volatile && block.limit.empty()) select += " LIMIT -1";
   if (block.is_volatile && block.limit.find(" OFFSET ") == std::string::npos) select += " OFFSET 0";
-  return BindColumns(AddWithEntry(select, columns.size()), columns);
+  std::vector<uint64_t> weights;
+  weights.reserve(columns.size());
+  for (const VariableId column : columns) weights.push_back(bindings_[column].weight);
+  Block scan = BindColumns(AddWithEntry(select, columns.size()), columns);
+  for (size_t i = 0; i < columns.size() && !block.is_volatile && !block.is_closed; ++i) {
+    bindings_[columns[i]].weight = weights[i];
+  }
+  return scan;
 }
 
 SqlGenerator::Block SqlGenerator::BuildOpen(const Relation& relation) {
@@ -163,7 +173,12 @@ void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& express
   block->has_computed = true;
   block->is_expensive |=
       binding.sql.size() > kMaxRepeatedTextBytes || ContainsSubquery(*expression);
-  block->is_volatile |= IsVolatile(*expression);
+  for (const VariableId read : GetFreeVariables(*expression)) {
+    binding.weight = std::max(binding.weight, bindings_[read].weight);
+  }
+  // An upper bound: every node is a reference to the heaviest variable.
+  binding.weight = std::min(binding.weight * expression->weight, kMaxMergedWeight);
+  block->is_volatile |= IsVolatile(*expression) || binding.weight == kMaxMergedWeight;
   bindings_[variable] = std::move(binding);
 }
 
@@ -295,7 +310,8 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
   Block block = Build(child);
   const bool sorts_by_expression =
       std::any_of(order.order_keys.begin(), order.order_keys.end(), [&](const OrderKey& key) {
-        return !status_.ok() || bindings_.at(key.expression->id).scan == nullptr;
+        const auto binding = bindings_.find(key.expression->id);
+        return binding == bindings_.end() || binding->second.scan == nullptr;
       });
   const bool is_cut = order.limit != nullptr || order.offset != nullptr;
   const bool needs_total_order = is_cut && NeedsTotalOrder(child);
@@ -355,10 +371,9 @@ SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
 void SqlGenerator::AddConditions(const ExpressionList& conditions,
                                  std::vector<std::string>* texts) {
   for (const ExpressionPtr& condition : conditions) {
-    const bool inlined_literals =
-        std::exchange(inlines_literals_, MayMatchIndexDefinition(*condition));
+    const bool was_in_condition = std::exchange(is_in_condition_, true);
     texts->push_back(Render(condition, Usage::kFilter));
-    inlines_literals_ = inlined_literals;
+    is_in_condition_ = was_in_condition;
   }
 }
 

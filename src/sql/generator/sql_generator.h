@@ -50,6 +50,7 @@ class SqlGenerator {
     std::string sql;
     bool is_not_null = false;
     const Relation* scan = nullptr;  // Set for a table's column.
+    uint64_t weight = 1;  // Bounds the size of the expression after SQLite has merged subqueries.
   };
 
   // A SELECT without its select list.
@@ -65,7 +66,7 @@ class SqlGenerator {
     bool is_closed = false;     // Its variables may be used only in its own select list.
     bool has_computed = false;  // Some variables are expressions and not columns.
     bool is_expensive = false;  // Some of those should not be repeated.
-    bool is_volatile = false;
+    bool is_volatile = false;   // Some of those must not be repeated.
     bool has_work_table = false;
 
     bool IsOrdered() const { return !order_by.empty() || !limit.empty(); }
@@ -105,7 +106,7 @@ class SqlGenerator {
   // Runs `render_select` with a WITH clause and bindings of its own.
   std::string RenderSubquery(const std::function<std::string()>& render_select);
   std::string RenderWithClause() const;
-  std::vector<std::string> GetTexts(const std::vector<VariableId>& variables) const;
+  std::vector<std::string> GetTexts(const std::vector<VariableId>& variables);
 
   // generate_join.cc
   Block BuildInnerJoin(const Relation& join);
@@ -130,7 +131,7 @@ class SqlGenerator {
   std::string RenderScalarSubquery(const Expression& expression);
   std::string RenderAggregate(const Expression& call, const Relation& child);
   bool NeedsTotalOrder(const Relation& rows) const;
-  bool MayMatchIndexDefinition(const Expression& condition) const;
+  bool MayMatchIndexDefinition(const Expression& expression) const;
 
   // generate_write.cc
   std::string RenderInsert(const Relation& write);
@@ -152,6 +153,7 @@ class SqlGenerator {
   std::map<VariableId, std::string> work_table_names_;
   size_t name_count_ = 0;
   size_t operator_count_ = 0;
+  bool is_in_condition_ = false;
   bool inlines_literals_ = false;
 };
 

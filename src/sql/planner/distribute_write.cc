@@ -56,6 +56,31 @@ std::vector<uint32_t> GetMatchingColumns(const catalog::Table& table, const Writ
 
 }  // namespace
 
+Status Distributor::GatherEarlyReads(Relation* root, std::vector<RelationPtr>* reads) {
+  for (Relation* relation : ListRelations(root)) {
+    if (relation->is_located) continue;
+    if (relation->kind == Kind::kFilter && relation->children[0]->is_read_first) {
+      RelationPtr& scan = relation->children[0];
+      const VariableSet columns = GetOutputVariables(*scan);
+      ExpressionList own;
+      std::erase_if(relation->conditions, [&](const ExpressionPtr& condition) {
+        const bool is_own =
+            !ContainsSubquery(*condition) && Includes(columns, GetFreeVariables(*condition));
+        if (is_own) own.push_back(condition);
+        return is_own;
+      });
+      scan = MakeFilter(scan, std::move(own));
+      relation = scan.get();
+    } else if (!relation->is_read_first) {
+      continue;
+    }
+    RETURN_IF_ERROR(Distribute(relation));
+    Gather(relation);
+    reads->push_back(relation->children[0]);
+  }
+  return {};
+}
+
 // The reference writer evaluates every operator above the scan of the written table.
 Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAction& action) {
   if (!ContainsTarget(*relation, action, /*enters_steps=*/true)) {
@@ -63,8 +88,7 @@ Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAct
     RETURN_IF_ERROR(MoveOffShards(relation));
     if (!relation->location.needs_coordinator) return {};
     if (IsCorrelated(*relation)) {
-      return MakeUnsupportedError(
-          "a correlated subquery that needs a coordinator step in a write to a reference table");
+      return ContainsRelation(*relation, HasHostCall) ? MakeHostCallError() : Status();
     }
     Gather(relation);
     return {};
@@ -123,9 +147,9 @@ Status Distributor::RestoreInputOrder(Relation* write) {
   const catalog::Table& table = *write->table;
   const WriteAction& action = *write->write;
   VariableId position = 0;
-  Relation first_positions{
-      .kind = Kind::kAggregate,
-      .children = {MakeRowNumber(action.partitioned_rows, {}, {}, context_, &position)}};
+  Relation first_positions{.kind = Kind::kAggregate,
+                           .children = {MakeRanking("row_number", action.partitioned_rows, {}, {},
+                                                    context_, &position)}};
   ExpressionList conditions;
   for (const uint32_t column_id : GetMatchingColumns(table, action)) {
     const VariableId proposed = context_->AddDefinition(
@@ -152,10 +176,18 @@ Status Distributor::DistributeWrite(Relation* write) {
 
   HoistHostCalls(write);
   if (HasHostCall(*write)) return MakeHostCallError();
+  Location conflicting_row = action.location;
+  if (table.kind() == catalog::TABLE_DISTRIBUTED && action.conflict &&
+      !action.conflict->assignments.empty()) {
+    const size_t index = GetColumnIndex(table, table.distribution_column_id());
+    conflicting_row.key_variables = {{action.conflict->existing_variables[index], true},
+                                     {action.conflict->excluded_variables[index], true}};
+  }
   for (const Expression* subquery : GetSubqueries(*write)) {
     Relation* rows = subquery->relation.get();
     RETURN_IF_ERROR(Distribute(rows));
-    if (!action.location.is_plain || !rows->location.is_plain) {
+    if (table.kind() == catalog::TABLE_REFERENCE ||
+        locator_.AddSubquery(conflicting_row, *write, *subquery).kind == Location::Kind::kNowhere) {
       RETURN_IF_ERROR(DistributeReferenceSource(rows, action));
     }
   }

@@ -16,10 +16,6 @@ bool IsOnShards(const Relation& relation) {
 }
 bool IsNowhere(const Location& location) { return location.kind == Location::Kind::kNowhere; }
 
-bool Includes(const VariableSet& set, const VariableSet& subset) {
-  return std::includes(set.begin(), set.end(), subset.begin(), subset.end());
-}
-
 ExpressionPtr WrapHostCalls(const ExpressionPtr& expression) {
   if (!ContainsNode(*expression, IsHostNode)) return expression;
   if (IsHostNode(*expression) && GetFreeVariables(*expression).empty() &&
@@ -105,8 +101,8 @@ Status Distributor::ResolveLocation(Relation* relation) {
   if (relation->kind == Kind::kAggregate) SplitAggregation(relation);
   if (relation->kind == Kind::kOrder) SplitOrder(relation);
   RETURN_IF_ERROR(MoveOperandsOffShards(relation));
-  KINTSUGI_CHECK(is_resolved());
-  return {};
+  if (is_resolved()) return {};
+  return MakeError(sqlstate::kInternalError, "the planner found no location for an operator");
 }
 
 void Distributor::Gather(Relation* relation) {

@@ -17,6 +17,10 @@ class Distributor {
   // Afterwards every operator at or below `relation` has a location other than kNowhere.
   Status Distribute(Relation* relation);
 
+  // Gathers the scans that are marked `is_read_first`, with their own conditions, and appends the
+  // gathered relations to `*reads`. Call it before Distribute.
+  Status GatherEarlyReads(Relation* root, std::vector<RelationPtr>* reads);
+
  private:
   // distributor.cc
   Status ResolveLocation(Relation* relation);

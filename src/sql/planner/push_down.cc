@@ -29,6 +29,17 @@ ExpressionPtr UndoRenamings(const ExpressionPtr& expression,
   });
 }
 
+ExpressionPtr ReplaceVariables(const ExpressionPtr& expression, const std::vector<VariableId>& from,
+                               const std::vector<VariableId>& to) {
+  if (expression->kind == Expression::Kind::kVariable) {
+    const auto position = std::find(from.begin(), from.end(), expression->id);
+    return MakeVariable(to[position - from.begin()], expression->type);
+  }
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return ReplaceVariables(argument, from, to);
+  });
+}
+
 bool ReadsDefinitions(const Expression& condition, const std::vector<Definition>& definitions) {
   const VariableSet variables = GetFreeVariables(condition);
   return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {
@@ -149,6 +160,26 @@ class ConditionPusher {
     return remaining;
   }
 
+  // Returns the conditions that must stay above the operation.
+  static ExpressionList DistributeOverSetOperation(const Relation& operation,
+                                                   const ExpressionList& conditions,
+                                                   std::vector<ExpressionList>* pushed) {
+    ExpressionList remaining;
+    const VariableSet variables = GetOutputVariables(operation);
+    for (const ExpressionPtr& condition : conditions) {
+      if (IsVolatile(*condition) || ContainsSubquery(*condition) ||
+          !Includes(variables, GetFreeVariables(*condition))) {
+        remaining.push_back(condition);
+        continue;
+      }
+      for (size_t i = 0; i < pushed->size(); ++i) {
+        (*pushed)[i].push_back(
+            ReplaceVariables(condition, operation.variables, operation.child_outputs[i]));
+      }
+    }
+    return remaining;
+  }
+
   static bool CanPassThrough(const Relation& relation, const Expression& condition) {
     if (IsVolatile(condition) || ReadsDefinitions(condition, relation.definitions)) return false;
     switch (relation.kind) {
@@ -172,6 +203,8 @@ class ConditionPusher {
     ExpressionList remaining;
     if (relation->kind >= Kind::kInnerJoin && relation->kind <= Kind::kFullJoin) {
       remaining = DistributeOverJoin(relation, conditions, &pushed);
+    } else if (relation->kind >= Kind::kUnion && relation->kind <= Kind::kExcept) {
+      remaining = DistributeOverSetOperation(*relation, conditions, &pushed);
     } else {
       for (const ExpressionPtr& original : conditions) {
         const ExpressionPtr condition = relation->kind == Kind::kCompute

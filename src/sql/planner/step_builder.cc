@@ -214,7 +214,7 @@ Result<StepBuilder::Rows> StepBuilder::GetRows(const Relation& relation) {
   return rows_[&identity] = std::move(rows);
 }
 
-Status StepBuilder::AddWrite(const Relation& write) { return GetRows(write).status(); }
+Status StepBuilder::AddSteps(const Relation& relation) { return GetRows(relation).status(); }
 
 Status StepBuilder::AddResult(const Relation& relation, const std::vector<VariableId>& columns) {
   if (relation.kind == Kind::kWrite && !rows_.contains(&relation)) {

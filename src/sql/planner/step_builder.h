@@ -18,8 +18,8 @@ class StepBuilder {
       : context_(context), distributor_(distributor), plan_(plan) {}
 
   // These require that the relation is distributed and that its used variables are marked.
-  // Adds the steps of `write`, unless they exist.
-  Status AddWrite(const Relation& write);
+  // Adds the steps of a write or of a gathered relation, unless they exist.
+  Status AddSteps(const Relation& relation);
   // Adds steps of which the last returns `columns`.
   Status AddResult(const Relation& relation, const std::vector<VariableId>& columns);
 

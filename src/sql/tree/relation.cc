@@ -131,6 +131,17 @@ bool ContainsRelation(const Relation& relation,
   return ContainsRelationOnce(relation, predicate, enters_steps, &visited);
 }
 
+std::vector<Relation*> ListRelations(Relation* root) {
+  std::vector<Relation*> relations = {root};
+  std::set<const Relation*> listed = {root};
+  for (size_t i = 0; i < relations.size(); ++i) {
+    for (Relation* operand : GetOperands(*relations[i])) {
+      if (listed.insert(operand).second) relations.push_back(operand);
+    }
+  }
+  return relations;
+}
+
 VariableSet GetOutputVariables(const Relation& relation) {
   VariableSet variables;
   AddDefinedVariables(relation, &variables);
@@ -175,6 +186,13 @@ VariableSet GetFreeVariables(const Expression& expression) {
     return false;
   });
   return variables;
+}
+
+bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions) {
+  const VariableSet variables = GetFreeVariables(expression);
+  return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {
+    return variables.contains(definition.variable);
+  });
 }
 
 bool IsCorrelated(const Relation& relation) { return !GetFreeVariables(relation).empty(); }
@@ -223,10 +241,14 @@ bool HasAtMostOneRow(const Relation& relation) {
 }
 
 uint64_t GetWeight(const Relation& relation) {
-  uint64_t weight = 1;
+  uint64_t weight = relation.common_table == nullptr ? 1 : 1 + relation.common_table->weight;
   for (const Expression* expression : GetExpressions(relation)) weight += expression->weight;
   for (const RelationPtr& child : relation.children) weight += GetWeight(*child);
   return weight;
+}
+
+bool Includes(const VariableSet& set, const VariableSet& subset) {
+  return std::includes(set.begin(), set.end(), subset.begin(), subset.end());
 }
 
 bool Intersects(const VariableSet& left, const VariableSet& right) {

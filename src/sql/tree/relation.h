@@ -98,6 +98,7 @@ struct CommonTable {
   RelationPtr body;
   std::vector<VariableId> outputs;
   size_t reference_count = 0;
+  uint64_t weight = 0;  // Of the body.
 };
 
 struct Relation {
@@ -152,6 +153,7 @@ struct Relation {
   const catalog::Table* table = nullptr;
   bool is_locked = false;
   bool fails_if_locked = false;
+  bool is_read_first = false;  // Another part of the statement writes the table.
   RowSource source;
   std::vector<ExpressionList> rows;
   ExpressionPtr function;
@@ -205,11 +207,16 @@ bool ContainsRelation(const Relation& relation,
                       const std::function<bool(const Relation&)>& predicate,
                       bool enters_steps = false);
 
+// `root` and every operand below it, each once, parents first.
+std::vector<Relation*> ListRelations(Relation* root);
+
 // The variables that a parent may read.
 VariableSet GetOutputVariables(const Relation& relation);
 // The variables that are read but not defined inside: references to outer queries.
 VariableSet GetFreeVariables(const Relation& relation);
 VariableSet GetFreeVariables(const Expression& expression);
+// Whether `expression` reads a variable that `definitions` define.
+bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions);
 bool IsCorrelated(const Relation& relation);
 bool IsVolatile(const Relation& relation);
 bool IsVolatile(const Expression& expression);
@@ -217,6 +224,7 @@ bool IsVolatile(const Expression& expression);
 bool HasAtMostOneRow(const Relation& relation);
 uint64_t GetWeight(const Relation& relation);
 
+bool Includes(const VariableSet& set, const VariableSet& subset);
 bool Intersects(const VariableSet& left, const VariableSet& right);
 
 }  // namespace kintsugi::sql

@@ -57,10 +57,11 @@ bool StatementContext::AreEqual(const Expression& left, const Expression& right)
   return true;
 }
 
-RelationPtr MakeRowNumber(RelationPtr child, const ExpressionList& partition_keys,
-                          const std::vector<OrderKey>& order_keys, StatementContext* context,
-                          VariableId* row_number) {
-  Expression call = *MakeFunctionCall("row_number", {});
+RelationPtr MakeRanking(std::string_view function_name, RelationPtr child,
+                        const ExpressionList& partition_keys,
+                        const std::vector<OrderKey>& order_keys, StatementContext* context,
+                        VariableId* result) {
+  Expression call = *MakeFunctionCall(function_name, {});
   call.kind = Kind::kWindow;
   call.arguments = partition_keys;
   call.clauses.partition_key_count = partition_keys.size();
@@ -69,14 +70,15 @@ RelationPtr MakeRowNumber(RelationPtr child, const ExpressionList& partition_key
     call.clauses.sort_orders.push_back(key.order);
   }
   Relation window{.kind = Relation::Kind::kWindow, .children = {std::move(child)}};
-  *row_number = context->AddDefinition(MakeExpression(std::move(call)), &window.definitions);
+  *result = context->AddDefinition(MakeExpression(std::move(call)), &window.definitions);
   return MakeRelation(std::move(window));
 }
 
 RelationPtr MakeDistinctOn(RelationPtr child, const ExpressionList& distinct_keys,
                            const std::vector<OrderKey>& order_keys, StatementContext* context) {
   VariableId row_number = 0;
-  child = MakeRowNumber(std::move(child), distinct_keys, order_keys, context, &row_number);
+  child =
+      MakeRanking("row_number", std::move(child), distinct_keys, order_keys, context, &row_number);
   return MakeFilter(std::move(child), {MakeOperatorCall("=", context->MakeReference(row_number),
                                                         MakeInteger(types::oid::kInt8, 1))});
 }

@@ -60,10 +60,11 @@ class StatementContext {
 // Keeps the first row, in the order of `order_keys`, for each value of `distinct_keys`.
 RelationPtr MakeDistinctOn(RelationPtr child, const ExpressionList& distinct_keys,
                            const std::vector<OrderKey>& order_keys, StatementContext* context);
-// Adds the variable `*row_number`: row_number() over the given window.
-RelationPtr MakeRowNumber(RelationPtr child, const ExpressionList& partition_keys,
-                          const std::vector<OrderKey>& order_keys, StatementContext* context,
-                          VariableId* row_number);
+// Adds the variable `*result`: the function row_number or rank over the given window.
+RelationPtr MakeRanking(std::string_view function_name, RelationPtr child,
+                        const ExpressionList& partition_keys,
+                        const std::vector<OrderKey>& order_keys, StatementContext* context,
+                        VariableId* result);
 // Returns the scalar subquery (SELECT `aggregate` FROM `child`).
 ExpressionPtr MakeAggregateSubquery(RelationPtr child, ExpressionPtr aggregate,
                                     StatementContext* context);

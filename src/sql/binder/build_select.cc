@@ -1,0 +1,152 @@
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/grouping.h"
+#include "sql/binder/select_clauses.h"
+
+// Builds the operators for the bound clauses of a SELECT.
+namespace kintsugi::sql {
+
+using Kind = Relation::Kind;
+namespace oid = types::oid;
+
+Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
+  // The set-returning calls that the keys depend on produce the rows to group.
+  VariableSet key_inputs;
+  for (const ExpressionPtr& key : clauses->group_keys) key_inputs.merge(GetFreeVariables(*key));
+  std::vector<Definition> key_calls;
+  for (size_t i = scope->set_calls.size(); i-- > 0;) {
+    const Definition call = scope->set_calls[i];
+    if (!key_inputs.contains(call.variable)) continue;
+    if (ReadsAny(*call.expression, scope->aggregates) ||
+        ReadsAny(*call.expression, scope->windows)) {
+      return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+    }
+    key_inputs.merge(GetFreeVariables(*call.expression));
+    key_calls.insert(key_calls.begin(), call);
+    scope->input_variables.insert(call.variable);
+    scope->set_calls.erase(scope->set_calls.begin() + static_cast<ptrdiff_t>(i));
+  }
+  *relation = ApplySetCalls(*relation, std::move(key_calls));
+
+  Grouping grouping(*scope, clauses->group_keys, context_);
+  std::vector<ExpressionPtr*> slots;
+  for (NamedValue& target : clauses->targets) slots.push_back(&target.value);
+  for (OrderKey& key : clauses->order_keys) slots.push_back(&key.expression);
+  for (ExpressionPtr& key : clauses->distinct_on_keys) slots.push_back(&key);
+  for (Definition& window : scope->windows) slots.push_back(&window.expression);
+  for (Definition& call : scope->set_calls) slots.push_back(&call.expression);
+  for (StepCall& call : scope->step_calls) {
+    for (ExpressionPtr& argument : call.arguments) slots.push_back(&argument);
+  }
+  if (clauses->having != nullptr) slots.push_back(&clauses->having);
+  for (ExpressionPtr* slot : slots) {
+    ASSIGN_OR_RETURN(*slot, grouping.Rewrite(*slot));
+  }
+  *relation = grouping.MakeAggregation(*relation);
+  if (clauses->having != nullptr) *relation = MakeFilter(*relation, {clauses->having});
+  return {};
+}
+
+// Calls at one level of nesting return their rows side by side.
+RelationPtr Binder::ApplySetCalls(RelationPtr relation, std::vector<Definition> calls) {
+  while (!calls.empty()) {
+    std::vector<Definition> innermost;
+    std::vector<Definition> remaining;
+    for (const Definition& call : calls) {
+      (ReadsAny(*call.expression, calls) ? remaining : innermost).push_back(call);
+    }
+    relation = JoinSetCalls(std::move(relation), innermost);
+    calls = std::move(remaining);
+  }
+  return relation;
+}
+
+// Replaces LIMIT ... WITH TIES by a condition on the rank.
+RelationPtr Binder::KeepTies(RelationPtr relation, SelectClauses* clauses) {
+  const ExpressionPtr zero = MakeInteger(oid::kInt8, 0);
+  const ExpressionPtr limit = std::exchange(clauses->limit, nullptr);
+  ExpressionPtr last_rank = limit;
+  if (clauses->offset != nullptr) {
+    const ExpressionPtr offset =
+        MakeExpression(Expression::Kind::kCoalesce, oid::kInt8, {clauses->offset, zero});
+    last_rank = MakeOperatorCall("+", limit, offset);
+  }
+  last_rank = MakeExpression(
+      Expression::Kind::kCase, oid::kInt8,
+      {MakeOperatorCall(">", limit, zero), last_rank, MakeOperatorCall("=", limit, zero), zero,
+       MakeRaise(oid::kInt8, sqlstate::kInvalidRowCountInLimit,
+                 "LIMIT must not be negative or null")});
+  VariableId rank = 0;
+  relation = MakeRanking("rank", std::move(relation), {}, clauses->order_keys, context_, &rank);
+  return MakeFilter(std::move(relation),
+                    {MakeOperatorCall("<=", context_->MakeReference(rank), last_rank)});
+}
+
+RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls) {
+  ScopeItem rows;
+  if (calls.size() == 1) {
+    rows = MakeFunctionItem(calls[0].expression, calls[0].variable);
+  } else {
+    std::vector<ScopeItem> functions;
+    functions.reserve(calls.size());
+    for (const Definition& call : calls) functions.push_back(MakeFunctionItem(call.expression));
+    ZipFunctions(functions, &rows);
+    for (size_t i = 0; i < calls.size(); ++i) {
+      rows.relation->definitions[i].variable = calls[i].variable;
+    }
+  }
+  return MakeJoin(Kind::kInnerJoin, std::move(relation), rows.relation, {});
+}
+
+RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
+                                  SelectClauses* clauses) {
+  // Calls with side effects run only for the rows that LIMIT keeps, unless they choose those rows.
+  VariableSet step_variables;
+  for (const StepCall& call : scope.step_calls) step_variables.insert(call.variable);
+  const auto needs_step = [&](const ExpressionPtr& value) {
+    return !step_variables.empty() && Intersects(GetFreeVariables(*value), step_variables);
+  };
+  const bool defers_steps =
+      !clauses->is_distinct && clauses->distinct_on_keys.empty() &&
+      std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
+                   [&](const OrderKey& key) { return needs_step(key.expression); });
+  if (!defers_steps) relation = ApplyStepCalls(relation, scope.step_calls);
+
+  std::vector<ExpressionPtr*> values;
+  std::vector<ExpressionPtr*> deferred_values;
+  for (NamedValue& target : clauses->targets) {
+    if (target.value->type.oid == oid::kUnknown) continue;
+    (defers_steps && needs_step(target.value) ? deferred_values : values).push_back(&target.value);
+  }
+  for (OrderKey& key : clauses->order_keys) values.push_back(&key.expression);
+  for (ExpressionPtr& key : clauses->distinct_on_keys) values.push_back(&key);
+  MaterializeValues(values, &relation);
+
+  if (clauses->is_distinct) {
+    Relation groups{.kind = Kind::kAggregate, .children = {relation}};
+    VariableSet seen;
+    for (const NamedValue& target : clauses->targets) {
+      if (seen.insert(target.value->id).second)
+        groups.keys.push_back({target.value->id, target.value});
+    }
+    relation = MakeRelation(std::move(groups));
+  } else if (!clauses->distinct_on_keys.empty()) {
+    relation = MakeDistinctOn(relation, clauses->distinct_on_keys, clauses->order_keys, context_);
+  }
+  if (clauses->keeps_ties) relation = KeepTies(relation, clauses);
+  if (!clauses->order_keys.empty() || clauses->limit != nullptr || clauses->offset != nullptr) {
+    relation = MakeRelation({.kind = Kind::kOrder,
+                             .children = {relation},
+                             .order_keys = clauses->order_keys,
+                             .limit = clauses->limit,
+                             .offset = clauses->offset});
+  }
+  if (defers_steps && !scope.step_calls.empty()) {
+    relation = ApplyStepCalls(relation, scope.step_calls);
+    MaterializeValues(deferred_values, &relation);
+  }
+  return relation;
+}
+
+}  // namespace kintsugi::sql

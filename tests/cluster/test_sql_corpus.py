@@ -1,0 +1,90 @@
+"""Runs the statements of sql_corpus/ on Kintsugi and on PostgreSQL, for several table layouts.
+
+A statement must give PostgreSQL's outcome in every layout, and may be refused only where its
+comment says so.
+"""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+CORPUS_DIRECTORY = Path(__file__).parent / "sql_corpus"
+TABLES = ["a", "b", "c", "empty", "u"]
+# The kind of each table: plain, reference, co-located, or distributed in a group of its own.
+LAYOUTS = ["ppppp", "ccccc", "rrrrr", "ddddd", "rcpcd", "cprdp", "pdcrc"]
+DISTRIBUTION_CALLS = {
+    "r": "SELECT create_reference_table('{}')",
+    "c": "SELECT create_distributed_table('{}', 'id')",
+    "d": "SELECT create_distributed_table('{}', 'id', colocate_with => 'none', shard_count => 3)",
+}
+
+
+def read_statements(file_name):
+    """Yields each statement and the tables in its comment.
+
+    It is refused if its one table is a reference table, or if only some of its tables are.
+    """
+    for line in (CORPUS_DIRECTORY / file_name).read_text().splitlines():
+        statement, _, tables = line.partition(" -- refused for reference ")
+        yield statement, tables.split()
+
+
+def has_defined_order(statement):
+    previous = None
+    while previous != statement:
+        previous, statement = statement, re.sub(r"\([^()]*\)", "", statement)
+    is_row_list = statement.startswith("INSERT") and "VALUES" in statement
+    return is_row_list or "ORDER BY" in statement
+
+
+def get_outcome(connection, statement):
+    result = connection.pgconn.exec_(statement.encode())
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE), result.error_message
+    indexes = range(result.nfields)
+    columns = [(result.fname(index), result.ftype(index), result.fmod(index)) for index in indexes]
+    rows = [[result.get_value(row, index) for index in indexes] for row in range(result.ntuples)]
+    if not has_defined_order(statement):
+        rows.sort(key=repr)
+    return (result.command_status, columns, rows), b""
+
+
+def create_tables(connection, layout):
+    definitions, rows = (CORPUS_DIRECTORY / "schema.sql").read_text().split("-- distribute")
+    connection.execute(f"DROP TABLE IF EXISTS {', '.join(TABLES)}")
+    connection.execute(definitions)
+    for table, kind in zip(TABLES, layout):
+        if kind in DISTRIBUTION_CALLS:
+            connection.execute(DISTRIBUTION_CALLS[kind].format(table))
+    for statement in rows.split(";\n"):
+        connection.execute(statement)
+
+
+def read_tables(connection):
+    return [get_outcome(connection, f"TABLE {table}") for table in TABLES]
+
+
+@pytest.mark.parametrize("file_name", ["queries.sql", "writes.sql"])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_statements_give_the_outcomes_of_postgres(module_cluster, postgres_url, layout, file_name):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        create_tables(kintsugi, layout)
+        create_tables(postgres, "")
+        differences = []
+        for statement, tables in read_statements(file_name):
+            actual, message = get_outcome(kintsugi, statement)
+            kinds = {layout[TABLES.index(table)] == "r" for table in tables}
+            if kinds == ({True} if len(tables) == 1 else {True, False}):
+                expected = b"0A000"
+            else:
+                expected, _ = get_outcome(postgres, statement)
+            if actual != expected:
+                differences.append(f"{statement}\n expected {expected}\n got {actual} {message}")
+            if file_name == "writes.sql" and read_tables(kintsugi) != read_tables(postgres):
+                differences.append(f"the tables differ after {statement}")
+                break
+        assert not differences, "\n".join(differences)
+    module_cluster.assert_placements_match()

@@ -1,0 +1,194 @@
+#include "unit/sql/parcel_fixture.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+using types::Value;
+using enum Route;
+
+using RoutingTest = ParcelFixture;
+
+TEST_F(RoutingTest, PointStatementsAreOneStepKeyedByTheirParameter) {
+  for (const char* query :
+       {"SELECT weight FROM parcels WHERE parcel_id = $1",
+        "SELECT e.event_id, d.name FROM events e JOIN depots d USING (depot_id) "
+        "WHERE e.parcel_id = $1 ORDER BY e.event_id DESC LIMIT 10",
+        "SELECT count(*) FROM parcels p, events e WHERE p.parcel_id = e.parcel_id AND e.parcel_id "
+        "= $1",
+        "SELECT (SELECT max(event_id) FROM events e WHERE e.parcel_id = p.parcel_id) "
+        "FROM parcels p WHERE parcel_id = $1",
+        "WITH p AS (SELECT * FROM parcels) SELECT * FROM p WHERE parcel_id = $1",
+        "INSERT INTO events (parcel_id, event_id, depot_id) VALUES ($1, $2, $3) RETURNING event_id",
+        "INSERT INTO events SELECT $1, max(event_id) + 1, 1 FROM events WHERE parcel_id = "
+        "$1::bigint",
+        "UPDATE parcels SET scan_count = scan_count + 1 WHERE parcel_id = $1",
+        "DELETE FROM events WHERE parcel_id = $1 AND event_id < 3"}) {
+    SCOPED_TRACE(query);
+    const Plan plan = MustCompile(query);
+    ASSERT_EQ(plan.steps.size(), 1);
+    const Step& step = plan.steps[0];
+    ASSERT_EQ(step.keys.size(), 1);
+    EXPECT_EQ(step.keys[0].value.kind, ValueSource::Kind::kParameter);
+    EXPECT_EQ(step.touches_only_keys, step.IsWrite());
+    EXPECT_EQ(plan.parameter_types[0].oid, types::oid::kInt8);
+  }
+}
+
+TEST_F(RoutingTest, HistoryQueryReadsThePrimaryKeyInOrder) {
+  const char* query =
+      "SELECT e.event_id, d.name FROM events e JOIN depots d USING (depot_id) "
+      "WHERE e.parcel_id = $1 ORDER BY e.event_id DESC LIMIT 2";
+  EXPECT_EQ(RunQuery(query, {Value::Integer(3)}), "3|south;2|south");
+  const std::string query_plan = runner.ExplainStep(MustCompile(query).steps[0]);
+  EXPECT_THAT(query_plan, HasSubstr("PRIMARY KEY (c1=?)"));
+  EXPECT_THAT(query_plan, Not(HasSubstr("TEMP B-TREE")));
+}
+
+TEST_F(RoutingTest, TypedComparisonsUseIndexes) {
+  for (const char* query : {"SELECT * FROM parcels WHERE weight = 3",
+                            "SELECT * FROM parcels WHERE weight BETWEEN $1 AND $2",
+                            "SELECT * FROM parcels WHERE weight IN (1.5, 3)",
+                            "SELECT * FROM parcels WHERE lower(customer) = $1",
+                            "SELECT * FROM parcels WHERE parcel_id = ANY ($1)",
+                            "SELECT * FROM events WHERE (parcel_id, event_id) > ($1, $2)",
+                            "SELECT * FROM events WHERE depot_id = 7 AND occurred_at > now()"}) {
+    EXPECT_THAT(runner.ExplainStep(MustCompile(query).steps[0]), HasSubstr("SEARCH")) << query;
+  }
+}
+
+TEST_F(RoutingTest, ListsAndArraysPruneShards) {
+  EXPECT_EQ(MustCompile("SELECT * FROM parcels WHERE parcel_id IN (1, 2, 3)").steps[0].keys.size(),
+            3);
+  EXPECT_EQ(
+      MustCompile("DELETE FROM parcels WHERE parcel_id = 1 OR parcel_id = 2").steps[0].keys.size(),
+      2);
+  EXPECT_TRUE(
+      MustCompile("SELECT * FROM parcels WHERE parcel_id = ANY ($1)").steps[0].keys[0].is_array);
+  EXPECT_THAT(GetRoutes("SELECT * FROM parcels WHERE parcel_id = 1 OR weight = 2"),
+              ElementsAre(kAllShards));
+  EXPECT_EQ(RunQuery("SELECT count(*) FROM parcels WHERE parcel_id = NULL"), "0");
+  EXPECT_EQ(RunQuery("SELECT count(*) FROM parcels WHERE parcel_id = 2.0"), "1");
+}
+
+TEST_F(RoutingTest, ShardsComputePartialAggregates) {
+  const char* query =
+      "SELECT depot_id, count(*), avg(weight)::numeric(4, 1), count(DISTINCT customer) "
+      "FROM parcels GROUP BY 1 ORDER BY 1";
+  EXPECT_EQ(RunQuery(query), "1|3|6.0|1;2|3|4.5|1");
+  EXPECT_THAT(GetRoutes(query), ElementsAre(kAllShards, kCoordinator));
+  EXPECT_THAT(MustCompile(query).steps[0].sql, HasSubstr("GROUP BY"));
+  EXPECT_THAT(GetRoutes("SELECT parcel_id, count(*) FROM events GROUP BY 1"),
+              ElementsAre(kAllShards));
+}
+
+TEST_F(RoutingTest, ShardsApplyTheLimit) {
+  const char* query = "SELECT parcel_id FROM parcels ORDER BY weight DESC LIMIT 2 OFFSET 1";
+  EXPECT_EQ(RunQuery(query), "5;4");
+  EXPECT_THAT(MustCompile(query).steps[0].sql, HasSubstr("LIMIT 2 + 1"));
+}
+
+TEST_F(RoutingTest, RowsOfOneGroupChooseTheShardsOfAnother) {
+  for (const char* query :
+       {"SELECT c.name FROM parcels p JOIN customers c USING (customer) WHERE parcel_id = 3",
+        "SELECT c.name FROM parcels p LEFT JOIN customers c USING (customer) WHERE parcel_id = 3",
+        "SELECT (SELECT name FROM customers c WHERE c.customer = p.customer) FROM parcels p "
+        "WHERE parcel_id = 3",
+        "SELECT name FROM customers WHERE customer IN (SELECT customer FROM parcels WHERE "
+        "parcel_id = 3)",
+        "SELECT name FROM customers WHERE customer = (SELECT customer FROM parcels WHERE parcel_id "
+        "= 3)"}) {
+    EXPECT_EQ(RunQuery(query), "Bo") << query;
+    EXPECT_THAT(GetRoutes(query), Not(testing::Contains(kAllShards))) << query;
+  }
+}
+
+TEST_F(RoutingTest, ColocatedWritesStayOnTheShards) {
+  EXPECT_THAT(GetRoutes("INSERT INTO events SELECT parcel_id, 9, depot_id FROM parcels"),
+              ElementsAre(kAllShards));
+  EXPECT_THAT(GetRoutes("DELETE FROM events WHERE parcel_id IN (SELECT parcel_id FROM parcels)"),
+              ElementsAre(kAllShards));
+  EXPECT_THAT(GetRoutes("UPDATE parcels p SET depot_id = e.depot_id FROM events e WHERE "
+                        "e.parcel_id = p.parcel_id"),
+              ElementsAre(kAllShards));
+}
+
+TEST_F(RoutingTest, RowListsArePartitionedWithoutCoordinatorSql) {
+  EXPECT_THAT(GetRoutes("INSERT INTO parcels VALUES ($1, 'a', 1, $2), ($3, 'b', 2, $4)"),
+              ElementsAre(kPartitionedInput));
+  EXPECT_THAT(GetRoutes("COPY parcels (parcel_id, depot_id) FROM STDIN"),
+              ElementsAre(kPartitionedInput));
+}
+
+TEST_F(RoutingTest, SequenceValuesChooseTheShard) {
+  EXPECT_THAT(GetRoutes("INSERT INTO labels (body) VALUES ('a')"),
+              ElementsAre(kNextSequenceValue, kKeys));
+  EXPECT_EQ(RunQuery("INSERT INTO labels (body) VALUES ('a') RETURNING label_id"), "1");
+  EXPECT_EQ(runner.RunPlan(MustCompile("COPY labels (body) FROM STDIN"), {},
+                           {Value::Text("b"), Value::Text("c")}),
+            "count 2");
+  EXPECT_EQ(RunQuery("SELECT body FROM labels WHERE label_id = 3"), "c");
+}
+
+TEST_F(RoutingTest, ReturnedRowsKeepTheOrderOfTheInsertedRows) {
+  EXPECT_EQ(
+      RunQuery("INSERT INTO labels (body) VALUES ('e'), ('d'), ('c'), ('b'), ('a') RETURNING *"),
+      "1|e;2|d;3|c;4|b;5|a");
+}
+
+TEST_F(RoutingTest, WriteThatReadsItsRowsInAnEarlierStepLocksThemThere) {
+  const char* query =
+      "UPDATE parcels p SET scan_count = (SELECT count(*) FROM parcels q WHERE q.weight < "
+      "p.weight)";
+  const Plan plan = MustCompile(query);
+  EXPECT_TRUE(std::any_of(plan.steps.begin(), plan.steps.end(),
+                          [](const Step& step) { return step.locks_rows; }));
+  EXPECT_EQ(plan.steps.back().route, kPartitionedInput);
+  EXPECT_EQ(RunQuery(query), "count 6");
+  EXPECT_EQ(RunQuery("SELECT array_agg(scan_count ORDER BY parcel_id) FROM parcels"),
+            "{0,1,2,3,4,5}");
+}
+
+TEST_F(RoutingTest, ForUpdateLocksOnlyItsKeys) {
+  const Plan plan = MustCompile("SELECT * FROM parcels WHERE parcel_id = 1 FOR UPDATE NOWAIT");
+  EXPECT_TRUE(plan.steps[0].locks_rows && plan.steps[0].touches_only_keys &&
+              plan.steps[0].fails_if_locked);
+  EXPECT_TRUE(plan.tables[0].needs_update);
+}
+
+TEST_F(RoutingTest, UnorderedLimitInAWriteFollowsATotalOrder) {
+  EXPECT_EQ(RunQuery("INSERT INTO notes VALUES (9, 'a'), (4, 'b'), (6, 'c')"), "count 3");
+  EXPECT_EQ(
+      RunQuery(
+          "DELETE FROM notes WHERE note_id IN (SELECT note_id FROM notes LIMIT 1) RETURNING body"),
+      "b");
+}
+
+TEST_F(RoutingTest, VolatileValueIsTheSameForRoutingAndStorage) {
+  for (int i = 0; i < 8; ++i) {
+    const std::string key =
+        RunQuery("INSERT INTO customers VALUES (gen_random_uuid()) RETURNING customer");
+    EXPECT_EQ(RunQuery("SELECT count(*) FROM customers WHERE customer = $1", {Value::Text(key)}),
+              "1");
+  }
+  EXPECT_EQ(RunQuery("SELECT count(DISTINCT r) FROM parcels, (SELECT random() AS r) s"), "1");
+  EXPECT_EQ(RunQuery("SELECT bool_and(r = r) FROM (SELECT random() AS r FROM parcels) s"), "t");
+}
+
+TEST_F(RoutingTest, PrivilegesFollowTheColumnsThatAreRead) {
+  EXPECT_FALSE(MustCompile("UPDATE parcels SET scan_count = 0").tables[0].needs_select);
+  EXPECT_TRUE(MustCompile("UPDATE parcels SET scan_count = scan_count + 1").tables[0].needs_select);
+  EXPECT_TRUE(MustCompile("DELETE FROM parcels RETURNING *").tables[0].needs_select);
+}
+
+TEST_F(RoutingTest, ExplainShowsTheRoute) {
+  EXPECT_EQ(RunQuery("EXPLAIN DELETE FROM parcels WHERE parcel_id = 5"),
+            "Step 1: Write parcels on one of 4 shards of co-location group 3, by key: 5;"
+            "  Locks: its keys");
+  EXPECT_EQ(RunQuery("SELECT count(*) FROM parcels"), "6");
+}
+
+}  // namespace
+}  // namespace kintsugi::sql
