@@ -112,6 +112,7 @@ bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
   // Equal LSNs are the same entry only in the same epoch.
   if (lsn != 0 && store_.state().GetEpochAt(lsn) != epoch) return false;
   if (lsn == store_.last_lsn()) return true;
+  if (lsn < store_.min_catch_up_lsn()) return false;
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
   return range && range->first_lsn <= lsn + 1 &&
          store_.last_lsn() - lsn <=

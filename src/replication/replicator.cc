@@ -215,7 +215,10 @@ void Replicator::SendEntries(Replica& replica) {
   if (!records.ok()) {
     replica.failure = records.status().ToString();
     const bool is_trimmed = records.status().HasCode(sqlstate::kObjectNotInPrerequisiteState);
-    if (!is_trimmed) store_.ReportFault(records.status());
+    if (!is_trimmed) {
+      store_.AvoidCommittedLogRecords();
+      store_.ReportFault(records.status());
+    }
     return;
   }
   rpc::Append& append = StartAppend(replica);

@@ -46,6 +46,9 @@ class ShardStore {
   // Keeps the records above `lsn` for a repair target. kNoPin releases them.
   void PinLog(Lsn lsn);
   static constexpr Lsn kNoPin = UINT64_MAX;
+  // After an unreadable record: a target that is behind the file needs a copy instead of the log.
+  void AvoidCommittedLogRecords() { min_catch_up_lsn_ = file_lsn_; }
+  Lsn min_catch_up_lsn() const { return min_catch_up_lsn_; }
 
   // The state and the connection.
 
@@ -145,6 +148,7 @@ class ShardStore {
   Lsn file_lsn_ = 0;
   Lsn checkpointed_lsn_ = 0;
   Lsn pinned_lsn_ = kNoPin;
+  Lsn min_catch_up_lsn_ = 0;
   // The last LSN of each sync that is in progress.
   std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;
 

@@ -357,7 +357,12 @@ void Simulation::AcceptExplainedLosses() {
   for (const std::vector<std::string>& row : damaged.rows) {
     Machine& machine = *cluster_.FindMachine(row[1]);
     const auto& workers = cluster_.workers();
+    // A placement can be replaced only while its worker is down.
+    Callback restart = FindFault("shutdown").inject(cluster_, machine);
+    RunUntil([&] { return !machine.is_running(); }, kRecoveryTimeoutUs);
+    RunFor(kQuietPeriodUs);
     AcceptLoss(row[0], machine, machine.has_flipped_bits, *workers[workers[0] == &machine ? 1 : 0]);
+    restart();
   }
 }
 
