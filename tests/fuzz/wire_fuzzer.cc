@@ -76,8 +76,11 @@ void CompareCopyChunkings(FuzzInput& input) {
   if ((flags & 4) != 0) options.escape = '\\';
   if ((flags & 8) != 0) options.null_text.clear();
   if ((flags & 16) != 0) options.encoding = windows_encoding;
-  options.columns = {{.name = "a", .type = types::oid::kText, .force_null = (flags & 32) != 0},
-                     {.name = "b", .type = types::oid::kText, .force_not_null = (flags & 64) != 0}};
+  options.columns = {{"a", types::oid::kText}, {"b", types::oid::kText}};
+  if (options.format == pgwire::CopyFormat::kCsv) {
+    options.columns[0].force_null = (flags & 32) != 0;
+    options.columns[1].force_not_null = (flags & 64) != 0;
+  }
   const size_t chunk_size = 1 + input.TakeByte() % 8;
   const std::string_view data = input.TakeRest();
   KINTSUGI_CHECK(ReadCopyData(options, data, chunk_size) ==

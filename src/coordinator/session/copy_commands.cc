@@ -16,7 +16,7 @@ constexpr size_t kBatchBytes = size_t{128} << 10;
 // Passes the data of one COPY FROM to the executor.
 class CopyReceiver {
  public:
-  CopyReceiver(SessionState& session, pgwire::CopyOptions options)
+  CopyReceiver(SessionContext& session, pgwire::CopyOptions options)
       : session_(session),
         batch_{.column_count = options.columns.size()},
         reader_(std::move(options), session.evaluation) {}
@@ -86,7 +86,7 @@ class CopyReceiver {
     co_return Status();
   }
 
-  SessionState& session_;
+  SessionContext& session_;
   RowBatch batch_;
   pgwire::CopyReader reader_;
   size_t input_bytes_since_yield_ = 0;
@@ -96,7 +96,7 @@ class CopyReceiver {
 // be recompiled.
 class CopySender final : public RowSink {
  public:
-  CopySender(SessionState& session, pgwire::CopyOptions options)
+  CopySender(SessionContext& session, pgwire::CopyOptions options)
       : stream_(session.stream),
         format_(options.GetValueFormat()),
         column_count_(options.columns.size()),
@@ -142,7 +142,7 @@ class CopySender final : public RowSink {
   bool has_started_ = false;
 };
 
-Task<Result<uint64_t>> CopyFromClient(SessionState& session, const CompiledStatement& statement,
+Task<Result<uint64_t>> CopyFromClient(SessionContext& session, const CompiledStatement& statement,
                                       pgwire::CopyOptions options) {
   CO_RETURN_IF_ERROR(
       co_await session.executor.BeginCopy(statement.plan(), statement.catalog_version));
@@ -157,7 +157,7 @@ Task<Result<uint64_t>> CopyFromClient(SessionState& session, const CompiledState
   co_return co_await session.executor.FinishCopy();
 }
 
-Task<Result<uint64_t>> CopyToClient(SessionState& session, const CompiledStatement& statement,
+Task<Result<uint64_t>> CopyToClient(SessionContext& session, const CompiledStatement& statement,
                                     pgwire::CopyOptions options) {
   // Encoding a row can fail, so a write must not commit before its rows are sent.
   if (!statement.write_name.empty()) session.transaction.BeginImplicit();
@@ -172,7 +172,7 @@ Task<Result<uint64_t>> CopyToClient(SessionState& session, const CompiledStateme
 
 }  // namespace
 
-Task<Result<CommandTag>> ExecuteCopy(SessionState& session, const sql::ParsedStatement& parsed) {
+Task<Result<CommandTag>> ExecuteCopy(SessionContext& session, const sql::ParsedStatement& parsed) {
   const pg_query::CopyStmt& copy = parsed.node->copy_stmt();
   if (copy.is_program() || !copy.filename().empty()) {
     co_return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),

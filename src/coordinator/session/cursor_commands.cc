@@ -12,7 +12,7 @@ constexpr int kHoldOption = 0x20;
 
 }  // namespace
 
-Task<Result<CommandTag>> ExecuteDeclareCursor(SessionState& session,
+Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
                                               const CompiledStatement& statement,
                                               std::span<const types::Value> parameters) {
   const pg_query::DeclareCursorStmt& declaration = statement.parsed.node->declare_cursor_stmt();
@@ -38,7 +38,7 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionState& session,
   co_return CommandTag{"DECLARE CURSOR"};
 }
 
-Task<Result<CommandTag>> ExecuteFetch(SessionState& session, const pg_query::FetchStmt& statement,
+Task<Result<CommandTag>> ExecuteFetch(SessionContext& session, const pg_query::FetchStmt& statement,
                                       ResultWriter& writer) {
   CO_ASSIGN_OR_RETURN(const auto cursor, session.portals.Find(statement.portalname(), "cursor"));
   if (statement.direction() != pg_query::FETCH_FORWARD || statement.how_many() <= 0) {
@@ -54,7 +54,7 @@ Task<Result<CommandTag>> ExecuteFetch(SessionState& session, const pg_query::Fet
   co_return CommandTag{statement.ismove() ? "MOVE " : "FETCH ", row_count};
 }
 
-Result<CommandTag> ExecuteCloseCursor(SessionState& session,
+Result<CommandTag> ExecuteCloseCursor(SessionContext& session,
                                       const pg_query::ClosePortalStmt& statement) {
   if (statement.portalname().empty()) {
     session.portals.CloseAll();

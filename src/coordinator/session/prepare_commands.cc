@@ -19,7 +19,7 @@ sql::ParsedStatement MakeSelect(const sql::ParsedStatement& outer,
   return {.node = std::move(node), .query = outer.query, .text = outer.text};
 }
 
-Task<Result<types::Value>> EvaluateArgument(SessionState& session,
+Task<Result<types::Value>> EvaluateArgument(SessionContext& session,
                                             const sql::ParsedStatement& outer, int index,
                                             types::Type type) {
   const pg_query::Node& expression = outer.node->execute_stmt().params(index);
@@ -59,7 +59,7 @@ Task<Result<types::Value>> EvaluateArgument(SessionState& session,
 
 }  // namespace
 
-Result<CommandTag> ExecutePrepare(SessionState& session, const sql::ParsedStatement& parsed) {
+Result<CommandTag> ExecutePrepare(SessionContext& session, const sql::ParsedStatement& parsed) {
   const pg_query::PrepareStmt& statement = parsed.node->prepare_stmt();
   std::vector<types::Oid> parameter_types;
   for (const pg_query::Node& node : statement.argtypes()) {
@@ -79,8 +79,8 @@ Result<CommandTag> ExecutePrepare(SessionState& session, const sql::ParsedStatem
   return CommandTag{"PREPARE"};
 }
 
-Task<Result<CommandTag>> ExecutePrepared(SessionState& session, const sql::ParsedStatement& parsed,
-                                         ResultWriter& writer) {
+Task<Result<CommandTag>> ExecutePrepared(SessionContext& session,
+                                         const sql::ParsedStatement& parsed, ResultWriter& writer) {
   const pg_query::ExecuteStmt& statement = parsed.node->execute_stmt();
   CO_ASSIGN_OR_RETURN(const auto prepared, session.prepared_statements.Find(statement.name()));
   CO_RETURN_IF_ERROR(Revalidate(session, *prepared));
@@ -104,7 +104,7 @@ Task<Result<CommandTag>> ExecutePrepared(SessionState& session, const sql::Parse
   co_return co_await RunStatement(session, *compiled, parameters, writer);
 }
 
-Result<CommandTag> ExecuteDeallocate(SessionState& session,
+Result<CommandTag> ExecuteDeallocate(SessionContext& session,
                                      const pg_query::DeallocateStmt& statement) {
   if (statement.name().empty()) {
     session.prepared_statements.RemoveNamed();

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/metrics.h"
-#include "coordinator/session/session_state.h"
+#include "coordinator/session/session_context.h"
 #include "pgwire/client_messages.h"
 
 namespace kintsugi::coordinator {
@@ -70,7 +70,7 @@ class Session {
   Task<Status> HandleExecute(std::string_view payload);
   Task<Status> ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_row_count);
 
-  SessionState state_;
+  SessionContext state_;
   SessionMetrics& metrics_;
   Function<void(Status)> on_timeout_;
   Timer idle_timer_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/admin/functions.h"
-#include "coordinator/session/session_state.h"
+#include "coordinator/session/session_context.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/system_catalog.h"

@@ -9,12 +9,12 @@
 
 namespace kintsugi::coordinator {
 
-struct SessionState;
+struct SessionContext;
 
 // Gives a session's plans the system relations, the catalog functions and the routines.
 class SessionHost final : public StatementHost, public types::HostFunctions, private SettingSource {
  public:
-  explicit SessionHost(SessionState& session) : session_(session) {}
+  explicit SessionHost(SessionContext& session) : session_(session) {}
 
   Task<Result<RowBatch>> ReadSystemRelation(uint32_t relation_id) override;
   Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
@@ -39,7 +39,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Result<types::Value> SetConfig(Arguments arguments);
   Status CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const;
 
-  SessionState& session_;
+  SessionContext& session_;
 };
 
 }  // namespace kintsugi::coordinator

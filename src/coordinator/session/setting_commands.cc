@@ -31,7 +31,7 @@ Result<std::string> FormatArguments(const pg_query::VariableSetStmt& statement) 
   return value;
 }
 
-Status CheckCharacteristicChange(const SessionState& session, std::string_view name,
+Status CheckCharacteristicChange(const SessionContext& session, std::string_view name,
                                  std::string_view old_value) {
   const std::string new_value = *session.settings.Get(name);
   if (new_value == old_value) return {};
@@ -42,7 +42,7 @@ Status CheckCharacteristicChange(const SessionState& session, std::string_view n
                    name);
 }
 
-void WarnOutsideTransaction(SessionState& session, std::string_view command) {
+void WarnOutsideTransaction(SessionContext& session, std::string_view command) {
   if (session.transaction.state() != TransactionBlock::State::kNone) return;
   session.SendWarning(sqlstate::kNoActiveSqlTransaction,
                       fmt::format("{} can only be used in transaction blocks", command));
@@ -50,7 +50,7 @@ void WarnOutsideTransaction(SessionState& session, std::string_view command) {
 
 }  // namespace
 
-Status ChangeSetting(SessionState& session, std::string_view name,
+Status ChangeSetting(SessionContext& session, std::string_view name,
                      std::optional<std::string_view> value, bool is_local) {
   const SettingDefinition* definition = FindSettingDefinition(name);
   const bool is_characteristic =
@@ -62,7 +62,7 @@ Status ChangeSetting(SessionState& session, std::string_view name,
                            : Status();
 }
 
-Status SetTransactionOptions(SessionState& session, const sql::NodeList& options,
+Status SetTransactionOptions(SessionContext& session, const sql::NodeList& options,
                              std::string_view name_prefix) {
   for (const pg_query::Node& node : options) {
     const pg_query::DefElem& option = node.def_elem();
@@ -73,7 +73,7 @@ Status SetTransactionOptions(SessionState& session, const sql::NodeList& options
   return {};
 }
 
-Result<CommandTag> ExecuteSet(SessionState& session, const pg_query::VariableSetStmt& statement) {
+Result<CommandTag> ExecuteSet(SessionContext& session, const pg_query::VariableSetStmt& statement) {
   const std::string& name = statement.name();
   if (statement.is_local()) WarnOutsideTransaction(session, "SET LOCAL");
   switch (statement.kind()) {
@@ -114,7 +114,7 @@ std::vector<sql::ResultColumn> DescribeShow(const pg_query::VariableShowStmt& st
   return {{definition != nullptr ? std::string(definition->name) : statement.name(), kText}};
 }
 
-Result<CommandTag> ExecuteShow(SessionState& session, const pg_query::VariableShowStmt& statement,
+Result<CommandTag> ExecuteShow(SessionContext& session, const pg_query::VariableShowStmt& statement,
                                ResultWriter& writer) {
   const std::vector<sql::ResultColumn> columns = DescribeShow(statement);
   RowBatch batch{.column_count = columns.size()};

@@ -14,7 +14,7 @@ namespace {
 
 using Kind = CompiledStatement::Kind;
 
-Task<Result<CommandTag>> RunPlan(SessionState& session, const CompiledStatement& statement,
+Task<Result<CommandTag>> RunPlan(SessionContext& session, const CompiledStatement& statement,
                                  std::span<const types::Value> parameters, ResultWriter& writer) {
   const sql::Plan& plan = statement.plan();
   CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
@@ -31,7 +31,7 @@ Task<Result<CommandTag>> RunPlan(SessionState& session, const CompiledStatement&
   co_return MakePlanTag(plan.command, row_count.ok() ? *row_count : writer.row_count());
 }
 
-Task<Result<CommandTag>> RunDdl(SessionState& session, const sql::ParsedStatement& statement) {
+Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement) {
   if (!statement.node->has_vacuum_stmt()) {
     CO_RETURN_IF_ERROR(session.CheckWritable(sql::GetDdlCommandTag(*statement.node)));
   }
@@ -46,7 +46,7 @@ Task<Result<CommandTag>> RunDdl(SessionState& session, const sql::ParsedStatemen
   co_return CommandTag{std::move(result.command_tag)};
 }
 
-Result<CommandTag> ExecuteDiscard(SessionState& session, const pg_query::DiscardStmt& statement) {
+Result<CommandTag> ExecuteDiscard(SessionContext& session, const pg_query::DiscardStmt& statement) {
   switch (statement.target()) {
     case pg_query::DISCARD_SEQUENCES:
       session.executor.DiscardSequenceValues();
@@ -70,7 +70,7 @@ Result<CommandTag> ExecuteDiscard(SessionState& session, const pg_query::Discard
   return CommandTag{"DISCARD ALL"};
 }
 
-Task<Result<CommandTag>> RunUtility(SessionState& session, const CompiledStatement& statement,
+Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledStatement& statement,
                                     ResultWriter& writer) {
   if (statement.kind == Kind::kEmpty) co_return CommandTag();
   const pg_query::Node& node = *statement.parsed.node;
@@ -113,7 +113,7 @@ bool HaveSameResult(const sql::Plan& left, const sql::Plan& right) {
                     });
 }
 
-Status AppendDescription(SessionState& session, std::span<const sql::ResultColumn> columns,
+Status AppendDescription(SessionContext& session, std::span<const sql::ResultColumn> columns,
                          pgwire::FormatCodes formats) {
   RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
   RETURN_IF_ERROR(CheckResultFormats(formats, columns.size()));
@@ -139,7 +139,7 @@ CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
   return {"SELECT ", row_count};
 }
 
-Task<Result<CommandTag>> RunStatement(SessionState& session, const CompiledStatement& statement,
+Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledStatement& statement,
                                       std::span<const types::Value> parameters,
                                       ResultWriter& writer) {
   if (statement.kind == Kind::kPlan) return RunPlan(session, statement, parameters, writer);
@@ -147,13 +147,13 @@ Task<Result<CommandTag>> RunStatement(SessionState& session, const CompiledState
   return RunUtility(session, statement, writer);
 }
 
-Status AuthorizePlan(SessionState& session, const CompiledStatement& statement) {
+Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement) {
   if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
   session.transaction.MarkQueryRun();
   return CheckPrivileges(statement, *session.catalog, session.role_id());
 }
 
-Status Revalidate(SessionState& session, PreparedStatement& statement) {
+Status Revalidate(SessionContext& session, PreparedStatement& statement) {
   const CompiledStatement& stale = *statement.compiled;
   if (stale.IsCurrent(*session.catalog)) return {};
   std::vector<types::Oid> parameter_types;
@@ -171,7 +171,7 @@ Status Revalidate(SessionState& session, PreparedStatement& statement) {
   return {};
 }
 
-Result<CompiledStatementPtr> CompileForSession(SessionState& session,
+Result<CompiledStatementPtr> CompileForSession(SessionContext& session,
                                                const sql::ParsedStatement& parsed,
                                                bool is_whole_query,
                                                std::span<const types::Oid> parameter_types) {
@@ -187,7 +187,7 @@ Status CheckNoParameters(const CompiledStatement& statement) {
   return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}", count);
 }
 
-Status DescribeResult(SessionState& session, const CompiledStatement& statement,
+Status DescribeResult(SessionContext& session, const CompiledStatement& statement,
                       pgwire::FormatCodes formats) {
   if (statement.kind == Kind::kPlan && statement.plan().returns_rows) {
     return AppendDescription(session, statement.plan().result_columns, formats);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/session/result_writer.h"
-#include "coordinator/session/session_state.h"
+#include "coordinator/session/session_context.h"
 
 namespace kintsugi::coordinator {
 
@@ -16,20 +16,20 @@ inline constexpr std::string_view kResultTypeChangedMessage =
 
 // Runs any statement. Requires session.PrepareForStatement() and that `statement` is current for
 // `session.catalog`. After kCatalogChanged the caller recompiles the statement and calls again.
-Task<Result<CommandTag>> RunStatement(SessionState& session, const CompiledStatement& statement,
+Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledStatement& statement,
                                       std::span<const types::Value> parameters,
                                       ResultWriter& writer);
 
 CommandTag MakePlanTag(sql::Command command, uint64_t row_count);
 
 // Checks privileges and READ ONLY for a statement that has a plan.
-Status AuthorizePlan(SessionState& session, const CompiledStatement& statement);
+Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement);
 
 // Recompiles `statement` if `session.catalog` has changed.
-Status Revalidate(SessionState& session, PreparedStatement& statement);
+Status Revalidate(SessionContext& session, PreparedStatement& statement);
 
 // Compiles `parsed` for the session, unless a failed transaction block forbids it.
-Result<CompiledStatementPtr> CompileForSession(SessionState& session,
+Result<CompiledStatementPtr> CompileForSession(SessionContext& session,
                                                const sql::ParsedStatement& parsed,
                                                bool is_whole_query,
                                                std::span<const types::Oid> parameter_types);
@@ -38,7 +38,7 @@ Result<CompiledStatementPtr> CompileForSession(SessionState& session,
 Status CheckNoParameters(const CompiledStatement& statement);
 
 // Appends the statement's RowDescription, or NoData.
-Status DescribeResult(SessionState& session, const CompiledStatement& statement,
+Status DescribeResult(SessionContext& session, const CompiledStatement& statement,
                       pgwire::FormatCodes formats);
 
 }  // namespace kintsugi::coordinator

@@ -10,13 +10,14 @@ using State = TransactionBlock::State;
 constexpr std::string_view kCharacteristics[] = {"transaction_isolation", "transaction_read_only",
                                                  "transaction_deferrable"};
 
-Status RequireBlock(const SessionState& session, std::string_view command) {
+Status RequireBlock(const SessionContext& session, std::string_view command) {
   if (session.transaction.is_in_block()) return {};
   return MakeError(sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
                    command);
 }
 
-Result<CommandTag> ExecuteBegin(SessionState& session, const pg_query::TransactionStmt& statement) {
+Result<CommandTag> ExecuteBegin(SessionContext& session,
+                                const pg_query::TransactionStmt& statement) {
   if (session.transaction.is_in_block()) {
     session.SendWarning(sqlstate::kActiveSqlTransaction,
                         "there is already a transaction in progress");
@@ -26,7 +27,7 @@ Result<CommandTag> ExecuteBegin(SessionState& session, const pg_query::Transacti
   return CommandTag{statement.kind() == pg_query::TRANS_STMT_BEGIN ? "BEGIN" : "START TRANSACTION"};
 }
 
-Task<Result<CommandTag>> ExecuteEnd(SessionState& session,
+Task<Result<CommandTag>> ExecuteEnd(SessionContext& session,
                                     const pg_query::TransactionStmt& statement) {
   const bool is_commit = statement.kind() == pg_query::TRANS_STMT_COMMIT;
   std::vector<std::string> chained_values;
@@ -54,7 +55,7 @@ Task<Result<CommandTag>> ExecuteEnd(SessionState& session,
 
 }  // namespace
 
-Task<Result<CommandTag>> ExecuteTransactionCommand(SessionState& session,
+Task<Result<CommandTag>> ExecuteTransactionCommand(SessionContext& session,
                                                    const pg_query::TransactionStmt& statement) {
   TransactionBlock& transaction = session.transaction;
   switch (statement.kind()) {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "coordinator/session/session_state.h"
+#include "coordinator/session/session_context.h"
 #include "sql/parser.h"
 
 namespace kintsugi::coordinator {
 
 // BEGIN, COMMIT, ROLLBACK and the savepoint commands.
-Task<Result<CommandTag>> ExecuteTransactionCommand(SessionState& session,
+Task<Result<CommandTag>> ExecuteTransactionCommand(SessionContext& session,
                                                    const pg_query::TransactionStmt& statement);
 
 }  // namespace kintsugi::coordinator

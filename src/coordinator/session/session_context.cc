@@ -1,10 +1,10 @@
-#include "coordinator/session/session_state.h"
+#include "coordinator/session/session_context.h"
 
 namespace kintsugi::coordinator {
 
-SessionState::SessionState(LoopContext& loop_context, ClientStream& client_stream,
-                           PlanCache& loop_plan_cache, const catalog::Role& role,
-                           int32_t session_process_id)
+SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_stream,
+                               PlanCache& loop_plan_cache, const catalog::Role& role,
+                               int32_t session_process_id)
     : context(loop_context),
       stream(client_stream),
       plan_cache(loop_plan_cache),
@@ -17,7 +17,7 @@ SessionState::SessionState(LoopContext& loop_context, ClientStream& client_strea
   catalog = executor.GetCatalog();
 }
 
-void SessionState::PrepareForStatement() {
+void SessionContext::PrepareForStatement() {
   if (catalog->version() != executor.GetCatalogVersion()) catalog = executor.GetCatalog();
   if (applied_settings_version != settings.version()) ApplySettings();
   evaluation.statement_timestamp = types::ConvertUnixToTimestamp(context.loop().GetWallTimeUs());
@@ -25,7 +25,7 @@ void SessionState::PrepareForStatement() {
                                                                   : evaluation.statement_timestamp;
 }
 
-void SessionState::ApplySettings() {
+void SessionContext::ApplySettings() {
   const EffectiveSettings& effective = settings.effective();
   evaluation.time_zone = effective.time_zone;
   evaluation.extra_float_digits = effective.extra_float_digits;
@@ -38,7 +38,7 @@ void SessionState::ApplySettings() {
   applied_settings_version = settings.version();
 }
 
-Task<Status> SessionState::WaitUntilServing() {
+Task<Status> SessionContext::WaitUntilServing() {
   lease_wait_cancellation.Reset();
   Timer timer(context.loop());
   if (const int64_t timeout_ms = settings.effective().statement_timeout_ms; timeout_ms > 0) {
@@ -50,12 +50,12 @@ Task<Status> SessionState::WaitUntilServing() {
   co_return co_await context.WaitUntilServing(&lease_wait_cancellation);
 }
 
-void SessionState::Cancel(const Status& reason) {
+void SessionContext::Cancel(const Status& reason) {
   lease_wait_cancellation.Cancel(reason);
   executor.Cancel(reason);
 }
 
-Status SessionState::CheckTransactionUsable(const CompiledStatement* statement) const {
+Status SessionContext::CheckTransactionUsable(const CompiledStatement* statement) const {
   if (transaction.state() != TransactionBlock::State::kFailed ||
       (statement != nullptr && statement->IsTransactionExit())) {
     return {};
@@ -65,18 +65,18 @@ Status SessionState::CheckTransactionUsable(const CompiledStatement* statement) 
       "current transaction is aborted, commands ignored until end of transaction block");
 }
 
-Status SessionState::CheckWritable(std::string_view write_name) const {
+Status SessionContext::CheckWritable(std::string_view write_name) const {
   if (!settings.effective().is_read_only) return {};
   return MakeError(sqlstate::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", write_name);
 }
 
-void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
+void SessionContext::SendNotice(pgwire::Severity severity, const Error& notice) {
   if (severity < settings.effective().min_severity) return;
   pgwire::AppendDiagnostic(severity, notice, stream.output());
 }
 
-void SessionState::SendWarning(std::string_view sqlstate, std::string message) {
+void SessionContext::SendWarning(std::string_view sqlstate, std::string message) {
   SendNotice(pgwire::Severity::kWarning,
              {.sqlstate = std::string(sqlstate), .message = std::move(message)});
 }

@@ -25,9 +25,9 @@ struct CommandTag {
 };
 
 // What the statements of one authenticated session act on.
-struct SessionState {
-  SessionState(LoopContext& loop_context, ClientStream& client_stream, PlanCache& loop_plan_cache,
-               const catalog::Role& role, int32_t session_process_id);
+struct SessionContext {
+  SessionContext(LoopContext& loop_context, ClientStream& client_stream, PlanCache& loop_plan_cache,
+                 const catalog::Role& role, int32_t session_process_id);
 
   catalog::RoleId role_id() const { return settings.effective().role_id; }
   // Brings `catalog`, `evaluation` and the executor's settings up to date. Call it before a
