@@ -166,6 +166,9 @@ const std::vector<Setting>& GetSettings() {
                     "most 8."),
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
                     "Threads for long queries and checkpoints, and as many again for repair."),
+      DefineInteger(
+          "batch_interval_us", &C::batch_interval_us, 0, 10000,
+          "Under concurrent load, the least time between wake-ups of an event loop; 0 is none."),
       DefineChoice("io_backend", &C::io_backend, {"epoll", "io_uring"},
                    "The kernel interface for sockets: epoll or io_uring."),
       DefineInteger("max_connections", &C::max_connections, 1, 1000000,

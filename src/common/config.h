@@ -53,6 +53,7 @@ struct NodeConfig {
   // It is off because it needs Linux 6.1 and container runtimes often forbid it. Turn it on for
   // coordinators with many clients. See journal/event_loop.md.
   IoBackend io_backend = IoBackend::kEpoll;
+  int64_t batch_interval_us = 200;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
   int64_t cache_size_bytes = int64_t{2} << 30;

@@ -105,6 +105,7 @@ void StreamSocket::ScheduleDelivery() {
 }
 
 void StreamSocket::HandleReceived(std::string_view bytes) {
+  driver_.CountReceive();
   if (!is_open()) return;
   if (tls_ == nullptr && input_.empty() && !is_paused_) {
     input_ = bytes.substr(CallDataHandler(bytes));  // Complete messages are never copied.

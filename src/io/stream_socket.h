@@ -27,10 +27,17 @@ class SocketDriver {
   void ScheduleFlush(std::shared_ptr<StreamSocket> socket) { dirty_.push_back(std::move(socket)); }
   bool has_scheduled_flush() const { return !dirty_.empty(); }
   void FlushSockets();
+  // Starts the sends that would otherwise start in the next Wait().
+  virtual void Submit() {}
+
+  void CountReceive() { ++receive_count_; }
+  // Returns the number of times that sockets received input since the last call.
+  size_t TakeReceiveCount() { return std::exchange(receive_count_, 0); }
 
  private:
   std::vector<std::shared_ptr<StreamSocket>> dirty_;
   std::vector<std::shared_ptr<StreamSocket>> flushing_;
+  size_t receive_count_ = 0;
 };
 
 // The buffers, TLS and handlers of a TCP connection; a subclass moves the bytes. It is shared, so

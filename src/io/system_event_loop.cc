@@ -14,6 +14,7 @@
 #include "io/tcp_listener.h"
 #include "io/timer_queue.h"
 #include "io/uring_driver.h"
+#include "io/wake_coalescer.h"
 
 namespace kintsugi {
 namespace {
@@ -59,6 +60,7 @@ class LinuxEventLoop final : public SystemEventLoop {
                                               "Iterations of all event loops.")),
         stall_count_(metrics_->AddCounter("kintsugi_event_loop_stalls_total",
                                           "Event loop iterations that took over 50 ms.")),
+        coalescer_(options.batch_interval_us),
         wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     KINTSUGI_CHECK(wake_event_.is_open());
     // Edge-triggered: every write wakes the loop, and the counter never has to be read.
@@ -202,7 +204,17 @@ class LinuxEventLoop final : public SystemEventLoop {
     batch_.clear();
   }
 
+  // Lets input accumulate, unless the loop has work of its own.
+  void SleepToCoalesce() {
+    const int64_t delay_us = coalescer_.GetDelayUs(last_end_time_us_);
+    if (delay_us == 0 || !deferred_.empty() || driver_->has_scheduled_flush()) return;
+    if (const std::lock_guard lock(post_mutex_); !posted_.empty()) return;
+    driver_->Submit();
+    std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+  }
+
   void RunIteration() {
+    SleepToCoalesce();
     driver_->Wait(PrepareToSleep());
     // Timers run against the time at which input was collected. A timeout that expires during a
     // slow iteration therefore waits for the input that arrived meanwhile.
@@ -221,19 +233,23 @@ class LinuxEventLoop final : public SystemEventLoop {
     }
     driver_->FlushSockets();
     iteration_count_.Add();
-    if (GetMonotonicTimeUs() - start_us > kStallThresholdUs) stall_count_.Add();
+    coalescer_.RecordIteration(start_us, driver_->TakeReceiveCount());
+    last_end_time_us_ = GetMonotonicTimeUs();
+    if (last_end_time_us_ - start_us > kStallThresholdUs) stall_count_.Add();
   }
 
   std::shared_ptr<BackgroundPool> pool_;
   std::shared_ptr<MetricRegistry> metrics_;
   Metric& iteration_count_;
   Metric& stall_count_;
+  WakeCoalescer coalescer_;
   Poller poller_;
   FileDescriptor wake_event_;
   TimerQueue timers_;
   std::vector<Callback> deferred_;
   std::vector<Callback> batch_;
   std::mt19937_64 random_;
+  int64_t last_end_time_us_ = 0;
   bool is_stop_requested_ = false;
   std::atomic<int64_t> running_job_count_ = 0;
 

@@ -17,6 +17,7 @@ class SystemEventLoop : public EventLoop {
     // The loops of a node share these. A loop creates its own if they are null.
     std::shared_ptr<BackgroundPool> background_pool;
     std::shared_ptr<MetricRegistry> metrics;
+    int64_t batch_interval_us = 0;  // See WakeCoalescer.
   };
 
   // Creates an epoll loop, and aborts if that fails.

@@ -34,7 +34,7 @@ class UringDriver final : public SocketDriver {
   void Dispatch() override;
 
   io_uring_sqe* AddRequest();
-  void Submit() { io_uring_submit(&ring_); }
+  void Submit() override { io_uring_submit(&ring_); }
   // A socket must live until its last request has completed.
   void Retain(std::shared_ptr<StreamSocket> socket) { busy_sockets_.insert(std::move(socket)); }
   void Release(const std::shared_ptr<StreamSocket>& socket) { busy_sockets_.erase(socket); }

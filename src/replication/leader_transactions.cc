@@ -24,6 +24,9 @@ Leader::Step Leader::RunCommit(const PendingRequest& request) {
   if (const std::optional<Step> step = AnswerRepeatedRequest(request)) return *step;
   const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
   if (!transaction) return FailLostTransaction(request);
+  if (request.request.schema_version() < store_.state().schema_version()) {
+    return Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
+  }
   if (!scheduler_.Acquire(transaction, /*is_long=*/false) || !scheduler_.KeepResident()) {
     return Step::kStalled;
   }
@@ -51,6 +54,9 @@ Leader::Step Leader::RunPrepare(const PendingRequest& request) {
   }
   const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
   if (!transaction) return FailLostTransaction(request);
+  if (request.request.schema_version() < store_.state().schema_version()) {
+    return Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
+  }
   // Running the writes under the current schema proves that they can commit.
   if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
   rpc::LogEntry entry;

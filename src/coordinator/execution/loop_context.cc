@@ -96,10 +96,8 @@ std::string LoopContext::MakeSpillPath() {
 }
 
 void LoopContext::OnMetadataChanged() {
-  if (metadata_.session_id() != 0) {
-    shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
-                              metadata_.session_id());
-  }
+  shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
+                            metadata_.session_id());
   if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
     shard_client_->OnClusterChanged();
   }

@@ -45,6 +45,8 @@ ShardClient::~ShardClient() = default;
 
 void ShardClient::SetSession(uint32_t origin, uint64_t session_id) {
   origin_ = origin;
+  session_id_ = session_id;
+  if (session_id == 0) return;
   next_sequence_ = std::max(next_sequence_, (session_id << kSessionIdShift) + 1);
 }
 
@@ -181,7 +183,7 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
   rpc::Request& request = call.request_;
   request.set_epoch(location.epoch);
   if (call.may_be_applied_ && call.IsExactlyOnce()) return {};
-  if (call.HasStatement() && call.options_.schema_guard != nullptr) {
+  if (call.options_.schema_guard != nullptr) {
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
   request.set_schema_version(location.schema_version);

@@ -38,8 +38,10 @@ class ShardClient {
   // round trip between the two workers.
   void set_requests_confirmations(bool is_enabled) { requests_confirmations_ = is_enabled; }
 
-  // Must precede the first call, and follow every change of the coordinator's session.
+  // Must precede the first call, and follow every change of the coordinator's session, whose id is
+  // zero while it has none.
   void SetSession(uint32_t origin, uint64_t session_id);
+  uint64_t session_id() const { return session_id_; }
   // Must follow every change of the ClusterView.
   void OnClusterChanged();
 
@@ -104,6 +106,7 @@ class ShardClient {
   const rpc::Credentials credentials_;
   const int64_t unavailable_timeout_us_;
   uint32_t origin_ = 0;
+  uint64_t session_id_ = 0;
   uint64_t next_sequence_ = 0;
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.

@@ -12,11 +12,29 @@ namespace {
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
 
+// Table locks end with the coordinator's session, after which a TRUNCATE may commit. Shards apply
+// it lazily, so a commit under a later schema version would survive on some shards and not on
+// others.
+class SessionGuard final : public SchemaGuard {
+ public:
+  explicit SessionGuard(const ShardClient& client)
+      : client_(client), session_id_(client.session_id()) {}
+
+  Status CheckSchema() override {
+    if (session_id_ != 0 && client_.session_id() == session_id_) return {};
+    return MakeError(sqlstate::kSerializationFailure,
+                     "the coordinator's session expired during the commit");
+  }
+
+ private:
+  const ShardClient& client_;
+  const uint64_t session_id_;
+};
+
 // Sends `request` to each shard of `write_counts`, with that shard's count. Returns the first
 // error: at once for PREPARE, and after calling every shard for other operations.
 Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
-                                ShardTransaction::Savepoint write_counts,
-                                Cancellation* cancellation) {
+                                ShardTransaction::Savepoint write_counts, CallOptions options) {
   CallGroup group(client);
   Status status;
   auto next = write_counts.begin();
@@ -26,7 +44,7 @@ Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
       call.request() = request;
       call.request().set_shard_id(next->first);
       call.request().set_write_count(next->second);
-      call.Start({.cancellation = cancellation});
+      call.Start(options);
     }
     ShardCall* call = co_await group.WaitForReadyCall();
     if (status.ok()) status = call->status();
@@ -39,8 +57,9 @@ Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
 // For messages whose loss only delays the release of a worker's resources.
 Task<> NotifyParticipants(ShardClient& client, rpc::Request request,
                           ShardTransaction::Savepoint write_counts) {
+  const CallOptions options;
   std::ignore =
-      co_await SendToParticipants(client, std::move(request), std::move(write_counts), nullptr);
+      co_await SendToParticipants(client, std::move(request), std::move(write_counts), options);
 }
 
 Status MakeUnknownOutcomeError(const Status& cause) {
@@ -139,8 +158,9 @@ Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
   Savepoint shards;
   for (const ShardId shard_id : shard_ids) shards[shard_id] = 0;
   rpc::Request request = MakeRequest(rpc::ABORT);
+  const CallOptions options{.cancellation = cancellation};
   Status status =
-      co_await SendToParticipants(client_, std::move(request), std::move(shards), cancellation);
+      co_await SendToParticipants(client_, std::move(request), std::move(shards), options);
   if (status.ok()) {
     for (const ShardId shard_id : shard_ids) participants_.erase(shard_id);
   } else if (failure_.ok()) {
@@ -172,7 +192,8 @@ Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellati
   }
   CO_RETURN_IF_ERROR(co_await AbortParticipants(std::move(aborted_shard_ids), cancellation));
   rpc::Request request = MakeRequest(rpc::ROLLBACK_TO);
-  Status status = co_await SendToParticipants(client_, std::move(request), shortened, cancellation);
+  const CallOptions options{.cancellation = cancellation};
+  Status status = co_await SendToParticipants(client_, std::move(request), shortened, options);
   if (!status.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
                          status.error().message);
@@ -223,7 +244,8 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   KINTSUGI_PROBE("coordinator.two_phase_commit_decided");
   ShardClient& client = transaction->client_;
   rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
-  status = co_await SendToParticipants(client, std::move(request), std::move(prepared), nullptr);
+  const CallOptions options;
+  status = co_await SendToParticipants(client, std::move(request), std::move(prepared), options);
   // Until every participant has committed, a later read could miss the writes.
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
@@ -233,11 +255,12 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
 
 Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepared,
                                       Cancellation* cancellation) {
+  SessionGuard guard(client_);
+  const CallOptions options{.cancellation = cancellation, .schema_guard = &guard};
   if (!prepared.empty()) {
     rpc::Request request = MakeRequest(rpc::PREPARE);
     request.set_deciding_shard_id(deciding_shard_id);
-    CO_RETURN_IF_ERROR(
-        co_await SendToParticipants(client_, std::move(request), prepared, cancellation));
+    CO_RETURN_IF_ERROR(co_await SendToParticipants(client_, std::move(request), prepared, options));
     KINTSUGI_PROBE("coordinator.two_phase_commit_prepared");
   }
 
@@ -250,7 +273,7 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   std::map<ShardId, Participant> undecided;
   undecided.insert(participants_.extract(deciding_shard_id));
   for (const auto& entry : prepared) undecided.insert(participants_.extract(entry.first));
-  call.Start({.cancellation = cancellation});
+  call.Start(options);
   const Status status = co_await call.Wait();
   if (!status.ok() && !status.HasCode(sqlstate::kOutcomeUnknown)) participants_.merge(undecided);
   co_return status;

@@ -69,6 +69,19 @@ TEST_F(ShardTransactionTest, AbortsPreparedParticipantsAfterADefiniteFailureOfTh
   TakeRequest(worker2_, rpc::ABORT);
 }
 
+TEST_F(ShardTransactionTest, CommitsUnderANewerSchemaOnlyInTheSameSession) {
+  WriteTwoShardsAndStartCommit();
+  AnswerRequest(worker2_, rpc::PREPARE, MakeOutcome(rpc::STALE_SCHEMA));
+  shards_[2].schema_version = 1;
+  EXPECT_EQ(AnswerRequest(worker2_, rpc::PREPARE).schema_version(), 1);
+  AnswerRequest(worker1_, rpc::COMMIT, MakeOutcome(rpc::STALE_SCHEMA));
+  shards_[1].schema_version = 1;
+  client_.SetSession(256, 2);
+  EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
+  TakeRequest(worker1_, rpc::ABORT);
+  TakeRequest(worker2_, rpc::ABORT);
+}
+
 TEST_F(ShardTransactionTest, NeverAbortsWhileTheDecisionIsUnknown) {
   WriteTwoShardsAndStartCommit();
   AnswerRequest(worker2_, rpc::PREPARE);
