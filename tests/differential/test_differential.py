@@ -32,6 +32,27 @@ def test_outcomes_equal_those_of_postgres(urls, seed):
     assert report.refused_counts.total() < MAX_REFUSED_SHARE * report.statement_counts.total()
 
 
+# Reduced from differences that long runs found. Table t has the rows 1, 2 and 3.
+REGRESSIONS = [
+    "SELECT a.k, b.s FROM t a LEFT JOIN (SELECT k, (SELECT max(k) FROM t) s FROM t) b "
+    "ON a.k = b.k AND a.k <> 2",
+    "SELECT (SELECT a.k FROM t ORDER BY 1 LIMIT 1), (SELECT count(*) FROM t GROUP BY a.k) FROM t a",
+    "SELECT max(k) FILTER (WHERE k <> 2) OVER (ORDER BY k ROWS 1 PRECEDING) FROM t",
+    "SELECT NULLIF(date '2024-01-01' + k, timestamptz '2024-01-03') FROM t",
+    "SELECT '294277-01-01'::timestamptz",
+]
+
+
+def test_earlier_differences_are_gone(urls):
+    setup = ["SET TIME ZONE 'Asia/Tokyo'", "CREATE TABLE t (k integer)",
+             "INSERT INTO t VALUES (1), (2), (3)"]
+    with psycopg.connect(urls[0], autocommit=True) as kintsugi, \
+            psycopg.connect(urls[1], autocommit=True) as postgres:
+        statements = [Statement("query", sql) for sql in setup + REGRESSIONS]
+        report = compare_statements(0, statements, kintsugi, postgres)
+    assert (report.differences, report.refused_counts.total(), report.error_count) == ([], 0, 0)
+
+
 @pytest.mark.parametrize("kintsugi_query, postgres_query", [
     ("SELECT 1.0 AS a", "SELECT 1.00 AS a"),
     ("SELECT 1 AS a", "SELECT 1 AS b"),

@@ -170,6 +170,9 @@ SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {
 
 void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block) {
   Binding binding{Render(expression)};
+  // On the NULL side of an outer join, SQLite 3.40 overwrites the cached result of a subquery with
+  // NULL for all later rows. The call makes it overwrite a copy.
+  if (ContainsSubquery(*expression)) binding.sql = fmt::format("coalesce({}, NULL)", binding.sql);
   block->has_computed = true;
   block->is_expensive |=
       binding.sql.size() > kMaxRepeatedTextBytes || ContainsSubquery(*expression);

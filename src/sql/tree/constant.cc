@@ -66,7 +66,17 @@ Result<ExpressionPtr> FoldNode(const ExpressionPtr& node,
 Result<ExpressionPtr> FoldLiteralCast(const ExpressionPtr& cast, StatementContext* context) {
   if (cast->arguments[0]->value.is_null()) return MakeNull(cast->type);
   if (IsHostNode(*cast)) return cast;
-  ASSIGN_OR_RETURN(ExpressionPtr constant, FoldNode(cast, {}, context));
+  const Result<ExpressionPtr> folded = FoldNode(cast, {}, context);
+  if (!folded.ok()) {
+    // At either end of the range of timestamps, the session's time zone decides.
+    for (const int offset_hours : {-15, 15}) {
+      if (EvaluateNode(*cast, GetConstantValue, {.time_zone = types::TimeZone(offset_hours * 3600)})
+              .ok())
+        return cast;
+    }
+    return folded;
+  }
+  const ExpressionPtr& constant = *folded;
   if (!types::IsInputContextDependent(cast->type.oid)) return constant;
   const Result<types::Value> probe = EvaluateNode(*cast, GetConstantValue, MakeProbeContext());
   return probe.ok() && *probe == constant->value ? constant : cast;

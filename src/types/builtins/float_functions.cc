@@ -72,7 +72,7 @@ int64_t FindBucket(double value, double first, double last, int64_t bucket_count
     return CheckIntegerRange<int32_t>(bucket_count + 1);
   }
   const double bucket = static_cast<double>(bucket_count) * (value - first) / (last - first) + 1;
-  if (!std::isfinite(bucket)) FailUnsupported("width_bucket with bounds this far apart");
+  if (!(bucket < 0x1p31)) FailUnsupported("width_bucket with bounds this far apart");
   return static_cast<int64_t>(bucket);
 }
 
