@@ -10,15 +10,12 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from sql_outcomes import distribute_table, get_outcome
+
 CORPUS_DIRECTORY = Path(__file__).parent / "sql_corpus"
 TABLES = ["a", "b", "c", "empty", "u"]
-# The kind of each table: plain, reference, co-located, or distributed in a group of its own.
+# The kind of each table, as in sql_outcomes.py.
 LAYOUTS = ["ppppp", "ccccc", "rrrrr", "ddddd", "rcpcd", "cprdp", "pdcrc"]
-DISTRIBUTION_CALLS = {
-    "r": "SELECT create_reference_table('{}')",
-    "c": "SELECT create_distributed_table('{}', 'id')",
-    "d": "SELECT create_distributed_table('{}', 'id', colocate_with => 'none', shard_count => 3)",
-}
 
 
 def read_statements(file_name):
@@ -39,25 +36,12 @@ def has_defined_order(statement):
     return is_row_list or "ORDER BY" in statement
 
 
-def get_outcome(connection, statement):
-    result = connection.pgconn.exec_(statement.encode())
-    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
-        return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE), result.error_message
-    indexes = range(result.nfields)
-    columns = [(result.fname(index), result.ftype(index), result.fmod(index)) for index in indexes]
-    rows = [[result.get_value(row, index) for index in indexes] for row in range(result.ntuples)]
-    if not has_defined_order(statement):
-        rows.sort(key=repr)
-    return (result.command_status, columns, rows), b""
-
-
 def create_tables(connection, layout):
     definitions, rows = (CORPUS_DIRECTORY / "schema.sql").read_text().split("-- distribute")
     connection.execute(f"DROP TABLE IF EXISTS {', '.join(TABLES)}")
     connection.execute(definitions)
     for table, kind in zip(TABLES, layout):
-        if kind in DISTRIBUTION_CALLS:
-            connection.execute(DISTRIBUTION_CALLS[kind].format(table))
+        distribute_table(connection, table, kind, "id")
     for statement in rows.split(";\n"):
         connection.execute(statement)
 
@@ -75,12 +59,12 @@ def test_statements_give_the_outcomes_of_postgres(module_cluster, postgres_url, 
         create_tables(postgres, "")
         differences = []
         for statement, tables in read_statements(file_name):
-            actual, message = get_outcome(kintsugi, statement)
+            actual, message = get_outcome(kintsugi, statement, has_defined_order(statement))
             kinds = {layout[TABLES.index(table)] == "r" for table in tables}
             if kinds == ({True} if len(tables) == 1 else {True, False}):
                 expected = b"0A000"
             else:
-                expected, _ = get_outcome(postgres, statement)
+                expected, _ = get_outcome(postgres, statement, has_defined_order(statement))
             if actual != expected:
                 differences.append(f"{statement}\n expected {expected}\n got {actual} {message}")
             if file_name == "writes.sql" and read_tables(kintsugi) != read_tables(postgres):

@@ -13,6 +13,7 @@ using types::FunctionKind;
 namespace oid = types::oid;
 
 constexpr size_t kMaxArgumentCount = 100;
+constexpr size_t kMaxSetCallCount = 64;
 constexpr unsigned kAllFeatures = ~0U;
 
 Clause GetAggregateArgumentClause(const Clause& clause) {
@@ -106,6 +107,14 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
   if (static_cast<size_t>(node.args_size()) > kMaxArgumentCount) {
     return MakeError(sqlstate::kTooManyArguments,
                      "cannot pass more than {} arguments to a function", kMaxArgumentCount);
+  }
+  const Scope& scope = *clause.scope;
+  RETURN_IF_ERROR(
+      CheckListSize(scope.aggregates.size() + scope.windows.size() + scope.step_calls.size(),
+                    "aggregate, window and sequence calls"));
+  if (scope.set_calls.size() > kMaxSetCallCount) {
+    return MakeError(sqlstate::kStatementTooComplex,
+                     "a query can have at most {} set-returning calls", kMaxSetCallCount);
   }
   if (node.agg_within_group()) {
     if (!is_builtin) return MakeUnsupportedError("WITHIN GROUP for " + name);

@@ -12,7 +12,6 @@ namespace oid = types::oid;
 
 constexpr unsigned kTargetFeatures =
     Clause::kAggregates | Clause::kWindows | Clause::kSetCalls | Clause::kStepCalls;
-constexpr size_t kMaxTargetCount = 1664;
 
 bool IsStar(const Node& node) {
   return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();
@@ -58,6 +57,7 @@ Result<ScopeItem> Binder::BindValues(const NodeList& rows, Scope* outer) {
       return MakeError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
     }
   }
+  RETURN_IF_ERROR(CheckListSize(values.rows[0].size(), "result columns"));
   ScopeItem item{.name = "*VALUES*"};
   for (size_t i = 0; i < values.rows[0].size(); ++i) {
     std::vector<ExpressionPtr*> column;
@@ -106,10 +106,7 @@ Result<std::vector<NamedValue>> Binder::BindTargets(const NodeList& nodes, const
       targets.push_back(
           {target.name().empty() ? GetResultColumnName(target.val()) : target.name(), value});
     }
-    if (targets.size() > kMaxTargetCount) {
-      return MakeError(sqlstate::kTooManyColumns, "target lists can have at most {} entries",
-                       kMaxTargetCount);
-    }
+    RETURN_IF_ERROR(CheckListSize(targets.size(), "result columns"));
   }
   return targets;
 }
@@ -233,6 +230,7 @@ Status Binder::BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope,
       group_items.push_back(&item);
     }
   }
+  RETURN_IF_ERROR(CheckListSize(group_items.size(), "items in one clause"));
   for (const Node* item : group_items) {
     ASSIGN_OR_RETURN(
         ExpressionPtr key,
@@ -313,6 +311,10 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
              "group_distinct", "having_clause", "window_clause", "values_lists", "sort_clause",
              "limit_offset", "limit_count", "limit_option", "locking_clause", "with_clause", "op",
              "all", "larg", "rarg"}));
+  for (const NodeList* list : {&node.distinct_clause(), &node.group_clause(), &node.window_clause(),
+                               &node.sort_clause()}) {
+    RETURN_IF_ERROR(CheckListSize(list->size(), "items in one clause"));
+  }
   Scope with_scope{.parent = outer};
   RETURN_IF_ERROR(BindWith(node.with_clause(), &with_scope));
   Scope scope{.parent = &with_scope, .window_clause = &node.window_clause()};
@@ -354,6 +356,7 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
         MakeRelation({.kind = Kind::kWindow, .children = {relation}, .definitions = scope.windows});
   }
   relation = ApplyOrdering(ApplySetCalls(relation, scope.set_calls), scope, &clauses);
+  if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   return BoundQuery{relation, std::move(clauses.targets)};
 }
 

@@ -181,6 +181,7 @@ Result<BoundQuery> Binder::BindRecursiveQuery(const pg_query::CommonTableExpr& n
 }
 
 Status Binder::BindWith(const pg_query::WithClause& node, Scope* scope) {
+  RETURN_IF_ERROR(CheckListSize(node.ctes_size(), "WITH queries"));
   std::set<std::string_view> names;
   for (const Node& item : node.ctes()) {
     const std::string& name = item.common_table_expr().ctename();
@@ -207,8 +208,10 @@ Status Binder::BindWith(const pg_query::WithClause& node, Scope* scope) {
                                       : ResolveOutputs(BindQuery(definition.ctequery(), scope)));
     CommonTableEntry entry{.name = definition.ctename()};
     ASSIGN_OR_RETURN(entry.column_names, GetColumnNames(definition, query));
-    entry.table = std::make_shared<CommonTable>(
-        CommonTable{query.relation, GetOutputIds(query), 0, GetWeight(*query.relation)});
+    entry.table = std::make_shared<CommonTable>(CommonTable{query.relation, GetOutputIds(query), 0,
+                                                            GetWeight(*query.relation),
+                                                            GetDepth(*query.relation)});
+    RETURN_IF_ERROR(CheckTreeDepth(entry.table->depth));
     if (is_write) modifying_tables_.push_back(last_write_);
     if (is_write && query.outputs.empty()) {
       entry.error = MakeError(sqlstate::kFeatureNotSupported,

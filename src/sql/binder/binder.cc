@@ -8,7 +8,8 @@ namespace kintsugi::sql {
 namespace {
 
 constexpr size_t kMaxSystemTextDepth = 16;
-constexpr size_t kMaxResultColumnCount = 1600;
+constexpr size_t kMaxListSize = 1600;
+constexpr uint32_t kMaxTreeDepth = 500;
 
 const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
   if (node.has_insert_stmt()) return &node.insert_stmt().with_clause();
@@ -49,6 +50,18 @@ Status MarkEarlyReads(const BoundStatement& statement) {
 }
 
 }  // namespace
+
+Status CheckListSize(size_t size, std::string_view items) {
+  if (size <= kMaxListSize) return {};
+  return MakeError(sqlstate::kTooManyColumns, "a query can have at most {} {}", kMaxListSize,
+                   items);
+}
+
+Status CheckTreeDepth(uint32_t depth) {
+  if (depth <= kMaxTreeDepth) return {};
+  return MakeError(sqlstate::kStatementTooComplex, "statement has more than {} levels of operators",
+                   kMaxTreeDepth);
+}
 
 Binder::Binder(const BinderOptions& options, StatementContext* context)
     : options_(options), context_(context) {
@@ -137,10 +150,7 @@ Result<BoundStatement> Binder::BindCopyTo(const pg_query::CopyStmt& statement) {
 }
 
 Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
-  if (statement.query.outputs.size() > kMaxResultColumnCount) {
-    return MakeError(sqlstate::kTooManyColumns, "target lists can have at most {} entries",
-                     kMaxResultColumnCount);
-  }
+  RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*statement.query.relation)));
   for (const types::Oid type : parameter_types_) {
     statement.parameter_types.emplace_back(type);
     if (type != types::oid::kUnknown) continue;

@@ -288,6 +288,10 @@ class Binder {
   size_t system_text_depth_ = 0;  // Above zero, locations do not refer to options_.query.
 };
 
+// These bound the time and the stack that compiling takes. `items` is a plural noun.
+Status CheckListSize(size_t size, std::string_view items);
+Status CheckTreeDepth(uint32_t depth);
+
 // The name that PostgreSQL gives the result column `node`.
 std::string GetResultColumnName(const pg_query::Node& node);
 

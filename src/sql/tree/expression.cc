@@ -46,6 +46,10 @@ ExpressionPtr MakeExpression(Expression expression) {
   uint64_t weight = expression.relation == nullptr ? 1 : 1 + GetWeight(*expression.relation);
   for (const ExpressionPtr& argument : expression.arguments) weight += argument->weight;
   expression.weight = std::min(weight, kMaxWeight);
+  uint32_t depth = expression.relation == nullptr ? 0 : GetDepth(*expression.relation);
+  for (const ExpressionPtr& argument : expression.arguments)
+    depth = std::max(depth, argument->depth);
+  expression.depth = depth + 1;
   return std::make_shared<const Expression>(std::move(expression));
 }
 

@@ -118,6 +118,7 @@ struct Expression {
 
   // The number of nodes, counting a shared node each time that it occurs. Saturates.
   uint32_t weight = 1;
+  uint32_t depth = 1;  // Includes the operators of subqueries.
 
   bool DependsOnLiteral() const { return literal_index >= 0 || origin != nullptr; }
 };

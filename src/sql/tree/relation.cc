@@ -247,6 +247,14 @@ uint64_t GetWeight(const Relation& relation) {
   return weight;
 }
 
+uint32_t GetDepth(const Relation& relation) {
+  uint32_t depth = relation.common_table == nullptr ? 0 : relation.common_table->depth;
+  for (const Expression* expression : GetExpressions(relation))
+    depth = std::max(depth, expression->depth);
+  for (const RelationPtr& child : relation.children) depth = std::max(depth, GetDepth(*child));
+  return depth + 1;
+}
+
 bool Includes(const VariableSet& set, const VariableSet& subset) {
   return std::includes(set.begin(), set.end(), subset.begin(), subset.end());
 }

@@ -99,6 +99,7 @@ struct CommonTable {
   std::vector<VariableId> outputs;
   size_t reference_count = 0;
   uint64_t weight = 0;  // Of the body.
+  uint32_t depth = 0;
 };
 
 struct Relation {
@@ -223,6 +224,7 @@ bool IsVolatile(const Expression& expression);
 // Whether the relation provably has at most one row.
 bool HasAtMostOneRow(const Relation& relation);
 uint64_t GetWeight(const Relation& relation);
+uint32_t GetDepth(const Relation& relation);
 
 bool Includes(const VariableSet& set, const VariableSet& subset);
 bool Intersects(const VariableSet& left, const VariableSet& right);

@@ -41,6 +41,20 @@ TEST_F(LimitsTest, NestedComputationsDoNotGrowExponentially) {
             "error 54001");
 }
 
+TEST_F(LimitsTest, FlatListsThatBuildDeepOrWideTreesAreRefused) {
+  std::string tables = "WITH w0 AS (SELECT 1 AS a)";
+  std::string sums = "SELECT coalesce(0";
+  for (int i = 1; i < 1500; ++i) {
+    tables += fmt::format(", w{} AS (SELECT max(a) AS a FROM w{})", i, i - 1);
+    sums += fmt::format(", sum({0}), max({0})", i);
+  }
+  EXPECT_EQ(RunQuery(tables + " SELECT * FROM w1499"), "error 54001");
+  EXPECT_EQ(RunQuery(sums + ")"), "error 54011");
+  EXPECT_EQ(RunQuery("SELECT coalesce(0" + Repeat(", nextval('notes_note_id_seq')", 1000) + ")"),
+            "error 54001");
+  EXPECT_EQ(RunQuery("SELECT 1" + Repeat(", 1", 1600)), "error 54011");
+}
+
 TEST_F(LimitsTest, LongChainsFitSqlitesParser) {
   EXPECT_EQ(
       RunQuery("SELECT depot_id" + Repeat(" + depot_id", 199) + " FROM depots WHERE depot_id = 1"),
