@@ -15,8 +15,9 @@ bool IsWordStart(char c) {
 }  // namespace
 
 bool Token::IsKeyword(std::string_view keyword) const {
-  return kind == Kind::kWord && std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
-                                           [](char a, char b) { return (a | 0x20) == b; });
+  return kind == Kind::kWord &&
+         std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
+                    [](char a, char b) { return a == b || (a | 0x20) == b; });
 }
 
 Token Lexer::ReadToken() {

@@ -272,10 +272,11 @@ class Postgres:
         shutil.rmtree(self._directory)
 
 
-def run_bench(*arguments, check=True):
+def run_bench(*arguments, check=True, warmup_seconds=0, connection_count=48):
     """Runs `kintsugi bench`, and returns its JSON report with the key exit_code added."""
     with tempfile.NamedTemporaryFile("r") as report_file:
-        result = run_kintsugi("bench", "--json", report_file.name, "--threads=2", "--warmup=0",
-                              "--connections=48", *arguments, check=check)
+        result = run_kintsugi("bench", "--json", report_file.name, "--threads=2",
+                              f"--warmup={warmup_seconds}", f"--connections={connection_count}",
+                              *arguments, check=check)
         print(result.stdout, result.stderr)
         return {**json.load(report_file), "exit_code": result.returncode}

@@ -62,6 +62,10 @@ bool TransactionControl::NeedsCommit() const {
 
 Task<Status> TransactionControl::CommitTransaction() {
   if (session_.shard_transaction != nullptr) {
+    // Without a lease, the session may have expired unnoticed.
+    if (!session_.context.is_serving()) {
+      CO_RETURN_IF_ERROR(co_await session_.context.WaitUntilServing(&session_.cancellation));
+    }
     CO_RETURN_IF_ERROR(CheckTableLocks());
     Task<Status> commit =
         ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);

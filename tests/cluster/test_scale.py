@@ -1,0 +1,76 @@
+"""Many shards and many workers. bench/scale has the full-size runs."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from counter_load import create_counters, read_counters
+from harness import REPOSITORY, Cluster, wait_until
+
+sys.path.insert(0, str(REPOSITORY / "bench" / "scale"))
+from target_size import measure_target_size  # noqa: E402
+
+SHARD_COUNT = 20000
+REPAIR_COUNT = 200
+WRITER_COUNT = 12
+
+
+def count_open_repairs(cluster):
+    return cluster.query_value(
+        "SELECT count(*) FROM kintsugi.repairs WHERE phase NOT IN ('done', 'abandoned')")
+
+
+def test_reference_table_and_every_shard_take_writes_during_200_repairs(start_cluster):
+    cluster = start_cluster(repair_grace_ms=0)
+    create_counters(cluster, shard_count=SHARD_COUNT, counter_count=0)
+    counter_ids = dict(cluster.query("SELECT get_shard_id_for_distribution_column('counters', g), "
+                                     "g FROM generate_series(1, 400000) g"))
+    assert len(counter_ids) == SHARD_COUNT
+    repaired_shard_ids = sorted(counter_ids)[:REPAIR_COUNT]
+    with cluster.connect() as connection:
+        for shard_id in repaired_shard_ids:
+            connection.execute("INSERT INTO counters VALUES (%s, 0, 1, repeat(md5('x'), 10000))",
+                               [counter_ids[shard_id]])
+    cluster.query("SELECT kintsugi.set_repair_bandwidth(1000)")
+    cluster.query("SELECT kintsugi.deactivate_placement(shard_id, node_name) "
+                  "FROM kintsugi.placements WHERE NOT is_leader AND shard_id = ANY(%s)",
+                  [repaired_shard_ids])
+    wait_until(lambda: count_open_repairs(cluster) == REPAIR_COUNT)
+    for coordinator in range(3):
+        wait_until(lambda: cluster.query(
+            "SELECT 1 FROM kintsugi.locks WHERE resource = 'table kinds' AND mode = 'shared'",
+            coordinator=coordinator))
+
+    def write_counters(writer_index):
+        with cluster.connect(writer_index % 3) as connection:
+            connection.execute("SET statement_timeout = '10s'")
+            for count, counter_id in enumerate(
+                    list(counter_ids.values())[writer_index::WRITER_COUNT]):
+                if count % 100 == 0:
+                    kind = 2 + writer_index * SHARD_COUNT + count
+                    connection.execute("INSERT INTO kinds VALUES (%s, 0)", [kind])
+                connection.execute("INSERT INTO counters VALUES (%s, 1, %s) ON CONFLICT (id) "
+                                   "DO UPDATE SET value = counters.value + 1", [counter_id, kind])
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        list(pool.map(write_counters, range(WRITER_COUNT)))
+    assert count_open_repairs(cluster) == REPAIR_COUNT
+
+    cluster.query("SELECT kintsugi.set_repair_bandwidth(0)")
+    cluster.wait_for_redundancy()
+    assert read_counters(cluster) == dict.fromkeys(counter_ids.values(), 1)
+    cluster.assert_placements_match()
+
+
+def test_tenth_of_the_target_size_meets_its_time_limits():
+    cluster = Cluster(workers=40, racks=10)
+    report = {}
+    try:
+        measure_target_size(cluster, shard_count=6400, parcel_count=20000, rate=1000, report=report)
+    finally:
+        print(report)
+        cluster.destroy()
+    assert report["windows"]["whole_run"]["failed_count"] == 0
+    limits = {"start_seconds": 30, "schema_seconds": 10, "restart_seconds": 60,
+              "coordinator_peak_memory_mb": 500, "deactivation_seconds": 1, "restore_seconds": 60,
+              "add_column_seconds": 5, "count_seconds": 5}
+    assert {key: report[key] for key, limit in limits.items() if report[key] >= limit} == {}
