@@ -1,6 +1,8 @@
 #include "types/values/calendar.h"
 
+#include <array>
 #include <cstdlib>
+#include <cstring>
 
 #include "types/values/text.h"
 
@@ -12,19 +14,29 @@ constexpr int64_t kDaysPerEra = 146'097;
 constexpr int64_t kFirstMarchDate = 60;
 
 char* WriteTwoDigits(unsigned value, char* cursor) {
-  cursor[0] = static_cast<char>('0' + value / 10);
-  cursor[1] = static_cast<char>('0' + value % 10);
+  static constexpr auto kPairs = [] {
+    std::array<char, 200> pairs{};
+    for (size_t i = 0; i < 100; ++i) {
+      pairs[2 * i] = static_cast<char>('0' + i / 10);
+      pairs[2 * i + 1] = static_cast<char>('0' + i % 10);
+    }
+    return pairs;
+  }();
+  std::memcpy(cursor, &kPairs[2 * value], 2);
   return cursor + 2;
 }
 
 // Returns whether the year is BC, whose suffix goes last.
 bool AppendYearMonthDay(int64_t date, std::string* output) {
   const CivilDate civil = ConvertDateToCivil(date);
-  AppendZeroPadded(civil.year > 0 ? civil.year : 1 - civil.year, 4, output);
-  char buffer[] = "-mm-dd";
-  WriteTwoDigits(civil.month, buffer + 1);
-  WriteTwoDigits(civil.day, buffer + 4);
-  output->append(buffer, 6);
+  const auto year = static_cast<uint64_t>(civil.year > 0 ? civil.year : 1 - civil.year);
+  if (year >= 10'000) AppendInteger(static_cast<int64_t>(year / 10'000), output);
+  char buffer[] = "yyyy-mm-dd";
+  WriteTwoDigits(year / 100 % 100, buffer);
+  WriteTwoDigits(year % 100, buffer + 2);
+  WriteTwoDigits(civil.month, buffer + 5);
+  WriteTwoDigits(civil.day, buffer + 8);
+  output->append(buffer, sizeof(buffer) - 1);
   return civil.year <= 0;
 }
 

@@ -141,6 +141,10 @@ void AppendInteger(int64_t value, std::string* output) {
 }
 
 void AppendZeroPadded(int64_t value, int width, std::string* output) {
+  if (width == 2 && value >= 0 && value < 100) {
+    output->push_back(static_cast<char>('0' + value / 10));
+    return output->push_back(static_cast<char>('0' + value % 10));
+  }
   char buffer[20];
   const auto size = std::to_chars(buffer, std::end(buffer), value).ptr - buffer;
   if (size < width) output->append(width - size, '0');
