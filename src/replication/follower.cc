@@ -10,8 +10,6 @@ namespace {
 // Each replay is a hand-off to another thread, so entries are collected first.
 constexpr uint64_t kReplayEntryCount = 128;
 constexpr int64_t kReplayIntervalUs = 50 * kMicrosecondsPerMillisecond;
-// A replay commits when it has changed enough pages. This is for the rest.
-constexpr int64_t kCommitIntervalUs = 1500 * kMicrosecondsPerMillisecond;
 // A follower replays its whole log before it leads, so this bounds the failover time.
 constexpr uint64_t kMaxBacklogEntryCount = 4096;
 
@@ -52,10 +50,7 @@ bool Follower::Poll() {
   const Lsn safe_lsn = std::min(commit_lsn_, durable_lsn);
   if (!store_.is_busy()) {
     const int64_t now_us = host_.GetRunningTimeUs();
-    if (store_.applied_lsn() <= safe_lsn && store_.GetUncommittedAgeUs() >= kCommitIntervalUs &&
-        store_.GetCommitUrgency() > 0) {
-      store_.Commit();
-    }
+    if (store_.applied_lsn() <= safe_lsn && store_.GetCommitUrgency() > 0) store_.Commit();
     if (safe_lsn >= store_.applied_lsn() + kReplayEntryCount ||
         now_us - last_replay_time_us_ >= kReplayIntervalUs) {
       replay_lsn_ = safe_lsn;

@@ -13,8 +13,6 @@ namespace {
 // revert replays what it has not covered, so the smaller the smoother.
 constexpr uint64_t kCommitSizeBytes = 2 << 20;
 constexpr uint64_t kCommitEntryCount = 2048;
-// A replay runs in the background and is never reverted.
-constexpr uint64_t kReplayCommitSizeBytes = 16 << 20;
 constexpr int64_t kCommitIntervalUs = kMicrosecondsPerSecond;
 
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
@@ -155,9 +153,8 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
                                          record.payload));
     }
     if (core.state.applied_lsn() > commit_lsn || core.state.has_fragments()) return {};
-    if (kind != rpc::LogEntry::VERIFY &&
-        (core.file.GetUncommittedBytes() < kReplayCommitSizeBytes ||
-         HasLongPreparedTransaction(core.state))) {
+    if (kind != rpc::LogEntry::VERIFY && (core.file.GetUncommittedBytes() < kCommitSizeBytes ||
+                                          HasLongPreparedTransaction(core.state))) {
       return {};
     }
     RETURN_IF_ERROR(core.file.Commit(core.state.Serialize()));
@@ -185,14 +182,10 @@ void ShardStore::Revert() {
 int ShardStore::GetCommitUrgency() const {
   if (applied_lsn_ == file_lsn_ || is_busy_ || !is_open_ || needs_revert_) return 0;
   if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
-  return static_cast<int>(
-      std::max({core_->file.GetUncommittedBytes() / kCommitSizeBytes,
-                (applied_lsn_ - file_lsn_) / kCommitEntryCount,
-                static_cast<uint64_t>(GetUncommittedAgeUs() / kCommitIntervalUs)}));
-}
-
-int64_t ShardStore::GetUncommittedAgeUs() const {
-  return host_.GetRunningTimeUs() - first_uncommitted_time_us_;
+  const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
+  return static_cast<int>(std::max({core_->file.GetUncommittedBytes() / kCommitSizeBytes,
+                                    (applied_lsn_ - file_lsn_) / kCommitEntryCount,
+                                    static_cast<uint64_t>(age_us / kCommitIntervalUs)}));
 }
 
 void ShardStore::Commit() {
@@ -201,7 +194,7 @@ void ShardStore::Commit() {
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  if (core_->file.GetUncommittedBytes() > 2 * kCommitSizeBytes) {
+  if (core_->file.GetUncommittedBytes() > 4 * kCommitSizeBytes) {
     RunJob(work, finish);
   } else {
     finish(work(*core_));

@@ -79,7 +79,6 @@ class ShardStore {
   bool has_uncommitted_rows() const { return changed_rows_lsn_ > file_lsn_; }
   // How urgent a commit is: 1 or more means due.
   int GetCommitUrgency() const;
-  int64_t GetUncommittedAgeUs() const;
   // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
   void Commit();
   // Returns the last commit, or null if it is not accessible now.
