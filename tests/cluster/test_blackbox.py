@@ -159,3 +159,24 @@ def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
     assert report["repairs"]["done"] > 0
     assert report["repair_window_write_count"] > 0
     assert report["lock_takeover_count"] > 0
+
+
+def test_checker_reports_a_rollback_of_every_disk(cluster, tmp_path):
+    checker = Checker(tmp_path / "record")
+    checker.run("setup", *cluster.urls, "--shards=4", "--static-rows=10")
+    data_directories = {node["name"]: node["data_directory"] for node in cluster.nodes}
+    cluster.stop()
+    for name, directory in data_directories.items():
+        shutil.copytree(directory, tmp_path / name)
+    cluster.start()
+    checker.run("wait")
+    checker.run("record", "--duration=3")
+    cluster.stop()
+    for name, directory in data_directories.items():
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / name, directory)
+    cluster.start()
+
+    result = checker.run("check", check=False)
+    assert result.returncode == 1
+    assert {"lost_write", "uncommitted_read"} <= json.loads(result.stdout)["violations"].keys()
