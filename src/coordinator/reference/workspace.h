@@ -32,8 +32,8 @@ class ReferenceWorkspace {
     ReferenceSnapshotPtr references;  // With the effect applied.
   };
 
-  // Runs a write to `table_id` as of `references`. It first brings the database up to date, at a
-  // cost proportional to the difference from the previous call.
+  // Runs a write to `table_id` as of `references`. It first compares the tables that have changed
+  // since the previous call row by row, and writes the differences to the database.
   Result<Outcome> Execute(const catalog::Catalog& catalog, TableId table_id,
                           ReferenceSnapshotPtr references, const rpc::Statement& statement);
 
