@@ -170,7 +170,8 @@ def test_no_orphan_survives_a_race_of_inserts_and_deletes(cluster, actions):
         delete_count = 0
         with cluster.connect(depot_id % 3) as connection:
             while time.monotonic() < deadline:
-                sqlstate = get_sqlstate(connection, f"DELETE FROM depots WHERE depot_id = {depot_id}")
+                sqlstate = get_sqlstate(connection,
+                                        f"DELETE FROM depots WHERE depot_id = {depot_id}")
                 assert sqlstate in (None, "23503", "40P01")
                 if sqlstate is None:
                     delete_count += 1

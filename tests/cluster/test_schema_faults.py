@@ -61,8 +61,8 @@ def fail_during(cluster, fault, statement):
 ])
 def test_an_undecided_change_leaves_no_trace(start_cluster, action, probe, statement):
     cluster = start_cluster(workers=3)
-    assert fail_during(cluster, f"{action}:{probe}", statement) in ("connection lost", "40001",
-                                                                     "08007")
+    outcome = fail_during(cluster, f"{action}:{probe}", statement)
+    assert outcome in ("connection lost", "40001", "08007")
     cluster.query("INSERT INTO parcels VALUES (1, -1, 1), (1, -1, 3)")
     cluster.query("INSERT INTO plain VALUES (0)")
     assert cluster.query_value("SELECT count(*) FROM parcels JOIN depots USING (depot_id)") == 102
@@ -125,7 +125,8 @@ def test_no_violation_passes_a_concurrent_validation(start_cluster, constraint, 
         run_script(connection, SCHEMA)
         writers = pool.map(write_violations, range(3))
         while time.monotonic() < deadline:
-            sqlstate = get_sqlstate(connection, f"ALTER TABLE parcels ADD CONSTRAINT c {constraint}")
+            sqlstate = get_sqlstate(connection,
+                                    f"ALTER TABLE parcels ADD CONSTRAINT c {constraint}")
             outcomes.add(sqlstate)
             if sqlstate is None:
                 assert connection.execute(violations).fetchall() == []
