@@ -277,3 +277,38 @@ def test_sequence_values_stay_unique_when_blocks_are_reserved(bank, pool):
     drawn = list(pool.map(draw_values, range(4)))
     assert all(values == sorted(values) for values in drawn)
     assert len(set().union(*drawn)) == 10000
+
+
+def test_a_copy_above_the_transaction_size_limit_stores_nothing(sessions):
+    sessions[0].execute("CREATE TABLE documents (content text)")
+    with pytest.raises(errors.ProgramLimitExceeded):
+        with sessions[0].cursor().copy("COPY documents FROM STDIN") as copy:
+            for _ in range(513):
+                copy.write(b"x" * (1 << 20) + b"\n")
+    assert sessions[0].execute("SELECT count(*) FROM documents").fetchone() == (0,)
+
+
+@pytest.mark.parametrize("is_distributed", [False, True])
+@pytest.mark.parametrize("row_count, bad_row", [(1, ",1,"), (50, "1,1,"), (60000, "7,1,"),
+                                                (60000, "0,-1,")])
+def test_a_constraint_violation_in_copy_names_its_line(module_cluster, postgres_url, is_distributed,
+                                                       row_count, bad_row):
+    def copy_rows(connection):
+        with pytest.raises(errors.IntegrityError) as failure:
+            with connection.cursor().copy("COPY notes FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write("\n".join(lines))
+        assert connection.execute("SELECT count(*) FROM notes").fetchone() == (0,)
+        return failure.value.sqlstate, failure.value.diag.context.split(":")[0]
+
+    lines = ["id,size,note", '-1,1,"two\nlines"', *(f"{row_id},1,{'x' * 100}"
+                                                    for row_id in range(1, row_count + 1))]
+    lines.insert(len(lines) * 9 // 10, bad_row)
+    expected = psycopg.connect(postgres_url, autocommit=True)
+    with expected, module_cluster.connect() as actual:
+        for connection in (actual, expected):
+            connection.execute("DROP TABLE IF EXISTS notes")
+            connection.execute("CREATE TABLE notes (id int PRIMARY KEY, size int CHECK (size > 0), "
+                               "note text)")
+        if is_distributed:
+            actual.execute("SELECT create_distributed_table('notes', 'id')")
+        assert copy_rows(actual) == copy_rows(expected)

@@ -22,7 +22,10 @@ NodeConfig DrawCommonConfig(Random& random) {
     config.coordinators.push_back({name, name + ":7440"});
   }
   config.sql_thread_count = random.DrawBetween(1, 2);
-  config.read_proof = random.DrawPercent(25) ? ReadProof::kLease : ReadProof::kConfirmation;
+  const std::vector<ReadProof> read_proofs = {ReadProof::kLease, ReadProof::kConfirmation,
+                                              ReadProof::kConfirmation,
+                                              ReadProof::kParallelConfirmation};
+  config.read_proof = read_proofs[random.DrawBetween(0, 99) / 25];
   config.repair_mode = random.DrawPercent(10) ? RepairMode::kBlockWrites : RepairMode::kOnline;
   config.repair_grace_ms = random.DrawElement<int64_t>({100, 500, 2000});
   config.repair_bytes_per_second = random.DrawElement<int64_t>({0, 0, 1 << 20, 256 << 10});

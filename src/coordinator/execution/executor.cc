@@ -113,6 +113,7 @@ class Executor::Implementation {
   SessionState session;
   TransactionControl control;
   std::unique_ptr<Copy> copy;
+  std::optional<uint64_t> failed_copy_row_index;
 };
 
 Executor::Executor(LoopContext& context, StatementHost& host)
@@ -209,11 +210,16 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(true);
   Status status = self.session.cancellation.reason();
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
+  self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();
   self.copy.reset();
   if (!status.ok()) co_return self.control.FailStatement(status);
   co_return row_count;
+}
+
+std::optional<uint64_t> Executor::GetFailedCopyRowIndex() const {
+  return implementation_->failed_copy_row_index;
 }
 
 void Executor::AbortCopy() { implementation_->copy.reset(); }

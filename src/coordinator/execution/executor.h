@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -73,6 +74,8 @@ class Executor {
   // Batches of 64 KiB to 1 MiB are best.
   Task<Status> AppendCopyRows(RowBatchView batch);
   Task<Result<uint64_t>> FinishCopy();
+  // After FinishCopy() failed on a constraint: the 0-based index of a violating row, if known.
+  std::optional<uint64_t> GetFailedCopyRowIndex() const;
   // Has no effect if no copy is in progress.
   void AbortCopy();
 

@@ -33,7 +33,7 @@ FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransa
       statement_(statement),
       transaction_(transaction),
       sink_(sink),
-      batch_indexes_(statement.partitioned_input == nullptr ? 0 : statement.targets.size()) {}
+      input_positions_(statement.partitioned_input == nullptr ? 0 : statement.targets.size()) {}
 
 Task<Status> FanOut::Read() { return RunStatement(rpc::READ); }
 
@@ -70,7 +70,7 @@ Task<Status> FanOut::RunStatement(rpc::Operation operation) {
 
     ShardCall* call = co_await group.WaitForReadyCall();
     if (is_recorded) transaction_->RecordWrite(*call);
-    if (status.ok()) status = call->status();
+    if (status.ok()) status = CheckCall(*call);
     while (status.ok() && sink_ != nullptr && sink_->IsFull()) {
       status = co_await sink_->WaitUntilWritable(statement_.call_options.cancellation);
     }
@@ -121,7 +121,7 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
     while (status.ok() && conflicts.empty() && started_count < indexes.size() &&
            group.active_count() < kMaxFanOutConcurrency) {
       const size_t index = indexes[started_count++];
-      if (!batch_indexes_.empty()) batch_indexes_[index] = 0;
+      if (!input_positions_.empty()) input_positions_[index] = {};
       status = co_await StartCall(group, index, rpc::WRITE, includes_statement, lock_timeout_ms);
     }
     if (group.active_count() == 0) break;
@@ -135,7 +135,7 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
                !call->may_be_applied()) {
       conflicts.push_back(index);
     } else if (status.ok()) {
-      status = call->status();
+      status = CheckCall(*call);
     }
     group.Release(*call);
   }
@@ -181,14 +181,16 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   if (includes_statement && statement_.partitioned_input != nullptr) {
     const uint64_t max_size_bytes =
         statement_.splits_input ? kInputBatchSizeBytes : kMaxShardInputBytes;
-    CO_ASSIGN_OR_RETURN(RowBatch batch,
-                        co_await statement_.partitioned_input->ReadBatches(
-                            target.partition, &batch_indexes_[index], max_size_bytes));
+    CO_ASSIGN_OR_RETURN(
+        RowBatch batch,
+        co_await statement_.partitioned_input->ReadBatches(
+            target.partition, &input_positions_[index].next_batch_index, max_size_bytes));
     if (!statement_.splits_input && HasMoreInput(index)) {
       co_return MakeError(sqlstate::kProgramLimitExceeded,
                           "the statement's intermediate result for shard {} exceeds {} bytes",
                           target.shard_id, kMaxShardInputBytes);
     }
+    input_positions_[index].next_row_index += batch.row_count;
     *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
   }
   if (operation == rpc::WRITE) {
@@ -209,6 +211,15 @@ Status FanOut::DeliverResponse(const rpc::Response& response) {
   return sink_->AppendRows({response.rows(), response.row_count(), statement_.column_count});
 }
 
+Status FanOut::CheckCall(ShardCall& call) {
+  const rpc::Request& request = call.request();
+  if (!call.status().ok() && !input_positions_.empty() && request.statement().inputs_size() > 0) {
+    const uint64_t end_index = input_positions_[FindTarget(request.shard_id())].next_row_index;
+    failed_write_ = FailedWrite{request, end_index - request.statement().inputs(0).row_count()};
+  }
+  return call.status();
+}
+
 size_t FanOut::FindTarget(ShardId shard_id) const {
   const auto target = std::partition_point(
       statement_.targets.begin(), statement_.targets.end(),
@@ -218,7 +229,7 @@ size_t FanOut::FindTarget(ShardId shard_id) const {
 
 bool FanOut::HasMoreInput(size_t index) const {
   return statement_.partitioned_input != nullptr &&
-         batch_indexes_[index] <
+         input_positions_[index].next_batch_index <
              statement_.partitioned_input->GetBatchCount(statement_.targets[index].partition);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/ids.h"
@@ -44,6 +45,12 @@ struct ShardStatement {
   CallOptions call_options;
 };
 
+// A WRITE that failed, and the position of its first input row in the target's partition.
+struct FailedWrite {
+  rpc::Request request;
+  uint64_t first_row_index = 0;
+};
+
 // Runs a ShardStatement with bounded concurrency, and streams its rows into a sink.
 class FanOut {
  public:
@@ -55,8 +62,14 @@ class FanOut {
   // Returns the number of changed rows. Waits for locks only in shard order, so that two statements
   // do not deadlock. After an error, the transaction must be rolled back, at least to a savepoint.
   Task<Result<uint64_t>> Write();
+  // The request whose error Write() returned, if any.
+  std::optional<FailedWrite>& failed_write() { return failed_write_; }
 
  private:
+  struct InputPosition {
+    size_t next_batch_index = 0;
+    uint64_t next_row_index = 0;
+  };
   using Indexes = std::vector<size_t>;  // Into statement_.targets, ascending.
 
   // Runs the statement on every target.
@@ -71,6 +84,8 @@ class FanOut {
   Task<Status> StartCall(CallGroup& group, size_t index, rpc::Operation operation,
                          bool includes_statement, uint32_t lock_timeout_ms);
   Status DeliverResponse(const rpc::Response& response);
+  // Returns the call's status, and records a failure.
+  Status CheckCall(ShardCall& call);
   size_t FindTarget(ShardId shard_id) const;
   bool HasMoreInput(size_t index) const;
   size_t GetConcurrency() const;
@@ -80,10 +95,11 @@ class FanOut {
   ShardTransaction* const transaction_;
   RowSink* const sink_;
 
-  // By target: the next batch of its partition, and the response of LockTargets(true).
-  std::vector<size_t> batch_indexes_;
+  // By target: the position in its partition, and the response of LockTargets(true).
+  std::vector<InputPosition> input_positions_;
   std::vector<rpc::Response> held_responses_;
   uint64_t changed_row_count_ = 0;
+  std::optional<FailedWrite> failed_write_;
 };
 
 }  // namespace kintsugi::coordinator

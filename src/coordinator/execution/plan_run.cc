@@ -45,32 +45,6 @@ Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
   }(*this, sink);
 }
 
-Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
-  copy_batch_ = batch;
-  CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
-  const sql::Step& step = plan_.steps.back();
-  if (step.route == sql::Route::kReferenceWrite) co_return co_await RunStep(step, nullptr);
-
-  if (copy_rows_ == nullptr) {
-    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
-    copy_rows_ = std::make_unique<RowPartitioner>(session_.context, step, *group);
-  }
-  const sql::RowSource& input = step.inputs.at(0);
-  if (input.kind == sql::RowSource::Kind::kCopyRows) {
-    co_return co_await SendRows(copy_rows_.get(), batch, &session_.cancellation);
-  }
-  co_return co_await results_.at(input.index)->rows.SendTo(*copy_rows_, &session_.cancellation);
-}
-
-Task<Status> PlanRun::WriteCopyRows() {
-  if (copy_rows_ == nullptr) co_return Status();
-  changed_row_count_ = 0;
-  const sql::Step& step = plan_.steps.back();
-  ShardStatement statement{.splits_input = true};
-  copy_rows_->FillStatement(statement);
-  co_return co_await RunFanOut(step, statement, nullptr);
-}
-
 Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
   results_.clear();
   for (size_t index = 0; index < step_count; ++index) {

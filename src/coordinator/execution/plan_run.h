@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -29,10 +30,14 @@ class PlanRun final : private SchemaGuard {
   // `sink` may be null.
   Task<Status> RunAllSteps(RowSink* sink);
 
-  // For COPY: runs all that precedes the shard write, and keeps the rows until WriteCopyRows().
+  // plan_run_copy.cc. For COPY: runs all that precedes the shard write, and keeps the rows until
+  // WriteCopyRows().
   Task<Status> SpoolCopyRows(RowBatchView batch);
   // May be called again after the transaction was rolled back.
   Task<Status> WriteCopyRows();
+  // After WriteCopyRows() failed with `error`, finds the 0-based index of a row that violates the
+  // constraint, by writing halves of the failed batch. The transaction must then be rolled back.
+  Task<std::optional<uint64_t>> FindFailedCopyRow(Status error);
 
   // The changed rows of Plan::counted_step.
   uint64_t changed_row_count() const { return changed_row_count_; }
@@ -65,6 +70,9 @@ class PlanRun final : private SchemaGuard {
   Task<Result<const RowSpool*>> SpoolInput(const sql::RowSource& source, RowSpool& buffer);
   void CountChangedRows(const sql::Step& step, uint64_t row_count);
 
+  // plan_run_copy.cc.
+  Task<Status> RepeatFailedWrite(RowBatchView rows);
+
   // plan_run_shards.cc.
   Task<Status> RunShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
@@ -85,6 +93,8 @@ class PlanRun final : private SchemaGuard {
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;
+  uint64_t copy_row_count_ = 0;
+  std::optional<FailedWrite> failed_write_;
 
   uint64_t changed_row_count_ = 0;
   bool has_written_ = false;

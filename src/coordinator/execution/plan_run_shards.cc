@@ -124,9 +124,10 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   ShardTransaction* transaction = ChooseTransaction(step, statement.IsSingleRequest());
   if (transaction != nullptr) has_written_ = true;
   FanOut fan_out(client, statement, transaction, sink);
-  CO_ASSIGN_OR_RETURN(const uint64_t changed_row_count, co_await fan_out.Write());
-  CountChangedRows(step, changed_row_count);
-  co_return Status();
+  const Result<uint64_t> changed_row_count = co_await fan_out.Write();
+  if (changed_row_count.ok()) CountChangedRows(step, *changed_row_count);
+  failed_write_ = std::move(fan_out.failed_write());
+  co_return changed_row_count.status();
 }
 
 std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,

@@ -7,6 +7,12 @@
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
+namespace {
+
+// Tracking takes about two bytes of memory for each row.
+constexpr uint64_t kMaxTrackedRowCount = 8 << 20;
+
+}  // namespace
 
 RowPartitioner::RowPartitioner(LoopContext& context, const sql::Step& step, metadata::Group group)
     : step_(step),
@@ -17,7 +23,7 @@ RowPartitioner::RowPartitioner(LoopContext& context, const sql::Step& step, meta
 Status RowPartitioner::AppendRows(RowBatchView batch) {
   if (batch.row_count == 0) return {};
   if (step_.route == sql::Route::kPlainShard) {
-    const ShardTarget& target = GetTarget(group_.first_shard_id);
+    const ShardTarget& target = GetPartition(group_.first_shard_id).target;
     spool_.AppendToPartition(target.partition, batch);
     return CheckShardTransactionSize(target.shard_id, spool_.GetSizeBytes(target.partition));
   }
@@ -33,7 +39,13 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
     }
     const std::string_view row = row_start.substr(0, row_start.size() - reader.remaining().size());
     const uint64_t hash = types::HashValue(step_.key_type.oid, key);
-    ShardTarget& target = GetTarget(group_.GetShardId(hash));
+    Partition& partition = GetPartition(group_.GetShardId(hash));
+    ShardTarget& target = partition.target;
+    if (const uint64_t index = spool_.row_count(); index < kMaxTrackedRowCount) {
+      const uint64_t gap = index - std::exchange(partition.last_input_index, index);
+      types::AppendValue(types::ValueView::Integer(static_cast<int64_t>(gap)),
+                         &partition.input_gaps);
+    }
     if (lists_keys_) target.key_hashes.push_back(hash);
     spool_.AppendToPartition(target.partition, {row, 1, batch.column_count});
     if (spool_.size_bytes() > kMaxShardTransactionBytes) {
@@ -47,8 +59,8 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
 void RowPartitioner::FillStatement(ShardStatement& statement) const {
   statement.partitioned_input = &spool_;
   statement.targets.clear();
-  for (const auto& entry : targets_) {
-    auto& hashes = statement.targets.emplace_back(entry.second).key_hashes;
+  for (const auto& entry : partitions_) {
+    auto& hashes = statement.targets.emplace_back(entry.second.target).key_hashes;
     if (!lists_keys_) hashes.clear();
     std::sort(hashes.begin(), hashes.end());
     hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
@@ -59,13 +71,25 @@ void RowPartitioner::FillStatement(ShardStatement& statement) const {
             });
 }
 
-ShardTarget& RowPartitioner::GetTarget(ShardId shard_id) {
-  ShardTarget& target = targets_[shard_id];
-  if (target.shard_id == 0) {
-    target.shard_id = shard_id;
-    target.partition = spool_.AddPartition();
+std::optional<uint64_t> RowPartitioner::FindInputIndex(ShardId shard_id, uint64_t row_index) const {
+  if (step_.route == sql::Route::kPlainShard) return row_index;
+  types::RowReader reader(partitions_.at(shard_id).input_gaps);
+  uint64_t input_index = 0;
+  for (uint64_t i = 0; i <= row_index; ++i) {
+    types::ValueView gap;
+    if (!reader.ReadValue(&gap)) return std::nullopt;
+    input_index += gap.integer();
   }
-  return target;
+  return input_index;
+}
+
+RowPartitioner::Partition& RowPartitioner::GetPartition(ShardId shard_id) {
+  Partition& partition = partitions_[shard_id];
+  if (partition.target.shard_id == 0) {
+    partition.target.shard_id = shard_id;
+    partition.target.partition = spool_.AddPartition();
+  }
+  return partition;
 }
 
 }  // namespace kintsugi::coordinator

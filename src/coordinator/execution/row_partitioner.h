@@ -3,7 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
-#include <vector>
+#include <optional>
+#include <string>
 
 #include "common/status.h"
 #include "coordinator/execution/fan_out.h"
@@ -29,13 +30,25 @@ class RowPartitioner final : public RowSink {
   // Sets the targets and the partitioned input, which lives as long as this object.
   void FillStatement(ShardStatement& statement) const;
 
+  // Returns the position among all appended rows of a row of the shard's partition. Only the first
+  // few million rows are tracked.
+  std::optional<uint64_t> FindInputIndex(ShardId shard_id, uint64_t row_index) const;
+  uint64_t row_count() const { return spool_.row_count(); }
+
  private:
-  ShardTarget& GetTarget(ShardId shard_id);
+  struct Partition {
+    ShardTarget target;
+    // For each row, the distance in the input from the previous one, in the row codec.
+    std::string input_gaps;
+    uint64_t last_input_index = 0;
+  };
+
+  Partition& GetPartition(ShardId shard_id);
 
   const sql::Step& step_;
   const metadata::Group group_;
   RowSpool spool_;
-  absl::flat_hash_map<ShardId, ShardTarget> targets_;
+  absl::flat_hash_map<ShardId, Partition> partitions_;
   bool lists_keys_;
 };
 

@@ -29,7 +29,9 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
 }
 
 void ShardClient::HandleUnprovenRows(ShardCall& call, rpc::Response& response) {
-  if (call.proof_ == ShardCall::Proof::kConfirmed) return HandleRows(call, response);
+  if (call.proof_ == ShardCall::Proof::kConfirmed || !KINTSUGI_SAFETY_RULE("read_proof")) {
+    return HandleRows(call, response);
+  }
   if (call.proof_ != ShardCall::Proof::kRequested) return ResendCall(call, /*is_delayed=*/false);
   call.proof_ = ShardCall::Proof::kAwaited;
   call.response_.Swap(&response);

@@ -1,5 +1,8 @@
 #include "coordinator/session/copy_commands.h"
 
+#include <map>
+#include <optional>
+
 #include "coordinator/session/copy_statement.h"
 #include "coordinator/session/statement_runner.h"
 #include "pgwire/copy_reader.h"
@@ -12,12 +15,14 @@ namespace {
 // Decoding this much input takes a fraction of a millisecond; the loop then serves other clients.
 constexpr size_t kSliceBytes = size_t{64} << 10;
 constexpr size_t kBatchBytes = size_t{128} << 10;
+constexpr size_t kMaxLineOffsetCount = 100000;
 
 // Passes the data of one COPY FROM to the executor.
 class CopyReceiver {
  public:
   CopyReceiver(SessionContext& session, pgwire::CopyOptions options)
       : session_(session),
+        table_name_(options.table_name),
         batch_{.column_count = options.columns.size()},
         reader_(std::move(options), session.evaluation) {}
 
@@ -49,7 +54,24 @@ class CopyReceiver {
     co_return co_await SendBatch();
   }
 
+  Status AddLineContext(const Status& status, std::optional<uint64_t> row_index) const {
+    if (!row_index || *row_index >= tracked_row_count_) return status;
+    Error error = status.error();
+    const uint64_t line_offset = std::prev(line_offsets_.upper_bound(*row_index))->second;
+    error.context = fmt::format("COPY {}, line {}", table_name_, *row_index + line_offset);
+    return error;
+  }
+
  private:
+  void TrackLineNumber() {
+    if (line_offsets_.size() == kMaxLineOffsetCount) return;
+    const uint64_t line_offset = reader_.GetLineNumber() - tracked_row_count_;
+    if (line_offsets_.empty() || line_offsets_.rbegin()->second != line_offset) {
+      line_offsets_.emplace(tracked_row_count_, line_offset);
+    }
+    ++tracked_row_count_;
+  }
+
   static Status CheckControlMessage(const pgwire::Frame& frame) {
     // Drivers send Sync or Flush after Execute without knowing that the statement is a COPY.
     if (frame.type == 'S' || frame.type == 'H') return {};
@@ -67,6 +89,7 @@ class CopyReceiver {
       if (!has_row) return {};
       types::AppendRow(reader_.row(), &batch_.rows);
       ++batch_.row_count;
+      TrackLineNumber();
     }
   }
 
@@ -87,9 +110,13 @@ class CopyReceiver {
   }
 
   SessionContext& session_;
+  const std::string table_name_;
   RowBatch batch_;
   pgwire::CopyReader reader_;
   size_t input_bytes_since_yield_ = 0;
+  // From each row index on, the line number minus the index. Rows of several lines change it.
+  std::map<uint64_t, uint64_t> line_offsets_;
+  uint64_t tracked_row_count_ = 0;
 };
 
 // Sends the rows of one COPY TO. It starts with the first row, since until then the statement may
@@ -154,7 +181,9 @@ Task<Result<uint64_t>> CopyFromClient(SessionContext& session, const CompiledSta
   const std::unique_ptr<Executor, decltype(abort_copy)> guard(&session.executor);
   CopyReceiver receiver(session, std::move(options));
   CO_RETURN_IF_ERROR(co_await receiver.ReceiveRows());
-  co_return co_await session.executor.FinishCopy();
+  const Result<uint64_t> row_count = co_await session.executor.FinishCopy();
+  if (row_count.ok()) co_return row_count;
+  co_return receiver.AddLineContext(row_count.status(), session.executor.GetFailedCopyRowIndex());
 }
 
 Task<Result<uint64_t>> CopyToClient(SessionContext& session, const CompiledStatement& statement,

@@ -1,0 +1,101 @@
+#include <string_view>
+#include <utility>
+
+#include "coordinator/execution/plan_run.h"
+#include "types/row.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr uint32_t kSearchLockTimeoutMs = 100;
+
+// PostgreSQL checks foreign keys after the last row, and names no line for them.
+bool IsRowViolation(const Status& status) {
+  return status.HasCode(sqlstate::kNotNullViolation) || status.HasCode(sqlstate::kCheckViolation) ||
+         status.HasCode(sqlstate::kUniqueViolation);
+}
+
+RowBatchView GetFirstRows(RowBatchView batch, uint64_t row_count) {
+  types::RowReader reader(batch.rows);
+  KINTSUGI_CHECK(reader.SkipValues(row_count * batch.column_count));
+  batch.rows.remove_suffix(reader.remaining().size());
+  batch.row_count = row_count;
+  return batch;
+}
+
+}  // namespace
+
+Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
+  copy_batch_ = batch;
+  copy_row_count_ += batch.row_count;
+  CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
+  const sql::Step& step = plan_.steps.back();
+  if (step.route == sql::Route::kReferenceWrite) co_return co_await RunStep(step, nullptr);
+
+  if (copy_rows_ == nullptr) {
+    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+    copy_rows_ = std::make_unique<RowPartitioner>(session_.context, step, *group);
+  }
+  const sql::RowSource& input = step.inputs.at(0);
+  if (input.kind == sql::RowSource::Kind::kCopyRows) {
+    if (copy_rows_->IsFull()) {
+      CO_RETURN_IF_ERROR(co_await copy_rows_->WaitUntilWritable(&session_.cancellation));
+    }
+    co_return copy_rows_->AppendRows(batch);
+  }
+  co_return co_await results_.at(input.index)->rows.SendTo(*copy_rows_, &session_.cancellation);
+}
+
+Task<Status> PlanRun::WriteCopyRows() {
+  if (copy_rows_ == nullptr) co_return Status();
+  changed_row_count_ = 0;
+  const sql::Step& step = plan_.steps.back();
+  ShardStatement statement{.splits_input = true};
+  copy_rows_->FillStatement(statement);
+  co_return co_await RunFanOut(step, statement, nullptr);
+}
+
+Task<std::optional<uint64_t>> PlanRun::FindFailedCopyRow(Status error) {
+  // A WHERE clause hides which input rows were spooled.
+  if (!IsRowViolation(error) || !failed_write_ || copy_rows_->row_count() != copy_row_count_) {
+    co_return std::nullopt;
+  }
+  const rpc::RowSet& input = failed_write_->request.statement().inputs(0);
+  RowBatchView suspects{input.rows(), input.row_count(), input.column_count()};
+  uint64_t row_index = failed_write_->first_row_index;
+  while (suspects.row_count > 0) {
+    const RowBatchView half = GetFirstRows(suspects, (suspects.row_count + 1) / 2);
+    const Status status = co_await RepeatFailedWrite(half);
+    if (status.ok()) {
+      suspects.rows.remove_prefix(half.rows.size());
+      suspects.row_count -= half.row_count;
+      row_index += half.row_count;
+    } else if (!status.HasCode(error.error().sqlstate)) {
+      break;
+    } else if (half.row_count == 1) {
+      co_return copy_rows_->FindInputIndex(failed_write_->request.shard_id(), row_index);
+    } else {
+      suspects = half;
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<Status> PlanRun::RepeatFailedWrite(RowBatchView rows) {
+  ShardCall call(session_.context.shard_client());
+  call.request() = failed_write_->request;
+  // The search must not delay the error behind another transaction.
+  call.request().set_lock_timeout_ms(kSearchLockTimeoutMs);
+  rpc::Statement& statement = *call.request().mutable_statement();
+  statement.mutable_inputs(0)->set_rows(rows.rows.data(), rows.rows.size());
+  statement.mutable_inputs(0)->set_row_count(rows.row_count);
+  session_.FillContext(*statement.mutable_context());
+  ShardTransaction& transaction = session_.GetShardTransaction();
+  CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
+  call.Start(MakeCallOptions(plan_.steps.back()));
+  const Status status = co_await call.Wait();
+  transaction.RecordWrite(call);
+  co_return status;
+}
+
+}  // namespace kintsugi::coordinator
