@@ -11,12 +11,33 @@
 namespace kintsugi::simulator {
 namespace {
 
+// The safety rules that `mutate` removes, each with a scenario in which it is needed. The rules of
+// Raft and of the redo file have such checks in their unit tests.
+const std::map<std::string, std::string>& GetRuleScenarios() {
+  static const std::map<std::string, std::string> scenarios = {
+      {"catch_up_before_activation", "kill_source_in_catch_up"},
+      {"commit_removal_first", "isolate_leader"},
+      {"distrust_old_disk", "roll_back_sole_placement"},
+      {"distrust_replaced_disk", "swap_disk_of_sole_placement"},
+      {"epoch_compare_and_swap", "isolate_leader"},
+      {"log_sync", "restart_all_with_old_disk"},
+      {"newer_log_leads", "restart_all_with_old_disk"},
+      {"page_checksum", "damage_shard_files"},
+      {"read_proof", "isolate_leader"},
+      {"restarted_waits_for_peer", "restart_all_with_old_disk"},
+      {"seal_epoch", "hide_takeover"},
+      {"target_fences_reads", "hide_activation"},
+      {"void_proposals_by_incarnation", "delay_proposal_past_restart"}};
+  return scenarios;
+}
+
 struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 100;
   int job_count = static_cast<int>(std::thread::hardware_concurrency());
   std::string log_level = "info";
   std::vector<std::string> rule_names;
+  std::string scenario_name;
   bool checks_determinism = false;
   bool prints_counters = false;
   bool requires_coverage = false;
@@ -26,9 +47,10 @@ void SetRulesEnabled(const std::vector<std::string>& rule_names, bool is_enabled
   for (const std::string& name : rule_names) GetSafetyRules().at(name)->set_enabled(is_enabled);
 }
 
-SimulationReport RunSimulationTwice(uint64_t seed) {
-  SimulationReport report = RunSimulation(seed);
-  if (report.violation.empty() && RunSimulation(seed).trace_hash != report.trace_hash) {
+SimulationReport RunSeed(const Arguments& arguments, uint64_t seed) {
+  SimulationReport report = RunSimulation(seed, arguments.scenario_name);
+  if (arguments.checks_determinism && report.violation.empty() &&
+      RunSimulation(seed, arguments.scenario_name).trace_hash != report.trace_hash) {
     report.violation = "nondeterminism: two runs of the seed differ";
   }
   return report;
@@ -56,17 +78,18 @@ bool RunSeedRange(const Arguments& arguments) {
   SetRulesEnabled(arguments.rule_names, false);
   Counters counters;
   int64_t violation_count = 0;
-  RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count,
-           arguments.checks_determinism ? RunSimulationTwice : RunSimulation,
-           [&](uint64_t seed, const SimulationReport& report) {
-             for (const auto& [name, count] : report.counters) counters[name] += count;
-             if (report.violation.empty()) return true;
-             ++violation_count;
-             fmt::print("seed {}: {}\n", seed, report.violation);
-             return true;
-           });
+  RunSeeds(
+      arguments.first_seed, arguments.seed_count, arguments.job_count,
+      [&](uint64_t seed) { return RunSeed(arguments, seed); },
+      [&](uint64_t seed, const SimulationReport& report) {
+        for (const auto& [name, count] : report.counters) counters[name] += count;
+        if (report.violation.empty()) return true;
+        ++violation_count;
+        fmt::print("seed {}: {}\n", seed, report.violation);
+        return true;
+      });
   for (const auto& [name, count] : counters) {
-    if (name.starts_with("run/") || (arguments.prints_counters && name.starts_with("probe/"))) {
+    if (name.starts_with("run/") || (arguments.prints_counters && !name.starts_with("trigger/"))) {
       fmt::print("{:50}{:12}\n", name, count);
     }
   }
@@ -81,7 +104,7 @@ bool ReplaySeed(const Arguments& arguments) {
   LogLevel level{};
   ParseLogLevel(arguments.log_level, level);
   SetLogLevel(level);
-  const SimulationReport report = RunSimulation(arguments.first_seed);
+  const SimulationReport report = RunSeed(arguments, arguments.first_seed);
   fmt::print("seed {}: trace {:016x}: {}\n", arguments.first_seed, report.trace_hash,
              report.violation.empty() ? "no violation" : report.violation);
   return report.violation.empty();
@@ -89,18 +112,21 @@ bool ReplaySeed(const Arguments& arguments) {
 
 // A rule is caught by a seed that has a violation without the rule, and none with it.
 bool CatchMissingRule(const Arguments& arguments, const std::string& rule_name) {
+  const auto scenario = GetRuleScenarios().find(rule_name);
+  const std::string scenario_name = scenario == GetRuleScenarios().end() ? "" : scenario->second;
   bool is_caught = false;
   const auto handle_report = [&](uint64_t seed, const SimulationReport& report) {
     if (report.violation.empty() || report.violation.starts_with("process died")) return true;
-    fmt::print("{}: caught by seed {}: {}\n", rule_name, seed, report.violation);
+    fmt::print("{}: caught by seed {} {}: {}\n", rule_name, seed, scenario_name, report.violation);
     is_caught = true;
     return false;
   };
   const auto run_seed = [&](uint64_t seed) {
     SetRulesEnabled({rule_name}, false);
-    const SimulationReport report = RunSimulation(seed);
+    const SimulationReport report = RunSimulation(seed, scenario_name);
     SetRulesEnabled({rule_name}, true);
-    const bool is_caused = !report.violation.empty() && RunSimulation(seed).violation.empty();
+    const bool is_caused =
+        !report.violation.empty() && RunSimulation(seed, scenario_name).violation.empty();
     return is_caused ? report : SimulationReport();
   };
   RunSeeds(arguments.first_seed, arguments.seed_count, arguments.job_count, run_seed,
@@ -109,10 +135,12 @@ bool CatchMissingRule(const Arguments& arguments, const std::string& rule_name) 
   return is_caught;
 }
 
-bool RunMutations(const Arguments& arguments, const std::vector<std::string>& all_rule_names) {
+bool RunMutations(Arguments arguments) {
+  if (arguments.rule_names.empty()) {
+    for (const auto& [name, scenario] : GetRuleScenarios()) arguments.rule_names.push_back(name);
+  }
   bool are_all_caught = true;
-  for (const std::string& name :
-       arguments.rule_names.empty() ? all_rule_names : arguments.rule_names) {
+  for (const std::string& name : arguments.rule_names) {
     are_all_caught &= CatchMissingRule(arguments, name);
   }
   return are_all_caught;
@@ -136,6 +164,10 @@ int RunCommand(int argument_count, char** argument_values) {
     command->add_option("--without", arguments.rule_names, "Safety rules to remove")
         ->check(CLI::IsMember(all_rule_names));
   }
+  for (CLI::App* command : {run, replay}) {
+    command->add_option("--scenario", arguments.scenario_name, "Run only this scripted episode")
+        ->check(CLI::IsMember(ListScenarioNames()));
+  }
   run->add_flag("--check-determinism", arguments.checks_determinism, "Run each seed twice");
   run->add_flag("--counters", arguments.prints_counters, "Print the probe and fault counters");
   run->add_flag("--require-coverage", arguments.requires_coverage,
@@ -148,7 +180,7 @@ int RunCommand(int argument_count, char** argument_values) {
   SetLogLevel(LogLevel::kOff);
   if (*run) return RunSeedRange(arguments) ? 0 : 1;
   if (*replay) return ReplaySeed(arguments) ? 0 : 1;
-  return RunMutations(arguments, all_rule_names) ? 0 : 1;
+  return RunMutations(arguments) ? 0 : 1;
 }
 
 }  // namespace

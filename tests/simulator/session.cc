@@ -32,7 +32,9 @@ Session::Session(Cluster* cluster, Verdict* verdict, std::string name)
 Task<> Session::EnsureConnected() {
   if (client_.is_connected()) co_return;
   const Machine& coordinator =
-      *cluster_->scheduler().random().DrawElement(cluster_->coordinators());
+      pinned_coordinator_ != nullptr
+          ? *pinned_coordinator_
+          : *cluster_->scheduler().random().DrawElement(cluster_->coordinators());
   coordinator_name_ = coordinator.name();
   co_await client_.Connect(coordinator.config().sql_listen_address, kConnectTimeoutUs);
 }

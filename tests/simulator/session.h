@@ -16,6 +16,7 @@ class Session {
   // Connects, unless it is connected. It may fail, and the next query then does.
   Task<> EnsureConnected();
   void Disconnect() { client_.Disconnect(); }
+  void PinCoordinator(const Machine* coordinator) { pinned_coordinator_ = coordinator; }
   void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
 
   // The task runs `sql` with $1... bound to `parameters`.
@@ -35,6 +36,7 @@ class Session {
   Verdict* verdict_;
   std::string name_;
   std::string coordinator_name_;
+  const Machine* pinned_coordinator_ = nullptr;
   SqlClient client_;
   int64_t timeout_us_ = 5 * kMicrosecondsPerSecond;
 };

@@ -4,13 +4,11 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "simulator/faults.h"
-#include "simulator/workload.h"
+#include "simulator/simulation_driver.h"
 
 namespace kintsugi::simulator {
 namespace {
 
-constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
 constexpr int64_t kRecoveryTimeoutUs = 90 * kSecondUs;
 constexpr int64_t kTriggerTimeoutUs = 4 * kSecondUs;
 constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
@@ -18,54 +16,18 @@ constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
 constexpr int64_t kQuietPeriodUs = 2 * kSecondUs;
 constexpr std::string_view kRepairPhasePrefix = "repair.phase.";
 
-// A run is a few episodes under load, and then an audit of all data. An episode starts from a
-// healthy cluster, injects faults that overlap, heals them, and requires the cluster to be healthy
-// again.
-class Simulation {
- public:
-  explicit Simulation(uint64_t seed);
+Task<> SendRepairRequest(Session* session, std::string shard_id, std::string node_name,
+                         bool waits_for_repair) {
+  co_await session->EnsureConnected();
+  auto deactivate = session->Query(
+      fmt::format("SELECT kintsugi.deactivate_placement({}, '{}')", shard_id, node_name));
+  co_await deactivate;
+  if (!waits_for_repair) co_return;
+  auto repair = session->Query(fmt::format("SELECT kintsugi.repair_placement({})", shard_id));
+  co_await repair;
+}
 
-  SimulationReport Run();
-
- private:
-  bool SetUp();
-  void RunEpisode();
-  void InjectOverlappingFaults();
-  void InjectSingleDiskLoss();
-  void InjectCoordinatorDeath();
-  void RequestRepair();
-  // Runs until one of a few probes is hit, and returns its name, or "" after a timeout.
-  std::string WaitForTrigger(bool is_repair_phase);
-  const Fault& DrawFault(const Machine& victim);
-  void InjectFault(const Fault& fault, Machine& victim, int64_t duration_us);
-  void TakeBackups();
-
-  void RequireHealth();
-  // Returns what is wrong with the cluster, or "".
-  std::string DiagnoseCluster();
-  void AcceptExplainedLosses();
-  void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
-                  const Machine& successor);
-  void RequireAudit();
-
-  bool RunUntil(Function<bool()> condition, int64_t timeout_us);
-  void RunFor(int64_t duration_us);
-  bool is_ended() const { return verdict_.has_violation() || has_lost_data_; }
-
-  Scheduler scheduler_;
-  Random& random_ = scheduler_.random();
-  Verdict verdict_;
-  Cluster cluster_{&scheduler_, &verdict_};
-  Workload workload_{&cluster_, &verdict_};
-  Session operator_session_{&cluster_, &verdict_, "operator"};
-  Session repair_session_{&cluster_, &verdict_, "repair"};
-  Counters counters_;
-  int active_fault_count_ = 0;
-  // Whether the episode may have destroyed a shard's only active placement.
-  bool may_lose_data_ = false;
-  bool has_lost_data_ = false;
-  TaskScope repair_requests_;
-};
+}  // namespace
 
 Simulation::Simulation(uint64_t seed) : scheduler_(Random(seed).DrawBits()) {
   for (const auto& [name, probe] : GetProbes()) {
@@ -73,11 +35,12 @@ Simulation::Simulation(uint64_t seed) : scheduler_(Random(seed).DrawBits()) {
   }
 }
 
-SimulationReport Simulation::Run() {
+SimulationReport Simulation::Run(std::string_view scenario_name) {
   if (SetUp()) {
     TakeBackups();
     workload_.Start();
-    for (int64_t count = random_.DrawBetween(1, 3); count > 0 && !is_ended(); --count) RunEpisode();
+    int64_t episode_count = scenario_name.empty() ? random_.DrawBetween(1, 3) : 1;
+    while (episode_count-- > 0 && !is_ended()) RunEpisode(scenario_name);
     if (!is_ended()) RequireAudit();
   }
   for (const auto& [name, probe] : GetProbes()) {
@@ -128,12 +91,18 @@ void Simulation::TakeBackups() {
   }
 }
 
-void Simulation::RunEpisode() {
+void Simulation::RunEpisode(std::string_view scenario_name) {
   RunFor(random_.DrawLogarithmic(kSecondUs / 10, 2 * kSecondUs));
   TakeBackups();
   RunFor(random_.DrawLogarithmic(1000, kSecondUs));
   const int64_t percentile = random_.DrawBetween(1, 100);
-  if (percentile <= 8) {
+  if (!scenario_name.empty()) {
+    for (const Scenario& scenario : GetScenarios()) {
+      if (scenario.name == scenario_name) RunScenario(scenario);
+    }
+  } else if (percentile > 82) {
+    RunScenario(random_.DrawElement(GetScenarios()));
+  } else if (percentile <= 8) {
     InjectSingleDiskLoss();
   } else if (percentile <= 12) {
     InjectCoordinatorDeath();
@@ -222,15 +191,9 @@ void Simulation::InjectCoordinatorDeath() {
   heal();
 }
 
-Task<> SendRepairRequest(Session* session, std::string shard_id, std::string node_name,
-                         bool waits_for_repair) {
-  co_await session->EnsureConnected();
-  auto deactivate = session->Query(
-      fmt::format("SELECT kintsugi.deactivate_placement({}, '{}')", shard_id, node_name));
-  co_await deactivate;
-  if (!waits_for_repair) co_return;
-  auto repair = session->Query(fmt::format("SELECT kintsugi.repair_placement({})", shard_id));
-  co_await repair;
+void Simulation::DeactivatePlacement(const Cast& cast, const Machine& worker) {
+  repair_requests_.Spawn(SendRepairRequest(&repair_session_, cast.shard_id, worker.name(),
+                                           /*waits_for_repair=*/false));
 }
 
 void Simulation::RequestRepair() {
@@ -392,8 +355,14 @@ void Simulation::RequireAudit() {
   RequireHealth();
 }
 
-}  // namespace
+std::vector<std::string> ListScenarioNames() {
+  std::vector<std::string> names;
+  for (const auto& scenario : Simulation::GetScenarios()) names.emplace_back(scenario.name);
+  return names;
+}
 
-SimulationReport RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+SimulationReport RunSimulation(uint64_t seed, std::string_view scenario_name) {
+  return Simulation(seed).Run(scenario_name);
+}
 
 }  // namespace kintsugi::simulator

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
+#include <vector>
 
 namespace kintsugi::simulator {
 
@@ -10,6 +12,7 @@ namespace kintsugi::simulator {
 //   probe/P         hits of KINTSUGI_PROBE(P)
 //   fault/F         injections of fault F
 //   trigger/P/F     injections of F at the instant when P was hit
+//   scenario/S      scripted episodes
 //   run/...         sizes and endings of runs
 using Counters = std::map<std::string, int64_t>;
 
@@ -20,6 +23,9 @@ struct SimulationReport {
 };
 
 // Runs one cluster through the faults of `seed`. One build always gives the same report for a seed.
-SimulationReport RunSimulation(uint64_t seed);
+// With a `scenario_name`, the faults are those of that scripted episode alone.
+SimulationReport RunSimulation(uint64_t seed, std::string_view scenario_name = "");
+
+std::vector<std::string> ListScenarioNames();
 
 }  // namespace kintsugi::simulator

@@ -103,6 +103,7 @@ void Workload::Start() {
 Task<> Workload::RunClient(Session* session) {
   while (!is_stopping_) {
     co_await Sleep(cluster_->client_loop(), random_.DrawLogarithmic(1000, max_think_time_us_));
+    if (is_suspended_) continue;
     if (random_.DrawPercent(1)) session->Disconnect();
     co_await session->EnsureConnected();
     // Short timeouts keep clients active while one of the nodes hangs.
@@ -164,7 +165,11 @@ Workload::Interval Workload::EndInterval(int64_t start_time_us, const QueryResul
 }
 
 Task<> Workload::ReadList(Session& session) {
-  const List list = DrawList();
+  Task<bool> operation = ReadFrom(session, DrawList());
+  co_await operation;
+}
+
+Task<bool> Workload::ReadFrom(Session& session, List list) {
   const size_t known_length = list.table == "reference_lists"
                                   ? history_.GetAcknowledgedLength(list.GetName())
                                   : history_.GetKnownLength(list.GetName());
@@ -175,6 +180,7 @@ Task<> Workload::ReadList(Session& session) {
   if (CheckRowCount(result, 1)) {
     history_.ObserveList(list.GetName(), ParseItems(result.rows[0][0]), known_length);
   }
+  co_return result.ok();
 }
 
 Task<> Workload::ReadAllLists(Session& session) {
@@ -220,12 +226,17 @@ std::string Workload::DrawExtraCondition() {
 }
 
 Task<> Workload::AppendToList(Session& session) {
-  const List list = DrawList();
+  Task<bool> operation = AppendTo(session, DrawList());
+  co_await operation;
+}
+
+Task<bool> Workload::AppendTo(Session& session, List list) {
   const size_t known_length = history_.GetKnownLength(list.GetName());
   const WriteId write_id = BeginAutocommitWrite({list.GetName()});
   const QueryResult result = co_await StartAppend(session, list, write_id);
   EndWrite(write_id, result);
   if (CheckRowCount(result, 1)) ObserveAppend(list, result.rows[0][0], write_id, known_length);
+  co_return result.ok();
 }
 
 Task<> Workload::AppendToTwoLists(Session& session) {

@@ -25,6 +25,13 @@ class Workload {
   void Stop() { is_stopping_ = true; }
   bool is_stopped() const { return clients_.empty(); }
 
+  // While suspended, the clients start no operation.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+
+  // Checked operations on the row of `lists` with key 0. They return whether they succeeded.
+  Task<bool> AppendToFirstList(Session& session) { return AppendTo(session, {"lists", 0}); }
+  Task<bool> ReadFirstList(Session& session) { return ReadFrom(session, {"lists", 0}); }
+
   // Reads everything, and checks it against the history. Returns false if a query failed.
   bool AuditData(Session& session);
   const History& history() const { return history_; }
@@ -65,6 +72,8 @@ class Workload {
   Task<> ChangeIndex(Session& session);
   Task<> VerifyPlacements(Session& session);
 
+  Task<bool> ReadFrom(Session& session, List list);
+  Task<bool> AppendTo(Session& session, List list);
   Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id);
   std::string DrawExtraCondition();
   List DrawList();
@@ -99,6 +108,7 @@ class Workload {
   std::vector<WriteId> column_write_ids_;
   std::vector<Interval> scratch_inserts_;  // By the row's key.
   std::vector<Interval> truncations_;
+  bool is_suspended_ = false;
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Session>> sessions_;
   TaskScope clients_;

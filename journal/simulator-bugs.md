@@ -1,0 +1,43 @@
+# What the simulator found
+
+Seeds are those of the build at the time, and do not reproduce on later ones.
+
+## Bugs in the system
+
+| symptom | frequency | root cause | fix |
+|---|---|---|---|
+| A coordinator crashed with a segmentation fault. | 1 of 400 (seed 199), later 11 of 2,000 | `ShardClient::OnClusterChanged` held a reference into `connections_`. Closing a restarted worker's connection dispatched its calls again, which connected to a new worker and reallocated the vector. | Iterate by index. |
+| After a bit flip a worker refused to start, for good. | 13 of 400 (seed 48) | The `identity` file had no checksum, so damage looked like another node's directory. | A checksum. A damaged file is rewritten; the disk id still guards the placements. |
+| A shard with two active placements on live workers served nothing, for good. | 1 of 3,000 (seed 1254) | One placement was faulty (full disk) and waited for its peer to remove it. The peer had restarted, and waited to be removed by the unrestarted one. | The restarted one takes over if its log is not older, and is removed otherwise. A placement with a bad checksum reports an empty log. |
+| Every repair of a sole placement failed, although its file was intact. | seed 556 of 2,000 | A bit had flipped in a log record that the target needed. Each new repair chose log catch-up again. | After an unreadable record, the source copies the file. |
+| An operator could not see why repairs failed. | 13 of 3,000 (seed 407) | The sole active placement had a bad page, which needs an operator, but the reason was only "the source does not serve". | The reason names the fault. The worker must be stopped before `accept_data_loss`, because a sole leader needs no read proof and nothing else fences it. |
+
+None of them lost an acknowledged write or gave a wrong answer.
+
+## A limit that it exposed
+
+In 18 of 3,000 seeds (431), one coordinator showed a reference write that was not acknowledged yet, and a later read on
+another did not. The promise, that a read after the acknowledgment sees the write, held; the checker had demanded
+linearizability. To provide that, every read that joins a reference table would wait until all coordinators had applied
+the newest version, which is up to the 3 s lease when one is silent. We kept the behaviour and stated the limit. The check
+for reference tables now demands exactly the promise, and an independent reviewer model accepted that change.
+
+## Bugs in the simulator
+
+- "Refused write is present" in 8 of 400 seeds. A coordinator that shuts down sends `57P01` right after ReadyForQuery, and
+  the simulated client took it for the answer to the finished query.
+
+## Random faults do not catch missing rules
+
+I expected a few hundred seeds to catch each removed safety rule. With 150 seeds each, they caught 4 of the 13
+(`commit_removal_first`, `distrust_old_disk`, `epoch_compare_and_swap`, `log_sync`). Not even the missing read proof was
+caught: it needs a stale leader, a stale coordinator with a valid lease, and no write queued in front of the read. So a clean
+random run says little about those paths. With nine scripted scenarios, all 13 were caught within 17 seeds, and the
+scenarios became part of ordinary runs.
+
+- Without the seal, I found no way to get a wrong value, because the follower stops following when it starts to lead. The
+  scenario checks the other promise, that no query reads an inactive placement.
+- An empty disk has position 0, so the position check hides a missing disk id check. That scenario uses a copy of a disk with
+  a higher position.
+- Voiding by incarnation matters only if the old proposal reaches the primary while the new registration is between being
+  proposed and applied. The scenario widens that window with slow disks.

@@ -1,0 +1,271 @@
+// Scripted episodes, for interleavings that random faults reach too rarely. Each is a situation in
+// which one safety rule is all that prevents a wrong answer. A step that does not happen in time
+// ends the script early, without a violation.
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "simulator/simulation_driver.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
+
+Task<> ConnectAndRun(Session* session, Task<bool> operation, std::optional<bool>* is_ok) {
+  co_await session->EnsureConnected();
+  *is_ok = co_await operation;
+}
+
+}  // namespace
+
+const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
+  static const std::vector<Scenario> scenarios = {
+      {"isolate_leader", &Simulation::IsolateLeader},
+      {"hide_takeover", &Simulation::HideTakeover},
+      {"hide_activation", &Simulation::HideActivation},
+      {"kill_source_in_catch_up", &Simulation::KillSourceInCatchUp},
+      {"restart_all_with_old_disk", &Simulation::RestartAllWithOldDisk},
+      {"roll_back_sole_placement", &Simulation::RollBackSolePlacement},
+      {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
+      {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
+      {"damage_shard_files", &Simulation::DamageShardFiles}};
+  return scenarios;
+}
+
+// The old leader and a coordinator with a valid lease stay connected only to each other.
+void Simulation::IsolateLeader(const Cast& cast) {
+  ReadThrough(cast.secondary, kSecondUs);
+  CutInput({&cast.leader, &cast.secondary});
+  for (const Machine* machine : cluster_.machines()) {
+    if (machine != &cast.secondary) Cut(cast.leader, *machine);
+  }
+  WriteThrough(cast.primary, kSecondUs);
+  if (random_.DrawPercent(50)) WriteThrough(cast.secondary, 600 * kMillisecondUs);
+  ReadThrough(cast.secondary, 600 * kMillisecondUs);
+  ReadThrough(cast.primary, kSecondUs);
+  Heal();
+  RunFor(kSecondUs);
+  ReadThrough(cast.primary, kSecondUs);
+}
+
+// The follower's takeover commits, but neither worker nor the secondary hears of it. No active
+// placement can serve then, so an answer must come from the inactive one.
+void Simulation::HideTakeover(const Cast& cast) {
+  WriteThrough(cast.secondary, kSecondUs);
+  DeactivatePlacement(cast, cast.leader);
+  if (!WaitForProbe("placement.takes_over", cast.follower, kSecondUs)) return;
+  CutInput({&cast.leader, &cast.follower, &cast.secondary});
+  RunFor(100 * kMillisecondUs);
+  if (ListActiveMachines(cast.shard_id, cast.primary) == std::vector{&cast.follower} &&
+      ReadThrough(cast.secondary, 500 * kMillisecondUs)) {
+    verdict_.ReportViolation("read from an inactive placement: shard " + cast.shard_id);
+  }
+}
+
+// The source proposes an activation, and hears neither its outcome nor the target's takeover.
+void Simulation::HideActivation(const Cast& cast) {
+  DeactivatePlacement(cast, cast.follower);
+  if (!WaitForProbe("repair.phase.activation", cast.leader, 5 * kSecondUs)) return;
+  CutInput({&cast.leader, &cast.secondary});
+  for (const Machine* worker : cluster_.workers()) Cut(cast.leader, *worker);
+  RunFor(50 * kMillisecondUs);
+  WriteThrough(cast.primary, 1500 * kMillisecondUs);
+  ReadThrough(cast.secondary, 500 * kMillisecondUs);
+}
+
+// The target gets none of the writes that it missed, and then the source dies.
+void Simulation::KillSourceInCatchUp(const Cast& cast) {
+  DeactivatePlacement(cast, cast.follower);
+  RunFor(30 * kMillisecondUs);
+  WriteThrough(cast.primary, kSecondUs);
+  if (!WaitForProbe("repair.phase.catch_up", cast.leader, 5 * kSecondUs)) return;
+  for (const Machine* worker : cluster_.workers()) Cut(cast.leader, *worker);
+  RunFor(random_.DrawBetween(10, 250) * kMillisecondUs);
+  Impose("power_loss", cast.leader);
+  ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// Every machine loses power before Raft stores the leader's position. The leader comes back first,
+// with a disk that lacks the last write.
+void Simulation::RestartAllWithOldDisk(const Cast& cast) {
+  cast.leader.backup = cast.leader.disk().CreateBackup(random_);
+  WriteThrough(cast.primary, kSecondUs);
+  Impose("old_disk", cast.leader);
+  for (Machine* machine : cluster_.machines()) machine->Crash(/*is_power_loss=*/true);
+  cast.follower.HoldDown();
+  Heal();
+  remedies_.emplace_back([&follower = cast.follower] { follower.ReleaseHold(); });
+  RunFor(random_.DrawBetween(0, 3 * kSecondUs));
+}
+
+void Simulation::RollBackSolePlacement(const Cast& cast) {
+  may_lose_data_ = true;
+  Impose("crash", cast.follower);
+  RunFor(50 * kMillisecondUs);
+  cast.leader.ReplaceDisk(cast.leader.disk().CreateBackup(random_));
+  cast.leader.may_have_lost_data = true;
+  WriteThrough(cast.primary, kSecondUs);
+  cast.leader.Crash(/*is_power_loss=*/false);
+  ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// The sole placement's worker gets a copy of its former peer's disk, whose position is higher
+// because that peer has restarted more often.
+void Simulation::SwapDiskOfSolePlacement(const Cast& cast) {
+  may_lose_data_ = true;
+  cast.follower.Crash(/*is_power_loss=*/false);
+  RunFor(kSecondUs);
+  Impose("crash", cast.follower);
+  WriteThrough(cast.primary, kSecondUs);
+  Disk disk = cast.follower.disk().CreateBackup(random_);
+  disk.RemoveFile(cast.follower.config().data_directory + "/identity");
+  cast.leader.ReplaceDisk(std::move(disk));
+  cast.leader.may_have_lost_data = true;
+  cast.leader.Crash(/*is_power_loss=*/false);
+  ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// The follower's takeover is still in the network when its worker registers again, with an old disk
+// that no coordinator can recognize.
+void Simulation::DelayProposalPastRestart(const Cast& cast) {
+  may_lose_data_ = true;
+  cast.follower.backup = cast.follower.disk().CreateBackup(random_);
+  for (const Machine* coordinator : cluster_.coordinators()) Cut(cast.follower, *coordinator);
+  WriteThrough(cast.primary, 100 * kMillisecondUs);
+  cast.leader.HoldDown();
+  cast.leader.Crash(/*is_power_loss=*/false);
+  RunFor(random_.DrawBetween(5, 50) * kMillisecondUs);
+  Impose("old_disk", cast.follower);
+  Heal();
+  remedies_.emplace_back([&leader = cast.leader] { leader.ReleaseHold(); });
+  for (Machine* coordinator : cluster_.coordinators()) Impose("slow_disk", *coordinator);
+  ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// The leader restarts with damage all over its file, catches up from the log, and may lead again.
+void Simulation::DamageShardFiles(const Cast& cast) {
+  const std::string path =
+      fmt::format("{}/shards/{}.db", cast.leader.config().data_directory, cast.shard_id);
+  if (!RunUntil([&] { return cast.leader.disk().FindFile(path) != nullptr; }, 5 * kSecondUs))
+    return;
+  Impose("crash", cast.leader);
+  cast.leader.has_flipped_bits = cast.leader.may_have_lost_data = true;
+  Inode& file = *cast.leader.disk().FindFile(path);
+  // Changing a digit of a list leaves the page's structure intact.
+  for (size_t offset = 1; offset + 1 < file.content().size(); ++offset) {
+    if (file.content()[offset + 1] == ',' && std::isdigit(file.content()[offset]) != 0 &&
+        offset > 8192 && random_.DrawPercent(20)) {
+      file.FlipBit(offset * 8);
+    }
+  }
+}
+
+void Simulation::RunScenario(const Scenario& scenario) {
+  const auto& machines = cluster_.machines();
+  if (std::any_of(machines.begin(), machines.end(),
+                  [](const Machine* machine) { return machine->has_flipped_bits; })) {
+    return;
+  }
+  // Other clients' requests tend to queue in front of the script's.
+  workload_.set_suspended(random_.DrawPercent(70));
+  RunFor(2 * kSecondUs);
+  RequireHealth();
+  if (const std::optional<Cast> cast = FindCast(); cast && !is_ended()) {
+    LOG_INFO("scenario begins", "name", scenario.name, "shard_id", cast->shard_id, "leader",
+             cast->leader.name(), "follower", cast->follower.name(), "primary",
+             cast->primary.name(), "secondary", cast->secondary.name());
+    ++counters_[fmt::format("scenario/{}", scenario.name)];
+    may_lose_data_ = false;
+    (this->*scenario.run)(*cast);
+    Heal();
+  }
+  workload_.set_suspended(false);
+}
+
+std::optional<Simulation::Cast> Simulation::FindCast() {
+  const QueryResult shard =
+      operator_session_.QueryBlocking("SELECT get_shard_id_for_distribution_column('lists', '0')");
+  const QueryResult coordinators = operator_session_.QueryBlocking(
+      "SELECT node_name FROM kintsugi.nodes WHERE role = 'coordinator' ORDER BY is_primary DESC, "
+      "1");
+  if (!shard.ok() || !coordinators.ok()) return std::nullopt;
+  Machine& primary = *cluster_.FindMachine(coordinators.rows[0][0]);
+  const std::vector<Machine*> workers = ListActiveMachines(shard.rows[0][0], primary);
+  if (workers.size() != 2) return std::nullopt;
+  return Cast{shard.rows[0][0], *workers[0], *workers[1], primary,
+              *cluster_.FindMachine(coordinators.rows[1][0])};
+}
+
+std::vector<Machine*> Simulation::ListActiveMachines(const std::string& shard_id,
+                                                     const Machine& coordinator) {
+  Session session(&cluster_, &verdict_, "script");
+  session.PinCoordinator(&coordinator);
+  const QueryResult result = session.QueryBlocking(
+      "SELECT node_name FROM kintsugi.placements WHERE state = 'active' AND shard_id = " +
+      shard_id + " ORDER BY is_leader DESC");
+  std::vector<Machine*> machines;
+  machines.reserve(result.rows.size());
+  for (const auto& row : result.rows) machines.push_back(cluster_.FindMachine(row[0]));
+  return machines;
+}
+
+bool Simulation::WriteThrough(const Machine& coordinator, int64_t timeout_us) {
+  return RunOperation(&Workload::AppendToFirstList, coordinator, timeout_us);
+}
+
+bool Simulation::ReadThrough(const Machine& coordinator, int64_t timeout_us) {
+  return RunOperation(&Workload::ReadFirstList, coordinator, timeout_us);
+}
+
+bool Simulation::RunOperation(Task<bool> (Workload::*operation)(Session&),
+                              const Machine& coordinator, int64_t timeout_us) {
+  Session session(&cluster_, &verdict_, "script");
+  session.PinCoordinator(&coordinator);
+  session.set_timeout_us(timeout_us);
+  std::optional<bool> is_ok;
+  TaskScope scope;
+  scope.Spawn(ConnectAndRun(&session, (workload_.*operation)(session), &is_ok));
+  RunUntil([&] { return is_ok.has_value(); }, timeout_us + kSecondUs);
+  return is_ok.value_or(false);
+}
+
+bool Simulation::WaitForProbe(std::string_view name, const Machine& machine, int64_t timeout_us) {
+  const Probe& probe = *GetProbes().at(name);
+  uint64_t hit_count = probe.hit_count();
+  return RunUntil(
+      [&] {
+        return std::exchange(hit_count, probe.hit_count()) != probe.hit_count() &&
+               scheduler_.current_host() == machine.name();
+      },
+      timeout_us);
+}
+
+void Simulation::Cut(const Machine& from, const Machine& to) {
+  cluster_.network().CutLink(from.name(), to.name());
+  remedies_.emplace_back(
+      [this, &from, &to] { cluster_.network().HealLink(from.name(), to.name()); });
+}
+
+// The machines of `side` hear only each other and the clients.
+void Simulation::CutInput(const std::vector<const Machine*>& side) {
+  for (const Machine* other : cluster_.machines()) {
+    if (std::count(side.begin(), side.end(), other) != 0) continue;
+    for (const Machine* machine : side) Cut(*other, *machine);
+  }
+}
+
+void Simulation::Impose(std::string_view fault_name, Machine& victim) {
+  LOG_INFO("fault begins", "fault", fault_name, "victim", victim.name());
+  const Fault& fault = FindFault(fault_name);
+  victim.may_have_lost_data |= fault.is_destructive;
+  remedies_.push_back(fault.inject(cluster_, victim));
+}
+
+void Simulation::Heal() {
+  LOG_INFO("the scenario's faults end");
+  for (Callback& remedy : std::exchange(remedies_, {})) remedy();
+}
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "simulator/faults.h"
+#include "simulator/simulation.h"
+#include "simulator/workload.h"
+
+namespace kintsugi::simulator {
+
+inline constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
+
+// A run is a few episodes under load, and then an audit of all data. An episode starts from a
+// healthy cluster, injects faults that overlap, heals them, and requires the cluster to be healthy
+// again.
+class Simulation {
+ public:
+  // The machines around the shard of the key that scenarios write and read.
+  struct Cast {
+    std::string shard_id;
+    Machine& leader;
+    Machine& follower;
+    Machine& primary;
+    Machine& secondary;  // Another coordinator.
+  };
+
+  explicit Simulation(uint64_t seed);
+
+  struct Scenario {
+    std::string_view name;
+    void (Simulation::*run)(const Cast&);
+  };
+  static const std::vector<Scenario>& GetScenarios();
+
+  // With a `scenario_name`, the run has that one episode.
+  SimulationReport Run(std::string_view scenario_name);
+
+ private:
+  bool SetUp();
+  void RunEpisode(std::string_view scenario_name);
+  void InjectOverlappingFaults();
+  void InjectSingleDiskLoss();
+  void InjectCoordinatorDeath();
+  void RequestRepair();
+  // Runs until one of a few probes is hit, and returns its name, or "" after a timeout.
+  std::string WaitForTrigger(bool is_repair_phase);
+  const Fault& DrawFault(const Machine& victim);
+  void InjectFault(const Fault& fault, Machine& victim, int64_t duration_us);
+  void TakeBackups();
+
+  // In scenarios.cc.
+  void RunScenario(const Scenario& scenario);
+  std::optional<Cast> FindCast();
+  void IsolateLeader(const Cast& cast);
+  void HideTakeover(const Cast& cast);
+  void HideActivation(const Cast& cast);
+  void KillSourceInCatchUp(const Cast& cast);
+  void RestartAllWithOldDisk(const Cast& cast);
+  void RollBackSolePlacement(const Cast& cast);
+  void SwapDiskOfSolePlacement(const Cast& cast);
+  void DelayProposalPastRestart(const Cast& cast);
+  void DamageShardFiles(const Cast& cast);
+  // These return whether the statement succeeded within `timeout_us`.
+  bool WriteThrough(const Machine& coordinator, int64_t timeout_us);
+  bool ReadThrough(const Machine& coordinator, int64_t timeout_us);
+  bool RunOperation(Task<bool> (Workload::*operation)(Session&), const Machine& coordinator,
+                    int64_t timeout_us);
+  bool WaitForProbe(std::string_view name, const Machine& machine, int64_t timeout_us);
+  // Returns the shard's active placements, leader first, as `coordinator` knows them.
+  std::vector<Machine*> ListActiveMachines(const std::string& shard_id, const Machine& coordinator);
+  void DeactivatePlacement(const Cast& cast, const Machine& worker);
+  // These last until Heal().
+  void Cut(const Machine& from, const Machine& to);
+  void CutInput(const std::vector<const Machine*>& side);
+  void Impose(std::string_view fault_name, Machine& victim);
+  void Heal();
+
+  void RequireHealth();
+  // Returns what is wrong with the cluster, or "".
+  std::string DiagnoseCluster();
+  void AcceptExplainedLosses();
+  void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
+                  const Machine& successor);
+  void RequireAudit();
+
+  bool RunUntil(Function<bool()> condition, int64_t timeout_us);
+  void RunFor(int64_t duration_us);
+  bool is_ended() const { return verdict_.has_violation() || has_lost_data_; }
+
+  Scheduler scheduler_;
+  Random& random_ = scheduler_.random();
+  Verdict verdict_;
+  Cluster cluster_{&scheduler_, &verdict_};
+  Workload workload_{&cluster_, &verdict_};
+  Session operator_session_{&cluster_, &verdict_, "operator"};
+  Session repair_session_{&cluster_, &verdict_, "repair"};
+  Counters counters_;
+  int active_fault_count_ = 0;
+  // Whether the episode may have destroyed a shard's only active placement.
+  bool may_lose_data_ = false;
+  bool has_lost_data_ = false;
+  std::vector<Callback> remedies_;
+  TaskScope repair_requests_;
+};
+
+}  // namespace kintsugi::simulator
