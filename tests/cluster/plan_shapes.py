@@ -31,7 +31,7 @@ class ShapeGenerator:
             query = self.generate_query(depth - 1, aliases + outer)
             name = self._random.choice(["max(k)", "min(v)", "count(*)"])
             return f"(SELECT {name}::int FROM ({query}) {next(self._aliases)})"
-        column = self._generate_column(outer if outer and self._chance(0.1) else aliases)
+        column = self._generate_column(outer if outer and self._chance(0.25) else aliases)
         return self._random.choice([column] * 8 + [f"({column} + 1)", f"coalesce({column}, 1)",
                                                    self._generate_constant()])
 

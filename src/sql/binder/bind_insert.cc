@@ -112,7 +112,8 @@ Status Binder::BindInsertValues(const pg_query::InsertStmt& node, Scope* outer,
     target->action.values[column.id()] = values.variables.back();
   }
   Scope scope{.parent = outer};
-  const Clause clause{&scope, "VALUES", Clause::kSingleNextValue};
+  const Clause clause{&scope, "VALUES",
+                      Clause::kSingleNextValue | (rows.size() == 1 ? Clause::kSetCalls : 0U)};
   for (const Node& row : rows) {
     ExpressionList& bound_row = values.rows.emplace_back();
     for (int i = 0; i < value_count; ++i) {
@@ -134,9 +135,16 @@ Status Binder::BindInsertValues(const pg_query::InsertStmt& node, Scope* outer,
   }
   std::vector<Definition> definitions;
   for (size_t i = 0; i < values.variables.size(); ++i) {
+    const auto is_next_value = [](const Expression& node) {
+      return node.kind == Expression::Kind::kNextValue;
+    };
+    if (!scope.set_calls.empty() && ContainsNode(*values.rows[0][i], is_next_value)) {
+      return MakeUnsupportedError("nextval beside a set-returning function in VALUES");
+    }
     definitions.push_back({values.variables[i], values.rows[0][i]});
   }
-  target->source = MakeCompute(MakeEmptyRow(), std::move(definitions));
+  target->source =
+      MakeCompute(ApplySetCalls(MakeEmptyRow(), scope.set_calls), std::move(definitions));
   return {};
 }
 

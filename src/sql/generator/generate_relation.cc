@@ -170,6 +170,12 @@ SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {
 
 void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block) {
   Binding binding{Render(expression)};
+  // If SQLite 3.40 merges a subquery into a LEFT JOIN, a result that is an outer query's column is
+  // not NULL in unmatched rows. It is right for any other expression.
+  if (with_entries_.size() > 1 && binding.sql.find_first_of("('?") == std::string::npos &&
+      !GetFreeVariables(*expression).empty()) {
+    binding.sql = fmt::format("(+{})", binding.sql);
+  }
   // On the NULL side of an outer join, SQLite 3.40 overwrites the cached result of a subquery with
   // NULL for all later rows. The call makes it overwrite a copy.
   if (ContainsSubquery(*expression)) binding.sql = fmt::format("coalesce({}, NULL)", binding.sql);

@@ -64,3 +64,23 @@ UPDATE a SET g = 6 WHERE id = 2 RETURNING g, (SELECT sum(g) FROM a x), (SELECT g
 WITH chosen AS (SELECT id FROM a ORDER BY id LIMIT 2 FOR UPDATE) UPDATE a SET g = -1 FROM chosen WHERE a.id = chosen.id; -- refused for reference a
 SELECT a.id, b.seq FROM a JOIN b ON b.a_id = a.id FOR SHARE OF a; -- refused for reference a
 DELETE FROM c;
+INSERT INTO c SELECT k, k::text, k FROM (SELECT (random() * 0)::int AS k) t;
+INSERT INTO c VALUES ((random() * 0)::int + 1, 'a'), (2, (SELECT max(s) FROM a)) RETURNING *;
+INSERT INTO c VALUES (3, 'a', generate_series(1, 2));
+INSERT INTO c (id) VALUES (NULL), (NULL) RETURNING (SELECT count(*) FROM c);
+INSERT INTO c (id) SELECT 1 WHERE false RETURNING 1;
+INSERT INTO c (id) SELECT count(*) FROM empty WHERE false;
+INSERT INTO c (id) SELECT id FROM a WHERE id = 2 LIMIT 0;
+INSERT INTO c SELECT * FROM unnest('{4,5}'::int[], '{p,q}'::text[]);
+INSERT INTO empty SELECT id, max(seq) FROM b GROUP BY id ORDER BY id LIMIT 3 ON CONFLICT (id) DO UPDATE SET v = coalesce(empty.v, 0) + excluded.v RETURNING *;
+INSERT INTO empty SELECT 1, 1 WHERE NOT EXISTS (SELECT FROM empty WHERE id = 1);
+INSERT INTO empty SELECT 1, count(*) FROM a WHERE id = 1 ON CONFLICT (id) DO UPDATE SET v = (SELECT sum(v) FROM empty x);
+INSERT INTO u (id) SELECT 70 WHERE true RETURNING id;
+UPDATE c SET amount = 1 WHERE false RETURNING *;
+UPDATE c AS t SET amount = x FROM generate_series(1, 1) x WHERE t.id = x RETURNING t.*;
+UPDATE c SET amount = 2 FROM a WHERE c.id IS NULL AND a.id = 1;
+UPDATE a SET (s, g) = ROW('r', DEFAULT), tags = tags || 'n'::text WHERE id = ANY (ARRAY(SELECT id FROM c));
+UPDATE a SET n = (SELECT 1 FROM b) WHERE id = 99;
+DELETE FROM b WHERE id = (SELECT min(id) FROM b) RETURNING row_to_json(b);
+DELETE FROM b WHERE EXISTS (SELECT FROM b x WHERE x.id = b.id AND x.seq < b.seq) OR id IN (SELECT max(id) FROM b);
+WITH t AS (SELECT id FROM b), gone AS (DELETE FROM b WHERE id IN (SELECT min(id) FROM t) RETURNING id) SELECT (SELECT count(*) FROM t), count(*) FROM gone;
