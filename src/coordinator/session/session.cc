@@ -1,5 +1,7 @@
 #include "coordinator/session/session.h"
 
+#include <algorithm>
+
 #include "coordinator/admin/functions.h"
 #include "coordinator/session/statement_runner.h"
 #include "sql/lexer.h"
@@ -12,6 +14,23 @@ constexpr int kMessagesPerYield = 128;
 // Parsing and compiling this much text takes a few milliseconds.
 constexpr size_t kMaxInlineStatementBytes = size_t{16} << 10;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
+
+// The detail of a constraint violation quotes stored values, of both tables for a foreign key.
+bool MayReadDetail(const Error& error, const catalog::Catalog& catalog, catalog::RoleId role_id) {
+  if (!error.sqlstate.starts_with("23") || catalog.IsSuperuser(role_id)) return true;
+  auto may_read = [&](const catalog::Table* table) {
+    return table != nullptr &&
+           catalog.HasPrivileges(role_id, table->access(), catalog::PRIVILEGE_SELECT);
+  };
+  const catalog::Table* table = catalog.FindTable(error.table_name);
+  if (!may_read(table)) return false;
+  return std::all_of(table->constraints().begin(), table->constraints().end(),
+                     [&](const catalog::Constraint& constraint) {
+                       return constraint.name() != error.constraint_name ||
+                              constraint.referenced_table_id() == 0 ||
+                              may_read(catalog.FindTable(constraint.referenced_table_id()));
+                     });
+}
 
 }  // namespace
 
@@ -142,7 +161,10 @@ void Session::StartIdleTimer() {
 void Session::ReportError(const Status& status) {
   metrics_.error_count.Add();
   state_.transaction.Fail();
-  const Error& error = status.error();
+  Error error = status.error();
+  if (state_.catalog && !MayReadDetail(error, *state_.catalog, state_.role_id())) {
+    error.detail.clear();
+  }
   // JDBC and asyncpg identify this error by the name of the PostgreSQL routine that raises it.
   const std::string_view routine =
       error.message == kResultTypeChangedMessage ? "RevalidateCachedQuery" : "";

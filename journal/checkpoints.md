@@ -1,0 +1,36 @@
+# Checkpoints: late, large and in long runs
+
+## Problem
+
+The first full-size run (2 million parcels, 24 shards, 6 workers on one busy VM) served 6,000 of an
+offered 30,000 operations/s, and 16 repairs copied 24 MB in 30 s. The workers' event loops were a
+third busy. The profile and `vmstat` showed about 18 threads waiting for the disk, and the checkpoint
+threads in the kernel's block layer.
+
+The policy had been to checkpoint a shard at 8 MiB of changed pages, chosen to keep a worker's memory
+small. A random insert changes about two pages, and a checkpoint writes each twice (redo file, then in
+place) on each of two placements. That is 32 KiB per insert, half of it in scattered 4 KiB requests,
+and this disk is bounded by requests, not by bytes. The checkpoints also occupied all four threads of
+the lane that copies use, which is why repair stood still.
+
+My first guess was that the copy threads' low CPU priority starved them on the busy machine. It was
+wrong: the priority is unchanged, and repair recovered.
+
+## Changes
+
+1. A worker keeps changed pages in three quarters of its cache (now 2 GiB by default), and checkpoints
+   its largest shards only when that is 70% full. A shard is also checkpointed after 250,000 entries,
+   after 5 minutes, when it pins the log, or when it has gone quiet after large changes.
+2. At most two checkpoints run at once, so copies always have threads.
+3. Changed pages less than 32 KiB apart are written as one request, with the unchanged pages between
+   them. Rewriting a page as it is stays harmless if the write is torn.
+4. A checkpoint syncs every 2 MiB, so that a log sync never queues behind a whole one.
+
+Together, in one run each on the same busy machine: 6,000 became the full 30,000 operations/s, and the
+same rack was restored in 7.2 s (2.1 GB). The four were not measured separately.
+
+## Cost
+
+A crash replays up to 250,000 entries for each shard, and a returning placement asks its source for as
+many. The rule "copy unless the backlog is small" had to follow: up to 500,000 entries are always
+replayed, also onto a placement whose file was never written.
