@@ -6,7 +6,8 @@ namespace kintsugi::worker {
 namespace {
 
 // These bound the time for which one flush holds the event loop.
-constexpr size_t kMaxPollsPerFlush = 128;
+constexpr size_t kMaxPollsPerFlush = 256;
+constexpr int64_t kMaxPollingTimeUs = 2 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxCloseAttemptCount = 16;
 
 }  // namespace
@@ -105,23 +106,32 @@ int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
 }
 
 void PlacementTable::RunPolls() {
-  for (size_t count = std::min(poll_queue_.size(), kMaxPollsPerFlush); count > 0; --count) {
-    const ShardId shard_id = poll_queue_.front();
-    poll_queue_.pop_front();
-    if (Slot* slot = FindSlot(shard_id)) Poll(shard_id, *slot);
-  }
-  if (!poll_queue_.empty()) scheduler_.RequestFlush();
+  PollSome(poll_queue_, &Slot::is_poll_scheduled);
+  PollSome(tick_queue_, &Slot::is_tick_scheduled);
+  if (!poll_queue_.empty() || !tick_queue_.empty()) scheduler_.RequestFlush();
   CloseUnusedFiles();
 }
 
 bool PlacementTable::Tick() {
-  const bool has_waiters = !tick_shard_ids_.empty();
-  for (const ShardId shard_id : tick_shard_ids_) {
-    if (Slot* slot = FindSlot(shard_id)) slot->is_tick_scheduled = false;
-    SchedulePoll(shard_id);
-  }
+  tick_queue_.insert(tick_queue_.end(), tick_shard_ids_.begin(), tick_shard_ids_.end());
   tick_shard_ids_.clear();
-  return has_waiters;
+  if (tick_queue_.empty()) return false;
+  scheduler_.RequestFlush();
+  return true;
+}
+
+void PlacementTable::PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued) {
+  if (queue.empty()) return;
+  const int64_t deadline_us = host_.loop().GetMonotonicTimeUs() + kMaxPollingTimeUs;
+  for (size_t count = std::min(queue.size(), kMaxPollsPerFlush); count > 0; --count) {
+    const ShardId shard_id = queue.front();
+    queue.pop_front();
+    Slot* slot = FindSlot(shard_id);
+    if (slot == nullptr) continue;
+    slot->*is_queued = false;
+    Poll(shard_id, *slot);
+    if (count > 1 && host_.loop().GetMonotonicTimeUs() >= deadline_us) return;
+  }
 }
 
 void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
@@ -157,7 +167,6 @@ PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
 }
 
 void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
-  slot.is_poll_scheduled = false;
   bool needs_tick = slot.placement.Poll();
   if (slot.is_removed && !ContinueRemoval(shard_id, slot)) return;
   if (slot.placement.config().has_repair()) {

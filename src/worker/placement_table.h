@@ -87,6 +87,7 @@ class PlacementTable {
 
   Slot* FindSlot(ShardId shard_id);
   Slot& GetSlot(ShardId shard_id);
+  void PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued);
   void Poll(ShardId shard_id, Slot& slot);
   void PollSource(ShardId shard_id, Slot& slot);
   // Returns false once the slot is destroyed.
@@ -103,7 +104,9 @@ class PlacementTable {
   std::set<ShardId> unclaimed_file_shard_ids_;
 
   std::deque<ShardId> poll_queue_;
-  std::vector<ShardId> tick_shard_ids_;
+  // Polls for a tick have their own queue, so that thousands of them delay no request.
+  std::deque<ShardId> tick_queue_;
+  std::vector<ShardId> tick_shard_ids_;  // For the next tick.
   std::deque<SyncWaiter> sync_waiters_;
   std::deque<ShardId> open_shard_ids_;
   std::set<ShardId> resized_shard_ids_;
