@@ -13,7 +13,9 @@ def measure_fan_out(mode, arguments):
     report = {"repair_mode": mode}
     with create_cluster(repair_mode=mode, repair_grace_ms=0) as cluster:
         cluster.start()
-        load_parcels(cluster, arguments.shards, arguments.shards * 5)
+        load_parcels(cluster, arguments.shards, arguments.parcels)
+        # The first statement on a shard creates its file.
+        assert cluster.query_value("SELECT count(*) FROM parcels") == arguments.parcels
         cluster.query("SELECT kintsugi.pause_repairs(), kintsugi.set_repair_bandwidth(%s)",
                       [arguments.bandwidth])
         cluster.query("SELECT kintsugi.deactivate_placement(shard_id, node_name) "
@@ -36,6 +38,7 @@ def measure_fan_out(mode, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shards", type=int, default=20000)
+    parser.add_argument("--parcels", type=int, default=5000)
     parser.add_argument("--repairs", type=int, default=200)
     parser.add_argument("--bandwidth", type=int, default=300000, help="bytes/s for each worker")
     parser.add_argument("--rate", type=int, default=2000, help="operations/s")

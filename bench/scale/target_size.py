@@ -96,7 +96,7 @@ def main():
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--racks", type=int, default=20)
     parser.add_argument("--shards", type=int, default=64000)
-    parser.add_argument("--parcels", type=int, default=200000)
+    parser.add_argument("--parcels", type=int, default=20000)
     parser.add_argument("--rate", type=int, default=5000, help="operations/s")
     arguments = parser.parse_args()
     report = {}

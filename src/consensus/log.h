@@ -19,6 +19,7 @@ using PeerId = uint32_t;
 struct LogPosition {
   Term term = 0;
   Index index = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads defaulted comparisons.
   auto operator<=>(const LogPosition&) const = default;
 };
 

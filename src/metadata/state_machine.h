@@ -116,6 +116,7 @@ class StateMachine {
   Status AdvanceRepair(RepairId id, Repair::Stage from, Repair::Stage to);
   Status AbandonRepair(RepairId id, const std::string& reason);
   void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
+  void AbandonMovesFromNode(NodeId node_id, const std::string& reason);
   Status ChangePrimary(NodeId node_id);
   Repair& EndRepair(RepairId id, Repair::Stage stage, const std::string& reason);
   Repair& SetRepairStage(RepairId id, Repair::Stage stage);

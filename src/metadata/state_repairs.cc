@@ -141,6 +141,13 @@ void StateMachine::AbandonRepairsOfNode(NodeId node_id, const std::string& reaso
   }
 }
 
+void StateMachine::AbandonMovesFromNode(NodeId node_id, const std::string& reason) {
+  for (auto next = open_repair_ids_.begin(); next != open_repair_ids_.end();) {
+    const Repair& repair = *state_.repairs.Find(*next++);
+    if (repair.replaced_node_id == node_id) KINTSUGI_CHECK(AbandonRepair(repair.id, reason).ok());
+  }
+}
+
 Status StateMachine::ChangePrimary(NodeId node_id) {
   state_.primary_node_id = node_id;
   AbandonRepairsOfNode(0, "the primary changed");

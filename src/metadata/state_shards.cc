@@ -246,6 +246,8 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
     ForgetFormerPlacements(change.node_id());
     EditNode(change.node_id()).is_up = false;
   }
+  if (change.membership() == MEMBER)
+    AbandonMovesFromNode(change.node_id(), name + " was undrained");
   EditNode(change.node_id()).membership = change.membership();
   return {};
 }

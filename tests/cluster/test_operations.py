@@ -1,6 +1,7 @@
 """The administration functions, and the procedures of docs/operations.md."""
 
 import collections
+import re
 import shutil
 import time
 
@@ -9,7 +10,7 @@ import pytest
 from psycopg import errors
 
 from counter_load import CounterLoad, create_counters, read_counters
-from harness import wait_until
+from harness import REPOSITORY, wait_until
 
 OPEN_PHASES = "('queued', 'copy', 'catch_up', 'cutover')"
 
@@ -191,9 +192,28 @@ def test_drained_worker_is_removed_without_losing_redundancy(cluster):
     cluster.assert_placements_match()
 
 
+def test_drain_and_rebalance_can_be_called_off(cluster):
+    create_counters(cluster, shard_count=24)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.query("SELECT kintsugi.drain_worker('worker-2', wait => false)")
+    wait_until(lambda: count_repairs(cluster, "replaced_node_name = 'worker-2'"))
+    cluster.query("SELECT kintsugi.undrain_worker('worker-2')")
+    cluster.query("SELECT kintsugi.resume_repairs()")
+    wait_until(lambda: count_repairs(cluster, f"phase IN {OPEN_PHASES}") == 0)
+    assert count_repairs(cluster, "phase = 'done'") == 0
+
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    new_worker = cluster.add_worker("rack-4")
+    cluster.query("SELECT kintsugi.rebalance(wait => false)")
+    wait_until(lambda: count_repairs(cluster, f"target_node_name = '{new_worker}'"))
+    cluster.query("SELECT kintsugi.stop_rebalance()")
+    assert not cluster.query_value("SELECT is_rebalancing FROM kintsugi.get_repair_settings()")
+
+
 def test_full_workers_receive_no_shards(start_cluster):
     cluster = start_cluster(min_free_disk_bytes=1 << 60)
-    wait_until(lambda: cluster.query_value("SELECT count(free_disk_bytes) FROM kintsugi.nodes") == 6)
+    wait_until(lambda: cluster.query_value(
+        "SELECT count(free_disk_bytes) FROM kintsugi.nodes") == 6)
     cluster.query("CREATE TABLE items (id int)")
     with pytest.raises(errors.InsufficientResources, match="min_free_disk_bytes"):
         cluster.query("SELECT create_distributed_table('items', 'id')")
@@ -216,6 +236,9 @@ def test_loss_of_the_last_placement_waits_for_an_operator(start_cluster, choice,
     wipe_node(cluster, leader)
     cluster.start_node(leader, follower)
     wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.shards WHERE is_distrusted"))
+    runbook = (REPOSITORY / "docs" / "operations.md").read_text()
+    runbook_query = re.search(r"SELECT p\.shard_id[^;]*", runbook)[0]
+    assert (shard_id, leader, "active", True, True) in cluster.query(runbook_query)
 
     chosen = follower if choice == "former" else leader
     description = cluster.query_value(accept_call, [shard_id, chosen, False])
