@@ -53,7 +53,9 @@ struct NodeConfig {
   // It is off because it needs Linux 6.1 and container runtimes often forbid it. Turn it on for
   // coordinators with many clients. See journal/event_loop.md.
   IoBackend io_backend = IoBackend::kEpoll;
-  int64_t batch_interval_us = 200;
+  // Off: 500 saved 15-35% of server CPU at moderate load, but added 2 ms to each read. Turn it on
+  // when cores matter more than latency. See journal/wake-coalescing.md.
+  int64_t batch_interval_us = 0;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
   int64_t cache_size_bytes = int64_t{2} << 30;
@@ -64,6 +66,8 @@ struct NodeConfig {
   int64_t min_free_disk_bytes = int64_t{256} << 20;
 
   int64_t failure_timeout_ms = 300;
+  // kParallelConfirmation halves read latency where the round trip dominates, and gains nothing on
+  // loopback. Turn it on between machines. See journal/parallel-read-confirmation.md.
   ReadProof read_proof = ReadProof::kConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;

@@ -1,0 +1,45 @@
+# Multi-shard writes, COPY and commit on the coordinator
+
+## Lock order
+
+Two statements that lock the same shards in parallel can deadlock, although PostgreSQL would run both.
+
+| option | why not |
+|---|---|
+| Lock one shard after another | One round trip per shard: 173 s for 64,000 shards at 2.7 ms (calculated). |
+| Lock in parallel, and let deadlock detection abort and retry | Under contention a large statement repeats its work, and every COPY deadlocks with every other. |
+
+Chosen: try all shards in parallel with a lock timeout of 5 ms. After a conflict, abort the shards
+above the first conflict and wait in shard order. A statement never waits for long on a shard while it
+holds a later one that it locked itself. A small statement travels with its lock request, so the
+uncontended case takes one round trip; a large one locks first, so no heavy work is undone.
+
+## COPY
+
+Rows are split by shard into a spool that keeps 16 MiB in memory. Locks are taken only after the last
+row, so a slow client holds nothing, and the spool can be loaded again after a failover. The price is
+that loading does not overlap with receiving, and that COPYs into the same shards run in turn.
+
+`load_data URL 24 2000000` (22 million rows, eight streams, foreign keys on) took 46.9 s, or 470,000
+rows/s, in one run on a 32-core VM at a load average of 65. Coordinators used 19 CPU-seconds and at most
+311 MB. Workers used 371 CPU-seconds, mostly in SQLite's B-tree code, and up to 2.1 GB each. The goal of
+900,000 rows/s was not reached, and a worker's memory is far above its cache.
+
+A worker reports a violation for a whole batch. To name the line, the coordinator keeps each row's input
+position (about two bytes), and bisects the failed batch inside the doomed transaction.
+
+## Retries
+
+A statement outside a transaction block that loses a leader or a deadlock runs again up to ten times,
+with its original priority. Its rows go to the client only after the commit, which makes that safe. A
+streamed read cannot take its rows back, so the coordinator hashes what it has sent, skips the same
+prefix from the new leader, and fails with 40001 only if the hashes differ.
+
+## Bugs found
+
+| symptom | cause |
+|---|---|
+| Found while reading the worker, after a stall in the transfer test: a paused coordinator could hold a hot key for 5 s per waiting client. | Each retry of a blocked request counted as activity. Now only messages do. |
+| That stall itself: no commits while one coordinator was paused. | The test. Its clients left a killed coordinator and never returned, so all were on the paused one. They now rotate. |
+| A coordinator crashed when a worker restarted (simulator seed 199, and a power loss of all nodes). | Closing a connection opened another, which resized the vector being iterated. |
+| Found by reasoning: a coordinator paused in mid-commit could commit on one shard before a TRUNCATE and on another after it. | Shards apply schema changes lazily. PREPARE and COMMIT now carry the schema version, and are sent under a newer one only within the same session. |
