@@ -63,10 +63,28 @@ The session's largest symbols were result encoding, the message loop and the loo
   set-returning `pg_partition_ancestors` inside subqueries, which needed set-returning macros in the binder.
 - Debian's `node-pg` cannot be installed beside a NodeSource Node.js, so the test installs `pg` with `npm ci`.
 - Clang 14 fails on coroutines with `-fsanitize=function` ("Cannot represent a difference across sections"), so the
-  fuzzers are built without that check.
+  fuzzers are built without that check. It also runs the destructor of a `co_return` operand under an unbraced `case` when
+  a later case is taken. That looked like an uninitialized `Result` until a ten-line program reproduced it; GCC is right.
+- Two directories each defined `coordinator::SessionState`. The release build linked and passed every test; under
+  UndefinedBehaviorSanitizer the session fuzzer's first disconnect ran the wrong destructor.
 
 ## Comparison with PostgreSQL on spreadsheet variants
 
 69 variants of one CSV file and the original were loaded with psql's `\copy` into both systems. All gave the same rows or
 the same SQLSTATE but one, a file with two faults, which both refused. PostgreSQL checks constraints row by row and
 reported `23502` for an early line; Kintsugi parses the whole input first and reported `22P02` for a later one.
+
+## Fuzzing
+
+The last runs, under AddressSanitizer and UndefinedBehaviorSanitizer, ended without a failure. They are short.
+
+| fuzzer | seconds | inputs |
+|---|---|---|
+| `wire` | 91 | 925,330 |
+| `value` | 91 | 1,929,148 |
+| `binder` | 91 | 243,035 |
+| `session` | 121 | 18,254 |
+| `node` | 121 | 30,359 |
+
+The two that use a simulated cluster first ran about 20 inputs/s. Most of that was libFuzzer's leak check after each
+input, which scans the whole cluster's heap; without it and the entropic schedule they run 150 to 250.

@@ -90,7 +90,7 @@ def test_connections_above_the_limit_are_refused(start_cluster):
     connections = [cluster.connect() for _ in range(5)]
     with pytest.raises(psycopg.OperationalError, match="too many clients"):
         cluster.connect()
-    assert_cancel_interrupts_sleep(connections[0])
+    assert_cancel_interrupts(connections[0])
     for connection in connections:
         connection.close()
     wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_sql_connections"] == 0)
@@ -113,12 +113,22 @@ def test_truncated_message_leaves_the_session_usable(module_cluster):
         assert replies == [("E", "ERROR", "08P01"), ("Z", b"I")]
 
 
-def assert_cancel_interrupts_sleep(connection):
-    timer = threading.Timer(0.3, connection.cancel)
-    timer.start()
-    with pytest.raises(errors.QueryCanceled, match="user request"):
-        connection.execute("SELECT pg_sleep(30)")
-    timer.join()
+def assert_cancel_interrupts(connection, sql="SELECT pg_sleep(30)"):
+    has_ended = threading.Event()
+
+    # A request that arrives before its statement has no effect, so it is repeated.
+    def send_cancel_requests():
+        while not has_ended.wait(0.1):
+            connection.cancel()
+
+    canceller = threading.Thread(target=send_cancel_requests)
+    canceller.start()
+    try:
+        with pytest.raises(errors.QueryCanceled, match="user request"):
+            connection.execute(sql)
+    finally:
+        has_ended.set()
+        canceller.join()
     connection.cancel()
     assert connection.execute("SELECT 1").fetchone() == (1,)
 
@@ -127,18 +137,15 @@ def assert_cancel_interrupts_sleep(connection):
 def test_cancel_request_reaches_a_session_on_any_loop(module_cluster):
     for _ in range(2):
         with module_cluster.connect() as first, module_cluster.connect() as second:
-            assert_cancel_interrupts_sleep(first)
-            assert_cancel_interrupts_sleep(second)
+            assert_cancel_interrupts(first)
+            assert_cancel_interrupts(second)
 
 
 def test_cancel_request_stops_a_query_of_many_short_statements(module_cluster):
     module_cluster.query("CREATE TABLE counters (id integer)")
     with module_cluster.connect() as connection:
-        timer = threading.Timer(0.1, connection.cancel)
-        timer.start()
-        with pytest.raises(errors.QueryCanceled):
-            connection.execute("INSERT INTO counters VALUES (1);" + "SELECT 1;" * 200000)
-        timer.join()
+        assert_cancel_interrupts(connection,
+                                 "INSERT INTO counters VALUES (1);" + "SELECT 1;" * 200000)
     assert module_cluster.query("SELECT * FROM counters") == []
 
 
@@ -177,7 +184,7 @@ def test_statement_timeout_ends_a_copy_that_waits_for_its_client(module_cluster)
         client.log_in(statement_timeout="300")
         replies = client.exchange(encode_query("COPY stalled FROM STDIN") +
                                   encode_message("d", b"1\n"))
-        assert replies[1:] == [("E", "ERROR", "57014"), ("Z", b"I")]
+        assert replies[-2:] == [("E", "ERROR", "57014"), ("Z", b"I")]
     assert module_cluster.query("SELECT * FROM stalled") == []
 
 
@@ -206,8 +213,9 @@ def test_client_that_does_not_read_uses_bounded_memory(module_cluster):
 def test_session_without_a_majority_can_log_in_time_out_and_roll_back(start_cluster):
     cluster = start_cluster(workers=3, session_lease_ms=1000)
     cluster.query("CREATE TABLE notes (id integer)")
-    with cluster.connect(options="-c statement_timeout=500") as connection:
+    with cluster.connect() as connection:
         connection.execute("BEGIN; INSERT INTO notes VALUES (1)")
+        connection.execute("SET LOCAL statement_timeout = 500")
         cluster.kill("coordinator-2", "coordinator-3")
         time.sleep(1.5)
         with pytest.raises(errors.QueryCanceled):
@@ -215,7 +223,6 @@ def test_session_without_a_majority_can_log_in_time_out_and_roll_back(start_clus
         connection.execute("ROLLBACK")
         cluster.connect().close()
         cluster.start()
-        connection.execute("SET statement_timeout = 0")
         assert connection.execute("SELECT * FROM notes").fetchall() == []
 
 

@@ -73,16 +73,21 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
 
 Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Arguments arguments) {
   switch (static_cast<SessionRoutine>(routine_id)) {
-    case SessionRoutine::kDistributeTable:
+    case SessionRoutine::kDistributeTable: {
       co_return co_await DistributeTable(arguments);
-    case SessionRoutine::kSetConfig:
+    }
+    case SessionRoutine::kSetConfig: {
       co_return SetConfig(arguments);
-    case SessionRoutine::kSetSequenceValue:
+    }
+    case SessionRoutine::kSetSequenceValue: {
       co_return co_await SetSequenceValue(arguments);
-    case SessionRoutine::kGetSequenceValue:
+    }
+    case SessionRoutine::kGetSequenceValue: {
       co_return GetSequenceValue(arguments);
-    case SessionRoutine::kSleep:
+    }
+    case SessionRoutine::kSleep: {
       co_return co_await SleepFor(arguments[0]);
+    }
     case SessionRoutine::kFirstAdminFunction:
       break;
   }

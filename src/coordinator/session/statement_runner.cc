@@ -75,28 +75,39 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
   if (statement.kind == Kind::kEmpty) co_return CommandTag();
   const pg_query::Node& node = *statement.parsed.node;
   switch (node.node_case()) {
-    case pg_query::Node::kTransactionStmt:
+    case pg_query::Node::kTransactionStmt: {
       co_return co_await ExecuteTransactionCommand(session, node.transaction_stmt());
-    case pg_query::Node::kVariableSetStmt:
+    }
+    case pg_query::Node::kVariableSetStmt: {
       co_return ExecuteSet(session, node.variable_set_stmt());
-    case pg_query::Node::kVariableShowStmt:
+    }
+    case pg_query::Node::kVariableShowStmt: {
       co_return ExecuteShow(session, node.variable_show_stmt(), writer);
-    case pg_query::Node::kDiscardStmt:
+    }
+    case pg_query::Node::kDiscardStmt: {
       co_return ExecuteDiscard(session, node.discard_stmt());
-    case pg_query::Node::kPrepareStmt:
+    }
+    case pg_query::Node::kPrepareStmt: {
       co_return ExecutePrepare(session, statement.parsed);
-    case pg_query::Node::kExecuteStmt:
+    }
+    case pg_query::Node::kExecuteStmt: {
       co_return co_await ExecutePrepared(session, statement.parsed, writer);
-    case pg_query::Node::kDeallocateStmt:
+    }
+    case pg_query::Node::kDeallocateStmt: {
       co_return ExecuteDeallocate(session, node.deallocate_stmt());
-    case pg_query::Node::kFetchStmt:
+    }
+    case pg_query::Node::kFetchStmt: {
       co_return co_await ExecuteFetch(session, node.fetch_stmt(), writer);
-    case pg_query::Node::kClosePortalStmt:
+    }
+    case pg_query::Node::kClosePortalStmt: {
       co_return ExecuteCloseCursor(session, node.close_portal_stmt());
-    case pg_query::Node::kCopyStmt:
+    }
+    case pg_query::Node::kCopyStmt: {
       co_return co_await ExecuteCopy(session, statement.parsed);
-    case pg_query::Node::kUnlistenStmt:  // LISTEN is refused, so there is never a subscription.
+    }
+    case pg_query::Node::kUnlistenStmt: {  // LISTEN is refused, so there is never a subscription.
       co_return CommandTag{"UNLISTEN"};
+    }
     default:
       break;
   }

@@ -60,23 +60,28 @@ Task<Result<CommandTag>> ExecuteTransactionCommand(SessionContext& session,
   TransactionBlock& transaction = session.transaction;
   switch (statement.kind()) {
     case pg_query::TRANS_STMT_BEGIN:
-    case pg_query::TRANS_STMT_START:
+    case pg_query::TRANS_STMT_START: {
       co_return ExecuteBegin(session, statement);
+    }
     case pg_query::TRANS_STMT_COMMIT:
-    case pg_query::TRANS_STMT_ROLLBACK:
+    case pg_query::TRANS_STMT_ROLLBACK: {
       co_return co_await ExecuteEnd(session, statement);
-    case pg_query::TRANS_STMT_SAVEPOINT:
+    }
+    case pg_query::TRANS_STMT_SAVEPOINT: {
       CO_RETURN_IF_ERROR(RequireBlock(session, "SAVEPOINT"));
       CO_RETURN_IF_ERROR(transaction.CreateSavepoint(statement.savepoint_name()));
       co_return CommandTag{"SAVEPOINT"};
-    case pg_query::TRANS_STMT_RELEASE:
+    }
+    case pg_query::TRANS_STMT_RELEASE: {
       CO_RETURN_IF_ERROR(RequireBlock(session, "RELEASE SAVEPOINT"));
       CO_RETURN_IF_ERROR(transaction.ReleaseSavepoint(statement.savepoint_name()));
       co_return CommandTag{"RELEASE"};
-    case pg_query::TRANS_STMT_ROLLBACK_TO:
+    }
+    case pg_query::TRANS_STMT_ROLLBACK_TO: {
       CO_RETURN_IF_ERROR(RequireBlock(session, "ROLLBACK TO SAVEPOINT"));
       CO_RETURN_IF_ERROR(co_await transaction.RollBackToSavepoint(statement.savepoint_name()));
       co_return CommandTag{"ROLLBACK"};
+    }
     default:
       co_return sql::MakeUnsupportedError("PREPARE TRANSACTION");
   }
