@@ -72,3 +72,12 @@ def test_statements_give_the_outcomes_of_postgres(module_cluster, postgres_url, 
                 break
         assert not differences, "\n".join(differences)
     module_cluster.assert_placements_match()
+
+
+def test_function_with_side_effects_is_refused_in_a_branch(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE untouched")
+        outcome, _ = get_outcome(connection,
+                                 "SELECT CASE WHEN false THEN setval('untouched', 9) END")
+        assert outcome == b"0A000"
+        assert connection.execute("SELECT nextval('untouched')").fetchone() == (1,)

@@ -233,7 +233,9 @@ Result<ExpressionPtr> Binder::BindLogical(const pg_query::BoolExpr& node, const 
   const std::string_view name = is_and ? "AND" : is_not ? "NOT" : "OR";
   ExpressionList arguments;
   for (const Node& argument : node.args()) {
-    ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(argument, clause));
+    const unsigned skipped_features = arguments.empty() ? 0U : Clause::kRoutines;
+    ASSIGN_OR_RETURN(ExpressionPtr value,
+                     BindExpression(argument, clause.Without(skipped_features, clause.name)));
     ASSIGN_OR_RETURN(arguments.emplace_back(), CoerceArgument(std::move(value), oid::kBool, name));
   }
   if (is_not) return MakeNot(arguments[0]);
@@ -263,7 +265,8 @@ Result<ExpressionPtr> Binder::BindBooleanTest(const pg_query::BooleanTest& node,
 }
 
 Result<ExpressionPtr> Binder::BindCase(const pg_query::CaseExpr& node, const Clause& outer_clause) {
-  const Clause clause = outer_clause.Without(Clause::kSetCalls, outer_clause.name);
+  const Clause clause =
+      outer_clause.Without(Clause::kSetCalls | Clause::kRoutines, outer_clause.name);
   ExpressionPtr operand;
   if (node.has_arg()) {
     ASSIGN_OR_RETURN(operand, BindExpression(node.arg(), clause));
@@ -303,8 +306,9 @@ Result<ExpressionPtr> Binder::BindCase(const pg_query::CaseExpr& node, const Cla
 
 Result<ExpressionPtr> Binder::BindCoalesce(const pg_query::CoalesceExpr& node,
                                            const Clause& clause) {
-  ASSIGN_OR_RETURN(ExpressionList arguments,
-                   BindList(node.args(), clause.Without(Clause::kSetCalls, clause.name)));
+  ASSIGN_OR_RETURN(
+      ExpressionList arguments,
+      BindList(node.args(), clause.Without(Clause::kSetCalls | Clause::kRoutines, clause.name)));
   ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&arguments, "COALESCE"));
   return MakeExpression(Kind::kCoalesce, type, std::move(arguments));
 }

@@ -10,8 +10,8 @@ using Kind = Relation::Kind;
 using pg_query::Node;
 namespace oid = types::oid;
 
-constexpr unsigned kTargetFeatures =
-    Clause::kAggregates | Clause::kWindows | Clause::kSetCalls | Clause::kStepCalls;
+constexpr unsigned kTargetFeatures = Clause::kAggregates | Clause::kWindows | Clause::kSetCalls |
+                                     Clause::kStepCalls | Clause::kRoutines;
 
 bool IsStar(const Node& node) {
   return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();

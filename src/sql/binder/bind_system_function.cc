@@ -139,8 +139,9 @@ Result<ExpressionPtr> Binder::ApplySystemFunction(const SystemFunction& function
                            .arguments = std::move(arguments),
                            .text = function.host_function});
   }
-  if (!clause.Allows(Clause::kStepCalls)) {
-    return MakeUnsupportedError(fmt::format("{} in {}", name, clause.name));
+  if (!clause.Allows(Clause::kStepCalls) || !clause.Allows(Clause::kRoutines)) {
+    return MakeUnsupportedError(
+        fmt::format("{} in a conditional expression, or outside FROM and the select list,", name));
   }
   const VariableId variable = context_->AddVariable(type);
   clause.scope->step_calls.push_back(

@@ -69,6 +69,7 @@ struct Clause {
     kSetCalls = 4,
     kStepCalls = 8,
     kSingleNextValue = 16,  // The expression is evaluated once, so nextval needs no operator.
+    kRoutines = 32,         // With kStepCalls: the expression is evaluated for every row.
   };
 
   Scope* scope = nullptr;

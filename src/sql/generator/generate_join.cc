@@ -40,7 +40,16 @@ SqlGenerator::Block SqlGenerator::BuildLateral(const Relation& relation) {
     return {};
   }
   const std::string packed = RenderSubquery([&] {
-    const Block rows = Wrap(Build(relation), relation.used_variables);
+    Block rows = Build(relation);
+    if (IsVolatile(relation)) {
+      // The rows are computed anew for each outer row, even if no result depends on it.
+      for (const VariableId outer : GetFreeVariables(relation)) {
+        const auto binding = bindings_.find(outer);
+        if (binding == bindings_.end()) continue;
+        rows.conditions.push_back(fmt::format("(typeof({}) <> '')", binding->second.sql));
+      }
+    }
+    rows = Wrap(rows, relation.used_variables);
     std::vector<std::string> texts = GetTexts(columns);
     if (texts.empty()) texts.emplace_back("NULL");
     return RenderSelect(rows, {types::RenderPackRows(texts)});

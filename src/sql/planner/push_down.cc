@@ -116,7 +116,7 @@ class ConditionPusher {
 
   void VisitSubqueries(const Relation& relation) {
     for (const Expression* subquery : GetSubqueries(relation)) {
-      if (visited_.insert(subquery).second) Push(subquery->relation.get(), {});
+      if (visited_subqueries_.insert(subquery->relation).second) Push(subquery->relation.get(), {});
     }
   }
 
@@ -223,7 +223,8 @@ class ConditionPusher {
     return remaining;
   }
 
-  std::set<const void*> visited_;
+  std::set<const void*> visited_;  // Steps and common tables.
+  std::set<RelationPtr> visited_subqueries_;
 };
 
 }  // namespace

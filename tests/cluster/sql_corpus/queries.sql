@@ -219,3 +219,5 @@ WITH RECURSIVE t (k) AS (VALUES (1), (2) UNION SELECT x FROM t, LATERAL (SELECT 
 WITH RECURSIVE t (k) AS (SELECT 1 UNION SELECT a.g FROM t LEFT JOIN a ON a.id = t.k + 2 WHERE t.k IN (SELECT id FROM c)) SELECT * FROM t x, t y;
 WITH RECURSIVE t AS (SELECT 1 AS k UNION SELECT 2), w AS (SELECT * FROM t) SELECT * FROM w;
 SELECT id, (SELECT max(t.k) + max(t.wide) FROM c LEFT JOIN (SELECT a.id AS k, a.id::bigint AS wide FROM b WHERE b.seq = a.g + 2) t ON true) FROM a;
+SELECT count(DISTINCT r) FROM a, LATERAL (SELECT random() AS r, a.id AS unused) t;
+SELECT count(DISTINCT r) FROM (SELECT (SELECT random() WHERE a.id > 0) AS r FROM a) t;

@@ -23,8 +23,8 @@ TEST(TableExpressionTest, TextCompilesToTheSameSql) {
        {"weight > 0", "t.weight BETWEEN -1 AND 2.5 OR weight IS NOT NULL",
         "\"Status\" IN ('a', 'b''c')", "'x' = ANY (tags) AND tags[1] NOT LIKE 'a%'",
         "seen_at < '2027-01-01'::date + interval '1' day",
-        "CASE \"Status\" WHEN 'a' THEN weight ELSE nullif(weight, 1) END IS DISTINCT FROM "
-        "greatest(1, 2)",
+        "CASE \"Status\" WHEN 'a' THEN weight ELSE nullif(weight, 1) END > 0",
+        "weight IS DISTINCT FROM greatest(1, 2)",
         "extract(year FROM seen_at) > 2000 AND seen_at <= current_timestamp",
         "(weight > 1) IS NOT TRUE"}) {
     const Result<TableExpression> first = CompileAs(TableExpressionKind::kCheck, text);
