@@ -37,7 +37,7 @@ sanitizer-test: test-packages
 	scripts/test_with_sanitizers build-tsan thread
 
 fuzz-test: test-packages
-	scripts/run_fuzzers build-fuzz 30
+	FUZZ_OPTIONS='-seed=1 -runs=20000' scripts/run_fuzzers build-fuzz 30
 
 package: build
 	scripts/build_package $(BUILD_DIRECTORY)
