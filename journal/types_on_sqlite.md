@@ -65,3 +65,19 @@ The first 200,000 generated calls had 423 differences, in about a dozen groups. 
 To check that generated queries do not depend on the plan, the test was first run with PostgreSQL on
 both sides, one with sequential scans, hash joins and hash aggregation disabled: 70,437 statements,
 no difference.
+
+Through a cluster, the first 28,000 statements found a stack overflow in the planner and three wrong
+answers or errors. A first run of 1,000,026 statements (seeds 1000 to 3805) had 10 differences from
+four causes, and a second run found one more. Four of these were SQLite 3.40's behaviour:
+
+| SQLite | Defence |
+|---|---|
+| `min` and `max` ignore `FILTER` when the start of a window frame moves. | The condition becomes a `CASE` around the argument. |
+| A scalar subquery on the NULL side of an outer join stays NULL after the first unmatched row. One statement in the million showed it. | `coalesce(subquery, NULL)` makes SQLite overwrite a copy. |
+| `ADD COLUMN ... DEFAULT 64.0` reads back as the integer 64, and numbers below about 1e-290 are misread. | A cast to REAL; defaults below 1e-280 are refused. |
+| `GROUP BY` and `ORDER BY` of a subquery cannot name an outer column. | Such keys are computed one level below. |
+
+One difference was PostgreSQL 15.18's own. With `a` holding one row and `b` none,
+`SELECT count(*) FROM a LEFT JOIN b ON a.k = b.k WHERE (b.k = ANY ('{}'::int[]))::int = 0` gives 0,
+and gives 1 if the join is put in a subquery with `OFFSET 0`. `NULL = ANY ('{}')` is false, so 1 is
+right. Kintsugi keeps such rows.

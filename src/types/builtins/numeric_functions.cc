@@ -52,7 +52,7 @@ int64_t FindBucket(const Numeric& value, const Numeric& first, const Numeric& la
   if (direction * Compare(value, first) < 0) return 0;
   if (direction * Compare(value, last) >= 0) return CheckIntegerRange<int32_t>(bucket_count + 1);
   const Numeric position = (value - first) * Numeric(bucket_count) / (last - first);
-  return position.Round(0, Rounding::kFloor).coefficient().get_si() + 1;
+  return CheckIntegerRange<int32_t>(position.Round(0, Rounding::kFloor).coefficient().get_si() + 1);
 }
 
 RowGenerator GenerateNumericSeries(const Call& call) {
