@@ -76,12 +76,12 @@ class Postgres(System):
 
 
 class Kintsugi(System):
-    """A local cluster of 3 coordinators and 6 workers in 3 racks."""
+    """A local cluster. `settings` may include `cluster start` options, such as --workers=12."""
 
     def __init__(self, binary: Path, settings: list[str], port: int, cores: str) -> None:
         self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         run_command(binary, "cluster", "start", "--dir", self._directory, "--base-port", port,
-                    *[f"--set={setting}" for setting in settings], cores=cores)
+                    *[s if s.startswith("--") else f"--set={s}" for s in settings], cores=cores)
         nodes = json.loads((self._directory / "cluster.json").read_text())["nodes"]
         self._pids = [int(node["pid"]) for node in nodes]
         super().__init__([node["url"] for node in nodes if "url" in node])

@@ -177,6 +177,9 @@ const std::vector<Setting>& GetSettings() {
                     "The shard count of create_distributed_table when the call gives none."),
       DefineInteger("cache_size_bytes", &C::cache_size_bytes, 1 << 20, kUnlimited,
                     "A worker's page cache, for all its shards together."),
+      DefineInteger(
+          "huge_page_threshold_bytes", &C::huge_page_threshold_bytes, 0, int64_t{1} << 50,
+          "The resident size above which a worker's heap uses huge pages. 0 means never."),
       DefineInteger("max_open_shard_count", &C::max_open_shard_count, 1, 1000000,
                     "The most shard files that a worker keeps open."),
       DefineInteger("log_retention_bytes", &C::log_retention_bytes, 0, kUnlimited,

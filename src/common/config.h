@@ -59,6 +59,7 @@ struct NodeConfig {
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
   int64_t cache_size_bytes = int64_t{2} << 30;
+  int64_t huge_page_threshold_bytes = 64 << 20;
   int64_t max_open_shard_count = 1024;
   int64_t log_retention_bytes = int64_t{1} << 30;
   int64_t scrub_bytes_per_second = int64_t{4} << 20;

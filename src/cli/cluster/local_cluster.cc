@@ -1,6 +1,7 @@
 #include "cli/cluster/local_cluster.h"
 
 #include <absl/strings/escaping.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +19,13 @@
 
 namespace kintsugi::cli {
 namespace {
+
+// Unlike std::thread::hardware_concurrency(), this respects taskset and container CPU sets.
+int CountAllowedCores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+  return static_cast<int>(std::thread::hardware_concurrency());
+}
 
 constexpr int64_t kLockTimeoutUs = 60 * kMicrosecondsPerSecond;
 constexpr int64_t kExitTimeoutUs = 5 * kMicrosecondsPerSecond;
@@ -169,7 +177,7 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
   NodeConfig config;
   config.cluster_secret = GenerateSecret(*loop);
   config.admin_password = GenerateSecret(*loop);
-  config.sql_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 8, 1, 8);
+  config.sql_thread_count = std::clamp<int64_t>(CountAllowedCores() / 8, 1, 8);
   const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   config.cache_size_bytes = std::clamp<int64_t>(memory_bytes / 4 / options.worker_count,
                                                 int64_t{8} << 20, config.cache_size_bytes);

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/node/huge_pages.h"
 #include "cli/node/metrics_server.h"
 #include "cli/polling.h"
 #include "common/log.h"
@@ -135,6 +136,7 @@ Status RunNode(NodeConfig config) {
   const sigset_t signals = GetShutdownSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Inherited by all threads.
   InstallCrashHandler();
+  UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
   RETURN_IF_ERROR(ArmFaultFromEnvironment());
 
   FileSystem& file_system = GetPosixFileSystem();

@@ -1,0 +1,38 @@
+#include "cli/node/huge_pages.h"
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <fstream>
+#include <thread>
+
+// jemalloc reads this option string: it marks all its mappings as eligible for huge pages.
+extern "C" {
+const char* malloc_conf = "thp:always";
+}
+
+namespace kintsugi::cli {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{500};
+
+int64_t ReadResidentBytes() {
+  int64_t virtual_page_count = 0;
+  int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+void UseHugePagesAbove(int64_t threshold_bytes) {
+  prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
+  if (threshold_bytes == 0) return;
+  std::thread([threshold_bytes] {
+    while (ReadResidentBytes() <= threshold_bytes) std::this_thread::sleep_for(kPollInterval);
+    prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL);
+  }).detach();
+}
+
+}  // namespace kintsugi::cli
