@@ -68,7 +68,9 @@ no difference.
 
 Through a cluster, the first 28,000 statements found a stack overflow in the planner and three wrong
 answers or errors. A first run of 1,000,026 statements (seeds 1000 to 3805) had 10 differences from
-four causes, and a second run found one more. Four of these were SQLite 3.40's behaviour:
+four causes. A second (1,000,293 statements, seeds 4000 to 6804) had three: an unchecked
+`width_bucket` result, a per-shard `count(DISTINCT key)` that counted keys twice when another
+`DISTINCT` aggregate split the groups, and the last one below. Four causes in all were SQLite 3.40's behaviour:
 
 | SQLite | Defence |
 |---|---|

@@ -40,15 +40,18 @@ REGRESSIONS = [
     "SELECT max(k) FILTER (WHERE k <> 2) OVER (ORDER BY k ROWS 1 PRECEDING) FROM t",
     "SELECT NULLIF(date '2024-01-01' + k, timestamptz '2024-01-03') FROM t",
     "SELECT '294277-01-01'::timestamptz",
+    "SELECT count(DISTINCT k), max(DISTINCT v) FROM d",
 ]
 
 
 def test_earlier_differences_are_gone(urls):
     setup = ["SET TIME ZONE 'Asia/Tokyo'", "CREATE TABLE t (k integer)",
-             "INSERT INTO t VALUES (1), (2), (3)"]
+             "INSERT INTO t VALUES (1), (2), (3)", "CREATE TABLE d (k integer, v integer)",
+             "SELECT create_distributed_table('d', 'k')", "INSERT INTO d VALUES (1, 1), (1, 2)"]
     with psycopg.connect(urls[0], autocommit=True) as kintsugi, \
             psycopg.connect(urls[1], autocommit=True) as postgres:
-        statements = [Statement("query", sql) for sql in setup + REGRESSIONS]
+        statements = [Statement("query", sql, is_kintsugi_only="create_distributed" in sql)
+                      for sql in setup + REGRESSIONS]
         report = compare_statements(0, statements, kintsugi, postgres)
     assert (report.differences, report.refused_counts.total(), report.error_count) == ([], 0, 0)
 

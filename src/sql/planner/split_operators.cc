@@ -31,18 +31,23 @@ void Distributor::SplitAggregation(Relation* aggregation) {
   Relation partial{.kind = Relation::Kind::kAggregate,
                    .children = aggregation->children,
                    .keys = aggregation->keys};
+  // Equal values of the distribution column are on one shard, so each shard can count its own,
+  // unless another DISTINCT aggregate splits the shard's groups.
+  const bool splits_groups =
+      std::any_of(aggregation->definitions.begin(), aggregation->definitions.end(),
+                  [&](const Definition& definition) {
+                    const Expression& call = *definition.expression;
+                    return call.clauses.is_distinct &&
+                           (call.call.function->name != "count" ||
+                            !source.key_variables.contains(GetHashedVariable(call.arguments[0])));
+                  });
   std::vector<Definition> combined;
   for (const Definition& definition : aggregation->definitions) {
     Expression call = *definition.expression;
     if (call.kind != Expression::Kind::kAggregate) return;
     const std::optional<types::AggregateSplit> split =
         call.clauses.sort_orders.empty() ? types::SplitAggregate(call.call) : std::nullopt;
-    // Equal values of the distribution column are on one shard.
-    const bool is_distinct_across_shards =
-        call.clauses.is_distinct &&
-        (call.call.function->name != "count" ||
-         !source.key_variables.contains(GetHashedVariable(call.arguments[0])));
-    if (is_distinct_across_shards) {
+    if (call.clauses.is_distinct && splits_groups) {
       // The shards return each distinct combination of the arguments.
       for (ExpressionPtr& argument : call.arguments) {
         if (argument->kind == Expression::Kind::kConstant) continue;
