@@ -226,8 +226,9 @@ void Source::ReleaseTarget() {
   store_.PinLog(replication::ShardStore::kNoPin);
   replication::Leader* leader = placement_.leader();
   const rpc::ShardConfig& config = placement_.config();
-  if (leader == nullptr || config.epoch() != epoch_) return;
+  if (leader == nullptr) return;
   leader->set_throttled(false);
+  if (config.epoch() != epoch_) return;
   if (has_proposed_) {
     // The activation may still commit, so the target stays required until the epoch changes.
     KINTSUGI_PROBE("repair.voids_activation");

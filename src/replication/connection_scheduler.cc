@@ -45,7 +45,11 @@ bool ConnectionScheduler::CommitFile() {
 void ConnectionScheduler::Poll() {
   if (store_.is_busy()) return;
   if (resident_ && resident_->has_ended && !Evict()) return;
-  if (!holds_writes_ && IsOccupied()) return;
+  if (!holds_writes_ && IsOccupied()) {
+    // A transaction that has just become long must not keep reads from a current snapshot.
+    if (store_.has_uncommitted_rows()) CommitFile();
+    return;
+  }
   // A commit needs a moment with no entry in flight. Writes wait for one only when it is overdue.
   const int needed_urgency = replicator_.commit_lsn() < store_.applied_lsn() ? 2 : 1;
   if (holds_writes_ || store_.GetCommitUrgency() >= needed_urgency) CommitFile();

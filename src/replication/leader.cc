@@ -72,7 +72,6 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   writer_.set_epoch(epoch_);
   replicator_.Configure(config);
   is_blocked_by_repair_ = config.repair().blocks_writes();
-  if (!config.has_repair()) is_throttled_ = false;
   // A request to drain may have been withdrawn.
   if (!is_log_final_) drain_deadline_us_ = 0;
   needs_wake_ = true;
@@ -261,7 +260,7 @@ Leader::Step Leader::Run(const RequestPointer& request) {
     case rpc::PREPARE:
       return RunPrepare(*request);
     case rpc::COMMIT_PREPARED:
-      return RunCommitPrepared(*request);
+      return RunCommitPrepared(request);
     case rpc::ABORT:
       return RunAbort(*request);
     case rpc::RESOLVE:

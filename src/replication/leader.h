@@ -106,7 +106,9 @@ class Leader {
   // leader_transactions.cc
   Step RunCommit(const PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
-  Step RunCommitPrepared(const PendingRequest& request);
+  Step RunCommitPrepared(const RequestPointer& request);
+  Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
+                         const Status& replay_status);
   Step RunAbort(const PendingRequest& request);
   Step RunResolve(const PendingRequest& request);
   Step RunForget(const PendingRequest& request);

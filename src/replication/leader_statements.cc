@@ -232,11 +232,13 @@ void Leader::AddWrite(Transaction& transaction, rpc::LoggedStatement logged) {
 
 std::optional<Leader::Step> Leader::AnswerRepeatedRequest(const PendingRequest& request) {
   const uint64_t sequence = request.request.sequence();
-  if (const WriteResult* result = store_.state().FindResult(request.origin, sequence)) {
+  const WriteResult* result = store_.state().FindResult(request.origin, sequence);
+  if (result != nullptr && !result->has_lost_rows) {
     KINTSUGI_PROBE("leader.repeated_request");
     return Answer(request, MakeResultResponse(sequence, *result));
   }
-  if (!store_.state().IsBelowFloor(request.origin, sequence)) return std::nullopt;
+  if (result == nullptr && !store_.state().IsBelowFloor(request.origin, sequence))
+    return std::nullopt;
   return Fail(request, MakeError(sqlstate::kOutcomeUnknown,
                                  "the result of request {} is no longer stored", sequence));
 }

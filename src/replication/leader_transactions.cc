@@ -73,38 +73,44 @@ Leader::Step Leader::RunPrepare(const PendingRequest& request) {
   return Step::kDone;
 }
 
-Leader::Step Leader::RunCommitPrepared(const PendingRequest& request) {
+Leader::Step Leader::RunCommitPrepared(const RequestPointer& request) {
   const std::shared_ptr<Transaction> transaction =
-      transactions_.Find(request.request.transaction());
-  if (!transaction || !transaction->is_prepared) return Succeed(request);
-  rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction->id);
-
+      transactions_.Find(request->request.transaction());
+  if (!transaction || !transaction->is_prepared) return Succeed(*request);
   if (scheduler_.IsResident(*transaction)) {
-    if (!scheduler_.KeepResident()) return Step::kStalled;
-  } else {
-    storage::Database* database = scheduler_.Acquire(nullptr, /*is_long=*/false);
-    if (database == nullptr) return Step::kStalled;
-    if (transaction->is_long) {
-      // The background replay applies it.
-      KINTSUGI_PROBE("transaction.long_commit_replayed");
-      entry.set_epoch(epoch_);
-      store_.Append(epoch_, entry.SerializeAsString());
-      writer_.NoteChangedKeys({});
-      EndTransaction(*transaction);
-      host_.SchedulePoll(store_.shard_id());
-      return Succeed(request);
-    }
-    const auto result =
-        ReplayStatements(*database, store_.shard_id(),
-                         store_.state().prepared().at(transaction->key()).statements());
-    if (!result.ok()) {
-      store_.ReportFault(result.status());
-      return Step::kStalled;
-    }
+    return scheduler_.KeepResident() ? LogCommitPrepared(*request, *transaction, {})
+                                     : Step::kStalled;
   }
-  writer_.Write(std::move(entry), &request);
-  writer_.NoteChangedKeys(GetLockedKeys(*transaction));
-  EndTransaction(*transaction);
+  storage::Database* database = scheduler_.Acquire(nullptr, transaction->is_long);
+  if (database == nullptr) return Step::kStalled;
+  // The state keeps these statements until this request logs its entry.
+  auto replay = [statements = &store_.state().prepared().at(transaction->key()).statements(),
+                 shard_id = store_.shard_id()](storage::Database& connection) {
+    return ReplayStatements(connection, shard_id, *statements).status();
+  };
+  if (!transaction->is_long) return LogCommitPrepared(*request, *transaction, replay(*database));
+
+  KINTSUGI_PROBE("transaction.long_commit_replayed");
+  running_ = request;
+  auto status = std::make_shared<Status>();
+  store_.RunInBackground([replay, status](auto& connection) { *status = replay(connection); },
+                         lifetime_.Guard([this, transaction, status] {
+                           // After a fault, the destructor answers the request.
+                           if (LogCommitPrepared(*running_, *transaction, *status) == Step::kDone)
+                             running_ = nullptr;
+                         }));
+  return Step::kDone;
+}
+
+Leader::Step Leader::LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
+                                       const Status& replay_status) {
+  if (!replay_status.ok()) {
+    store_.ReportFault(replay_status);
+    return Step::kStalled;
+  }
+  writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id), &request);
+  writer_.NoteChangedKeys(GetLockedKeys(transaction));
+  EndTransaction(transaction);
   return Step::kDone;
 }
 

@@ -33,6 +33,7 @@ Replicator::~Replicator() {
 }
 
 void Replicator::Configure(const rpc::ShardConfig& config) {
+  released_round_ = 0;
   const bool is_new_epoch = std::exchange(epoch_, config.epoch()) != config.epoch();
   std::erase_if(replicas_, [&](const Replica& replica) {
     if (replica.node_id == config.follower_node_id()) return false;
@@ -65,6 +66,7 @@ void Replicator::AddTarget(const rpc::RepairOrder& order, Lsn last_lsn) {
 }
 
 void Replicator::RemoveTarget(RepairId repair_id) {
+  released_round_ = 0;
   std::erase_if(replicas_, [&](const Replica& replica) { return replica.repair_id == repair_id; });
 }
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxEpochCount = 64;
+// Every commit writes the stored results again.
+constexpr size_t kMaxStoredRowBytes = 1 << 20;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
     origin.sequence_floor = stored.sequence_floor();
     for (const rpc::Response& result : stored.results()) {
       origin.results[result.sequence()] = {result.rows(), result.row_count(),
-                                           result.changed_row_count()};
+                                           result.changed_row_count(), result.is_partial()};
     }
   }
   for (auto& prepared : *record.mutable_prepared()) {
@@ -61,6 +63,7 @@ std::string ShardState::Serialize() const {
       rpc::Response& response = *stored.add_results();
       response.set_sequence(sequence);
       if (!result.rows.empty()) response.set_rows(result.rows);
+      response.set_is_partial(result.has_lost_rows);
       response.set_row_count(result.row_count);
       response.set_changed_row_count(result.changed_row_count);
     }
@@ -142,6 +145,7 @@ void ShardState::Advance(Lsn lsn, Epoch epoch) {
 }
 
 void ShardState::StoreResult(const rpc::LogEntry& entry, WriteResult result) {
+  if (result.rows.size() > kMaxStoredRowBytes) result = {.has_lost_rows = true};
   OriginResults& origin = origins_[entry.origin()];
   if (entry.sequence_floor() > origin.sequence_floor) {
     origin.sequence_floor = entry.sequence_floor();

@@ -26,6 +26,7 @@ struct WriteResult {
   std::string rows;
   uint64_t row_count = 0;
   uint64_t changed_row_count = 0;
+  bool has_lost_rows = false;  // `rows` were too large to store.
 };
 
 // The replicated state of a shard besides its tables. It is a function of the applied entries, and

@@ -194,7 +194,8 @@ void ShardStore::Commit() {
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  if (core_->file.GetUncommittedBytes() > 4 * kCommitSizeBytes) {
+  if (core_->file.GetUncommittedBytes() > 4 * kCommitSizeBytes ||
+      HasLongPreparedTransaction(core_->state)) {
     RunJob(work, finish);
   } else {
     finish(work(*core_));

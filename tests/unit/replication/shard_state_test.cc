@@ -41,6 +41,16 @@ TEST(ShardStateTest, KeepsResultsAcrossSerializationUntilTheFloorPassesThem) {
   EXPECT_FALSE(state->IsBelowFloor(7, 11));
 }
 
+TEST(ShardStateTest, RemembersALargeResultWithoutItsRows) {
+  ShardState original;
+  original.Record(1, MakeWrite(1, 10, 10), {std::string(2 << 20, 'x'), 1, 1});
+  const std::string bytes = original.Serialize();
+  EXPECT_LT(bytes.size(), 100U);
+  const Result<ShardState> state = ShardState::Parse(bytes);
+  ASSERT_NE(state->FindResult(7, 10), nullptr);
+  EXPECT_TRUE(state->FindResult(7, 10)->has_lost_rows);
+}
+
 TEST(ShardStateTest, KnowsTheEpochOfEachAppliedEntry) {
   ShardState state;
   state.Record(1, MakeWrite(1, 1, 1), {});
