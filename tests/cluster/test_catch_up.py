@@ -43,7 +43,8 @@ def generate_changes(n):
         f"DELETE FROM items WHERE id = {4 * n + 2}",
         f"INSERT INTO scratch VALUES ({n})",
         # Two-phase commit, with the copied shard on either side of the other.
-        f"BEGIN; INSERT INTO items (id) VALUES ({4 * n + 3}); INSERT INTO remote VALUES ({n}); COMMIT",
+        f"BEGIN; INSERT INTO items (id) VALUES ({4 * n + 3}); "
+        f"INSERT INTO remote VALUES ({n}); COMMIT",
         f"BEGIN; INSERT INTO remote VALUES ({-n}); INSERT INTO scratch VALUES ({-n}); COMMIT",
     ]
     if n % 5 == 0:

@@ -280,6 +280,7 @@ CUTOVER_STEPS = [
     ("target", "repair.target_file_installed"),
     ("primary", "repair.cutover_locked"),
     ("primary", "repair.cutover_granted"),
+    ("primary", "repair.activation_received"),
     ("primary", "repair.activated"),
 ]
 

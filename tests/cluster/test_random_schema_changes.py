@@ -83,7 +83,7 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
             psycopg.connect(postgres_url, autocommit=True, prepare_threshold=None) as postgres:
         kintsugi.execute("SET statement_timeout = '20s'")
         postgres.execute(POSTGRES_DISTRIBUTION_FUNCTIONS)
-        for _ in range(500):
+        for _ in range(900):
             statements, expected = run_until_failure(
                 postgres, ["BEGIN", *generate_transaction(generator)])
             ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"])
@@ -105,5 +105,5 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
             for table in TABLES:
                 query = f"SELECT * FROM {table}"
                 assert get_outcome(kintsugi, query) == get_outcome(postgres, query), context
-    assert len(history) > 100
+    assert len(history) > 200
     module_cluster.assert_placements_match()

@@ -40,6 +40,7 @@ bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
 void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
   if (IsProposalValid(context_.state(), event.node_id(), proposal) &&
       pending_shard_ids_.insert(proposal.shard_id()).second) {
+    if (proposal.repair_id() != 0) KINTSUGI_PROBE("repair.activation_received");
     *event.add_proposals() = std::move(proposal);
   }
 }

@@ -18,6 +18,42 @@ const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
   return &node.select_stmt().with_clause();
 }
 
+// Adds the tables that foreign keys' actions may change when rows of `table` do.
+void AddCascadeTargets(const catalog::Catalog& catalog, const catalog::Table& table,
+                       std::set<const catalog::Table*>* targets) {
+  auto changes_rows = [](catalog::ReferentialAction action) {
+    return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
+  };
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    if ((changes_rows(entry.constraint->on_delete()) ||
+         changes_rows(entry.constraint->on_update())) &&
+        targets->insert(entry.table).second) {
+      AddCascadeTargets(catalog, *entry.table, targets);
+    }
+  }
+}
+
+// PostgreSQL runs foreign keys' actions after the whole statement, but a step runs its own.
+Status RefuseVisibleCascades(const catalog::Catalog& catalog, const BoundStatement& statement) {
+  Relation all{.kind = Relation::Kind::kInnerJoin, .children = statement.modifying_tables};
+  all.children.push_back(statement.query.relation);
+  const std::vector<Relation*> relations = ListRelations(&all);
+  std::set<const catalog::Table*> targets;
+  for (const Relation* write : relations) {
+    if (write->kind == Relation::Kind::kWrite &&
+        (write->write->command != Command::kInsert || write->write->conflict)) {
+      AddCascadeTargets(catalog, *write->table, &targets);
+    }
+  }
+  for (const Relation* relation : relations) {
+    if (!targets.contains(relation->table)) continue;
+    return MakeUnsupportedError(fmt::format(
+        "a data-modifying WITH query beside table \"{}\", which a foreign key's action may change,",
+        relation->table->name()));
+  }
+  return {};
+}
+
 // All parts of a PostgreSQL statement see the tables as they were at its start, but a step sees the
 // writes of earlier steps. So a scan of a written table must be in the write's own source, or else
 // be read before every write.
@@ -164,6 +200,8 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   if (statement.write != nullptr || !modifying_tables_.empty()) {
     RETURN_IF_ERROR(MarkEarlyReads(statement));
   }
+  if (!modifying_tables_.empty())
+    RETURN_IF_ERROR(RefuseVisibleCascades(*options_.catalog, statement));
   return statement;
 }
 

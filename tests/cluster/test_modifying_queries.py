@@ -1,0 +1,16 @@
+"""Data-modifying WITH queries beside foreign keys' actions."""
+
+import psycopg
+import pytest
+
+
+def test_a_statement_never_sees_the_cascade_of_its_own_with_query(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE TABLE parents (id integer PRIMARY KEY)")
+        connection.execute("CREATE TABLE children (id int REFERENCES parents ON DELETE CASCADE)")
+        connection.execute("INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)")
+        deletion = "WITH deleted AS (DELETE FROM parents RETURNING id) "
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="children"):
+            connection.execute(deletion + "SELECT count(*) FROM children")
+        assert connection.execute(deletion + "SELECT id FROM deleted").fetchall() == [(1,)]
+        assert connection.execute("SELECT * FROM children").fetchall() == []
