@@ -36,3 +36,12 @@ One case was found on paper after the code was written: a storage fault destroys
 a sole placement then creates a new one, which would not know that an activation is undecided and
 would acknowledge alone. A placement that has proposed anything now stays faulty until the epoch
 changes.
+
+## Catch-up at the brief's size
+
+`tests/cluster/test_catch_up.py` with `KINTSUGI_CATCH_UP_MEGABYTES=200` and
+`KINTSUGI_CATCH_UP_SECONDS=180`, at commit be3a9dc, copied 211 MB in 185 s. Meanwhile the shard took
+73,617 increments and 2,494 rounds of inserts, updates, deletes, reference changes and two-phase
+commits, with a TRUNCATE and a schema change every five rounds. The target already held every entry
+when the cutover began, so no write waited. The placements matched, and after the source was killed the
+target's tables equalled those of a PostgreSQL that had run the same statements.

@@ -57,3 +57,14 @@ We built option 3 only. It has option 2's cost for every statement, with one cod
   old leader could hold a tail that the new one lacks, while staying active.
 - **Large entries are logged in 256 KiB fragments**, so that a bulk load neither delays other shards'
   syncs nor sits in front of a confirmation for longer than the failure timeout.
+
+## Stalls that the first tests missed
+
+| found by | stall | cause | fix |
+|---|---|---|---|
+| black-box checker | Deleting a reference row slowed all transactions of a shard while any one was open. | Its wait for open transactions asked for the whole shard's lock, to which newcomers yield. | A fence waits for the transactions that it first saw, and locks nothing. |
+| review | A transaction that idled after exactly its 65th write blocked the shard's reads. | It became too long to evict while the file had uncommitted rows, so neither the connection nor a snapshot was usable. | Commit the file at that point. |
+| review | A large `RETURNING` result was written again by every commit. | Results are kept for retries. | Rows above 1 MiB are not kept; a retry gets `08007`. |
+| review | Committing a long prepared transaction after a failover blocked reads. | It went through the replay, during which the state is unreadable. | It runs like a long write, beside snapshot reads. |
+| review | A throttle could outlive its repair, and a held read could miss its release. | Each was reset on only one of two paths. | Reset on both. |
+| 21,000 placements on a worker | False failovers while every shard was opened. | Suspected: the polls of every 10 ms tick shared one queue with requests and acknowledgments. | Ticks have their own queue. Saturating all cores still causes false failovers. |

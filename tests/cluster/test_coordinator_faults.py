@@ -89,23 +89,27 @@ def test_table_locks_of_a_failed_coordinator_are_released(cluster, mode, is_prim
 @pytest.mark.parametrize("is_primary", [True, False], ids=["primary", "secondary"])
 def test_shared_table_lock_of_a_failed_coordinator_is_released(cluster, is_primary, fault):
     create_counters(cluster)
+    cluster.query("CREATE TABLE notes (id integer)")
+    cluster.query("SELECT create_distributed_table('notes', 'id', colocate_with => 'none')")
     primary = find_primary(cluster)
     victim = primary if is_primary else list_others(primary)[0]
     survivor = list_others(victim)[0]
-    with contextlib.closing(cluster.connect(victim)) as holder, cluster.connect(survivor) as other:
+    with contextlib.closing(cluster.connect(victim)) as holder, \
+            cluster.connect(survivor) as other, \
+            CounterLoad(cluster, list_others(victim)):
         holder.execute("BEGIN")
-        holder.execute("INSERT INTO counters VALUES (-1, 1, 1)")
+        holder.execute("INSERT INTO notes VALUES (1)")
         other.execute("SET lock_timeout = '500ms'")
         with pytest.raises(psycopg.errors.LockNotAvailable):
-            other.execute("TRUNCATE counters")
+            other.execute("TRUNCATE notes")
         getattr(cluster, fault)(victim)
         other.execute(f"SET lock_timeout = 0; SET statement_timeout = '{LOCK_RELEASE_TIMEOUT}s'")
-        other.execute("TRUNCATE counters")
-        assert other.execute("SELECT count(*) FROM counters").fetchone() == (0,)
+        other.execute("TRUNCATE notes")
+        assert other.execute("SELECT count(*) FROM notes").fetchone() == (0,)
         cluster.resume(victim)
         with pytest.raises(psycopg.Error):
             holder.execute("COMMIT")
-        assert other.execute("SELECT count(*) FROM counters").fetchone() == (0,)
+        assert other.execute("SELECT count(*) FROM notes").fetchone() == (0,)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -10,6 +10,7 @@ from psycopg import errors
 from accounts import (INITIAL_BALANCE, TransferLoad, add_to_balance, create_accounts,
                       find_accounts_on_distinct_shards, find_violations, get_balance,
                       get_placement_nodes)
+from counter_load import CounterLoad, create_counters
 from harness import wait_until
 
 LOCK_RELEASE_TIMEOUT = 10
@@ -134,26 +135,30 @@ def test_cancel_and_timeouts_work_while_both_placements_are_frozen(cluster):
     ("coordinator.two_phase_commit_prepared", False),
     ("coordinator.two_phase_commit_decided", True),
 ])
+@pytest.mark.parametrize("victim", ["coordinator-1", "coordinator-2", "coordinator-3"])
 def test_a_failed_coordinator_s_transaction_is_resolved_without_it(cluster, fault, probe,
-                                                                   is_committed):
+                                                                   is_committed, victim):
     create_accounts(cluster, account_count=100, shard_count=6)
+    create_counters(cluster)
+    survivors = [name for name in cluster.get_node_names("coordinator") if name != victim]
     account_ids = find_accounts_on_distinct_shards(cluster, 3)
     if probe:
-        cluster.kill("coordinator-3")
-        cluster.start_node("coordinator-3", fault=f"{fault}:{probe}")
-    connection = cluster.connect("coordinator-3")
+        cluster.kill(victim)
+        cluster.start_node(victim, fault=f"{fault}:{probe}")
+    connection = cluster.connect(victim)
     connection.execute("BEGIN")
     for account_id in account_ids:
         add_to_balance(connection, account_id, 1)
-    with ThreadPoolExecutor() as pool, cluster.connect() as survivor:
+    with ThreadPoolExecutor() as pool, cluster.connect(survivors[0]) as survivor, \
+            CounterLoad(cluster, survivors):
         if not probe:
-            getattr(cluster, fault)("coordinator-3")
+            getattr(cluster, fault)(victim)
         commit = pool.submit(connection.execute, "COMMIT")
         try:
             survivor.execute(f"SET statement_timeout = '{LOCK_RELEASE_TIMEOUT}s'")
             survivor.execute("UPDATE accounts SET balance = balance + 10")
         finally:
-            cluster.resume("coordinator-3")
+            cluster.resume(victim)
         error = commit.exception(timeout=30)
         if fault == "kill":
             assert isinstance(error, psycopg.OperationalError) and error.sqlstate is None
@@ -162,4 +167,4 @@ def test_a_failed_coordinator_s_transaction_is_resolved_without_it(cluster, faul
         assert [get_balance(survivor, account_id) for account_id in account_ids] == (
             [INITIAL_BALANCE + 10 + is_committed] * 3)
     connection.close()
-    cluster.assert_placements_match()
+    cluster.assert_placements_match(survivors[0])
