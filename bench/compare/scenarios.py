@@ -43,10 +43,11 @@ class Run:
         return float(re.findall(r"tps = ([0-9.]+)", output)[0])
 
     def time_psql(self, sql: str) -> float:
-        start_time = time.monotonic()
-        run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--output=/dev/null", "--command",
-                    sql, self.system.urls[0], cores=self.client_cores)
-        return time.monotonic() - start_time
+        """Returns the seconds that `sql` takes, without the start of psql and its login."""
+        output = run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--output=/dev/null",
+                             "--command=\\timing on", "--command", sql, self.system.urls[0],
+                             cores=self.client_cores)
+        return float(re.findall(r"Time: ([0-9.]+) ms", output)[0]) / 1000
 
 
 def measure_load(run: Run) -> Figures:
@@ -109,7 +110,8 @@ def measure_copy(run: Run) -> Figures:
     seconds = run.time_psql(f"SELECT kintsugi.deactivate_placement({shard_id}, '{follower}'); "
                             f"SELECT kintsugi.repair_placement({shard_id}, '{target}')")
     cpu_seconds = system.read_cpu_seconds() - start_cpu_seconds
-    return {"idle copy, MB/s": int(size_bytes) / 1e6 / seconds,
+    return {"idle copy, MB": int(size_bytes) / 1e6,
+            "idle copy, MB/s": int(size_bytes) / 1e6 / seconds,
             "idle copy, CPU s/GB": cpu_seconds / (int(size_bytes) / 1e9)}
 
 
