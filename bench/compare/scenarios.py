@@ -99,8 +99,8 @@ def measure_copy(run: Run) -> Figures:
     if not isinstance(system, Kintsugi):
         return {}
     url = system.urls[0]
-    shard_id, size_bytes, follower = run_sql(
-        url, "SELECT shard_id, size_bytes, node_name FROM kintsugi.shards JOIN kintsugi.placements "
+    shard_id, follower = run_sql(
+        url, "SELECT shard_id, node_name FROM kintsugi.shards JOIN kintsugi.placements "
         "USING (shard_id) WHERE NOT is_leader ORDER BY size_bytes DESC LIMIT 1").split("|")
     target = run_sql(
         url, "SELECT min(node_name) FROM kintsugi.nodes WHERE role = 'worker' AND rack NOT IN "
@@ -110,9 +110,10 @@ def measure_copy(run: Run) -> Figures:
     seconds = run.time_psql(f"SELECT kintsugi.deactivate_placement({shard_id}, '{follower}'); "
                             f"SELECT kintsugi.repair_placement({shard_id}, '{target}')")
     cpu_seconds = system.read_cpu_seconds() - start_cpu_seconds
-    return {"idle copy, MB": int(size_bytes) / 1e6,
-            "idle copy, MB/s": int(size_bytes) / 1e6 / seconds,
-            "idle copy, CPU s/GB": cpu_seconds / (int(size_bytes) / 1e9)}
+    size_bytes = int(run_sql(url, "SELECT max(bytes_copied) FROM kintsugi.repairs"))
+    return {"idle copy, MB": size_bytes / 1e6,
+            "idle copy, MB/s": size_bytes / 1e6 / seconds,
+            "idle copy, CPU s/GB": cpu_seconds / (size_bytes / 1e9)}
 
 
 def measure_corners(run: Run) -> Figures:
