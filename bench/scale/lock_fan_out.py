@@ -6,11 +6,12 @@ import argparse
 import json
 import shlex
 
-from measurement import create_cluster, harness, load_parcels, run_checked_load, write_references
+from measurement import (Report, create_cluster, harness, load_parcels, run_checked_load,
+                         write_references)
 
 
-def measure_fan_out(mode, arguments):
-    report = {"repair_mode": mode}
+def measure_fan_out(mode: str, arguments: argparse.Namespace) -> Report:
+    report: Report = {"repair_mode": mode}
     with create_cluster(repair_mode=mode, repair_grace_ms=0) as cluster:
         cluster.start()
         load_parcels(cluster, arguments.shards, arguments.parcels)
@@ -35,7 +36,7 @@ def measure_fan_out(mode, arguments):
     return report
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shards", type=int, default=20000)
     parser.add_argument("--parcels", type=int, default=5000)

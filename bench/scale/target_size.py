@@ -6,22 +6,22 @@ import argparse
 import json
 import time
 
-from measurement import (count_descriptors, create_cluster, get_cpu_seconds, get_peak_memory_mb,
-                         harness, load_parcels, measure_seconds, run_checked_load,
-                         write_references)
+from measurement import (Report, count_descriptors, create_cluster, get_cpu_seconds,
+                         get_peak_memory_mb, harness, load_parcels, measure_seconds,
+                         run_checked_load, write_references)
 
 IDLE_SECONDS = 5
 DEGRADED_POLL_INTERVAL = 0.02
 
 
-def create_schema(cluster, shard_count):
+def create_schema(cluster: harness.Cluster, shard_count: int) -> None:
     for name in ["schema.sql", "foreign_keys.sql"]:
         harness.run_command("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1",
                             f"--set=shard_count={shard_count}",
                             f"--file={harness.PARCEL_WORKLOAD / name}", cluster.url)
 
 
-def measure_idle_cores(cluster):
+def measure_idle_cores(cluster: harness.Cluster) -> Report:
     groups = {role: [node for node in cluster.nodes if node["role"] == role]
               for role in ["coordinator", "worker"]}
     before = {role: get_cpu_seconds(nodes) for role, nodes in groups.items()}
@@ -30,19 +30,19 @@ def measure_idle_cores(cluster):
             for role, nodes in groups.items()}
 
 
-def measure_deactivation(cluster, rack):
+def measure_deactivation(cluster: harness.Cluster, rack: str) -> Report:
     """Kills the rack, and times how long its placements take to become inactive."""
     names = [node["name"] for node in cluster.select_nodes(rack)]
     placement_count = cluster.query_value("SELECT count(*) FROM kintsugi.placements "
                                           "WHERE state = 'active' AND node_name = ANY(%s)", [names])
     primary = cluster.get_primary_name()
 
-    def count_deactivations():
-        return cluster.get_metrics(primary)["kintsugi_placements_deactivated_total"]
+    def count_deactivations() -> int:
+        return int(cluster.get_metrics(primary)["kintsugi_placements_deactivated_total"])
 
     expected_count = count_deactivations() + placement_count
 
-    def kill_and_wait():
+    def kill_and_wait() -> None:
         cluster.kill(rack)
         deadline = time.monotonic() + 60
         while count_deactivations() < expected_count:
@@ -53,7 +53,8 @@ def measure_deactivation(cluster, rack):
             "deactivation_seconds": measure_seconds(kill_and_wait)}
 
 
-def measure_target_size(cluster, shard_count, parcel_count, rate, report):
+def measure_target_size(cluster: harness.Cluster, shard_count: int, parcel_count: int, rate: int,
+                        report: Report) -> None:
     """Adds figures to `report` as it goes, so that a failed run keeps the earlier ones."""
     report["start_seconds"] = measure_seconds(cluster.start)
     report["schema_seconds"] = measure_seconds(lambda: create_schema(cluster, shard_count))
@@ -61,7 +62,7 @@ def measure_target_size(cluster, shard_count, parcel_count, rate, report):
     report["load_seconds"] = measure_seconds(
         lambda: load_parcels(cluster, shard_count, parcel_count))
 
-    def count_parcels():
+    def count_parcels() -> None:
         assert cluster.query_value("SELECT count(*) FROM parcels") == parcel_count
 
     report["count_seconds"] = measure_seconds(count_parcels)
@@ -91,7 +92,7 @@ def measure_target_size(cluster, shard_count, parcel_count, rate, report):
     report.update(measure_deactivation(cluster, "rack-2"))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--racks", type=int, default=20)
@@ -99,7 +100,7 @@ def main():
     parser.add_argument("--parcels", type=int, default=20000)
     parser.add_argument("--rate", type=int, default=5000, help="operations/s")
     arguments = parser.parse_args()
-    report = {}
+    report: Report = {}
     try:
         with create_cluster(workers=arguments.workers, racks=arguments.racks) as cluster:
             measure_target_size(cluster, arguments.shards, arguments.parcels, arguments.rate,

@@ -6,9 +6,9 @@
 #include "common/status.h"
 #include "storage/page_pool.h"
 
-// A shard file is an ordinary SQLite database with 4 KiB pages. The last 8 bytes of each page, which
-// SQLite reserves for us, hold the little-endian XXH3 of the other bytes, seeded with the 1-based
-// page number.
+// A shard file is an ordinary SQLite database with 4 KiB pages. The last 8 bytes of each page,
+// which SQLite reserves for us, hold the little-endian XXH3 of the other bytes, seeded with the
+// 1-based page number.
 namespace kintsugi::storage {
 
 using PageNumber = uint32_t;

@@ -8,8 +8,8 @@
 #include "common/ids.h"
 
 // The statement log is a directory of segment files, `<number>.log`. A segment is a sequence of
-// batches, followed by zeros. A batch is what one sync wrote: a BatchHeader, records, and padding to
-// a multiple of 8 bytes. A record is a RecordHeader and its payload. Numbers are little-endian.
+// batches, followed by zeros. A batch is what one sync wrote: a BatchHeader, records, and padding
+// to a multiple of 8 bytes. A record is a RecordHeader and its payload. Numbers are little-endian.
 //
 // A batch is written only after its predecessor is durable, and each process starts a new segment.
 // So only the last batch can be torn, and a gap in the batch numbers is damage.

@@ -94,8 +94,8 @@ Result<RecoveredLog> LogScanner::Finish() {
     unused_segment_numbers_.push_back(log_.segments.front().number);
     log_.segments.pop_front();
   }
-  // The last batch may exist only in the page cache. After a failed sync Linux marks its pages clean,
-  // so they have to be written again.
+  // The last batch may exist only in the page cache. After a failed sync Linux marks its pages
+  // clean, so they have to be written again.
   if (!log_.segments.empty()) {
     RETURN_IF_ERROR(log_.segments.back().file->Write(last_batch_offset_, last_batch_bytes_));
     RETURN_IF_ERROR(log_.segments.back().file->Sync());

@@ -24,9 +24,9 @@ class PageSource {
 class PageSnapshot;
 
 // The committed pages of a shard, in three layers: the commits since the last checkpoint began, the
-// pages that a checkpoint is writing, and the file. It replaces SQLite's WAL, whose checkpoints must
-// not overlap a commit. Thread-safe, with one writer and one checkpoint at a time; the mutex is never
-// held during I/O.
+// pages that a checkpoint is writing, and the file. It replaces SQLite's WAL, whose checkpoints
+// must not overlap a commit. Thread-safe, with one writer and one checkpoint at a time; the mutex
+// is never held during I/O.
 class PageStore : public std::enable_shared_from_this<PageStore> {
  public:
   static Result<std::shared_ptr<PageStore>> Open(FileSystem* file_system, const ShardPaths& paths,

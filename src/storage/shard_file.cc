@@ -97,7 +97,8 @@ Status ShardFile::Open() {
 
 Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
   auto writer = std::make_shared<PageWriter>(store);
-  ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(directory_->pool_, writer, writer.get()));
+  ASSIGN_OR_RETURN(auto connection,
+                   SqliteConnection::Open(directory_->pool_, writer, writer.get()));
   database_ = std::make_unique<Database>(std::move(connection));
   if (store->GetPageCount() == 0) {
     RETURN_IF_ERROR(database_->ExecuteScript(kInitialSchema).status);

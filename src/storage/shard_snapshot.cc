@@ -42,7 +42,9 @@ ShardSnapshot::ShardSnapshot(std::shared_ptr<PageSnapshot> pages, std::shared_pt
                              std::shared_ptr<const std::string> state)
     : pages_(std::move(pages)), pool_(std::move(pool)), state_(std::move(state)) {}
 
-uint64_t ShardSnapshot::GetSizeBytes() const { return uint64_t{pages_->GetPageCount()} * kPageSize; }
+uint64_t ShardSnapshot::GetSizeBytes() const {
+  return uint64_t{pages_->GetPageCount()} * kPageSize;
+}
 
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
@@ -72,9 +74,9 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
   RETURN_IF_ERROR(tables.status);
   types::RowReader reader(tables.rows);
   for (types::ValueView name; reader.ReadValue(&name);) {
-    const std::string sql =
-        fmt::format("SELECT * FROM \"{}\"",
-                    absl::StrReplaceAll({name.bytes().data(), name.bytes().size()}, {{"\"", "\"\""}}));
+    const std::string sql = fmt::format(
+        "SELECT * FROM \"{}\"",
+        absl::StrReplaceAll({name.bytes().data(), name.bytes().size()}, {{"\"", "\"\""}}));
     ASSIGN_OR_RETURN(const uint64_t table_digest, HashRows(*database, sql, options));
     digest += table_digest;
   }

@@ -300,7 +300,8 @@ void SegmentedLog::PrepareSpareSegment() {
   loop_->RunInBackground(Lane::kGeneral, std::move(create),
                          lifetime_.Guard([this, created, size_bytes] {
                            spare_segment_ = std::move(*created);
-                           if (!spare_segment_) next_spare_offset_ = open_batch_offset_ + size_bytes / 8;
+                           if (!spare_segment_)
+                             next_spare_offset_ = open_batch_offset_ + size_bytes / 8;
                          }));
 }
 

@@ -53,8 +53,8 @@ class StatementLog {
   };
 
   // Blocking. Recovers the log, dropping a torn last write, or creates it. If records that may be
-  // needed are damaged, it renames the directory to `<directory>.damaged-*`, starts an empty log with
-  // a new disk id, and reports the cause in GetRecoveryDamage().
+  // needed are damaged, it renames the directory to `<directory>.damaged-*`, starts an empty log
+  // with a new disk id, and reports the cause in GetRecoveryDamage().
   static Result<std::unique_ptr<StatementLog>> Open(EventLoop* loop, FileSystem* file_system,
                                                     Options options);
   virtual ~StatementLog() = default;

@@ -117,7 +117,8 @@ void StatementRun::Deactivate() {
       connection_.written_row_bytes = 0;
       CheckControlStatus(connection_.RunControlStatement("BEGIN"));
     }
-  } else if (has_savepoint_ && CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
+  } else if (has_savepoint_ &&
+             CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
     CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
   }
   // Closing is all that is left to do with such a connection, and that discards the transaction.
@@ -281,9 +282,9 @@ bool StatementRun::FailWithStopReason() {
     return Fail(stop_reason_,
                 MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
   }
-  return Fail(stop_reason_,
-              MakeError(sqlstate::kProgramLimitExceeded,
-                        "the statement exceeds its budget of {} instructions", options_.work_budget));
+  return Fail(stop_reason_, MakeError(sqlstate::kProgramLimitExceeded,
+                                      "the statement exceeds its budget of {} instructions",
+                                      options_.work_budget));
 }
 
 }  // namespace kintsugi::storage

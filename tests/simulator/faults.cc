@@ -91,7 +91,8 @@ Callback InjectPartition(Cluster& cluster, Machine& victim) {
   const int companion_percent = GetRandom(cluster).DrawElement<int>({0, 0, 30});
   std::vector<Machine*> sides[2];
   for (Machine* machine : cluster.machines()) {
-    sides[machine == &victim || GetRandom(cluster).DrawPercent(companion_percent)].push_back(machine);
+    sides[machine == &victim || GetRandom(cluster).DrawPercent(companion_percent)].push_back(
+        machine);
   }
   std::vector<Link> links;
   for (const Machine* first : sides[0]) {
@@ -105,7 +106,8 @@ Callback InjectPartition(Cluster& cluster, Machine& victim) {
 
 // Cuts the victim's links to about half of the other machines, or to all.
 Callback InjectCut(Cluster& cluster, Machine& victim, bool cuts_output, bool cuts_input) {
-  const int percent = cuts_output && cuts_input ? 60 : GetRandom(cluster).DrawElement<int>({60, 100});
+  const int percent =
+      cuts_output && cuts_input ? 60 : GetRandom(cluster).DrawElement<int>({60, 100});
   std::vector<Link> links;
   for (const Machine* other : cluster.machines()) {
     if (other == &victim || !GetRandom(cluster).DrawPercent(percent)) continue;
@@ -125,7 +127,8 @@ Callback InjectOneWayPartition(Cluster& cluster, Machine& victim) {
 }
 
 Callback InjectDelay(Cluster& cluster, Machine& victim) {
-  cluster.network().SetExtraDelay(victim.name(), GetRandom(cluster).DrawLogarithmic(10'000, 800'000));
+  cluster.network().SetExtraDelay(victim.name(),
+                                  GetRandom(cluster).DrawLogarithmic(10'000, 800'000));
   return [&cluster, &victim] { cluster.network().SetExtraDelay(victim.name(), 0); };
 }
 
@@ -135,7 +138,8 @@ Callback InjectConnectionReset(Cluster& cluster, Machine& victim) {
 }
 
 Callback InjectClockJump(Cluster& cluster, Machine& victim) {
-  const int64_t shift_us = GetRandom(cluster).DrawLogarithmic(1, 1'000'000) * kMicrosecondsPerSecond;
+  const int64_t shift_us =
+      GetRandom(cluster).DrawLogarithmic(1, 1'000'000) * kMicrosecondsPerSecond;
   const bool is_forward = GetRandom(cluster).DrawPercent(50);
   if (victim.is_running()) victim.process().ShiftWallClock(is_forward ? shift_us : -shift_us);
   return [] {};
@@ -150,8 +154,8 @@ Callback InjectBitFlip(Cluster& cluster, Machine& victim) {
   for (int count = random.DrawBetween(1, 3); count > 0 && !paths.empty(); --count) {
     const std::string& path = random.DrawElement(paths);
     Inode& inode = *victim.disk().FindFile(path);
-    const uint64_t offset = random.DrawBetween(0, inode.content().find_last_not_of('\0') + 1) %
-                            inode.content().size();
+    const uint64_t offset =
+        random.DrawBetween(0, inode.content().find_last_not_of('\0') + 1) % inode.content().size();
     LOG_INFO("bit flipped", "path", path, "offset", offset);
     inode.FlipBit(offset * 8 + random.DrawBetween(0, 7));
     victim.has_flipped_bits = true;

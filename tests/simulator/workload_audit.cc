@@ -62,7 +62,8 @@ bool Workload::AuditScratch(Session& session) {
       must_be_absent |= truncation.is_acknowledged && truncation.start_time_us > insert.end_time_us;
     }
     if (keys.contains(key) && must_be_absent) {
-      verdict_->ReportViolation(fmt::format("refused or truncated row is present: scratch/{}", key));
+      verdict_->ReportViolation(
+          fmt::format("refused or truncated row is present: scratch/{}", key));
     } else if (!keys.contains(key) && !may_be_absent) {
       verdict_->ReportViolation(fmt::format("lost write: scratch/{}", key));
     }

@@ -38,11 +38,11 @@ RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemov
   statements.action = statements.probe;
   statements.probe.set_sql(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", child, is_referencing));
   if (statements.writes_new_keys) {
-    statements.action.set_sql(fmt::format(
-        "UPDATE {} SET {} FROM {} AS k WHERE {}", child,
-        foreign_key.RenderAssignments(ddl::RenderColumns(new_positions, "k.")), keys,
-        ddl::RenderKeyEquality(foreign_key.child, foreign_key.child_column_ids(), child_key,
-                               ddl::RenderColumns(old_positions, "k."))));
+    statements.action.set_sql(
+        fmt::format("UPDATE {} SET {} FROM {} AS k WHERE {}", child,
+                    foreign_key.RenderAssignments(ddl::RenderColumns(new_positions, "k.")), keys,
+                    ddl::RenderKeyEquality(foreign_key.child, foreign_key.child_column_ids(),
+                                           child_key, ddl::RenderColumns(old_positions, "k."))));
   } else if (action == catalog::ACTION_SET_NULL) {
     statements.action.set_sql(fmt::format("UPDATE {} SET {} WHERE {}", child,
                                           foreign_key.RenderAssignments({}), is_referencing));

@@ -12,7 +12,8 @@
 namespace kintsugi::coordinator {
 
 // Whether shards may hold rows that reference a key that the effects remove.
-bool RemovesReferencedKeys(const catalog::Catalog& catalog, std::span<const ReferenceEffect> effects);
+bool RemovesReferencedKeys(const catalog::Catalog& catalog,
+                           std::span<const ReferenceEffect> effects);
 
 // Publishes a transaction's reference writes. `locks` covers their tables. That is one command,
 // unless they remove keys that shards may reference:

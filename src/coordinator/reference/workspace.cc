@@ -48,7 +48,8 @@ std::string RenderRemovalRecord(const ddl::ForeignKey& foreign_key, bool is_upda
                                               old_key, new_key));
 }
 
-std::vector<ddl::SchemaObject> GenerateCaptureTriggers(const catalog::Catalog& catalog, TableId id) {
+std::vector<ddl::SchemaObject> GenerateCaptureTriggers(const catalog::Catalog& catalog,
+                                                       TableId id) {
   // The outer statement's conflict clause overrides a trigger's, so duplicates are allowed.
   const auto render_capture = [id](std::string_view row) {
     return fmt::format("INSERT INTO changed{} VALUES ({}.rowid)", id, row);
@@ -81,7 +82,8 @@ std::set<TableId> FindConnectedReferenceTables(const catalog::Catalog& catalog, 
     ddl::AddRelatedTables(catalog, *catalog.FindTable(unvisited_ids.back()), &related_ids);
     unvisited_ids.pop_back();
     for (TableId id : related_ids) {
-      if (catalog.FindTable(id)->kind() == catalog::TABLE_REFERENCE && connected_ids.insert(id).second) {
+      if (catalog.FindTable(id)->kind() == catalog::TABLE_REFERENCE &&
+          connected_ids.insert(id).second) {
         unvisited_ids.push_back(id);
       }
     }
@@ -131,7 +133,8 @@ ReferenceWorkspace::Schema ReferenceWorkspace::GenerateSchema(const catalog::Cat
     }
     for (const ddl::ForeignKey& foreign_key : ListShardForeignKeys(catalog, id)) {
       std::string columns = "is_update, row_id";
-      for (size_t i = 0; i < 2 * foreign_key.column_count(); ++i) columns += fmt::format(", k{}", i);
+      for (size_t i = 0; i < 2 * foreign_key.column_count(); ++i)
+        columns += fmt::format(", k{}", i);
       schema.tables_sql +=
           fmt::format("CREATE TABLE removed{} ({});", foreign_key.constraint.id(), columns);
     }
@@ -189,12 +192,13 @@ Status ReferenceWorkspace::SynchronizeTable(const catalog::Table& table,
 
   const std::vector<catalog::ColumnId> column_ids = ddl::GetColumnIds(table);
   rpc::Statement insert;
-  insert.set_sql(fmt::format(
-      "INSERT INTO {} (rowid, {}) SELECT r.rowid, {} FROM kintsugi_rows(-1) AS k CROSS JOIN {} AS r "
-      "ON r.rowid = k.c1",
-      name, ddl::Join(ddl::RenderColumns(column_ids)),
-      ddl::Join(ddl::RenderColumns(column_ids, "r.")),
-      ddl::RenderRowSet(table.id(), table.last_column_id())));
+  insert.set_sql(
+      fmt::format("INSERT INTO {} (rowid, {}) SELECT r.rowid, {} FROM kintsugi_rows(-1) AS k CROSS "
+                  "JOIN {} AS r "
+                  "ON r.rowid = k.c1",
+                  name, ddl::Join(ddl::RenderColumns(column_ids)),
+                  ddl::Join(ddl::RenderColumns(column_ids, "r.")),
+                  ddl::RenderRowSet(table.id(), table.last_column_id())));
   *insert.add_inputs() = collect_differences(references, *content_);
   return database_->Execute(insert, {.reference_snapshot = &references}).status;
 }

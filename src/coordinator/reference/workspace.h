@@ -47,7 +47,8 @@ class ReferenceWorkspace {
   static Schema GenerateSchema(const catalog::Catalog& catalog, const std::set<TableId>& table_ids);
   Status Synchronize(const catalog::Catalog& catalog, const std::set<TableId>& table_ids,
                      const ReferenceSnapshotPtr& references);
-  Status SynchronizeTable(const catalog::Table& table, const storage::ReferenceSnapshot& references);
+  Status SynchronizeTable(const catalog::Table& table,
+                          const storage::ReferenceSnapshot& references);
   Status CollectChanges(const catalog::Table& table, rpc::ReferenceChange* change);
   Status CollectRemovals(const catalog::Constraint& constraint, std::vector<KeyRemoval>* removals);
   Result<Outcome> ExecuteAndCollect(const catalog::Catalog& catalog,

@@ -44,12 +44,14 @@ bool EditedCatalog::HasOnlyTruncations() const {
 }
 
 Status EditedCatalog::CheckAccess(const sql::Plan& plan) const {
-  for (const sql::TableAccess& access : plan.tables) RETURN_IF_ERROR(CheckTableAccess(access.table_id));
+  for (const sql::TableAccess& access : plan.tables)
+    RETURN_IF_ERROR(CheckTableAccess(access.table_id));
   for (const sql::Step& step : plan.steps) {
     if (step.route != sql::Route::kNextSequenceValue) continue;
     if (base->FindSequence(step.sequence_id) == nullptr ||
         draft.sequence_restarts.contains(step.sequence_id)) {
-      return sql::MakeUnsupportedError("using a sequence in the transaction that creates or restarts it");
+      return sql::MakeUnsupportedError(
+          "using a sequence in the transaction that creates or restarts it");
     }
   }
   return {};
@@ -61,9 +63,10 @@ Status EditedCatalog::CheckTableAccess(TableId table_id) const {
   if (table == nullptr) return {};
   bool is_ready = false;
   if (table->kind() != catalog::TABLE_REFERENCE) {
-    is_ready = old_table != nullptr && old_table->kind() == table->kind() &&
-               old_table->last_column_id() == table->last_column_id() &&
-               sql::ddl::GetPrimaryKeyColumnIds(*old_table) == sql::ddl::GetPrimaryKeyColumnIds(*table);
+    is_ready =
+        old_table != nullptr && old_table->kind() == table->kind() &&
+        old_table->last_column_id() == table->last_column_id() &&
+        sql::ddl::GetPrimaryKeyColumnIds(*old_table) == sql::ddl::GetPrimaryKeyColumnIds(*table);
   } else if (old_table == nullptr) {
     is_ready = !sql::ddl::HasNewInitialValues({}, *table);
   } else {
@@ -74,8 +77,8 @@ Status EditedCatalog::CheckTableAccess(TableId table_id) const {
       !draft.required_empty_tables.contains(table_id)) {
     return {};
   }
-  return sql::MakeUnsupportedError(
-      fmt::format("using table \"{}\" in the transaction that creates or changes it", table->name()));
+  return sql::MakeUnsupportedError(fmt::format(
+      "using table \"{}\" in the transaction that creates or changes it", table->name()));
 }
 
 std::vector<sql::Plan> EditedCatalog::MakeTruncationPlans() const {

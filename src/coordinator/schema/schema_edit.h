@@ -17,7 +17,9 @@ struct SchemaEdit {
     return statement.has_value() ? sql::ddl::ApplyStatement(*statement, context, draft)
                                  : sql::ddl::ApplyDistribution(distribution, context, draft);
   }
-  bool IsTruncation() const { return statement.has_value() && statement->node->has_truncate_stmt(); }
+  bool IsTruncation() const {
+    return statement.has_value() && statement->node->has_truncate_stmt();
+  }
 
   std::optional<sql::ParsedStatement> statement;
   sql::DistributionRequest distribution;

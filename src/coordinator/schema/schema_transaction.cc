@@ -100,7 +100,8 @@ class SchemaTransaction::Implementation {
 
     const std::shared_ptr<const EditedCatalog> edited =
         owner_.is_active() ? owner_.state_->edited_catalog : nullptr;
-    const bool replaces_truncations = edited != nullptr && owner_.state_->effect_count == 0 && edited->HasOnlyTruncations() &&
+    const bool replaces_truncations =
+        edited != nullptr && owner_.state_->effect_count == 0 && edited->HasOnlyTruncations() &&
         (writes_shards || HasStep(plan, IsReferenceWrite) || !edited->CheckAccess(plan).ok());
     if (replaces_truncations) {
       admission.preceding_plans = edited->MakeTruncationPlans();
@@ -122,7 +123,8 @@ class SchemaTransaction::Implementation {
     co_return admission;
   }
 
-  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id, rpc::Statement statement) {
+  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
+                                                         rpc::Statement statement) {
     const Call call(*this);
     if (has_lost_locks_) co_return MakeLostLockError();
     RebaseReferences();
@@ -156,7 +158,8 @@ class SchemaTransaction::Implementation {
     if (state->edited_catalog == nullptr) {
       co_return co_await CommitReferenceWrites(service_, locks_, interruption, effects);
     }
-    SchemaCommitRequest request{state->edited_catalog->edits, effects, state->edited_catalog->result,
+    SchemaCommitRequest request{state->edited_catalog->edits, effects,
+                                state->edited_catalog->result,
                                 state->edited_catalog->statement_context};
     co_return co_await CommitSchemaEdits(service_, locks_, interruption, std::move(request));
   }
@@ -171,7 +174,7 @@ class SchemaTransaction::Implementation {
       implementation_.interruption.Clear();
       implementation_.idle_timer_.Cancel();
       implementation_.locks_.set_timeout_us(implementation_.owner_.lock_timeout_ms_ *
- kMicrosecondsPerMillisecond);
+                                            kMicrosecondsPerMillisecond);
     }
     ~Call() { implementation_.StartIdleTimer(kIdleLockTimeoutUs); }
 
@@ -230,7 +233,8 @@ class SchemaTransaction::Implementation {
     const EditedCatalog& previous = *owner_.state_->edited_catalog;
     const catalog::CatalogPtr base = service_.metadata().snapshot()->catalog;
     if (previous.base->version() == base->version()) return {};
-    EditedCatalog edited{previous.edits, previous.statement_context, base, {.catalog = base->data()}};
+    EditedCatalog edited{
+        previous.edits, previous.statement_context, base, {.catalog = base->data()}};
     RETURN_IF_ERROR(ReplayEdits(edited.edits, &edited.draft));
     // The replay may give a new table another id than its written rows have.
     if (base->data().last_object_id() != previous.base->data().last_object_id()) {
@@ -283,7 +287,8 @@ class SchemaTransaction::Implementation {
     for (const sql::Step* step : steps) {
       if (IsShardWrite(*step)) shard_table_ids.insert(step->written_table_id);
       if (!IsReferenceWrite(*step)) continue;
-      reference_table_ids.merge(FindConnectedReferenceTables(*GetCatalog(), step->written_table_id));
+      reference_table_ids.merge(
+          FindConnectedReferenceTables(*GetCatalog(), step->written_table_id));
     }
     if (!reference_table_ids.empty() && !shard_table_ids.empty()) {
       co_return MakeMixedTransactionError();

@@ -48,7 +48,8 @@ class TableCopy {
     }
     std::string_view key;
     for (types::RowReader reader(rows); !reader.at_end();) {
-      ASSIGN_OR_RETURN(const std::string_view values, ReadEncodedValues(reader, move_.column_count));
+      ASSIGN_OR_RETURN(const std::string_view values,
+                       ReadEncodedValues(reader, move_.column_count));
       ASSIGN_OR_RETURN(key, ReadEncodedValues(reader, move_.key_count));
       buffered_bytes_ += values.size();
       if (group != nullptr) {
@@ -65,7 +66,8 @@ class TableCopy {
 
   void AddShardRow(const metadata::Group& group, std::string_view values) {
     const types::ValueView key = GetColumn(values, move_.distribution_column_id);
-    rpc::RowSet& batch = batches_[group.GetShardId(types::HashValue(move_.distribution_type_oid, key))];
+    rpc::RowSet& batch =
+        batches_[group.GetShardId(types::HashValue(move_.distribution_type_oid, key))];
     batch.set_column_count(move_.column_count);
     batch.set_row_count(batch.row_count() + 1);
     batch.mutable_rows()->append(values);
@@ -87,7 +89,8 @@ class TableCopy {
     rpc::Statement insert;
     insert.set_sql(move_.insert_sql);
     *insert.add_inputs() = std::move(batches_[shard_id]);
-    const Result<std::string> rows = co_await service_.shard_runner().Write(shard_id, std::move(insert));
+    const Result<std::string> rows =
+        co_await service_.shard_runner().Write(shard_id, std::move(insert));
     co_return rows.status();
   }
 

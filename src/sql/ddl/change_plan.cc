@@ -76,7 +76,9 @@ class ChangePlanner {
     return old_table != nullptr ? *old_table : catalog::Table::default_instance();
   }
 
-  bool IsMoved(const catalog::Table& table) const { return GetOldTable(table).kind() != table.kind(); }
+  bool IsMoved(const catalog::Table& table) const {
+    return GetOldTable(table).kind() != table.kind();
+  }
 
   bool HasOldRows(const catalog::Table& table) const {
     const catalog::Table& old_table = GetOldTable(table);
@@ -131,14 +133,12 @@ class ChangePlanner {
                                                         "concurrent schema change of table \"{}\"",
                                                         old_table.name())});
     if (!violation.empty()) {
-      sql += fmt::format(
-          " FROM (SELECT {}) AS r WHERE {}",
-          RenderProjection(table, old_table.last_column_id(), row),
-          violation);
+      sql += fmt::format(" FROM (SELECT {}) AS r WHERE {}",
+                         RenderProjection(table, old_table.last_column_id(), row), violation);
     }
-    const SchemaObject trigger = MakeTrigger(
-        fmt::format("guard{}_{}", plan_.operation.id(), plan_.operation.objects_size()), table.id(),
-        fmt::format("AFTER {}", event), {sql});
+    const SchemaObject trigger =
+        MakeTrigger(fmt::format("guard{}_{}", plan_.operation.id(), plan_.operation.objects_size()),
+                    table.id(), fmt::format("AFTER {}", event), {sql});
     AddStagedObject(old_table.colocation_id(), trigger);
   }
 
@@ -162,8 +162,8 @@ class ChangePlanner {
   // A rule that each row satisfies by itself, so that other writes can go on during validation.
   void AddRowRule(const catalog::Table& table, const std::string& violation,
                   const std::string& raise) {
-    AddValidation(table, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table),
-                                     violation));
+    AddValidation(
+        table, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table), violation));
     if (!IsWritable(table)) return;
     AddGuard(table, "INSERT", violation);
     AddGuard(table, "UPDATE", violation);
@@ -183,13 +183,13 @@ class ChangePlanner {
     const std::string select = fmt::format("SELECT {}, {} FROM {}", Join(values), Join(key),
                                            catalog::GetPhysicalTableName(table.id()));
     const std::string order = fmt::format("ORDER BY {} LIMIT {}", Join(key), kMoveBatchRowCount);
-    TableMove& move = plan_.moves.emplace_back(TableMove{
-        .table_id = table.id(),
-        .first_read_sql = fmt::format("{} {}", select, order),
-        .next_read_sql = fmt::format("{} WHERE ({}) > ({}) {}", select, Join(key),
-                                     Join(RenderParameters(key.size())), order),
-        .column_count = values.size(),
-        .key_count = key.size()});
+    TableMove& move = plan_.moves.emplace_back(
+        TableMove{.table_id = table.id(),
+                  .first_read_sql = fmt::format("{} {}", select, order),
+                  .next_read_sql = fmt::format("{} WHERE ({}) > ({}) {}", select, Join(key),
+                                               Join(RenderParameters(key.size())), order),
+                  .column_count = values.size(),
+                  .key_count = key.size()});
     if (table.kind() == catalog::TABLE_REFERENCE) return;
 
     move.colocation_id = table.colocation_id();
@@ -198,27 +198,28 @@ class ChangePlanner {
     move.distribution_type_oid =
         catalog::FindColumn(table, table.distribution_column_id())->type_oid();
     move.staged_table_name = GetStagedName(table);
-    move.insert_sql = fmt::format("INSERT INTO {} SELECT {} FROM {}", move.staged_table_name,
-                                  Join(RenderColumns(GetColumnIds(table))),
-                                  RenderRowSet(-1, values.size()));
-    AddStagedObject(
-        move.colocation_id,
-        {.name = move.staged_table_name,
-         .create_sql = RenderCreateTable(MakeStagedTable(old_table, table), move.staged_table_name)});
+    move.insert_sql =
+        fmt::format("INSERT INTO {} SELECT {} FROM {}", move.staged_table_name,
+                    Join(RenderColumns(GetColumnIds(table))), RenderRowSet(-1, values.size()));
+    AddStagedObject(move.colocation_id,
+                    {.name = move.staged_table_name,
+                     .create_sql = RenderCreateTable(MakeStagedTable(old_table, table),
+                                                     move.staged_table_name)});
   }
 
   void PlanTable(const catalog::Table& table) {
     const catalog::Table& old_table = GetOldTable(table);
     if (const auto construct = draft_.required_empty_tables.find(table.id());
         construct != draft_.required_empty_tables.end()) {
-      AddRowRule(table, "1",
-                 RenderRaise(MakeUnsupportedError(construct->second + " to a table with rows").error()));
+      AddRowRule(
+          table, "1",
+          RenderRaise(MakeUnsupportedError(construct->second + " to a table with rows").error()));
     }
     for (const catalog::Column& column : table.columns()) {
       const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
-      const bool has_no_nulls =
-          old_column != nullptr ? old_column->is_not_null()
-                                : HasOldRows(table) && !column.initial_value().empty();
+      const bool has_no_nulls = old_column != nullptr
+                                    ? old_column->is_not_null()
+                                    : HasOldRows(table) && !column.initial_value().empty();
       if (!column.is_not_null() || has_no_nulls) continue;
       AddRowRule(table, catalog::GetPhysicalColumnName(column.id()) + " IS NULL",
                  RenderRaise({.sqlstate = std::string(sqlstate::kNotNullViolation),
@@ -232,13 +233,14 @@ class ChangePlanner {
       if (constraint.kind() != catalog::CONSTRAINT_CHECK || !NeedsValidation(table, constraint)) {
         continue;
       }
-      AddRowRule(table, "NOT " + constraint.check().sql(),
-                 RenderRaise({.sqlstate = std::string(sqlstate::kCheckViolation),
-                              .message = fmt::format(
-                                  "check constraint \"{}\" of relation \"{}\" is violated by some row",
-                                  constraint.name(), table.name()),
-                              .table_name = table.name(),
-                              .constraint_name = constraint.name()}));
+      AddRowRule(
+          table, "NOT " + constraint.check().sql(),
+          RenderRaise({.sqlstate = std::string(sqlstate::kCheckViolation),
+                       .message = fmt::format(
+                           "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                           constraint.name(), table.name()),
+                       .table_name = table.name(),
+                       .constraint_name = constraint.name()}));
     }
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
@@ -257,7 +259,8 @@ class ChangePlanner {
             old_constraint->check().sql() != constraint.check().sql());
   }
 
-  // Uniqueness cannot be guarded cheaply without the index itself, so writes wait, as in PostgreSQL.
+  // Uniqueness cannot be guarded cheaply without the index itself, so writes wait, as in
+  // PostgreSQL.
   void PlanIndex(const catalog::Table& table, const catalog::Index& index) {
     if (IsWritable(table)) BlockWrites(table);
     std::vector<std::string> names;
@@ -282,8 +285,8 @@ class ChangePlanner {
     const std::string keys = fmt::format("(SELECT {} FROM {})", Join(values), RenderRows(table));
     if (!index.is_unique()) {
       // Evaluates every key, which fails where the index build would.
-      return AddValidation(table,
-                           fmt::format("SELECT count({}) FROM {}", Join(aliases, "), count("), keys));
+      return AddValidation(
+          table, fmt::format("SELECT count({}) FROM {}", Join(aliases, "), count("), keys));
     }
     const std::string raise = RenderRaise(
         {.sqlstate = std::string(sqlstate::kUniqueViolation),
@@ -293,9 +296,9 @@ class ChangePlanner {
         fmt::format("{} || {} || ') is duplicated.'", RenderText("Key (" + Join(names) + ")=("),
                     Join(texts, " || ', ' || ")));
     // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
-    AddValidation(table,
-                  fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise,
-                              keys, Join(groups), RenderAllNotNull(aliases)));
+    AddValidation(
+        table, fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise,
+                           keys, Join(groups), RenderAllNotNull(aliases)));
   }
 
   bool HasOnlyNullKeys(const ForeignKey& foreign_key) const {
@@ -336,7 +339,8 @@ class ChangePlanner {
       const std::string violation =
           foreign_key.RenderIsOrphan(RenderRowSet(-1, parent.last_column_id()), child_key);
       return AddValidation(
-          child, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(child), violation),
+          child,
+          fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(child), violation),
           parent.id());
     }
     AddRowRule(child, foreign_key.RenderIsOrphan(RenderRows(parent), child_key), raise);
@@ -408,9 +412,10 @@ LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& 
 }
 
 bool HasNewInitialValues(const catalog::Table& old_table, const catalog::Table& new_table) {
-  return std::any_of(new_table.columns().begin(), new_table.columns().end(), [&](const auto& column) {
-    return column.id() > old_table.last_column_id() && !column.initial_value().empty();
-  });
+  return std::any_of(
+      new_table.columns().begin(), new_table.columns().end(), [&](const auto& column) {
+        return column.id() > old_table.last_column_id() && !column.initial_value().empty();
+      });
 }
 
 }  // namespace kintsugi::sql::ddl

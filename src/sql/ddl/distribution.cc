@@ -165,11 +165,10 @@ Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {
       if (referenced_table == nullptr) continue;
       const std::string_view problem = FindForeignKeyProblem(table, constraint, *referenced_table);
       if (problem.empty()) continue;
-      return AddErrorDetail(
-          MakeUnsupportedError(fmt::format("foreign key \"{}\" from \"{}\" to \"{}\"",
-                                           constraint.name(), table.name(),
-                                           referenced_table->name())),
-          std::string(problem));
+      return AddErrorDetail(MakeUnsupportedError(fmt::format(
+                                "foreign key \"{}\" from \"{}\" to \"{}\"", constraint.name(),
+                                table.name(), referenced_table->name())),
+                            std::string(problem));
     }
   }
   return {};

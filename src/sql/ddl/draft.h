@@ -15,7 +15,8 @@
 #include "types/context.h"
 
 // Statements as edits of a private copy of the catalog. Everything here is pure: equal statements
-// and contexts on equal catalogs give equal drafts, so a transaction can be replayed on a newer one.
+// and contexts on equal catalogs give equal drafts, so a transaction can be replayed on a newer
+// one.
 namespace kintsugi::sql::ddl {
 
 // The edited catalog, and the effects on data that a comparison with the original does not show.

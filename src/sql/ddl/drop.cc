@@ -176,7 +176,8 @@ Status DropColumn(Editor& editor, catalog::Table* table, const catalog::Column& 
   }
   Removal removal(editor);
   removal.AddColumn(*table, column.id());
-  return removal.Apply(fmt::format("column {} of table {}", column.name(), table->name()), cascades);
+  return removal.Apply(fmt::format("column {} of table {}", column.name(), table->name()),
+                       cascades);
 }
 
 Status DropConstraint(Editor& editor, catalog::Table* table, const catalog::Constraint& constraint,

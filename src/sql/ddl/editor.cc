@@ -310,8 +310,8 @@ Result<catalog::Column*> ResolveColumn(catalog::Table* table, const std::string&
 
 Status CheckStorageOptions(const NodeList& options) {
   static constexpr std::array<std::string_view, 7> kIgnoredOptions = {
-      "deduplicate_items",  "fillfactor",           "log_autovacuum_min_duration",
-      "parallel_workers",   "toast_tuple_target",   "vacuum_index_cleanup",
+      "deduplicate_items", "fillfactor",         "log_autovacuum_min_duration",
+      "parallel_workers",  "toast_tuple_target", "vacuum_index_cleanup",
       "vacuum_truncate"};
   for (const pg_query::Node& node : options) {
     const pg_query::DefElem& option = node.def_elem();

@@ -47,7 +47,9 @@ class Editor {
   catalog::ObjectId AllocateId();
 
   Relation FindRelation(const QualifiedName& name);
-  Relation FindRelation(const std::string& name) { return FindRelation(QualifiedName{.name = name}); }
+  Relation FindRelation(const std::string& name) {
+    return FindRelation(QualifiedName{.name = name});
+  }
   catalog::Table* FindTable(TableId id);
   catalog::Sequence* FindSequence(catalog::ObjectId id);
   catalog::Role* FindRole(std::string_view name);

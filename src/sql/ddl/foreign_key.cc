@@ -34,14 +34,13 @@ std::string ForeignKey::RenderMissingParentError(const Key& key) const {
         "iif({}, {}, 'MATCH FULL does not allow mixing of null and nonnull key values.')",
         RenderAllNotNull(key), detail);
   }
-  return RenderRaise(
-      {.sqlstate = std::string(sqlstate::kForeignKeyViolation),
-       .message =
-           fmt::format("insert or update on table \"{}\" violates foreign key constraint \"{}\"",
-                       child.name(), constraint.name()),
-       .table_name = child.name(),
-       .constraint_name = constraint.name()},
-      detail);
+  return RenderRaise({.sqlstate = std::string(sqlstate::kForeignKeyViolation),
+                      .message = fmt::format(
+                          "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+                          child.name(), constraint.name()),
+                      .table_name = child.name(),
+                      .constraint_name = constraint.name()},
+                     detail);
 }
 
 std::string ForeignKey::RenderStillReferencedError(const Key& key) const {

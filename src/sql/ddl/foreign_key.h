@@ -7,7 +7,8 @@
 
 namespace kintsugi::sql::ddl {
 
-// A foreign key with both its tables, and the SQLite text about it. The child references the parent.
+// A foreign key with both its tables, and the SQLite text about it. The child references the
+// parent.
 struct ForeignKey {
   enum class Scope {
     kLocal,      // Both tables are in one database.

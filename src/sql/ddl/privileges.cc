@@ -45,14 +45,16 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
   std::vector<Target> targets;
   if (type == pg_query::OBJECT_SCHEMA) {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    targets.push_back({"schema", "public", editor.data().mutable_schema_access(), kSchemaPrivileges});
+    targets.push_back(
+        {"schema", "public", editor.data().mutable_schema_access(), kSchemaPrivileges});
   } else if (type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_SEQUENCE) {
     return MakeUnsupportedError("a privilege on a " + DescribeObjectType(type));
   } else if (statement.targtype() == pg_query::ACL_TARGET_OBJECT) {
     for (const pg_query::Node& object : statement.objects()) {
       ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(object.range_var()));
       ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-      if (relation.sequence == nullptr) RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
+      if (relation.sequence == nullptr)
+        RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
       targets.push_back(relation.sequence != nullptr ? MakeTarget(relation.sequence)
                                                      : MakeTarget(relation.table));
     }

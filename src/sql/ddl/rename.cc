@@ -27,7 +27,8 @@ Status RenameRelation(Editor& editor, const Relation& relation, const std::strin
     relation.sequence->set_name(new_name);
     for (catalog::Table& table : *editor.data().mutable_tables()) {
       for (catalog::Column& column : *table.mutable_columns()) {
-        if (column.sequence_id() != relation.sequence->id() || !column.has_default_value()) continue;
+        if (column.sequence_id() != relation.sequence->id() || !column.has_default_value())
+          continue;
         column.mutable_default_value()->set_source(FormatSequenceDefault(*relation.sequence));
       }
     }
@@ -104,7 +105,8 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
     ASSIGN_OR_RETURN(catalog::Column * column, ResolveColumn(relation.table, part_name));
     column->set_comment(statement.comment());
   } else if (type == pg_query::OBJECT_TABCONSTRAINT) {
-    ASSIGN_OR_RETURN(catalog::Constraint * constraint, ResolveConstraint(relation.table, part_name));
+    ASSIGN_OR_RETURN(catalog::Constraint * constraint,
+                     ResolveConstraint(relation.table, part_name));
     constraint->set_comment(statement.comment());
   } else if (type == pg_query::OBJECT_INDEX) {
     relation.index->set_comment(statement.comment());

@@ -42,7 +42,8 @@ Status SetPassword(Editor& editor, const pg_query::DefElem& option, catalog::Rol
   constexpr size_t kMd5HashSize = 35;
   const std::string& password = option.arg().string().sval();
   if (password.empty()) {
-    if (option.has_arg()) editor.AddNotice("empty string is not a valid password, clearing password");
+    if (option.has_arg())
+      editor.AddNotice("empty string is not a valid password, clearing password");
     role->clear_password_verifier();
   } else if (password.starts_with("md5") && password.size() == kMd5HashSize) {
     return MakeUnsupportedError("an MD5 password hash");
@@ -68,10 +69,9 @@ Status ApplyOption(Editor& editor, const pg_query::DefElem& option, catalog::Rol
     }
   } else {
     // The other attributes are accepted only with their default values.
-    const bool is_default =
-        option.arg().has_boolean()
-            ? is_enabled == (name == "inherit")
-            : name == "connectionlimit" && option.arg().integer().ival() == -1;
+    const bool is_default = option.arg().has_boolean()
+                                ? is_enabled == (name == "inherit")
+                                : name == "connectionlimit" && option.arg().integer().ival() == -1;
     if (!is_default) return MakeUnsupportedError(fmt::format("role option \"{}\"", name));
   }
   return {};

@@ -82,14 +82,14 @@ Status ApplyBounds(const Options& options, bool is_new, catalog::Sequence* seque
   const int64_t type_maximum = GetTypeMaximum(sequence->type_oid());
   const int64_t default_minimum = sequence->increment() > 0 ? 1 : type_minimum;
   const int64_t default_maximum = sequence->increment() > 0 ? type_maximum : -1;
-  ASSIGN_OR_RETURN(const int64_t minimum,
-                   GetIntegerOption(options, "minvalue",
-                                    resets_minimum ? default_minimum : sequence->minimum(),
-                                    default_minimum));
-  ASSIGN_OR_RETURN(const int64_t maximum,
-                   GetIntegerOption(options, "maxvalue",
-                                    resets_maximum ? default_maximum : sequence->maximum(),
-                                    default_maximum));
+  ASSIGN_OR_RETURN(
+      const int64_t minimum,
+      GetIntegerOption(options, "minvalue", resets_minimum ? default_minimum : sequence->minimum(),
+                       default_minimum));
+  ASSIGN_OR_RETURN(
+      const int64_t maximum,
+      GetIntegerOption(options, "maxvalue", resets_maximum ? default_maximum : sequence->maximum(),
+                       default_maximum));
   if (minimum < type_minimum || maximum > type_maximum) {
     return MakeError(sqlstate::kInvalidParameterValue,
                      "MINVALUE ({}) or MAXVALUE ({}) is out of range for sequence data type {}",
@@ -106,7 +106,8 @@ Status ApplyBounds(const Options& options, bool is_new, catalog::Sequence* seque
 
 Status ApplyOwnedBy(Editor& editor, std::vector<std::string> parts, catalog::Sequence* sequence) {
   if (FindIdentityColumn(editor, *sequence) != nullptr) {
-    return MakeError(sqlstate::kFeatureNotSupported, "cannot change ownership of identity sequence");
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "cannot change ownership of identity sequence");
   }
   sequence->clear_owner_table_id();
   sequence->clear_owner_column_id();
@@ -132,7 +133,8 @@ Status ApplyOptions(Editor& editor, const Options& options, bool is_new,
                     catalog::Sequence* sequence) {
   ASSIGN_OR_RETURN(const int64_t increment,
                    GetIntegerOption(options, "increment", is_new ? 1 : sequence->increment()));
-  if (increment == 0) return MakeError(sqlstate::kInvalidParameterValue, "INCREMENT must not be zero");
+  if (increment == 0)
+    return MakeError(sqlstate::kInvalidParameterValue, "INCREMENT must not be zero");
   sequence->set_increment(increment);
   RETURN_IF_ERROR(ApplyBounds(options, is_new, sequence));
 

@@ -80,7 +80,8 @@ catalog::TableIndex FindViolatedIndex(std::string_view message, const catalog::C
   for (const catalog::Index& index : table->indexes()) {
     std::string columns;
     for (const catalog::IndexKey& key : index.keys()) {
-      columns += fmt::format("{} t{}.c{}", columns.empty() ? ":" : ",", table->id(), key.column_id());
+      columns +=
+          fmt::format("{} t{}.c{}", columns.empty() ? ":" : ",", table->id(), key.column_id());
     }
     if (index.is_unique() && message.ends_with(columns)) return {table, &index};
   }

@@ -25,7 +25,8 @@ std::string RenderFailingRow(const catalog::Table& table) {
   return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
 }
 
-// Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation in PostgreSQL's order.
+// Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation in PostgreSQL's
+// order.
 void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>* triggers) {
   std::vector<std::string> cases;
   std::vector<std::string> errors;
@@ -38,11 +39,12 @@ void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>*
   };
   for (const catalog::Column& column : table.columns()) {
     if (!column.is_not_null()) continue;
-    add_rule(fmt::format("NEW.{} IS NULL", catalog::GetPhysicalColumnName(column.id())),
-             sqlstate::kNotNullViolation,
-             fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                         column.name(), table.name()),
-             RenderText(column.name()), "NULL");
+    add_rule(
+        fmt::format("NEW.{} IS NULL", catalog::GetPhysicalColumnName(column.id())),
+        sqlstate::kNotNullViolation,
+        fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                    column.name(), table.name()),
+        RenderText(column.name()), "NULL");
   }
   std::vector<const catalog::Constraint*> checks;
   for (const catalog::Constraint& constraint : table.constraints()) {
@@ -143,12 +145,13 @@ std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
   Key arguments = old_key;
   std::string sql;
   if (action == catalog::ACTION_SET_NULL) {
-    sql = fmt::format("UPDATE {} SET {} WHERE {}", child, foreign_key.RenderAssignments({}), is_child);
+    sql = fmt::format("UPDATE {} SET {} WHERE {}", child, foreign_key.RenderAssignments({}),
+                      is_child);
   } else if (action == catalog::ACTION_CASCADE && is_update) {
     arguments.insert(arguments.end(), new_key.begin(), new_key.end());
-    sql = fmt::format("UPDATE {} SET {} WHERE {}", child,
-                      foreign_key.RenderAssignments(RenderParameters(column_count, column_count + 1)),
-                      is_child);
+    sql = fmt::format(
+        "UPDATE {} SET {} WHERE {}", child,
+        foreign_key.RenderAssignments(RenderParameters(column_count, column_count + 1)), is_child);
   } else if (action == catalog::ACTION_CASCADE) {
     sql = fmt::format("DELETE FROM {} WHERE {}", child, is_child);
   } else {
@@ -210,9 +213,10 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
 
 SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
                          const std::vector<std::string>& statements, const std::string& condition) {
-  std::string sql = fmt::format("CREATE TRIGGER {} {} ON {}{}{} BEGIN {}; END", name, event,
-                                catalog::GetPhysicalTableName(table_id),
-                                condition.empty() ? "" : " WHEN ", condition, Join(statements, "; "));
+  std::string sql =
+      fmt::format("CREATE TRIGGER {} {} ON {}{}{} BEGIN {}; END", name, event,
+                  catalog::GetPhysicalTableName(table_id), condition.empty() ? "" : " WHEN ",
+                  condition, Join(statements, "; "));
   return {SchemaObject::Kind::kTrigger, std::move(name), std::move(sql), table_id};
 }
 

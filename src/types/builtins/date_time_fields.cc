@@ -211,7 +211,8 @@ Value Extract(const Call& call, Oid type, Oid result_type) {
   }
   const TimeUnit unit = name.Resolve(kJulianDay);
   if (type == kInterval) {
-    return EncodeField(GetIntervalField(unit, Interval::Decode(call[1].bytes()), name), result_type);
+    return EncodeField(GetIntervalField(unit, Interval::Decode(call[1].bytes()), name),
+                       result_type);
   }
   if (type == kTime) {
     return EncodeField(unit == kEpoch ? MakeSeconds(value) : GetTimeField(unit, value, name),

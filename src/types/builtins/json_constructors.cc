@@ -102,12 +102,12 @@ void RegisterJsonConstructors(Registry& registry) {
     const std::string& prefix = GetTypeInfo(type).name;
     AddBuilder(registry, prefix + "_build_array", type, kArrayLayout);
     AddBuilder(registry, prefix + "_build_object", type, kObjectLayout);
-    for (Entry* entry :
-         {&registry.AddAggregate(prefix + "_agg", {kAnyElement}, type,
-                                 MakeAccumulatorFactory<ContainerBuilder>(type, kArrayLayout, true)),
-          &registry.AddAggregate(
-              prefix + "_object_agg", {kAny, kAny}, type,
-              MakeAccumulatorFactory<ContainerBuilder>(type, kAggregatedObjectLayout, true))}) {
+    for (Entry* entry : {&registry.AddAggregate(
+                             prefix + "_agg", {kAnyElement}, type,
+                             MakeAccumulatorFactory<ContainerBuilder>(type, kArrayLayout, true)),
+                         &registry.AddAggregate(prefix + "_object_agg", {kAny, kAny}, type,
+                                                MakeAccumulatorFactory<ContainerBuilder>(
+                                                    type, kAggregatedObjectLayout, true))}) {
       entry->SetNonStrict().SetOrderSensitive();
     }
   }

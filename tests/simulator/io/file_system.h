@@ -19,8 +19,8 @@ class SimulatedFileSystem : public FileSystem {
   void set_is_full(bool is_full) { is_full_ = is_full; }
   // Each operation fails with this probability. A failed write or sync has partial effect.
   void set_error_percent(int percent) { error_percent_ = percent; }
-  // Lets `change_count` more changes to the disk succeed. The next one has partial effect, and calls
-  // Disconnect() and `on_crash`.
+  // Lets `change_count` more changes to the disk succeed. The next one has partial effect, and
+  // calls Disconnect() and `on_crash`.
   void CrashAfterChanges(int change_count, std::function<void()> on_crash);
   // The process is dead: every later operation fails without effect.
   void Disconnect() { is_connected_ = false; }

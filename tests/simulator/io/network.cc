@@ -28,8 +28,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
         peer_host_(ParseHost(peer_address_)) {}
 
   void Send(PacketKind kind, std::string bytes = {}) {
-    packets_.push_back({kind, std::move(bytes),
-                        GetNowUs() + network_->DrawLatencyUs(host_, peer_host_)});
+    packets_.push_back(
+        {kind, std::move(bytes), GetNowUs() + network_->DrawLatencyUs(host_, peer_host_)});
     if (packets_.size() == 1) ScheduleDelivery(packets_.front().arrival_time_us - GetNowUs());
   }
 
@@ -91,14 +91,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   int64_t GetNowUs() const { return network_->scheduler_->now_us(); }
 
   void ScheduleDelivery(int64_t delay_us) {
-    network_->scheduler_->Schedule(delay_us, [self = shared_from_this()] { self->DeliverPacket(); });
+    network_->scheduler_->Schedule(delay_us,
+                                   [self = shared_from_this()] { self->DeliverPacket(); });
   }
 
   void DeliverPacket() {
     const bool is_handshake = packets_.front().kind == PacketKind::kConnect;
-    if (!packets_.front().is_lost &&
-        (!network_->CanDeliver(host_, peer_host_) ||
-         (is_handshake && !network_->CanDeliver(peer_host_, host_)))) {
+    if (!packets_.front().is_lost && (!network_->CanDeliver(host_, peer_host_) ||
+                                      (is_handshake && !network_->CanDeliver(peer_host_, host_)))) {
       ScheduleDelivery(retransmission_delay_us_);
       retransmission_delay_us_ = std::min(2 * retransmission_delay_us_, kMaxRetransmissionDelayUs);
       return;

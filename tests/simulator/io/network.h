@@ -32,7 +32,9 @@ class Network {
   void CutLink(const std::string& from_host, const std::string& to_host);
   void HealLink(const std::string& from_host, const std::string& to_host);
   // Adds up to `delay_us` to each packet from or to `host`.
-  void SetExtraDelay(const std::string& host, int64_t delay_us) { extra_delays_us_[host] = delay_us; }
+  void SetExtraDelay(const std::string& host, int64_t delay_us) {
+    extra_delays_us_[host] = delay_us;
+  }
   // Resets each connection of `host` with this probability, as a middlebox might.
   void ResetConnections(const std::string& host, int percent);
 

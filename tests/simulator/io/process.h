@@ -69,8 +69,8 @@ class SimulatedEventLoop : public EventLoop {
   bool is_in_iteration_ = false;
 };
 
-// One run of a program on the machine `host`. The objects that use its loops must be destroyed after
-// Kill() and before the process.
+// One run of a program on the machine `host`. The objects that use its loops must be destroyed
+// after Kill() and before the process.
 class Process {
  public:
   Process(Scheduler* scheduler, Network* network, std::string host, int loop_count);

@@ -7,7 +7,8 @@
 namespace kintsugi::simulator {
 
 void Scheduler::Schedule(int64_t delay_us, Callback callback) {
-  events_.push_back({now_us_ + std::max<int64_t>(delay_us, 0), ++event_count_, std::move(callback)});
+  events_.push_back(
+      {now_us_ + std::max<int64_t>(delay_us, 0), ++event_count_, std::move(callback)});
   std::push_heap(events_.begin(), events_.end());
 }
 
