@@ -41,3 +41,14 @@ scenarios became part of ordinary runs.
   a higher position.
 - Voiding by incarnation matters only if the old proposal reaches the primary while the new registration is between being
   proposed and applied. The scenario widens that window with slow disks.
+
+## The long run
+
+100,008 seeds at `b8474eb` had three violations (30447, 88652, 99030), all the limit that the design states: the rollback of a
+sole placement cannot be seen if every coordinator has lost its unsaved position. In each, the write was acknowledged by a
+sole placement, all machines lost power 20 to 160 ms later, and that worker came back with an older disk. Closing the gap would
+take a Raft commit per write of a sole placement, or an operator after every total restart. I left both the system and the
+check as they are, so a long run reports about three such seeds per 100,000.
+
+Seed 99030 first looked like a real bug: the write was acknowledged 2 ms before the log line that removed the dead follower.
+That line is written by a background job, after the removal has been applied.
