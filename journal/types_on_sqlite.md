@@ -83,3 +83,11 @@ One difference was PostgreSQL 15.18's own. With `a` holding one row and `b` none
 `SELECT count(*) FROM a LEFT JOIN b ON a.k = b.k WHERE (b.k = ANY ('{}'::int[]))::int = 0` gives 0,
 and gives 1 if the join is put in a subquery with `OFFSET 0`. `NULL = ANY ('{}')` is false, so 1 is
 right. Kintsugi keeps such rows.
+
+## The long runs
+
+| seeds | statements | differences |
+|---|---|---|
+| 1000-3805 | 1,000,026 | 10, from four causes |
+| 4000-6804 | 1,000,293 | 3: `count(DISTINCT key)` beside another DISTINCT aggregate, the range of `width_bucket`, and PostgreSQL's own wrong result |
+| from 0, after those fixes | 1,000,308 | 0 |
