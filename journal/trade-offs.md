@@ -34,7 +34,7 @@ Commit 02208f0, `--parcels 500000 --seconds 6 kill-rack` (36 MB shards).
 | `repair_compression = true` | 0.019 / 0.026 / 0.001 | 4.44 / 4.04 / 4.23 | 49 / 57 / 29 | 7.4 / 14.2 / 13.0 |
 
 Unpaced repair restores about 1.4 s sooner, and disrupts a thousand times more requests. Disruption
-ranks first, so pacing stays on; with 190 MB shards that is the main reason for the missed restore
+ranks first, so pacing stays on; with 190 MB shards it is the likely reason for the missed restore
 goal. A fixed rate below the disk's was not compared. Compression gains nothing on loopback, so it stays
 off. A slow network, where it should win, was not measured.
 
