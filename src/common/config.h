@@ -50,8 +50,8 @@ struct NodeConfig {
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
   int64_t background_thread_count = 8;
   // io_uring saved 7-30% of socket CPU with 256 busy connections, and nothing measurable with 16.
-  // It is off because it needs Linux 6.1 and container runtimes often forbid it. Turn it on for
-  // coordinators with many clients. See journal/event_loop.md.
+  // It is off because a whole cluster used 4-7% more CPU with it, and container runtimes often
+  // forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
   IoBackend io_backend = IoBackend::kEpoll;
   // Off: 500 saved 15-35% of server CPU at moderate load, but added 2 ms to each read. Turn it on
   // when cores matter more than latency. See journal/wake-coalescing.md.
@@ -67,8 +67,9 @@ struct NodeConfig {
   int64_t min_free_disk_bytes = int64_t{256} << 20;
 
   int64_t failure_timeout_ms = 300;
-  // kParallelConfirmation halves read latency where the round trip dominates, and gains nothing on
-  // loopback. Turn it on between machines. See journal/parallel-read-confirmation.md.
+  // kParallelConfirmation halves read latency where the round trip dominates, and cuts it by 18% on
+  // loopback. It is off because only the simulator has checked it under faults. Turn it on between
+  // machines. See journal/parallel-read-confirmation.md and journal/trade-offs.md.
   ReadProof read_proof = ReadProof::kConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
@@ -79,6 +80,8 @@ struct NodeConfig {
   int64_t repair_bytes_per_second = 0;  // Per node; 0 is unlimited.
   int64_t repair_concurrency = 4;       // Per worker, as source and as target.
   bool repair_yields_to_traffic = true;
+  // Off because it gains nothing on a fast network. Turn it on where the network is slower than the
+  // disks. See journal/trade-offs.md.
   bool repair_compression = false;
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;

@@ -8,7 +8,7 @@
 
 // LZ4 compression of copy chunks, for `repair_compression`. It is off by default, because it costs
 // more CPU than it saves on a fast network. Turn it on where the network is slower than the disks:
-// see journal/repair.md.
+// see journal/trade-offs.md.
 namespace kintsugi::repair {
 
 std::string CompressChunk(std::string_view chunk);
