@@ -143,8 +143,8 @@ def find_dead_coordinators(lock_polls):
 
 
 def select_takeovers(deaths, takeovers):
-    """Returns the takeovers of locks that were held when their coordinator died."""
-    return [takeover for takeover in takeovers if any(
+    """Returns the takeovers of locks that a dead coordinator held on available shards."""
+    return [takeover for takeover in takeovers if not takeover.data["is_shard_down"] and any(
         takeover.coordinator == coordinator and abs(takeover.start - start) < 1
         for _, coordinator, start, _ in deaths)]
 

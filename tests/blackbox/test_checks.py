@@ -149,7 +149,8 @@ def test_locks_of_a_dead_coordinator_are_released(lock_time, takeover_time, dead
             data["owners"] = ["coordinator-1"] if second <= lock_time else []
         outcome = ACKNOWLEDGED if "owners" in data else REFUSED
         polls.append(Operation("lock_poll", coordinator, second, second + 0.1, outcome, "", data))
-    takeovers = [make_operation("lock_takeover", "key_lock_0", 0, takeover_time)]
+    takeovers = [make_operation("lock_takeover", {"is_shard_down": False}, 0, takeover_time),
+                 make_operation("lock_takeover", {"is_shard_down": True}, 0, 30)]
     assert get_names(checks.check_lock_release(polls, takeovers)) == expected
 
 

@@ -14,6 +14,8 @@ MAX_SESSION_COUNT = 1000
 RECONNECT_DELAY = 0.05
 LONG_TIMEOUT = 40
 LOCK_HOLDER_TIMEOUT = 1
+# When a takeover that still waits asks whether its shard is down: just before the 10 s limit.
+SHARD_PROBE_DELAY = 9
 
 
 def get_id_at(timestamp):
@@ -192,10 +194,22 @@ def run_schema_change(session):
         "DROP INDEX IF EXISTS children_parent"]))
 
 
+def is_shard_down(url, table):
+    """Returns whether url confirms that no active placement of key 0 is on a worker that is up."""
+    with Client(url, LOCK_HOLDER_TIMEOUT) as client, contextlib.suppress(QueryError):
+        rows = client.execute(
+            "SELECT is_up FROM kintsugi.placements JOIN kintsugi.nodes USING (node_name) "
+            "WHERE state = 'active' AND shard_id = $1",
+            client.execute(f"SELECT get_shard_id_for_distribution_column('{table}', 0)")[0][0])
+        return {is_up for is_up, in rows} == {"f"}
+    return False
+
+
 def run_lock_holder(session, table_prefix):
     """Holds a lock through one coordinator. If that stops answering, takes it through another.
 
-    A "lock_takeover" lasts from the holder's last answer until the lock is taken. Data: the table.
+    A "lock_takeover" lasts from the holder's last answer until the lock is taken.
+    Data: {"table": its name, "is_shard_down": whether no worker could have granted the lock}.
     """
     table = f"{table_prefix}_{session.coordinator}"
     update = f"UPDATE {table} SET counter = counter + 1 WHERE key = 0"
@@ -215,13 +229,19 @@ def run_lock_holder(session, table_prefix):
         if error.code != CONNECTION_LOST or last_answer_time is None:
             time.sleep(RECONNECT_DELAY)
             return
-    outcome = UNKNOWN
-    with Client(session.urls[session.coordinator - 1], LONG_TIMEOUT) as contender:
+    outcome, url = UNKNOWN, session.urls[session.coordinator - 1]
+    data = {"table": table, "is_shard_down": False}
+    probe = threading.Timer(last_answer_time + SHARD_PROBE_DELAY - time.monotonic(),
+                            lambda: data.update(is_shard_down=is_shard_down(url, table)))
+    if table_prefix == "key_lock":
+        probe.start()
+    with Client(url, LONG_TIMEOUT) as contender:
         while outcome == UNKNOWN and time.monotonic() < last_answer_time + LONG_TIMEOUT:
             try:
                 contender.execute(update)
                 outcome = ACKNOWLEDGED
             except QueryError:
                 time.sleep(RECONNECT_DELAY)
+    probe.cancel()
     session.writer.write(Operation("lock_takeover", session.coordinator, last_answer_time,
-                                   time.monotonic(), outcome, "", table))
+                                   time.monotonic(), outcome, "", data))
