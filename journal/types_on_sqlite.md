@@ -91,3 +91,7 @@ right. Kintsugi keeps such rows.
 | 1000-3805 | 1,000,026 | 10, from four causes |
 | 4000-6804 | 1,000,293 | 3: `count(DISTINCT key)` beside another DISTINCT aggregate, the range of `width_bucket`, and PostgreSQL's own wrong result |
 | from 0, after those fixes | 1,000,308 | 0 |
+
+None of these runs found that RE2 gives a capture group the first alternative that fits, where
+PostgreSQL gives the longest. It was first documented as a difference, which left a wrong answer in
+place. Captures beside alternatives are now refused, also where the two would agree.

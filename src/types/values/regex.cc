@@ -268,6 +268,9 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
   if (needs_groups && group_count() > 0 && features_.has_repeated_group) {
     FailConstruct("capturing together with a repeated group");
   }
+  if (needs_groups && group_count() > 0 && features_.has_alternation) {
+    FailConstruct("capturing together with alternatives");
+  }
   std::vector<re2::StringPiece> groups(needs_groups ? 1 + group_count() : 1);
   std::vector<Match> matches;
   size_t offset = 0;
