@@ -5,16 +5,24 @@ Example: compare.py --system kintsugi=build/kintsugi --system postgres=postgres 
 """
 
 import argparse
+import json
 import os
+import sys
+import traceback
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
-from scenarios import SCENARIOS, Run, measure_load
-from systems import start_system
+from bulk_load import measure_load
+from scenarios import find_scenarios
+from system_run import Run
+from systems import REPOSITORY, start_system
+
+SCENARIOS = find_scenarios()
 
 
 def parse_arguments() -> argparse.Namespace:
-    core_count = len(os.sched_getaffinity(0))
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS,
                         help="run in this order; a rack fault must be the last")
@@ -25,11 +33,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=24)
     parser.add_argument("--parcels", type=int, default=2_000_000)
     parser.add_argument("--seconds", type=int, default=15)
-    parser.add_argument("--server-cores", default=f"0-{core_count // 2 - 1}")
-    parser.add_argument("--client-cores", default=f"{core_count // 2}-{core_count - 1}")
+    parser.add_argument("--server-cores", default=",".join(cores[:(len(cores) + 1) // 2]),
+                        help="default: the first half of this process's CPU affinity")
+    parser.add_argument("--client-cores", default=",".join(cores[len(cores) // 2:]),
+                        help="default: the second half")
+    parser.add_argument("--load-generator", type=Path, default=REPOSITORY / "build/kintsugi",
+                        help="the binary whose `bench` command drives every system")
     parser.add_argument("--port", type=int, default=5540)
     parser.add_argument("--output-directory", type=Path, default=Path("build/compare"),
-                        help="receives the load generator's JSON reports")
+                        help="receives figures.json and the load generator's reports")
     return parser.parse_args()
 
 
@@ -37,30 +49,44 @@ def format_figure(value: float) -> str:
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
+def measure_system(arguments: argparse.Namespace, specification: str,
+                   run_name: str) -> Iterator[tuple[str, float]]:
+    """Starts and loads a system, yields the figures of each scenario, and destroys the system."""
+    system = start_system(specification, arguments.port, arguments.server_cores)
+    run = Run(system, arguments.shards, arguments.parcels, arguments.seconds,
+              arguments.client_cores, arguments.load_generator.resolve(),
+              arguments.output_directory.resolve() / run_name)
+    try:
+        for measure in [measure_load] + [SCENARIOS[name] for name in arguments.scenarios]:
+            yield from measure(run).items()
+    finally:
+        system.destroy()
+
+
 def main() -> None:
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     systems = dict(system.split("=", 1) for system in arguments.system)
     results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    failed_runs = []
     for round_number in range(1, arguments.rounds + 1):
         for label, specification in systems.items():
-            system = start_system(specification, arguments.port, arguments.server_cores)
-            run = Run(system, arguments.shards, arguments.parcels, arguments.seconds,
-                      arguments.client_cores,
-                      arguments.output_directory.resolve() / f"{label}-{round_number}")
+            run_name = f"{label}-{round_number}"
             try:
-                for measure in [measure_load] + [SCENARIOS[name] for name in arguments.scenarios]:
-                    for name, value in measure(run).items():
-                        results[name][label].append(value)
-                        print(f"round {round_number}, {label}, {name}: {format_figure(value)}",
-                              flush=True)
-            finally:
-                system.destroy()
+                for name, value in measure_system(arguments, specification, run_name):
+                    results[name][label].append(value)
+                    print(f"{run_name}, {name}: {format_figure(value)}", flush=True)
+            except RuntimeError:
+                traceback.print_exc()
+                failed_runs.append(run_name)
 
+    (arguments.output_directory / "figures.json").write_text(json.dumps(results, indent=2))
     print("\n| figure | " + " | ".join(systems) + " |\n|---|" + "---|" * len(systems))
     for name, values in results.items():
         cells = [" / ".join(map(format_figure, values[label])) or "-" for label in systems]
         print(f"| {name} | " + " | ".join(cells) + " |")
+    if failed_runs:
+        sys.exit(f"These runs failed, so their figures are incomplete: {', '.join(failed_runs)}")
 
 
 if __name__ == "__main__":

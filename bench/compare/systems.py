@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -34,11 +35,18 @@ def run_sql(url: str, sql: str) -> str:
 
 
 class System:
-    """A server that someone else runs, at `urls`."""
+    """A server that someone else runs, at `urls`.
 
-    def __init__(self, urls: list[str]) -> None:
+    `options` are --no-foreign-keys for the loader, and options of `kintsugi bench`, such as
+    --server-pid=PID.
+    """
+
+    def __init__(self, urls: list[str], options: Sequence[str] = ()) -> None:
         self.urls = urls
+        self.load_arguments = [option for option in options if option == "--no-foreign-keys"]
         self.bench_arguments = [f"--url={url}" for url in urls]
+        self.bench_arguments += [option for option in options if option not in self.load_arguments]
+        self.is_kintsugi = "kintsugi" in run_sql(urls[0], "SELECT version()").lower()
         run_sql(urls[0], "DROP TABLE IF EXISTS parcel_events, parcels, depots")
 
     def destroy(self) -> None:
@@ -79,38 +87,40 @@ class Kintsugi(System):
     """A local cluster. `settings` may include `cluster start` options, such as --workers=12."""
 
     def __init__(self, binary: Path, settings: list[str], port: int, cores: str) -> None:
-        self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
-        run_command(binary, "cluster", "start", "--dir", self._directory, "--base-port", port,
+        self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
+        self.binary = binary
+        run_command(binary, "cluster", "start", "--dir", self.directory, "--base-port", port,
                     *[s if s.startswith("--") else f"--set={s}" for s in settings], cores=cores)
-        nodes = json.loads((self._directory / "cluster.json").read_text())["nodes"]
-        self._pids = [int(node["pid"]) for node in nodes]
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        self.pids = [int(node["pid"]) for node in nodes]
         super().__init__([node["url"] for node in nodes if "url" in node])
-        self.bench_arguments = [f"--dir={self._directory}"]
+        self.bench_arguments = [f"--dir={self.directory}"]
 
     def read_cpu_seconds(self) -> float:
         """Returns the CPU time of all nodes so far."""
         fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
-                  for pid in self._pids]
+                  for pid in self.pids]
         return sum(int(f[11]) + int(f[12]) for f in fields) / os.sysconf("SC_CLK_TCK")
 
     def destroy(self) -> None:
-        for pid in self._pids:
+        for pid in self.pids:
             try:
                 descriptor = os.pidfd_open(pid)
-                if str(self._directory) in Path(f"/proc/{pid}/cmdline").read_text():
+                if str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
                     signal.pidfd_send_signal(descriptor, signal.SIGKILL)
                     select.select([descriptor], [], [])
                 os.close(descriptor)
             except (FileNotFoundError, ProcessLookupError):
                 continue
-        shutil.rmtree(self._directory)
+        shutil.rmtree(self.directory)
 
 
 def start_system(specification: str, port: int, cores: str) -> System:
-    """`specification` is "postgres", URLs separated by commas, or "BINARY[,KEY=VALUE...]"."""
+    """`specification` is "postgres", "URL[,URL...][,OPTION...]" or "BINARY[,KEY=VALUE...]"."""
     parts = specification.split(",")
     if specification == "postgres":
         return Postgres(port, cores)
     if "://" in specification:
-        return System(parts)
+        return System([part for part in parts if not part.startswith("--")],
+                      [part for part in parts if part.startswith("--")])
     return Kintsugi(Path(parts[0]).resolve(), parts[1:], port, cores)

@@ -1,0 +1,22 @@
+"""Loads the parcel data, which precedes the scenarios of every run."""
+
+import time
+
+from system_run import WORKLOAD, Figures, Run
+from systems import run_command, run_sql
+
+ROWS_PER_PARCEL = 11
+
+
+def measure_load(run: Run) -> Figures:
+    start_time = time.monotonic()
+    run_command(WORKLOAD / "load_data", run.system.urls[0], run.shard_count, run.parcel_count,
+                *run.system.load_arguments, cores=run.client_cores)
+    rate = run.parcel_count * ROWS_PER_PARCEL / (time.monotonic() - start_time)
+    run_sql(run.system.urls[0], "ANALYZE")
+    if run.system.is_kintsugi:
+        # This also waits for the followers to apply the load.
+        run_sql(run.system.urls[0], "SELECT count(*) FROM kintsugi.verify_placements()")
+    else:
+        run_sql(run.system.urls[0], "CHECKPOINT")
+    return {"bulk load, rows/s": rate}

@@ -1,0 +1,53 @@
+"""The clients with which a scenario drives one system."""
+
+import json
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from systems import REPOSITORY, System, run_command
+
+WORKLOAD = REPOSITORY / "workloads" / "parcel"
+
+
+@dataclass
+class Run:
+    """One system in one round."""
+
+    system: System
+    shard_count: int
+    parcel_count: int
+    seconds: int
+    client_cores: str
+    load_generator: Path
+    report_prefix: Path
+
+    def run_bench(self, name: str, *arguments: object) -> Any:
+        """Runs `kintsugi bench` and returns its report. `arguments` may include --duration."""
+        has_duration = any(str(argument).startswith("--duration") for argument in arguments)
+        report_file = Path(f"{self.report_prefix}-{name}.json")
+        run_command(self.load_generator, "bench", *self.system.bench_arguments,
+                    "--json", report_file, *([] if has_duration else ["--duration", self.seconds]),
+                    *arguments, cores=self.client_cores)
+        return json.loads(report_file.read_text())
+
+    def run_pgbench(self, script: Path, *arguments: object) -> float:
+        """Returns transactions per second."""
+        output = run_command(
+            "pgbench", "--no-vacuum", f"--define=parcel_count={self.parcel_count}",
+            f"--file={script}", f"--time={max(self.seconds // 5, 2)}", "--protocol=prepared",
+            "--max-tries=10", *arguments, self.system.urls[0], cores=self.client_cores)
+        return float(re.findall(r"tps = ([0-9.]+)", output)[0])
+
+    def time_psql(self, sql: str) -> float:
+        """Returns the seconds that `sql` takes, without the start of psql and its login."""
+        output = run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--output=/dev/null",
+                             "--command=\\timing on", "--command", sql, self.system.urls[0],
+                             cores=self.client_cores)
+        return float(re.findall(r"Time: ([0-9.]+) ms", output)[0]) / 1000
+
+
+Figures = dict[str, float]
+Scenarios = dict[str, Callable[[Run], Figures]]
