@@ -28,7 +28,7 @@ partitioned.
 
 With 20,000 shards on one reference table and 200 throttled repairs, the disruption was 0 to 0.0025 s
 of traffic. With `block_writes` it was 20.7 to 22.1 s, and the restore took 21 to 22 s instead of 4.4
-to 4.7, because the exclusive lock also serializes the repairs. `docs/scale.md` has every run.
+to 4.7, because the exclusive lock also serializes the repairs. `docs/scale.md` at commit 4086987 has every run.
 
 ## Scheduling
 
@@ -53,7 +53,7 @@ placement counts within 2 of the mean.
 ## At the target size
 
 One run each with 400 and 1,000 workers, on a machine that other jobs kept at a load average above 60;
-`docs/scale.md` has the figures. The metadata was not the limit: 64,000 shards were created in about
+`docs/scale.md` at commit 4086987 has the figures. The metadata was not the limit: 64,000 shards were created in about
 1 s, a rack's 6,700 placements were inactive in 0.32 and 0.36 s, and no repair was abandoned.
 
 What went badly:
