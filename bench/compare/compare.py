@@ -33,6 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=24)
     parser.add_argument("--parcels", type=int, default=2_000_000)
     parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--rate", type=int,
+                        help="operations/s of open-loop scenarios; default: 65%% of saturation")
     parser.add_argument("--server-cores", default=",".join(cores[:(len(cores) + 1) // 2]),
                         help="default: the first half of this process's CPU affinity")
     parser.add_argument("--client-cores", default=",".join(cores[len(cores) // 2:]),
@@ -53,7 +55,7 @@ def measure_system(arguments: argparse.Namespace, specification: str,
                    run_name: str) -> Iterator[tuple[str, float]]:
     """Starts and loads a system, yields the figures of each scenario, and destroys the system."""
     system = start_system(specification, arguments.port, arguments.server_cores)
-    run = Run(system, arguments.shards, arguments.parcels, arguments.seconds,
+    run = Run(system, arguments.shards, arguments.parcels, arguments.seconds, arguments.rate,
               arguments.client_cores, arguments.load_generator.resolve(),
               arguments.output_directory.resolve() / run_name)
     try:

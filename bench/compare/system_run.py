@@ -20,6 +20,7 @@ class Run:
     shard_count: int
     parcel_count: int
     seconds: int
+    rate: int | None
     client_cores: str
     load_generator: Path
     report_prefix: Path
@@ -32,6 +33,11 @@ class Run:
                     "--json", report_file, *([] if has_duration else ["--duration", self.seconds]),
                     *arguments, cores=self.client_cores)
         return json.loads(report_file.read_text())
+
+    def run_open_loop(self, name: str, *arguments: object) -> Any:
+        """Calls run_bench() at `rate` operations/s, or at 65% of saturation if that is None."""
+        load = f"--rate={self.rate}" if self.rate else "--saturation-fraction=0.65"
+        return self.run_bench(name, load, *arguments)
 
     def run_pgbench(self, script: Path, *arguments: object) -> float:
         """Returns transactions per second."""

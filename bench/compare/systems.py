@@ -1,5 +1,6 @@
 """The database systems that a comparison starts, measures and destroys."""
 
+import contextlib
 import json
 import os
 import select
@@ -12,6 +13,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
+DROP_PARCEL_TABLES = "DROP TABLE IF EXISTS parcel_events, parcels, depots"
 # One PostgreSQL server has no shards, so the workload's distribution calls do nothing there.
 DISTRIBUTION_FUNCTIONS = """
 CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE sql AS '';
@@ -34,6 +36,16 @@ def run_sql(url: str, sql: str) -> str:
     return run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--command", sql, url).strip()
 
 
+def read_process_tree_cpu_seconds(pid: int) -> float:
+    """Returns the CPU time of a process and of its descendants, running or reaped."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
+    seconds = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+    for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            seconds += read_process_tree_cpu_seconds(int(child_pid))
+    return seconds
+
+
 class System:
     """A server that someone else runs, at `urls`.
 
@@ -46,17 +58,23 @@ class System:
         self.load_arguments = [option for option in options if option == "--no-foreign-keys"]
         self.bench_arguments = [f"--url={url}" for url in urls]
         self.bench_arguments += [option for option in options if option not in self.load_arguments]
+        self.pids = [int(option.removeprefix("--server-pid=")) for option in options
+                     if option.startswith("--server-pid=")]
         self.is_kintsugi = "kintsugi" in run_sql(urls[0], "SELECT version()").lower()
-        run_sql(urls[0], "DROP TABLE IF EXISTS parcel_events, parcels, depots")
+        run_sql(urls[0], DROP_PARCEL_TABLES)
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the CPU time of the server's local processes so far."""
+        return sum(map(read_process_tree_cpu_seconds, self.pids))
 
     def destroy(self) -> None:
-        pass
+        run_sql(self.urls[0], DROP_PARCEL_TABLES)
 
 
 class Postgres(System):
     """One local PostgreSQL 15 server without a replica, with fsync on."""
 
-    def __init__(self, port: int, cores: str) -> None:
+    def __init__(self, options: list[str], port: int, cores: str) -> None:
         self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         self._user = "postgres" if os.geteuid() == 0 else None
         if self._user:
@@ -73,9 +91,8 @@ class Postgres(System):
                     "-c max_wal_size=8GB -c timezone=UTC", cores=cores, user=self._user)
         url = f"postgresql://postgres:{password}@127.0.0.1:{port}/postgres"
         run_sql(url, DISTRIBUTION_FUNCTIONS)
-        super().__init__([url])
         pid = (self._directory / "data/postmaster.pid").read_text().split()[0]
-        self.bench_arguments.append(f"--server-pid={pid}")
+        super().__init__([url], [f"--server-pid={pid}", *options])
 
     def destroy(self) -> None:
         run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._data, "--mode=immediate",
@@ -92,15 +109,9 @@ class Kintsugi(System):
         run_command(binary, "cluster", "start", "--dir", self.directory, "--base-port", port,
                     *[s if s.startswith("--") else f"--set={s}" for s in settings], cores=cores)
         nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
-        self.pids = [int(node["pid"]) for node in nodes]
         super().__init__([node["url"] for node in nodes if "url" in node])
+        self.pids = [int(node["pid"]) for node in nodes]
         self.bench_arguments = [f"--dir={self.directory}"]
-
-    def read_cpu_seconds(self) -> float:
-        """Returns the CPU time of all nodes so far."""
-        fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
-                  for pid in self.pids]
-        return sum(int(f[11]) + int(f[12]) for f in fields) / os.sysconf("SC_CLK_TCK")
 
     def destroy(self) -> None:
         for pid in self.pids:
@@ -116,10 +127,10 @@ class Kintsugi(System):
 
 
 def start_system(specification: str, port: int, cores: str) -> System:
-    """`specification` is "postgres", "URL[,URL...][,OPTION...]" or "BINARY[,KEY=VALUE...]"."""
+    """`specification` is "postgres", "URL[,URL...]" or "BINARY", followed by ",OPTION..."."""
     parts = specification.split(",")
-    if specification == "postgres":
-        return Postgres(port, cores)
+    if parts[0] == "postgres":
+        return Postgres(parts[1:], port, cores)
     if "://" in specification:
         return System([part for part in parts if not part.startswith("--")],
                       [part for part in parts if part.startswith("--")])

@@ -1,13 +1,12 @@
 """The parcel mix at 65% of saturation through a fault."""
 
+from typing import Any
+
 from system_run import Figures, Run, Scenarios
 from systems import Kintsugi
 
 
-def measure_fault(run: Run, option: str, name: str) -> Figures:
-    if not isinstance(run.system, Kintsugi):
-        return {}
-    report = run.run_bench(option, "--saturation-fraction", 0.65, f"--{option}", name)
+def summarize_incident(title: str, report: Any) -> Figures:
     before, incident = report["windows"]["before_fault"], report["windows"]["incident"]
     figures = {"offered operations/s": report["offered_rate"],
                "disruption, s of traffic": report["disruption_seconds"],
@@ -19,7 +18,13 @@ def measure_fault(run: Run, option: str, name: str) -> Figures:
     for group in sorted({"unaffected_reads", "unaffected_writes"} & incident.keys()):
         figures[f"{group} p99 before, ms"] = before[group]["p99_ms"]
         figures[f"{group} p99 during, ms"] = incident[group]["p99_ms"]
-    return {f"{option} {name}, {label}": value for label, value in figures.items()}
+    return {f"{title}, {label}": value for label, value in figures.items()}
+
+
+def measure_fault(run: Run, option: str, name: str) -> Figures:
+    if not isinstance(run.system, Kintsugi):
+        return {}
+    return summarize_incident(f"{option} {name}", run.run_open_loop(option, f"--{option}", name))
 
 
 SCENARIOS: Scenarios = {

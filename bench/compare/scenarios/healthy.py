@@ -14,4 +14,19 @@ def measure_peak(run: Run) -> Figures:
             "peak, server CPU per operation, us": report["server_cpu_us_per_operation"] or 0}
 
 
-SCENARIOS: Scenarios = {"one-client": measure_one_client, "peak": measure_peak}
+def measure_open_loop(run: Run) -> Figures:
+    report = run.run_open_loop("open-loop", "--no-verify-placements")
+    figures = {"offered operations/s": report["offered_rate"],
+               "server CPU per operation, us": report["server_cpu_us_per_operation"] or 0}
+    for group in ("reads", "writes"):
+        latencies = report["windows"]["whole_run"][group]
+        figures[f"{group} p50, ms"] = latencies["p50_ms"]
+        figures[f"{group} p99, ms"] = latencies["p99_ms"]
+    return {f"open loop, {label}": value for label, value in figures.items()}
+
+
+SCENARIOS: Scenarios = {
+    "one-client": measure_one_client,
+    "peak": measure_peak,
+    "open-loop": measure_open_loop,
+}
