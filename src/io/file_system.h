@@ -14,6 +14,8 @@ namespace kintsugi {
 // All calls in this header block and are thread-safe. Errors name the path, and have SQLSTATE
 // 58P01 (no such file), 53100 (disk full) or 58030 (anything else).
 
+inline constexpr size_t kDirectIoAlignment = 4096;
+
 enum class CacheAdvice {
   kWillNeed,        // Start reading the range into the page cache.
   kStartWriteback,  // Start writing the range's dirty pages. Promises no durability.
@@ -26,6 +28,9 @@ class File {
 
   // Returns the number of bytes read, which is less than requested only at the end of the file.
   virtual Result<size_t> Read(uint64_t offset, std::span<char> buffer) = 0;
+  // Like Read(), but from the disk even if the page cache holds the range. `offset` and the size of
+  // `buffer` must be multiples of kDirectIoAlignment.
+  virtual Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) = 0;
   // Writes all of `data`. After an error, any part of it may have been written.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
   // Makes the content and size durable, but not the directory entry.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 
 #include "io/file_descriptor.h"
@@ -28,6 +29,10 @@ Result<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   return descriptor;
 }
 
+struct alignas(kDirectIoAlignment) AlignedBlock {
+  char bytes[kDirectIoAlignment];
+};
+
 class PosixFile final : public File {
  public:
   PosixFile(std::string path, FileDescriptor descriptor)
@@ -43,6 +48,24 @@ class PosixFile final : public File {
       total += size;
     }
     return total;
+  }
+
+  Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) override {
+    KINTSUGI_CHECK(offset % kDirectIoAlignment == 0 && buffer.size() % kDirectIoAlignment == 0);
+    if (const FileDescriptor direct = Reopen(O_RDONLY | O_DIRECT); direct.is_open()) {
+      const auto blocks =
+          std::make_unique_for_overwrite<AlignedBlock[]>(buffer.size() / kDirectIoAlignment);
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pread(direct.get(), blocks.get(), buffer.size(), offset));
+      if (size >= 0) {
+        std::memcpy(buffer.data(), blocks.get(), size);
+        return static_cast<size_t>(size);
+      }
+      if (errno != EINVAL) return MakeFileError("read", path_);
+    }
+    // Direct I/O is unavailable, so the range is evicted instead.
+    Advise(offset, buffer.size(), CacheAdvice::kDontNeed);
+    return Read(offset, buffer);
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
@@ -89,6 +112,12 @@ class PosixFile final : public File {
   }
 
  private:
+  // Opens the same inode, which `path_` may no longer name. The result is closed after a failure.
+  FileDescriptor Reopen(int flags) const {
+    const std::string link = fmt::format("/proc/self/fd/{}", descriptor_.get());
+    return FileDescriptor(open(link.c_str(), flags | O_CLOEXEC));
+  }
+
   std::string path_;
   FileDescriptor descriptor_;
 };

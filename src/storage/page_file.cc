@@ -134,8 +134,11 @@ Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
   return file_system->SyncDirectory(paths.GetDirectory());
 }
 
-Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output) const {
-  ASSIGN_OR_RETURN(size_t size, file_->Read(GetPageOffset(first_page_number), output));
+Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
+                           ReadMode mode) const {
+  const uint64_t offset = GetPageOffset(first_page_number);
+  ASSIGN_OR_RETURN(size_t size, mode == ReadMode::kCached ? file_->Read(offset, output)
+                                                          : file_->ReadUncached(offset, output));
   std::memset(output.data() + size, 0, output.size() - size);
   return {};
 }

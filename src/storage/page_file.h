@@ -15,6 +15,11 @@ namespace kintsugi::storage {
 
 using PageMap = absl::btree_map<PageNumber, PageHandle>;
 
+enum class ReadMode : uint8_t {
+  kCached,
+  kUncached,  // Bypasses the operating system's page cache, which can hide damage on the disk.
+};
+
 // The file names of one shard.
 struct ShardPaths {
   explicit ShardPaths(std::string path_prefix) : prefix(std::move(path_prefix)) {}
@@ -55,7 +60,8 @@ class PageFile {
   PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file);
 
   // Reads whole pages without verifying them. What lies beyond the end of the file reads as zeros.
-  Status ReadPages(PageNumber first_page_number, std::span<char> output) const;
+  Status ReadPages(PageNumber first_page_number, std::span<char> output,
+                   ReadMode mode = ReadMode::kCached) const;
   // Durably replaces or adds `pages`. After a failure, the next call must include the same page
   // numbers. It fails again if the file may have been left half updated.
   Status UpdatePages(const PageMap& pages);

@@ -142,10 +142,11 @@ Status PageSnapshot::ReadPage(PageNumber page_number, char* output) {
   return VerifyPageChecksum(page_number, output, store_->path());
 }
 
-Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output) {
+Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output,
+                               ReadMode mode) {
   // The file comes first: a page that a checkpoint overwrites meanwhile is in the overlay by then.
   if (const PageFile* file = store_->GetFile()) {
-    RETURN_IF_ERROR(file->ReadPages(first_page_number, output));
+    RETURN_IF_ERROR(file->ReadPages(first_page_number, output, mode));
   }
   for (size_t offset = 0; offset < output.size(); offset += kPageSize) {
     const PageNumber page_number = first_page_number + offset / kPageSize;

@@ -80,7 +80,8 @@ class PageSnapshot : public PageSource {
   PageNumber GetPageCount() const override { return page_count_; }
   Status ReadPage(PageNumber page_number, char* output) override;
   // Reads and verifies consecutive pages.
-  Status ReadPages(PageNumber first_page_number, std::span<char> output);
+  Status ReadPages(PageNumber first_page_number, std::span<char> output,
+                   ReadMode mode = ReadMode::kCached);
 
  private:
   friend class PageStore;

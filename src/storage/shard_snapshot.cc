@@ -62,6 +62,12 @@ Result<std::string> ShardSnapshot::ReadImage(uint64_t offset, uint64_t max_bytes
   return pages;
 }
 
+Status ShardSnapshot::Scrub(uint64_t offset, uint64_t max_bytes) const {
+  KINTSUGI_CHECK(offset < GetSizeBytes());
+  std::string pages(std::min(max_bytes, GetSizeBytes() - offset), '\0');
+  return pages_->ReadPages(offset / kPageSize + 1, pages, ReadMode::kUncached);
+}
+
 Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is_cancelled) const {
   ASSIGN_OR_RETURN(const auto database, OpenReader());
   const ExecuteOptions options{.is_cancelled = is_cancelled};

@@ -31,9 +31,12 @@ class ShardSnapshot {
   Result<std::unique_ptr<Database>> OpenReader() const;
 
   // Blocking. Returns up to `max_bytes` of the image from `offset`, both multiples of kPageSize,
-  // after verifying every page's checksum. A scrub is a pass of such reads, and may take a new
-  // snapshot for each.
+  // after verifying every page's checksum.
   Result<std::string> ReadImage(uint64_t offset, uint64_t max_bytes) const;
+
+  // Blocking. Verifies the same range as the disk holds it, whatever the page cache holds. Requires
+  // that `offset` is inside the image. A pass may take a new snapshot for each range.
+  Status Scrub(uint64_t offset, uint64_t max_bytes) const;
 
   // Blocking. Hashes the schema and the rows of all tables, but not the state, rowids or layout.
   Result<uint64_t> ComputeContentDigest(const std::atomic<bool>* is_cancelled = nullptr) const;

@@ -52,7 +52,7 @@ void Scrubber::ScrubNextChunk() {
   host_.loop().RunInBackground(
       Lane::kBulk,
       [snapshot = std::move(snapshot), offset = offset_, status] {
-        *status = snapshot->ReadImage(offset, kChunkSizeBytes).status();
+        *status = snapshot->Scrub(offset, kChunkSizeBytes);
       },
       lifetime_.Guard([this, status, delay_us, size_bytes] {
         scrubbed_bytes_.Add(static_cast<int64_t>(std::min(kChunkSizeBytes, size_bytes - offset_)));

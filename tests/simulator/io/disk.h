@@ -23,6 +23,9 @@ class Inode {
   // Each unsynced 512-byte sector, and the size, keeps its new value with this probability.
   void LosePower(Random& random, int survival_percent);
   void FlipBit(uint64_t bit_index) { content_[bit_index / 8] ^= 1 << (bit_index % 8); }
+  // Damages a byte on the disk only, so that the page cache, content(), hides the damage.
+  void DamageUnderCache(uint64_t offset) { hidden_damage_offsets_.insert(offset); }
+  const std::set<uint64_t>& hidden_damage_offsets() const { return hidden_damage_offsets_; }
 
  private:
   void SaveDurableSectors(uint64_t start_offset, uint64_t end_offset);
@@ -31,6 +34,7 @@ class Inode {
   uint64_t durable_size_bytes_ = 0;
   // By offset. Empty for a sector beyond the durable size.
   std::map<uint64_t, std::string> durable_sectors_;
+  std::set<uint64_t> hidden_damage_offsets_;
 };
 
 // A machine's storage, which outlives its processes. Paths are absolute.

@@ -22,6 +22,16 @@ class SimulatedFile : public File {
     return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
   }
 
+  Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) override {
+    ASSIGN_OR_RETURN(const size_t size, Read(offset, buffer));
+    for (const uint64_t damage_offset : inode_->hidden_damage_offsets()) {
+      if (damage_offset >= offset && damage_offset < offset + size) {
+        buffer[damage_offset - offset] ^= 1;
+      }
+    }
+    return size;
+  }
+
   Status Write(uint64_t offset, std::string_view data) override {
     const bool was_connected = file_system_->is_connected();
     const uint64_t size_bytes = inode_->content().size();

@@ -1,11 +1,18 @@
 #include "io/file_system.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "unit/io/temporary_directory.h"
 
 namespace kintsugi {
 namespace {
+
+int64_t GetDiskReadBytes() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock * 512;
+}
 
 class FileSystemTest : public testing::Test {
  protected:
@@ -23,6 +30,24 @@ TEST_F(FileSystemTest, ReadsZerosInHolesAndStopsAtTheEnd) {
   std::string buffer(10, 'x');
   EXPECT_EQ(*file->Read(0, buffer), 6);
   EXPECT_EQ(buffer, std::string("\0\0abc\0xxxx", 10));
+}
+
+TEST_F(FileSystemTest, UncachedReadOfARenamedFileReachesTheDisk) {
+  std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
+  const std::string content(4 * kDirectIoAlignment, 'a');
+  ASSERT_TRUE(file->Write(0, content).ok() && file->Sync().ok());
+  ASSERT_TRUE(file_system_.Rename(GetPath("file"), GetPath("renamed")).ok());
+  std::string buffer(2 * content.size(), 'x');
+  file->Advise(0, 0, CacheAdvice::kDontNeed);
+  const int64_t initial_bytes = GetDiskReadBytes();
+  ASSERT_EQ(*file->Read(0, buffer), content.size());
+  const int64_t bytes_after_caching = GetDiskReadBytes();
+
+  buffer.assign(buffer.size(), 'x');
+  ASSERT_EQ(*file->ReadUncached(0, buffer), content.size());
+  EXPECT_EQ(buffer.substr(0, content.size()), content);
+  if (bytes_after_caching == initial_bytes) GTEST_SKIP() << "the file system has no disk";
+  EXPECT_GE(GetDiskReadBytes() - bytes_after_caching, content.size());
 }
 
 TEST_F(FileSystemTest, ReplacesAFileWithoutLeavingATemporaryOne) {

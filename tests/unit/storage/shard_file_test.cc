@@ -194,6 +194,15 @@ TEST_F(ShardFileTest, DamagedPageIsNeitherReadNorCopied) {
   EXPECT_EQ(disk_.ListDirectory("/shards"), std::vector<std::string>{"1.quarantined"});
 }
 
+TEST_F(ShardFileTest, ScrubFindsDamageUnderACachedPage) {
+  ASSERT_OK(shard_.Checkpoint());
+  const auto snapshot = shard_.CreateSnapshot();
+  ASSERT_OK(snapshot->Scrub(0, 1 << 20));
+  disk_.FindFile("/shards/1.db")->DamageUnderCache(6 * kPageSize + 3000);
+  ASSERT_OK(snapshot->ReadImage(0, 1 << 20).status());
+  EXPECT_TRUE(snapshot->Scrub(0, 1 << 20).HasCode("XX001"));
+}
+
 TEST_F(ShardFileTest, DamagedOrShortImageIsRefused) {
   std::string pages = Unwrap(shard_.CreateSnapshot()->ReadImage(0, 2 * kPageSize));
   auto image = Unwrap(node_.directory->CreateImageWriter());
