@@ -48,7 +48,7 @@ scenarios became part of ordinary runs.
 sole placement cannot be seen if every coordinator has lost its unsaved position. In each, the write was acknowledged by a
 sole placement, all machines lost power 20 to 160 ms later, and that worker came back with an older disk. Closing the gap would
 take a Raft commit per write of a sole placement, or an operator after every total restart. I left both the system and the
-check as they are, so a long run reports about three such seeds per 100,000.
+check as they were at first. The gap was [closed later](sole-placement-position.md), with that Raft commit.
 
 Seed 99030 first looked like a real bug: the write was acknowledged 2 ms before the log line that removed the dead follower.
 That line is written by a background job, after the removal has been applied.

@@ -66,6 +66,8 @@ struct ClusterView {
 
   NodeId own_node_id = 0;
   Incarnation own_incarnation = 0;
+  // The highest durable position of this worker's log that Raft has committed.
+  uint64_t stored_position = 0;
   uint64_t reference_version = 0;
   std::shared_ptr<const storage::ReferenceSnapshot> references =
       std::make_shared<storage::ReferenceSnapshot>();
@@ -91,6 +93,9 @@ class Host {
   virtual void SchedulePoll(ShardId shard_id) = 0;
   // Calls Placement::Poll once the log's current changes are durable.
   virtual void SchedulePollAfterSync(ShardId shard_id) = 0;
+  // Asks the primary to store the log's current durable position, and calls Placement::Poll once
+  // cluster().stored_position has reached it.
+  virtual void StoreDurablePosition(ShardId shard_id) = 0;
   // Notes that the shard's file has a commit that needs a checkpoint.
   virtual void NoteCommit(ShardId shard_id) = 0;
   // Notes that the shard's file was opened, so that the least recently used one can be closed.

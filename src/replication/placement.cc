@@ -292,6 +292,7 @@ void Placement::RemovePeer(const std::string& reason, bool is_cooperative) {
   LOG_DEBUG("removing the peer placement", "shard_id", config_.shard_id(), "node_id",
             GetPeerNodeId(), "reason", reason);
   is_removing_peer_ = true;
+  if (leader_) leader_->replicator().ExpectFollowerRemoval();
   UpdateRole();
   rpc::ShardProposal proposal = MakeProposal(0, 0, reason);
   proposal.set_is_cooperative(is_cooperative);

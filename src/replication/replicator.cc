@@ -35,6 +35,10 @@ Replicator::~Replicator() {
 void Replicator::Configure(const rpc::ShardConfig& config) {
   released_round_ = 0;
   const bool is_new_epoch = std::exchange(epoch_, config.epoch()) != config.epoch();
+  if (is_new_epoch) {
+    expects_follower_removal_ = false;
+    requested_positions_.clear();
+  }
   std::erase_if(replicas_, [&](const Replica& replica) {
     if (replica.node_id == config.follower_node_id()) return false;
     // Within its epoch a required target may have been activated without our knowledge.
@@ -150,6 +154,10 @@ void Replicator::ReleaseResponses() {
     if (!replica.failure.empty() && !KINTSUGI_SAFETY_RULE("commit_removal_first")) continue;
     durable_lsn = std::min(durable_lsn, replica.durable_lsn);
   }
+  if (durable_lsn > commit_lsn_ && (expects_follower_removal_ || !HasFollower()) &&
+      KINTSUGI_SAFETY_RULE("store_sole_position")) {
+    durable_lsn = LimitToStoredPosition(durable_lsn);
+  }
   const bool has_advanced = durable_lsn > commit_lsn_;
   if (has_advanced) commit_lsn_ = durable_lsn;
   if (held_responses_.empty()) return;
@@ -169,6 +177,22 @@ bool Replicator::Flush() {
   bool needs_tick = false;
   for (Replica& replica : replicas_) needs_tick |= FlushReplica(replica);
   return needs_tick;
+}
+
+Lsn Replicator::LimitToStoredPosition(Lsn durable_lsn) {
+  const uint64_t stored_position = host_.cluster().stored_position;
+  if (requested_positions_.empty() || requested_positions_.back().second < durable_lsn) {
+    const uint64_t position = host_.log().GetDurablePosition();
+    requested_positions_.emplace_back(position, durable_lsn);
+    if (position > stored_position) host_.StoreDurablePosition(store_.shard_id());
+  }
+  Lsn covered_lsn = commit_lsn_;
+  auto request = requested_positions_.begin();
+  for (; request != requested_positions_.end() && request->first <= stored_position; ++request) {
+    covered_lsn = request->second;
+  }
+  requested_positions_.erase(requested_positions_.begin(), request);
+  return std::min(covered_lsn, durable_lsn);
 }
 
 Round Replicator::GetProvenRound() const {

@@ -40,6 +40,9 @@ struct Replica {
 // Streams a leader's log to its replicas, and holds each response until it is safe to reveal: until
 // the entries that it may reflect are durable on every required placement, and, unless it answers
 // an entry of its own, until every required replica has confirmed the leadership after it was made.
+//
+// Without a follower, no peer could show that this worker has returned with an old disk. An entry
+// then also waits until Raft has stored a durable position that covers it.
 class Replicator {
  public:
   Replicator(Host& host, ShardStore& store, Epoch leader_epoch);
@@ -52,6 +55,8 @@ class Replicator {
   void AddTarget(const rpc::RepairOrder& order, Lsn last_lsn);
   // Requires that the target's activation was not proposed.
   void RemoveTarget(RepairId repair_id);
+  // Notes that the follower may become inactive at any moment of this epoch.
+  void ExpectFollowerRemoval() { expects_follower_removal_ = true; }
   Replica* FindReplica(NodeId node_id);
   const std::vector<Replica>& replicas() const { return replicas_; }
 
@@ -79,6 +84,9 @@ class Replicator {
     Round round;  // Zero if no proof is needed.
   };
 
+  // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
+  // rest.
+  Lsn LimitToStoredPosition(Lsn durable_lsn);
   Round GetProvenRound() const;
   bool HasLease() const;
   void RestartStream(Replica& replica);
@@ -93,6 +101,9 @@ class Replicator {
   Epoch epoch_ = 0;
   std::vector<Replica> replicas_;
   Lsn commit_lsn_;
+  bool expects_follower_removal_ = false;
+  std::vector<std::pair<uint64_t, Lsn>>
+      requested_positions_;  // With the last LSN that each covers.
   std::vector<HeldResponse> held_responses_;
   Round needed_round_ = 0;
   Round released_round_ = 0;

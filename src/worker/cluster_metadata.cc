@@ -14,6 +14,7 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   for (const rpc::ReferenceChange& change : update.reference_changes()) {
     references = references->Apply(change);
   }
+  stored_position = std::max(stored_position, update.stored_position());
   reference_version = std::max(reference_version, update.reference_version());
 }
 

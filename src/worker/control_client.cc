@@ -77,9 +77,15 @@ void ControlClient::RepeatProposals() {
   for (const auto& [shard_id, proposal] : proposals_) *message.add_proposals() = proposal;
 }
 
+void ControlClient::RequestStoredPosition() {
+  const uint64_t position = host_.log().GetDurablePosition();
+  if (std::exchange(requested_position_, position) != position) GetMessage();
+}
+
 void ControlClient::Flush() {
   if (!std::exchange(has_message_, false)) return;
   message_.set_durable_position(host_.log().GetDurablePosition());
+  message_.set_needs_stored_position(requested_position_ > host_.cluster().stored_position);
   message_.set_is_stopping(is_stopping_);
   if (is_synchronized_) channel_->Send(message_);
   message_.Clear();

@@ -33,6 +33,8 @@ class ControlClient {
   void DropObsoleteProposal(ShardId shard_id, Epoch epoch);
   void DropProposalsExcept(const std::set<ShardId>& shard_ids);
   void RepeatProposals();
+  // Asks this primary, and any later one, to store the log's current durable position.
+  void RequestStoredPosition();
   // Tells the primary in every message that the worker is shutting down.
   void StartStopping() { is_stopping_ = true; }
   void Flush();
@@ -54,6 +56,7 @@ class ControlClient {
   bool is_synchronized_ = false;
   bool is_stopping_ = false;
   uint64_t metadata_index_ = 0;
+  uint64_t requested_position_ = 0;
   int64_t connect_time_us_ = 0;
   Timer timer_;
 

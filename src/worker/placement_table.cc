@@ -88,6 +88,10 @@ void PlacementTable::SchedulePollAfterSync(ShardId shard_id) {
       {host_.log().GetLastSequence(), shard_id, host_.loop().GetMonotonicTimeUs()});
 }
 
+void PlacementTable::SchedulePollAfterStoredPosition(ShardId shard_id) {
+  position_waiters_.emplace_back(host_.log().GetDurablePosition(), shard_id);
+}
+
 void PlacementTable::NoteFileOpened(ShardId shard_id) {
   if (!std::exchange(FindSlot(shard_id)->is_listed_as_open, true)) {
     open_shard_ids_.push_back(shard_id);
@@ -103,6 +107,13 @@ int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
     SchedulePoll(waiter.shard_id);
   }
   return wait_us;
+}
+
+void PlacementTable::HandleStoredPosition(uint64_t position) {
+  for (; !position_waiters_.empty() && position_waiters_.front().first <= position;
+       position_waiters_.pop_front()) {
+    SchedulePoll(position_waiters_.front().second);
+  }
 }
 
 void PlacementTable::RunPolls() {

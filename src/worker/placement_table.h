@@ -52,11 +52,13 @@ class PlacementTable {
 
   void SchedulePoll(ShardId shard_id);
   void SchedulePollAfterSync(ShardId shard_id);
+  void SchedulePollAfterStoredPosition(ShardId shard_id);
   void NoteResize(ShardId shard_id) { resized_shard_ids_.insert(shard_id); }
   void NoteFileOpened(ShardId shard_id);
 
   // Returns how long the oldest placement waited for this sync, or zero.
   int64_t HandleSync(storage::SyncSequence sequence);
+  void HandleStoredPosition(uint64_t position);
   void RunPolls();
   // Schedules the placements that wait for something. Returns whether there are any.
   bool Tick();
@@ -108,6 +110,7 @@ class PlacementTable {
   std::deque<ShardId> tick_queue_;
   std::vector<ShardId> tick_shard_ids_;  // For the next tick.
   std::deque<SyncWaiter> sync_waiters_;
+  std::deque<std::pair<uint64_t, ShardId>> position_waiters_;  // By ascending position.
   std::deque<ShardId> open_shard_ids_;
   std::set<ShardId> resized_shard_ids_;
   std::set<ShardId> source_shard_ids_;

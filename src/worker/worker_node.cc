@@ -132,6 +132,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
 
   const uint64_t previous_reference_version = cluster_.reference_version;
   cluster_.ApplyUpdate(update);
+  placements_.HandleStoredPosition(cluster_.stored_position);
   pacer_.set_limit(update.repair_bytes_per_second());
   for (const rpc::NodeState& node : update.nodes()) ApplyNodeState(node);
   std::set<ShardId> shard_ids;

@@ -40,6 +40,10 @@ class WorkerNode : public replication::Host {
   void SchedulePollAfterSync(ShardId shard_id) override {
     placements_.SchedulePollAfterSync(shard_id);
   }
+  void StoreDurablePosition(ShardId shard_id) override {
+    control_.RequestStoredPosition();
+    placements_.SchedulePollAfterStoredPosition(shard_id);
+  }
   void NoteCommit(ShardId shard_id) override {
     placements_.NoteResize(shard_id);
     checkpoints_.NoteCommit(shard_id);

@@ -26,6 +26,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"read_proof", "isolate_leader"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"seal_epoch", "hide_takeover"},
+      {"store_sole_position", "restart_all_with_old_sole_placement"},
       {"target_fences_reads", "hide_activation"},
       {"void_proposals_by_incarnation", "delay_proposal_past_restart"}};
   return scenarios;

@@ -28,6 +28,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"kill_source_in_catch_up", &Simulation::KillSourceInCatchUp},
       {"restart_all_with_old_disk", &Simulation::RestartAllWithOldDisk},
       {"roll_back_sole_placement", &Simulation::RollBackSolePlacement},
+      {"restart_all_with_old_sole_placement", &Simulation::RestartAllWithOldSolePlacement},
       {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
@@ -100,15 +101,27 @@ void Simulation::RestartAllWithOldDisk(const Cast& cast) {
   RunFor(random_.DrawBetween(0, 3 * kSecondUs));
 }
 
-void Simulation::RollBackSolePlacement(const Cast& cast) {
+// The leader's next start uses the backup.
+void Simulation::WriteAfterBackupOfSolePlacement(const Cast& cast) {
   may_lose_data_ = true;
   Impose("crash", cast.follower);
   RunFor(50 * kMillisecondUs);
   cast.leader.ReplaceDisk(cast.leader.disk().CreateBackup(random_));
   cast.leader.may_have_lost_data = true;
   WriteThrough(cast.primary, kSecondUs);
+}
+
+void Simulation::RollBackSolePlacement(const Cast& cast) {
+  WriteAfterBackupOfSolePlacement(cast);
   cast.leader.Crash(/*is_power_loss=*/false);
   ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// As above, but no coordinator keeps in memory what it saw of the write.
+void Simulation::RestartAllWithOldSolePlacement(const Cast& cast) {
+  WriteAfterBackupOfSolePlacement(cast);
+  for (Machine* machine : cluster_.machines()) machine->Crash(/*is_power_loss=*/true);
+  RunFor(3 * kSecondUs);
 }
 
 // The sole placement's worker gets a copy of its former peer's disk, whose position is higher

@@ -59,7 +59,9 @@ class Simulation {
   void HideActivation(const Cast& cast);
   void KillSourceInCatchUp(const Cast& cast);
   void RestartAllWithOldDisk(const Cast& cast);
+  void WriteAfterBackupOfSolePlacement(const Cast& cast);
   void RollBackSolePlacement(const Cast& cast);
+  void RestartAllWithOldSolePlacement(const Cast& cast);
   void SwapDiskOfSolePlacement(const Cast& cast);
   void DelayProposalPastRestart(const Cast& cast);
   void DamageShardFiles(const Cast& cast);

@@ -14,6 +14,8 @@ constexpr int64_t kReconnectTimeoutUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kCloseTimeoutUs = 10 * kMicrosecondsPerSecond;
 constexpr int64_t kStallThresholdUs = 500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kPositionIntervalUs = kMicrosecondsPerSecond;
+// Bounds the coordinators' work for sole placements' writes, whatever the number of workers.
+constexpr int64_t kPositionRoundIntervalUs = 2 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
 }  // namespace
@@ -30,7 +32,8 @@ WorkerDirectory::WorkerDirectory(PrimaryContext& context, MessageHandler on_mess
           }),
       ticked_at_us_(context.GetTimeUs()),
       resumed_at_us_(ticked_at_us_),
-      positions_stored_at_us_(ticked_at_us_) {
+      positions_stored_at_us_(ticked_at_us_),
+      round_timer_(context.loop) {
   context.state().nodes.Visit([&](const Node& node) {
     if (node.role == NodeRole::kWorker && node.membership != REMOVED) TrackNode(node);
   });
@@ -48,10 +51,11 @@ WorkerDirectory::Worker& WorkerDirectory::TrackNode(const Node& node) {
   Worker& worker = workers_[node.id];
   if (worker.incarnation != node.incarnation) {
     worker = {.incarnation = node.incarnation,
+              .durable_position = node.durable_position,
+              .stored_position = node.durable_position,
               .is_up = node.is_up,
               .is_stopping = node.is_stopping,
-              .stored_position = node.durable_position,
-              .durable_position = node.durable_position};
+              .proposed_position = node.durable_position};
     if (context_.heard_at_us.size() <= node.id) context_.heard_at_us.resize(node.id + 1);
   }
   return worker;
@@ -98,8 +102,8 @@ const std::string& WorkerDirectory::GetSerializedReferences() {
 
 void WorkerDirectory::Flush(Worker& worker, std::string_view serialized_references) {
   const State& state = context_.state();
-  std::string message =
-      worker.feed.TakeMessage(state, state.GetRepairBytesPerSecond(context_.config));
+  std::string message = worker.feed.TakeMessage(
+      state, state.GetRepairBytesPerSecond(context_.config), worker.stored_position);
   worker.link->channel->SendSerialized(message.append(serialized_references));
   worker.sent_at_us = context_.GetTimeUs();
 }
@@ -110,8 +114,26 @@ WorkerEvent WorkerDirectory::MakeEvent(NodeId id) {
   event.set_node_id(id);
   event.set_incarnation(worker.incarnation);
   event.set_durable_position(worker.durable_position);
-  worker.stored_position = worker.durable_position;
+  worker.proposed_position = worker.durable_position;
   return event;
+}
+
+void WorkerDirectory::ProposePosition(NodeId id) {
+  const Worker& worker = workers_.at(id);
+  if (worker.durable_position <= worker.proposed_position) return;
+  Command command;
+  *command.mutable_worker_event() = MakeEvent(id);
+  context_.Propose(std::move(command));
+}
+
+void WorkerDirectory::StartPositionRound() {
+  if (next_round_node_ids_.empty() || !round_node_ids_.empty() || round_timer_.is_pending()) return;
+  round_node_ids_.swap(next_round_node_ids_);
+  for (NodeId id : round_node_ids_) ProposePosition(id);
+  Command command;
+  command.set_barrier(true);
+  round_ticket_ = context_.Propose(std::move(command));
+  round_timer_.Start(kPositionRoundIntervalUs, [this] { StartPositionRound(); });
 }
 
 void WorkerDirectory::ProposeStatus(NodeId id, bool is_up, bool is_stopping,
@@ -134,6 +156,10 @@ void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
   worker.durable_position = std::max(worker.durable_position, message.durable_position());
   ProposeStatus(id, true, message.is_stopping(), "its heartbeat says so");
   if (!message.proposals().empty()) gate_.Submit(*state.FindNode(id), message);
+  if (message.needs_stored_position()) {
+    next_round_node_ids_.insert(id);
+    StartPositionRound();
+  }
   for (ShardId shard_id : message.route_shard_ids()) {
     // A deposed primary must not say that a shard that it has not seen no longer exists.
     if (shard_id <= state.last_shard_id) worker.feed.AddRoute(state, shard_id);
@@ -152,11 +178,7 @@ void WorkerDirectory::Tick() {
     if (silence_us > (worker.was_connected ? kDownTimeoutUs : kReconnectTimeoutUs)) {
       ProposeStatus(id, false, worker.is_stopping, "it sends no heartbeat");
     }
-    if (stores_positions && worker.durable_position > worker.stored_position) {
-      Command command;
-      *command.mutable_worker_event() = MakeEvent(id);
-      context_.Propose(std::move(command));
-    }
+    if (stores_positions) ProposePosition(id);
     if (worker.link == nullptr) continue;
     if (silence_us > kCloseTimeoutUs ||
         worker.link->channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {
@@ -176,7 +198,10 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
     const Node& node = *state.FindNode(id);
     if (node.role != NodeRole::kWorker) continue;
     TrackNode(node);
-    if (node.membership == REMOVED) workers_.erase(id);
+    if (node.membership != REMOVED) continue;
+    workers_.erase(id);
+    round_node_ids_.erase(id);
+    next_round_node_ids_.erase(id);
   }
 
   std::string serialized_references;
@@ -215,6 +240,14 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
       if (absl::c_linear_search(involved_ids, id)) continue;
       if (WorkerFeed* feed = find_feed(id)) feed->RemoveShard(shard_id);
     }
+  }
+  if (context_.IsApplied(round_ticket_)) {
+    for (NodeId id : std::exchange(round_node_ids_, {})) {
+      Worker& worker = workers_.at(id);
+      worker.stored_position = state.FindNode(id)->durable_position;
+      if (worker.link != nullptr) affected_ids.insert(id);
+    }
+    StartPositionRound();
   }
   for (NodeId id : affected_ids) Flush(workers_.at(id), serialized_references);
   registrar_.OnApplied();

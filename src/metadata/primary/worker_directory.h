@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "metadata/primary/context.h"
@@ -33,11 +34,12 @@ class WorkerDirectory {
     int64_t sent_at_us = 0;
     bool was_connected = false;  // In this term.
     Incarnation incarnation = 0;
+    uint64_t durable_position = 0;  // The highest that it has reported.
+    uint64_t stored_position = 0;   // Committed, and sent to the worker.
     // As of the last proposed command.
     bool is_up = false;
     bool is_stopping = false;
-    uint64_t stored_position = 0;
-    uint64_t durable_position = 0;
+    uint64_t proposed_position = 0;
   };
 
   Worker& TrackNode(const Node& node);
@@ -48,6 +50,9 @@ class WorkerDirectory {
   // Proposes the values, if they differ from the last proposed ones.
   void ProposeStatus(NodeId id, bool is_up, bool is_stopping, std::string_view reason);
   WorkerEvent MakeEvent(NodeId id);
+  void ProposePosition(NodeId id);
+  // Proposes the requested positions together, once the previous round is applied.
+  void StartPositionRound();
   void Flush(Worker& worker, std::string_view serialized_references = {});
   const std::string& GetSerializedReferences();
 
@@ -60,6 +65,12 @@ class WorkerDirectory {
   int64_t ticked_at_us_;
   int64_t resumed_at_us_;  // When the term began, or this loop's last stall ended.
   int64_t positions_stored_at_us_;
+
+  // The workers whose responses wait for the next round of positions, and for the current one.
+  std::set<NodeId> next_round_node_ids_;
+  std::set<NodeId> round_node_ids_;
+  PrimaryContext::Ticket round_ticket_ = 0;
+  Timer round_timer_;
 };
 
 }  // namespace kintsugi::metadata

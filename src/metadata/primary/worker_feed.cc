@@ -81,7 +81,9 @@ void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node) {
   message_.set_incarnation(node.incarnation);
 }
 
-std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second) {
+std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
+                                    uint64_t stored_position) {
+  message_.set_stored_position(stored_position);
   message_.set_metadata_index(snapshot.index);
   message_.set_reference_version(snapshot.reference_version);
   message_.set_repair_bytes_per_second(repair_bytes_per_second);

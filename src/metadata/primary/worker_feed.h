@@ -29,7 +29,8 @@ class WorkerFeed {
   }
   // Returns the serialized message and starts the next. Appending another serialized message to it
   // merges the two, so reference changes are serialized once for all workers.
-  std::string TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second);
+  std::string TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
+                          uint64_t stored_position);
 
  private:
   void AddNode(const Snapshot& snapshot, NodeId id);
