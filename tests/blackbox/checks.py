@@ -12,10 +12,18 @@ CUTOVER_WAIT_LIMIT = 2.0
 LOCK_RELEASE_LIMIT = 10.0
 RETRYABLE_CODES = ("40001", "40P01")
 FOREIGN_KEY_VIOLATION = "23503"
+UNIQUE_VIOLATION = "23505"
+CHECK_VIOLATION = "23514"
+QUERY_CANCELED = "57014"
 DISK_FULL = "53100"
 SERVER_SHUTDOWN = "57P01"
 EXPECTED_CODES = {"", "rollback", CONNECTION_LOST, NOT_CONNECTED, "08007", DISK_FULL,
                   SERVER_SHUTDOWN, *RETRYABLE_CODES}
+EXPECTED_CODES_BY_KIND = {
+    "insert_child": {FOREIGN_KEY_VIOLATION},
+    "delete_parent": {FOREIGN_KEY_VIOLATION},
+    "violate_constraint": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
+}
 
 
 def get_error_code(operation):
@@ -25,9 +33,10 @@ def get_error_code(operation):
 def check_error_codes(operations):
     for operation in operations:
         code = get_error_code(operation)
-        if code not in EXPECTED_CODES and not (
-                code == FOREIGN_KEY_VIOLATION
-                and operation.kind in ("insert_child", "delete_parent")):
+        if code in EXPECTED_CODES or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
+            continue
+        if not (code == QUERY_CANCELED and operation.kind == "insert_events"
+                and operation.data["method"] == "insert_with_timeout"):
             yield "unexpected_error", str(operation)
 
 
@@ -90,6 +99,21 @@ def check_truncates(operations):
                 yield "lost_write", str(operation)
 
 
+def check_defaults(operations):
+    """A row gets the last acknowledged default, or one whose change has an unknown outcome."""
+    acknowledged_version, unknown_versions = "0", set()
+    for operation in sorted(operations, key=lambda operation: operation.start):
+        if operation.kind == "set_default":
+            if operation.outcome == ACKNOWLEDGED:
+                acknowledged_version = str(operation.data["version"])
+            elif operation.outcome == UNKNOWN:
+                unknown_versions.add(str(operation.data["version"]))
+        elif operation.outcome == ACKNOWLEDGED:
+            version, = operation.data["values"]
+            if version != acknowledged_version and version not in unknown_versions:
+                yield "stale_schema", f"{operation}, expected {acknowledged_version}"
+
+
 def check_reported_cutovers(repair_polls):
     for poll in repair_polls:
         for repair in poll.data:
@@ -97,21 +121,22 @@ def check_reported_cutovers(repair_polls):
                 yield "cutover_wait", f"kintsugi.repairs reports {repair} at {poll.start}"
 
 
-def measure_repair_waits(windows, appends):
-    """Yields (seconds spent inside the window, append) for appends that start in a window."""
+def measure_repair_waits(windows, writes):
+    """Yields (seconds spent inside the window, write) for single-key writes that start in one."""
     windows = sorted(windows, key=lambda window: window.start)
     starts = [window.start for window in windows]
-    for append in appends:
-        index = bisect.bisect(starts, append.start) - 1
-        if index >= 0 and append.start < windows[index].end and len(append.data[2]) == 1:
-            yield min(append.end, windows[index].end) - append.start, append
+    for write in writes:
+        index = bisect.bisect(starts, write.start) - 1
+        if (index >= 0 and write.start < windows[index].end
+                and (write.kind == "increment" or len(write.data[2]) == 1)):
+            yield min(write.end, windows[index].end) - write.start, write
 
 
 def check_repair_waits(waits):
-    for wait, append in waits:
-        is_retryable = get_error_code(append) in RETRYABLE_CODES
+    for wait, write in waits:
+        is_retryable = get_error_code(write) in RETRYABLE_CODES
         if wait > CUTOVER_WAIT_LIMIT and not is_retryable:
-            yield "cutover_wait", f"{append} waited {wait:.3f} s while only repairs ran"
+            yield "cutover_wait", f"{write} waited {wait:.3f} s while only repairs ran"
 
 
 def find_outages(lock_polls):

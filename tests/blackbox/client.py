@@ -26,15 +26,22 @@ def encode_message(tag, body):
     return tag + struct.pack("!i", len(body) + 4) + body
 
 
+def encode_parse(name, sql):
+    return encode_message(b"P", f"{name}\0{sql}\0\0\0".encode())
+
+
+def encode_execution(name, parameters):
+    values = [str(parameter).encode() for parameter in parameters]
+    encoded_values = b"".join(struct.pack("!i", len(value)) + value for value in values)
+    header = f"\0{name}\0".encode() + struct.pack("!2xh", len(values))
+    return encode_message(b"B", header + encoded_values + b"\0\0") + encode_message(b"E", bytes(5))
+
+
 def encode_query(sql, parameters):
     """Uses the extended protocol if there are parameters, and else the simple one."""
     if not parameters:
         return encode_message(b"Q", sql.encode() + b"\0")
-    values = [str(parameter).encode() for parameter in parameters]
-    encoded_values = b"".join(struct.pack("!i", len(value)) + value for value in values)
-    return (encode_message(b"P", b"\0" + sql.encode() + b"\0\0\0")
-            + encode_message(b"B", struct.pack("!4xh", len(values)) + encoded_values + b"\0\0")
-            + encode_message(b"E", bytes(5)) + encode_message(b"S", b""))
+    return encode_parse("", sql) + encode_execution("", parameters) + encode_message(b"S", b"")
 
 
 def decode_row(body):
@@ -66,6 +73,7 @@ class Client:
         self._timeout = timeout
         self._socket = None
         self._stream = None
+        self._statement_names = {}
         self.command_tag = ""
         self.is_in_transaction = False
 
@@ -80,6 +88,7 @@ class Client:
             self._stream.close()
             self._socket.close()
         self._socket = None
+        self._statement_names.clear()
         self.is_in_transaction = False
 
     def connect(self):
@@ -101,10 +110,27 @@ class Client:
 
     def execute(self, sql, *parameters):
         """Returns the rows as lists of strings, or raises QueryError."""
+        return self._exchange(encode_query(sql, parameters))
+
+    def execute_prepared(self, sql, *parameter_lists):
+        """Executes a named statement once for each parameter list, before a single Sync."""
+        name = self._statement_names.get(sql) or os.urandom(8).hex()
+        request = b"" if sql in self._statement_names else encode_parse(name, sql)
+        request += b"".join(encode_execution(name, parameters) for parameters in parameter_lists)
+        rows = self._exchange(request + encode_message(b"S", b""))
+        self._statement_names[sql] = name
+        return rows
+
+    def copy_rows(self, sql, rows):
+        """sql is a COPY FROM STDIN in the text format. The values must need no escaping."""
+        lines = "".join("\t".join(map(str, row)) + "\n" for row in rows)
+        self._exchange(encode_query(sql, ()), lines.encode())
+
+    def _exchange(self, request, copy_data=b""):
         self.connect()
         try:
-            self._socket.sendall(encode_query(sql, parameters))
-            return self._read_result()
+            self._socket.sendall(request)
+            return self._read_result(copy_data)
         except OSError as error:
             self.close()
             raise QueryError(CONNECTION_LOST, str(error)) from error
@@ -118,7 +144,7 @@ class Client:
                 return header[:1], body
         raise ConnectionError("the server closed the connection")
 
-    def _read_result(self):
+    def _read_result(self, copy_data=b""):
         rows, error = [], None
         while True:
             tag, body = self._read_message()
@@ -128,6 +154,8 @@ class Client:
                 self.command_tag = body[:-1].decode()
             elif tag == b"E":
                 error = decode_error(body)
+            elif tag == b"G":
+                self._socket.sendall(encode_message(b"d", copy_data) + encode_message(b"c", b""))
             elif tag == b"Z":
                 self.is_in_transaction = body != b"I"
                 if error:

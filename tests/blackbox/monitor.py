@@ -3,10 +3,11 @@
 import contextlib
 import random
 import time
+from collections import Counter
 
 from .client import Client, QueryError
 from .history import ACKNOWLEDGED, Operation
-from .schema import LIST_TABLES, generate_static_payload
+from .schema import LIST_TABLES, select_intact_keys
 from .workloads import LONG_TIMEOUT
 
 POLL_TIMEOUT = 1
@@ -65,18 +66,22 @@ def move_random_placement(client):
     targets = [name for name, rack in racks.items() if rack not in used_racks] or [node_name]
     client.execute("SELECT kintsugi.deactivate_placement($1, $2)", shard_id, node_name)
     client.execute("SELECT kintsugi.repair_placement($1, $2)", shard_id, random.choice(targets))
+    return shard_id
 
 
 def record_repair_window(urls, duration, writer):
     """Rebuilds placements for duration seconds, in which the caller must inject no other fault.
 
-    Data: the number of rebuilt placements.
+    Data: the number of rebuilt placements. Each is a "repair" whose data is its shard_id.
     """
     start, repair_count, errors = time.monotonic(), 0, []
     while time.monotonic() < start + duration:
         with Client(random.choice(urls), LONG_TIMEOUT) as client:
             try:
-                move_random_placement(client)
+                repair_start = time.monotonic()
+                shard_id = move_random_placement(client)
+                writer.write(Operation("repair", 0, repair_start, time.monotonic(), ACKNOWLEDGED,
+                                       "", shard_id))
                 repair_count += 1
             except QueryError as error:
                 errors.append(str(error))
@@ -96,8 +101,14 @@ def read_state(url):
             state[table] = {int(key) for key, in client.execute(f"SELECT key FROM {table}")}
         state["balances"] = client.execute("SELECT balance FROM accounts ORDER BY key FOR UPDATE")
         state["intact_static_keys"] = sorted(
-            int(key) for key, payload in client.execute("SELECT key, payload FROM static_rows")
-            if payload == generate_static_payload(key))
+            select_intact_keys(client.execute("SELECT key, payload FROM static_rows")))
+        state["event_counts"] = Counter(
+            int(write_id) for write_id, in client.execute("SELECT write_id FROM events"))
+        state["counters"] = {int(key): int(value) for key, value in
+                             client.execute("SELECT key, value FROM counters")}
+        state["counter_shard_ids"] = {key: client.execute(
+            f"SELECT get_shard_id_for_distribution_column('counters', {key})")[0][0]
+            for key in state["counters"]}
         state["placements"] = dict(client.execute(
             "SELECT shard_id, is_consistent FROM kintsugi.verify_placements()"))
         state["shard_ids"] = {shard_id for shard_id, in

@@ -8,8 +8,9 @@ import threading
 import time
 import traceback
 
-from . import monitor, workloads
+from . import monitor, row_workloads, workloads
 from .history import HistoryWriter
+from .schema import COUNTERS_PER_SESSION
 from .workloads import LOCK_HOLDER_TIMEOUT, LONG_TIMEOUT, Session
 
 SHORT_TIMEOUT = 3
@@ -34,7 +35,10 @@ def plan_sessions(coordinator_count, rate):
               (partial(workloads.run_append, table="reference_lists"), 0.005, 1, LONG_TIMEOUT),
               (partial(workloads.run_read, table="reference_lists"), 0.07, 1, SHORT_TIMEOUT),
               (workloads.run_transfer, 0.01, 1, LONG_TIMEOUT),
-              (workloads.run_foreign_key_race, 0.002, 1, LONG_TIMEOUT)]
+              (workloads.run_foreign_key_race, 0.002, 1, LONG_TIMEOUT),
+              (row_workloads.run_event_insert, 0.02, 1, SHORT_TIMEOUT),
+              (row_workloads.run_event_insert, 0.02, 1, LONG_TIMEOUT),
+              (row_workloads.run_sequence, 0.005, 1, SHORT_TIMEOUT)]
     sessions = []
     for step, share, count_per_coordinator, timeout in groups:
         session_count = count_per_coordinator * coordinator_count
@@ -43,6 +47,11 @@ def plan_sessions(coordinator_count, rate):
         step = partial(workloads.run_lock_holder, table_prefix=prefix)
         sessions += [(step, 100, LOCK_HOLDER_TIMEOUT)] * coordinator_count
     sessions += [(monitor.run_lock_poll, 10, monitor.POLL_TIMEOUT)] * coordinator_count
+    sessions += [(partial(row_workloads.run_counter, first_key=index * COUNTERS_PER_SESSION),
+                  rate * 0.06 / coordinator_count, SHORT_TIMEOUT)
+                 for index in range(coordinator_count)]
+    sessions.append((row_workloads.run_scan, 0.5, LONG_TIMEOUT))
+    sessions.append((workloads.run_default_change, 0.3, LONG_TIMEOUT))
     sessions.append((partial(monitor.run_repair_poll, known_repairs=set()), 1, SHORT_TIMEOUT))
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))
     return sessions

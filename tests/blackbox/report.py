@@ -4,7 +4,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from . import checks
+from . import checks, row_checks
 from .history import ACKNOWLEDGED, get_first_key
 from .list_checks import check_lists
 from .schema import LIST_TABLES
@@ -19,6 +19,24 @@ def measure_longest_gap(operations):
     return max((later - earlier for earlier, later in zip(ends, ends[1:])), default=0)
 
 
+def summarize_repair_waits(waits, repairs, counter_shard_ids):
+    """Returns percentiles of the waits. Only appends also wait for other transactions' locks."""
+    repairs_by_shard, groups = defaultdict(list), defaultdict(list)
+    for repair in repairs:
+        repairs_by_shard[repair.data].append(repair)
+    for wait, write in sorted(waits, key=lambda entry: entry[0]):
+        if write.kind == "append":
+            groups["appends"].append(wait)
+        elif any(repair.start < write.end and write.start < repair.end
+                 for repair in repairs_by_shard[counter_shard_ids[write.data["key"]]]):
+            groups["increments_on_repaired_shard"].append(wait)
+        else:
+            groups["increments_on_other_shards"].append(wait)
+    return {name: {"count": len(group), "median": round(group[len(group) // 2], 4),
+                   "p99": round(group[len(group) * 99 // 100], 4), "max": round(group[-1], 4)}
+            for name, group in sorted(groups.items())}
+
+
 def build_report(operations, state, static_row_count, state_violations=(), time_limit=None):
     """With time_limit, keys that clients began to use after that time are not checked."""
     by_kind = defaultdict(list)
@@ -30,7 +48,8 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
 
     key_limit = math.inf if time_limit is None else get_first_key(time_limit)
     id_limit = math.inf if time_limit is None else get_id_at(time_limit)
-    waits = list(checks.measure_repair_waits(by_kind["repair_window"], by_kind["append"]))
+    waits = list(checks.measure_repair_waits(by_kind["repair_window"],
+                                             select("append", "increment")))
     violations = defaultdict(list)
     for name, evidence in itertools.chain(
             state_violations,
@@ -42,6 +61,14 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
                                       state["parents"], state["children"], id_limit),
             checks.check_truncates(select("truncate", "read_before_truncate",
                                           "read_after_truncate")),
+            checks.check_defaults(select("set_default", "read_default")),
+            row_checks.check_event_inserts(select("insert_events", "violate_constraint"),
+                                           state["event_counts"], id_limit),
+            row_checks.check_event_counts(by_kind["count_events"]),
+            row_checks.check_counters(select("increment", "read_counter"),
+                                      state["counters"] if time_limit is None else {}),
+            row_checks.check_sequence(by_kind["next_value"]),
+            row_checks.check_scans(by_kind["scan"], static_row_count),
             checks.check_reported_cutovers(by_kind["repair_poll"]),
             checks.check_repair_waits(waits),
             checks.check_lock_release(by_kind["lock_poll"], by_kind["lock_takeover"]),
@@ -62,7 +89,8 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
         "max_reported_cutover_wait_ms": max((float(repair[3] or 0) for repair in repairs),
                                             default=0),
         "repair_window_write_count": len(waits),
-        "max_repair_window_write_seconds": round(max((wait for wait, _ in waits), default=0), 3),
+        "repair_window_write_seconds": summarize_repair_waits(waits, by_kind["repair"],
+                                                              state["counter_shard_ids"]),
         "dead_coordinator_count": len(deaths),
         "lock_takeover_count": len(takeovers),
         "max_lock_takeover_seconds": round(max(

@@ -5,12 +5,39 @@ import hashlib
 LIST_TABLES = ("lists", "plain_lists", "reference_lists")
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 1000
+COUNTER_SHARD_COUNT = 6
+COUNTERS_PER_SESSION = 30
 STATIC_ROW_BYTES = 4096
 STATIC_ROWS_PER_INSERT = 250
 
 
 def generate_static_payload(key):
     return hashlib.shake_128(str(key).encode()).hexdigest(STATIC_ROW_BYTES // 2)
+
+
+def select_intact_keys(static_rows):
+    return [int(key) for key, payload in static_rows if payload == generate_static_payload(key)]
+
+
+def insert_static_rows(client, table, row_count):
+    for first_key in range(0, row_count, STATIC_ROWS_PER_INSERT):
+        keys = range(first_key, min(first_key + STATIC_ROWS_PER_INSERT, row_count))
+        rows = ", ".join(f"({key}, '{generate_static_payload(key)}')" for key in keys)
+        client.execute(f"INSERT INTO {table} VALUES {rows}")
+
+
+def create_counters(client, session_count, padding_row_count):
+    """Their co-location group has no transactions or schema changes, so only repair delays them."""
+    client.execute("CREATE TABLE counters (key bigint PRIMARY KEY, value bigint NOT NULL, "
+                   "updated_at timestamptz)")
+    client.execute("SELECT create_distributed_table('counters', 'key', colocate_with => 'none', "
+                   f"shard_count => {COUNTER_SHARD_COUNT})")
+    client.copy_rows("COPY counters (key, value) FROM STDIN",
+                     [(key, 0) for key in range(session_count * COUNTERS_PER_SESSION)])
+    client.execute("CREATE TABLE counter_padding (key bigint PRIMARY KEY, payload text)")
+    client.execute(
+        "SELECT create_distributed_table('counter_padding', 'key', colocate_with => 'counters')")
+    insert_static_rows(client, "counter_padding", padding_row_count)
 
 
 def create_tables(client, coordinator_count, shard_count, static_row_count):
@@ -35,6 +62,15 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     for key in range(ACCOUNT_COUNT):
         client.execute("INSERT INTO accounts VALUES ($1, $2)", key, INITIAL_BALANCE)
     create_colocated_table("truncated_rows", "note text")
+    create_colocated_table("versions", "version bigint DEFAULT 0")
+    create_reference_table("depots", "name text")
+    client.execute("INSERT INTO depots VALUES (0, 'depot')")
+    client.execute("CREATE TABLE events (key bigint CHECK (key < 0), write_id bigint, depot_key "
+                   "bigint, created_at timestamptz DEFAULT now(), PRIMARY KEY (key, write_id))")
+    client.execute("SELECT create_distributed_table('events', 'key', colocate_with => 'lists')")
+    client.execute("ALTER TABLE events ADD FOREIGN KEY (depot_key) REFERENCES depots (key)")
+    client.execute("CREATE INDEX events_write_id ON events (write_id)")
+    client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
         # Its long transactions would stall each DELETE of parents, which waits for shards of lists.
         client.execute(f"CREATE TABLE key_lock_{index} (key bigint PRIMARY KEY, counter bigint)")
@@ -44,7 +80,6 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
         for table in (f"key_lock_{index}", f"reference_lock_{index}"):
             client.execute(f"INSERT INTO {table} VALUES (0, 0)")
     create_colocated_table("static_rows", "payload text NOT NULL")
-    for first_key in range(0, static_row_count, STATIC_ROWS_PER_INSERT):
-        keys = range(first_key, min(first_key + STATIC_ROWS_PER_INSERT, static_row_count))
-        rows = ", ".join(f"({key}, '{generate_static_payload(key)}')" for key in keys)
-        client.execute(f"INSERT INTO static_rows VALUES {rows}")
+    insert_static_rows(client, "static_rows", static_row_count)
+    create_counters(client, coordinator_count,
+                    static_row_count * COUNTER_SHARD_COUNT // shard_count)

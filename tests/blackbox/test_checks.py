@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from . import checks
+from . import checks, row_checks
 from .history import (ACKNOWLEDGED, REFUSED, UNKNOWN, HistoryWriter, Operation, read_history,
                       summarize_list)
 from .list_checks import check_lists
@@ -154,9 +154,32 @@ def test_locks_of_a_dead_coordinator_are_released(lock_time, takeover_time, dead
     assert get_names(checks.check_lock_release(polls, takeovers)) == expected
 
 
+@pytest.mark.parametrize("outcome, row_count, expected", [
+    (ACKNOWLEDGED, 3, set()), (ACKNOWLEDGED, 0, {"lost_write"}), (ACKNOWLEDGED, 2, {"atomicity"}),
+    (REFUSED, 0, set()), (REFUSED, 1, {"refused_write_applied"}),
+    (UNKNOWN, 0, set()), (UNKNOWN, 3, set()), (UNKNOWN, 4, {"atomicity"})])
+def test_event_insert_checks(outcome, row_count, expected):
+    insert = make_operation("insert_events", {"id": 7, "row_count": 3}, outcome=outcome)
+    assert get_names(row_checks.check_event_inserts([insert], {7: row_count})) == expected
+
+
+@pytest.mark.parametrize("steps, expected", [
+    ([ACKNOWLEDGED, 1, UNKNOWN, 1, 2], set()), ([ACKNOWLEDGED, 0], {"lost_write"}),
+    ([UNKNOWN, 1, 0], {"lost_write"}), ([UNKNOWN, 1, ACKNOWLEDGED, 1], {"lost_write"}),
+    ([ACKNOWLEDGED, 2], {"duplicate_write"}), ([REFUSED, 1], {"duplicate_write"})])
+def test_counter_checks(steps, expected):
+    """A step is the outcome of an increment, or the value of a read."""
+    operations = [make_operation("read_counter", {"key": 0, "values": [str(step)]}, index)
+                  if isinstance(step, int)
+                  else make_operation("increment", {"key": 0}, index, outcome=step)
+                  for index, step in enumerate(steps)]
+    assert get_names(row_checks.check_counters(operations, {})) == expected
+
+
 def make_state(**changes):
     return {"lists": {0: "1,"}, "plain_lists": {}, "reference_lists": {}, "parents": set(),
             "children": set(), "balances": [[INITIAL_BALANCE]] * ACCOUNT_COUNT,
+            "event_counts": {}, "counters": {}, "counter_shard_ids": {0: "1"},
             "intact_static_keys": [0, 1], "placements": {"1": "t"}, "shard_ids": {"1"}, **changes}
 
 
@@ -171,6 +194,19 @@ def make_state(**changes):
     ([make_operation("audit", {"values": ["1"] * ACCOUNT_COUNT})], {}, {"atomicity"}),
     ([make_operation("repair_poll", [["1", "1", "done", "2001"]])], {}, {"cutover_wait"}),
     ([make_operation("transfer", [], error="XX000: internal")], {}, {"unexpected_error"}),
+    ([make_operation("increment", {"key": 0}, error="57014: timeout")], {}, {"unexpected_error"}),
+    ([make_operation("increment", {"key": 0})], {"counters": {0: 0}}, {"lost_write"}),
+    ([make_operation("repair_window", 1, 5, 9), make_operation("increment", {"key": 0}, 6, 8.1)],
+     {}, {"cutover_wait"}),
+    ([make_operation("insert_events", {"id": 7, "row_count": 1})], {}, {"lost_write"}),
+    ([make_operation("violate_constraint", {"id": 7})], {}, {"constraint_ignored"}),
+    ([make_operation("count_events", {"expected": 2, "values": ["1"]})], {}, {"wrong_result"}),
+    ([make_operation("next_value", {"values": ["1"]})] * 2, {}, {"duplicate_sequence_value"}),
+    ([make_operation("scan", {"first_key": 0, "row_count": 2, "intact_count": 2})], {}, set()),
+    ([make_operation("scan", {"first_key": 0, "row_count": 3, "intact_count": 2})], {},
+     {"wrong_result"}),
+    ([make_operation("set_default", {"version": 7}),
+      make_operation("read_default", {"values": ["0"]}, 2, 3)], {}, {"stale_schema"}),
 ])
 def test_report_lists_the_violations_of_a_stored_record(tmp_path, operations, changes, expected):
     writer = HistoryWriter(tmp_path)

@@ -23,6 +23,13 @@ def get_id_at(timestamp):
     return int(timestamp * 1e6) * MAX_SESSION_COUNT
 
 
+def execute_statement(client, sql, *parameters):
+    """Runs half of the statements that have parameters as named prepared statements."""
+    if parameters and random.random() < 0.5:
+        return client.execute_prepared(sql, parameters)
+    return client.execute(sql, *parameters)
+
+
 class Session:
     """The state of one client thread. index is unique in the record."""
 
@@ -67,7 +74,7 @@ class Session:
     def perform_statement(self, kind, data, sql, *parameters):
         """Runs sql on a random coordinator, and records its first column as data["values"]."""
         def execute(client):
-            data["values"] = [row[0] for row in client.execute(sql, *parameters)]
+            data["values"] = [row[0] for row in execute_statement(client, sql, *parameters)]
 
         return self.perform(kind, data, execute, random.randrange(len(self.clients)))
 
@@ -93,8 +100,8 @@ def run_append(session, table="lists", key_count=1, is_transaction=False):
 
     def append_to_keys(client, statement_keys):
         values = ", ".join(f"(${index + 2}, $1)" for index in range(len(statement_keys)))
-        rows = client.execute(
-            f"INSERT INTO {table} VALUES {values} ON CONFLICT (key) DO UPDATE "
+        rows = execute_statement(
+            client, f"INSERT INTO {table} VALUES {values} ON CONFLICT (key) DO UPDATE "
             f"SET items = {table}.items || excluded.items RETURNING key, items",
             element, *statement_keys)
         observations.extend([int(key), *summarize_list(items.removesuffix(element))]
@@ -126,7 +133,7 @@ def run_read(session, table="lists"):
 
     def read(client):
         condition = "key = $1" if len(keys) == 1 else "key IN ($1, $2)"
-        rows = client.execute(f"SELECT key, items FROM {table} WHERE {condition}", *keys)
+        rows = execute_statement(client, f"SELECT key, items FROM {table} WHERE {condition}", *keys)
         found_keys = {int(key) for key, _ in rows}
         rows += [(key, "") for key in keys if key not in found_keys]
         observations.extend([int(key), *summarize_list(items)] for key, items in rows)
@@ -192,6 +199,15 @@ def run_schema_change(session):
     session.perform_statement("change_index", {}, random.choice([
         "CREATE INDEX IF NOT EXISTS children_parent ON children (parent_key)",
         "DROP INDEX IF EXISTS children_parent"]))
+
+
+def run_default_change(session):
+    """Changes a column's default, and inserts a row that takes it. Data: {"version"}."""
+    version = session.generate_id()
+    session.perform_statement("set_default", {"version": version},
+                              f"ALTER TABLE versions ALTER COLUMN version SET DEFAULT {version}")
+    session.perform_statement("read_default", {},
+                              "INSERT INTO versions VALUES ($1) RETURNING version", version)
 
 
 def is_shard_down(url, table):

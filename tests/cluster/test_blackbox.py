@@ -1,6 +1,7 @@
 """Runs the black-box checker of tests/blackbox while local nodes fail under load.
 
 $KINTSUGI_FAULT_ROUNDS repeats all faults, and $KINTSUGI_FAULT_SEED changes their order and targets.
+$KINTSUGI_FAULT_SETTINGS holds settings of the nodes, as key=value pairs separated by spaces.
 """
 
 import json
@@ -17,6 +18,7 @@ from harness import REPOSITORY, run_command
 
 ROUND_COUNT = int(os.environ.get("KINTSUGI_FAULT_ROUNDS", 1))
 SEED = int(os.environ.get("KINTSUGI_FAULT_SEED", 0))
+SETTINGS = dict(pair.split("=") for pair in os.environ.get("KINTSUGI_FAULT_SETTINGS", "").split())
 # Longer than the 10 s in which a dead coordinator's locks must be released.
 COORDINATOR_OUTAGE_SECONDS = 13
 
@@ -136,7 +138,7 @@ class FaultDriver:
 
 @pytest.mark.timeout(600 * ROUND_COUNT)
 def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
-    cluster = start_cluster(repair_bytes_per_second=8_000_000)
+    cluster = start_cluster(repair_bytes_per_second=8_000_000, **SETTINGS)
     checker = Checker(tmp_path)
     checker.run("setup", *cluster.urls, "--shards=12")
     with subprocess.Popen(checker.format_command("record", f"--duration={600 * ROUND_COUNT}"),
@@ -154,7 +156,8 @@ def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
     report = json.loads(result.stdout)
     assert report["violations"] == {}
     for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
-                 "truncate"):
+                 "truncate", "read_default", "insert_events", "count_events", "read_counter",
+                 "next_value", "scan"):
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
     assert report["repair_window_write_count"] > 0

@@ -1,0 +1,69 @@
+"""Checks the workloads of row_workloads.py. Each check yields (violation name, evidence)."""
+
+import math
+from collections import Counter
+
+from .history import ACKNOWLEDGED, REFUSED
+from .row_workloads import SCAN_ROW_COUNT
+
+
+def check_event_inserts(inserts, row_counts, id_limit=math.inf):
+    """row_counts maps each id to its rows in the final table."""
+    for insert in inserts:
+        row_count = row_counts.get(insert.data["id"], 0)
+        if insert.data["id"] >= id_limit:
+            continue
+        if insert.kind == "violate_constraint" and insert.outcome == ACKNOWLEDGED:
+            yield "constraint_ignored", str(insert)
+        elif insert.outcome == REFUSED and row_count:
+            yield "refused_write_applied", f"events has {row_count} rows of {insert}"
+        elif insert.outcome == ACKNOWLEDGED and not row_count:
+            yield "lost_write", f"events lacks {insert}"
+        elif row_count not in (0, insert.data["row_count"]):
+            yield "atomicity", f"events has {row_count} rows of {insert}"
+
+
+def check_event_counts(reads):
+    for read in reads:
+        if read.outcome == ACKNOWLEDGED and read.data["values"] != [str(read.data["expected"])]:
+            yield "wrong_result", str(read)
+
+
+def check_counters(operations, final_values):
+    """A counter lies between its known and its possible increments, and never decreases."""
+    minimums, maximums = Counter(), Counter()
+
+    def check_value(key, values, source):
+        if len(values) != 1 or int(values[0]) < minimums[key]:
+            yield "lost_write", f"{source} has {values}, expected at least {minimums[key]}"
+        elif int(values[0]) > maximums[key]:
+            yield "duplicate_write", f"{source} has {values}, expected at most {maximums[key]}"
+        else:
+            minimums[key] = int(values[0])
+
+    for operation in sorted(operations, key=lambda operation: operation.start):
+        key = operation.data["key"]
+        if operation.kind == "increment":
+            minimums[key] += operation.outcome == ACKNOWLEDGED
+            maximums[key] += operation.outcome != REFUSED
+        elif operation.outcome == ACKNOWLEDGED:
+            yield from check_value(key, operation.data["values"], operation)
+    for key, value in final_values.items():
+        yield from check_value(key, [value], f"the final counters[{key}]")
+
+
+def check_sequence(operations):
+    seen_values = set()
+    for operation in operations:
+        for value in operation.data.get("values", ()):
+            if value in seen_values:
+                yield "duplicate_sequence_value", str(operation)
+            seen_values.add(value)
+
+
+def check_scans(scans, static_row_count):
+    for scan in scans:
+        expected = min(max(static_row_count - scan.data["first_key"], 0), SCAN_ROW_COUNT)
+        if scan.outcome == ACKNOWLEDGED and not (
+                scan.data["row_count"] == scan.data["intact_count"] == expected):
+            yield "wrong_result", f"{scan}, expected {expected} rows"

@@ -1,0 +1,117 @@
+"""Workloads whose rows have a single writer, so that each result has few legal values."""
+
+import random
+
+from .client import QueryError
+from .history import ACKNOWLEDGED, UNKNOWN
+from .schema import COUNTERS_PER_SESSION, select_intact_keys
+
+SCAN_ROW_COUNT = 2000
+INSERT_EVENT = "INSERT INTO events (key, write_id, depot_key) VALUES ($1, $2, $3)"
+
+
+def format_insert(rows):
+    return f"INSERT INTO events (key, write_id, depot_key) VALUES {', '.join(map(str, rows))}"
+
+
+def insert_prepared(client, rows):
+    client.execute_prepared(INSERT_EVENT, *rows)
+
+
+def insert_with_copy(client, rows):
+    client.copy_rows("COPY events (key, write_id, depot_key) FROM STDIN", rows)
+
+
+def insert_with_timeout(client, rows):
+    """The timeout is about as long as the statement, so that it races with the commit."""
+    try:
+        client.execute(f"SET statement_timeout = {random.randint(1, 10)}")
+        client.execute(format_insert(rows))
+    finally:
+        try:
+            client.execute("RESET statement_timeout")
+        except QueryError:
+            client.close()
+
+
+def insert_with_savepoint(client, rows):
+    """Inserts all rows but the first twice, which violates the key unless the rollback works."""
+    client.execute(format_insert(rows[:1]))
+    client.execute("SAVEPOINT first_row")
+    client.execute(format_insert(rows[1:]))
+    client.execute("ROLLBACK TO first_row")
+    client.execute(format_insert(rows[1:]))
+
+
+# (function, the most rows). Several prepared inserts are a pipeline, which is one transaction.
+INSERT_METHODS = [(insert_prepared, 1)] * 12 + [
+    (insert_prepared, 4), (insert_with_copy, 30), (insert_with_savepoint, 4),
+    (insert_with_timeout, 1), (insert_with_timeout, 4)]
+
+
+def generate_event_rows(write_id, row_count):
+    """The keys are negative, because co-located tables share key locks."""
+    return [(key, write_id, 0) for key in random.sample(range(-1_000_000, 0), row_count)]
+
+
+def run_event_insert(session):
+    """Inserts rows that share an id, counts them, and sometimes tries to violate a constraint.
+
+    Data of "insert_events" and "violate_constraint": {"id", "row_count", "method"}.
+    Data of "count_events": {"id", "expected", "values"}.
+    """
+    method, max_row_count = random.choice(INSERT_METHODS)
+    write_id = session.generate_id()
+    rows = generate_event_rows(write_id, random.randint(min(2, max_row_count), max_row_count))
+    insert = session.perform(
+        "insert_events", {"id": write_id, "row_count": len(rows), "method": method.__name__},
+        lambda client: method(client, rows), is_transaction=method is insert_with_savepoint)
+    if insert.outcome == UNKNOWN:
+        return
+    data = {"id": write_id, "expected": len(rows) if insert.outcome == ACKNOWLEDGED else 0}
+    select = "SELECT count(*) FROM events JOIN depots ON depots.key = depot_key WHERE write_id = $1"
+    if len(rows) == 1:
+        session.perform_statement("count_events", data, f"{select} AND events.key = $2", write_id,
+                                  rows[0][0])
+    else:
+        session.perform_statement("count_events", data, select, write_id)
+    if insert.outcome == ACKNOWLEDGED and random.random() < 0.1:
+        violate_constraint(session, rows[0])
+
+
+def violate_constraint(session, stored_row):
+    """Inserts up to two valid rows, and one that violates the primary key, check or foreign key."""
+    write_id = session.generate_id()
+    rows = generate_event_rows(write_id, random.randint(1, 3))
+    key = rows[-1][0]
+    rows[-1] = random.choice([stored_row, (-key, write_id, 0), (key, write_id, 1)])
+    method = random.choice([insert_prepared, insert_with_copy])
+    session.perform("violate_constraint",
+                    {"id": write_id, "row_count": len(rows), "method": method.__name__},
+                    lambda client: method(client, rows))
+
+
+def run_counter(session, first_key):
+    """Increments a counter that no other session locks, and reads it. Data: {"key", "values"}."""
+    key = first_key + random.randrange(COUNTERS_PER_SESSION)
+    session.perform_statement(
+        "increment", {"key": key},
+        "UPDATE counters SET value = value + 1, updated_at = now() WHERE key = $1", key)
+    session.perform_statement("read_counter", {"key": key},
+                              "SELECT value FROM counters WHERE key = $1", key)
+
+
+def run_sequence(session):
+    session.perform_statement("next_value", {}, "SELECT nextval('tickets')")
+
+
+def run_scan(session):
+    """Reads a result of several megabytes. Data: {"first_key", "row_count", "intact_count"}."""
+    data = {"first_key": random.randrange(SCAN_ROW_COUNT)}
+
+    def scan(client):
+        rows = client.execute("SELECT key, payload FROM static_rows WHERE key >= $1 AND key < $2",
+                              data["first_key"], data["first_key"] + SCAN_ROW_COUNT)
+        data.update(row_count=len(rows), intact_count=len(set(select_intact_keys(rows))))
+
+    session.perform("scan", data, scan, random.randrange(len(session.clients)))
