@@ -1,13 +1,13 @@
 """The speed and CPU cost of one repair without traffic."""
 
 from system_run import Figures, Run, Scenarios
-from systems import Kintsugi, run_sql
+from systems import run_sql
 
 
 def measure_copy(run: Run) -> Figures:
     """Rebuilds the largest shard's follower on another worker of an idle cluster."""
     system = run.system
-    if not isinstance(system, Kintsugi):
+    if not system.is_kintsugi:
         return {}
     url = system.urls[0]
     shard_id, follower = run_sql(
