@@ -2,12 +2,9 @@
 
 namespace kintsugi::storage {
 
-// Wraps SQLite's page cache so that a commit does not scan all of it. Call it before SQLite is
-// initialized; afterwards it has no effect.
-//
-// Each commit truncates the cache to the database's size, which the stock cache skips unless it has
-// seen a higher page number. But a B-tree split briefly renumbers a page to the lock-byte page at
-// 1 GiB, so below that size nearly every commit pays for the scan (journal/storage-engine.md).
+// Replaces SQLite's page cache with one that takes fewer CPU cache misses per lookup, and that a
+// commit does not scan (journal/worker-cpu.md). Call it before SQLite is initialized; afterwards it
+// has no effect.
 void InstallPageCache();
 
 }  // namespace kintsugi::storage

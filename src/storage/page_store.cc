@@ -1,5 +1,8 @@
 #include "storage/page_store.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <cstring>
 
 #include "common/probe.h"
@@ -41,10 +44,14 @@ PageStore::PageStore(FileSystem* file_system, ShardPaths paths, std::shared_ptr<
       file_(std::move(file)),
       page_count_(file_ ? file_->page_count() : 0) {}
 
+PageHandle PageStore::FindPage(PageNumber page_number) const {
+  PageHandle page = FindInMap(committed_pages_, page_number);
+  return page ? std::move(page) : FindInMap(checkpointing_pages_, page_number);
+}
+
 Status PageStore::ReadPage(PageNumber page_number, char* output) const {
   std::unique_lock lock(mutex_);
-  PageHandle page = FindInMap(committed_pages_, page_number);
-  if (!page) page = FindInMap(checkpointing_pages_, page_number);
+  const PageHandle page = FindPage(page_number);
   const PageFile* file = file_.get();
   lock.unlock();
   if (page) return page->Read(output);
@@ -55,7 +62,16 @@ Status PageStore::ReadPage(PageNumber page_number, char* output) const {
 
 void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint) {
   if (pages.empty()) return;
+  std::vector<std::shared_ptr<PageSnapshot>> snapshots;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
+  snapshots = CollectLiveSnapshots();
+  for (const auto& snapshot : snapshots) {
+    for (const auto& [page_number, page] : pages) {
+      if (page_number > snapshot->page_count_) break;
+      const auto [replaced, is_new] = snapshot->replaced_pages_.try_emplace(page_number);
+      if (is_new) replaced->second = FindPage(page_number);
+    }
+  }
   MergePages(pages, committed_pages_);
   page_count_ = page_count;
   needs_checkpoint_ |= needs_checkpoint;
@@ -65,10 +81,7 @@ void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoi
 std::shared_ptr<PageSnapshot> PageStore::CreateSnapshot() {
   const std::lock_guard lock(mutex_);
   if (auto snapshot = current_snapshot_.lock()) return snapshot;
-  PageMap overlay = committed_pages_;
-  overlay.insert(checkpointing_pages_.begin(), checkpointing_pages_.end());
-  auto snapshot =
-      std::make_shared<PageSnapshot>(shared_from_this(), std::move(overlay), page_count_);
+  auto snapshot = std::make_shared<PageSnapshot>(shared_from_this(), page_count_);
   std::erase_if(snapshots_, [](const auto& other) { return other.expired(); });
   snapshots_.push_back(snapshot);
   current_snapshot_ = snapshot;
@@ -127,45 +140,53 @@ const PageFile* PageStore::GetFile() const {
   return file_.get();
 }
 
-PageSnapshot::PageSnapshot(std::shared_ptr<PageStore> store, PageMap overlay, PageNumber page_count)
-    : store_(std::move(store)), page_count_(page_count), overlay_(std::move(overlay)) {}
+PageSnapshot::PageSnapshot(std::shared_ptr<PageStore> store, PageNumber page_count)
+    : store_(std::move(store)), page_count_(page_count) {}
 
-PageHandle PageSnapshot::FindPage(PageNumber page_number) {
-  const std::lock_guard lock(mutex_);
-  return FindInMap(overlay_, page_number);
+Status PageSnapshot::FindPages(PageNumber first_page_number, std::span<PageHandle> pages) const {
+  const std::lock_guard lock(store_->mutex_);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (pages[index]) continue;
+    const PageNumber page_number = first_page_number + index;
+    const auto replaced = replaced_pages_.find(page_number);
+    pages[index] =
+        replaced != replaced_pages_.end() ? replaced->second : store_->FindPage(page_number);
+  }
+  return failure_;
 }
 
 Status PageSnapshot::ReadPage(PageNumber page_number, char* output) {
-  const PageHandle page = FindPage(page_number);
-  if (!page) return ReadPages(page_number, {output, kPageSize});
-  RETURN_IF_ERROR(page->Read(output));
-  return VerifyPageChecksum(page_number, output, store_->path());
+  return ReadPages(page_number, {output, kPageSize});
 }
 
 Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output,
                                ReadMode mode) {
-  // The file comes first: a page that a checkpoint overwrites meanwhile is in the overlay by then.
-  if (const PageFile* file = store_->GetFile()) {
-    RETURN_IF_ERROR(file->ReadPages(first_page_number, output, mode));
+  absl::InlinedVector<PageHandle, 1> pages(output.size() / kPageSize);
+  RETURN_IF_ERROR(FindPages(first_page_number, pages));
+  if (std::find(pages.begin(), pages.end(), nullptr) != pages.end()) {
+    RETURN_IF_ERROR(store_->GetFile()->ReadPages(first_page_number, output, mode));
+    // A checkpoint may have overwritten pages during the read, but only after preserving them.
+    RETURN_IF_ERROR(FindPages(first_page_number, pages));
   }
-  for (size_t offset = 0; offset < output.size(); offset += kPageSize) {
-    const PageNumber page_number = first_page_number + offset / kPageSize;
-    std::unique_lock lock(mutex_);
-    RETURN_IF_ERROR(failure_);
-    const PageHandle page = FindInMap(overlay_, page_number);
-    lock.unlock();
-    if (page) RETURN_IF_ERROR(page->Read(&output[offset]));
-    RETURN_IF_ERROR(VerifyPageChecksum(page_number, &output[offset], store_->path()));
+  for (size_t index = 0; index < pages.size(); ++index) {
+    char* page = &output[index * kPageSize];
+    if (pages[index]) RETURN_IF_ERROR(pages[index]->Read(page));
+    RETURN_IF_ERROR(VerifyPageChecksum(first_page_number + index, page, store_->path()));
   }
   return {};
 }
 
 void PageSnapshot::PreservePages(const PageMap& pages) {
-  for (const auto& [page_number, page] : pages) {
-    if (page_number > page_count_) return;
-    if (FindPage(page_number)) continue;
+  std::vector<PageNumber> page_numbers;
+  std::unique_lock lock(store_->mutex_);
+  for (const auto& [page_number, page] : replaced_pages_) {
+    if (!page) page_numbers.push_back(page_number);
+  }
+  lock.unlock();
+  for (const PageNumber page_number : page_numbers) {
+    if (!pages.contains(page_number)) continue;
     if (Status status = PreservePage(page_number); !status.ok()) {
-      const std::lock_guard lock(mutex_);
+      lock.lock();
       failure_ = std::move(status);
       return;
     }
@@ -177,8 +198,8 @@ Status PageSnapshot::PreservePage(PageNumber page_number) {
   char bytes[kPageSize];
   RETURN_IF_ERROR(store_->GetFile()->ReadPages(page_number, bytes));
   ASSIGN_OR_RETURN(PageHandle page, store_->pool().Store(bytes, /*is_bulk=*/true));
-  const std::lock_guard lock(mutex_);
-  overlay_.emplace(page_number, std::move(page));
+  const std::lock_guard lock(store_->mutex_);
+  replaced_pages_[page_number] = std::move(page);
   return {};
 }
 

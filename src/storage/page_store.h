@@ -50,7 +50,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
  private:
   friend class PageSnapshot;
 
-  // Requires mutex_.
+  // These two require mutex_. A null page is in the file.
+  PageHandle FindPage(PageNumber page_number) const;
   std::vector<std::shared_ptr<PageSnapshot>> CollectLiveSnapshots();
   const PageFile* GetFile() const;
   Status WriteCheckpointingPages();
@@ -71,11 +72,11 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   std::weak_ptr<PageSnapshot> current_snapshot_;  // Reset by each commit.
 };
 
-// The pages of one commit: the store's file, under an overlay of every page that differs from it.
+// The pages of one commit: the store, under the old version of each page that was committed since.
 // Thread-safe.
 class PageSnapshot : public PageSource {
  public:
-  PageSnapshot(std::shared_ptr<PageStore> store, PageMap overlay, PageNumber page_count);
+  PageSnapshot(std::shared_ptr<PageStore> store, PageNumber page_count);
 
   PageNumber GetPageCount() const override { return page_count_; }
   Status ReadPage(PageNumber page_number, char* output) override;
@@ -86,15 +87,16 @@ class PageSnapshot : public PageSource {
  private:
   friend class PageStore;
 
-  // Copies the file's version of `pages` to the overlay. A failure breaks only this snapshot.
+  // Copies those of `pages` that it needs from the file. A failure breaks only this snapshot.
   void PreservePages(const PageMap& pages);
   Status PreservePage(PageNumber page_number);
-  PageHandle FindPage(PageNumber page_number);
+  // Fills in the null elements of `pages`, except those that are in the file.
+  Status FindPages(PageNumber first_page_number, std::span<PageHandle> pages) const;
 
   const std::shared_ptr<PageStore> store_;
   const PageNumber page_count_;
-  std::mutex mutex_;
-  PageMap overlay_;
+  // The store's mutex guards these. A null page is in the file until a checkpoint preserves it.
+  PageMap replaced_pages_;
   Status failure_;
 };
 
@@ -111,6 +113,7 @@ class PageWriter : public PageSource {
   Status Commit(bool needs_checkpoint);
   void Rollback();
   uint64_t GetUncommittedPageCount() const { return pages_.size(); }
+  const PageStore& store() const { return *store_; }
 
  private:
   const std::shared_ptr<PageStore> store_;

@@ -94,7 +94,7 @@ class ShardFile {
 
   // Thread-safe methods.
 
-  // Returns the last commit, in time proportional to GetUncheckpointedBytes(). Requires is_open().
+  // Returns the last commit, in constant time. Requires is_open().
   // Use it for background reads, as the frozen image of a repair, and to verify and scrub.
   std::shared_ptr<const ShardSnapshot> CreateSnapshot();
 

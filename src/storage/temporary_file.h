@@ -11,18 +11,29 @@
 
 namespace kintsugi::storage {
 
-// The content of one of SQLite's journals, sort runs or temporary databases. The first few MiB are
-// plain memory, and the rest goes through a PagePool.
-class TemporaryFile {
+// A file of SQLite's that needs no durability.
+class VolatileFile {
+ public:
+  virtual ~VolatileFile() = default;
+
+  // Requires that the range ends at or before size_bytes().
+  virtual Status Read(uint64_t offset, std::span<char> output) = 0;
+  virtual Status Write(uint64_t offset, std::string_view bytes) = 0;
+  // Only shrinks.
+  virtual void Truncate(uint64_t size_bytes) = 0;
+  virtual uint64_t size_bytes() const = 0;
+};
+
+// A statement journal, sort run or temporary database. The first few MiB are plain memory, and the
+// rest goes through a PagePool.
+class TemporaryFile final : public VolatileFile {
  public:
   explicit TemporaryFile(PagePool* pool) : pool_(pool) {}
 
-  // Requires that the range ends at or before size_bytes().
-  Status Read(uint64_t offset, std::span<char> output);
-  Status Write(uint64_t offset, std::string_view bytes);
-  // Only shrinks.
-  void Truncate(uint64_t size_bytes);
-  uint64_t size_bytes() const { return size_bytes_; }
+  Status Read(uint64_t offset, std::span<char> output) override;
+  Status Write(uint64_t offset, std::string_view bytes) override;
+  void Truncate(uint64_t size_bytes) override;
+  uint64_t size_bytes() const override { return size_bytes_; }
 
  private:
   static constexpr uint64_t kNoBlock = UINT64_MAX;

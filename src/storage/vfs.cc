@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "storage/page_cache.h"
+#include "storage/rollback_journal.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 struct OpenFile {
   sqlite3_file base;
   Vfs* vfs;
-  TemporaryFile* content;
+  VolatileFile* content;
 };
 
 OpenFile& GetOpenFile(sqlite3_file* file) { return *reinterpret_cast<OpenFile*>(file); }
@@ -91,6 +92,14 @@ struct VfsCallbacks {
     return SQLITE_OK;
   }
 
+  static VolatileFile* CreateContent(const Vfs& vfs, int open_flags) {
+    if ((open_flags & SQLITE_OPEN_MAIN_DB) != 0 && vfs.has_shard()) return nullptr;
+    if ((open_flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 && vfs.writer_ != nullptr) {
+      return new RollbackJournal(vfs.writer_->store());
+    }
+    return new TemporaryFile(vfs.pool_.get());
+  }
+
   static int Open(sqlite3_vfs* base, const char* /*name*/, sqlite3_file* handle, int flags,
                   int* output_flags) {
     static constexpr sqlite3_io_methods kMethods = {
@@ -113,14 +122,13 @@ struct VfsCallbacks {
               return SQLITE_OK;
             },
         .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
-        .xSectorSize = [](sqlite3_file*) { return 512; },
+        .xSectorSize = [](sqlite3_file*) { return int{RollbackJournal::kSectorSize}; },
         .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
     };
     OpenFile& file = GetOpenFile(handle);
     file.base.pMethods = &kMethods;
     file.vfs = static_cast<Vfs*>(base->pAppData);
-    const bool is_database = (flags & SQLITE_OPEN_MAIN_DB) != 0 && file.vfs->has_shard();
-    file.content = is_database ? nullptr : new TemporaryFile(file.vfs->pool_.get());
+    file.content = CreateContent(*file.vfs, flags);
     if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) file.vfs->journal_ = file.content;
     if (output_flags != nullptr) *output_flags = flags;
     return SQLITE_OK;

@@ -13,7 +13,7 @@
 namespace kintsugi::storage {
 
 // The SQLite VFS of one connection. The database file is a PageSource, and all other files are
-// TemporaryFiles: durability and isolation are the PageStore's job, so locks and syncs do nothing.
+// VolatileFiles: durability and isolation are the PageStore's job, so locks and syncs do nothing.
 class Vfs {
  public:
   // `writer` is `source`, or null for a read-only connection. Both are null for a connection to a
@@ -44,7 +44,7 @@ class Vfs {
   PageWriter* writer_;
   std::string name_;
   sqlite3_vfs vfs_;
-  const TemporaryFile* journal_ = nullptr;
+  const VolatileFile* journal_ = nullptr;
   std::function<void()> page_read_observer_;
   Status fault_;
 };

@@ -2,11 +2,13 @@
 
 #include <sqlite3.h>
 
+#include <deque>
 #include <filesystem>
 #include <thread>
 
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
+#include "storage/sqlite_connection.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {
@@ -113,6 +115,47 @@ TEST_F(ShardFileTest, RollbackAndSavepointsUndoChangesLargerThanTheCache) {
   EXPECT_TRUE(HoldsRound(database, 0));
   ShardFile copy(node_.directory, 2);
   ASSERT_OK(copy.Install(CopyImage(*shard_.CreateSnapshot(), *node_.directory)));
+}
+
+// Covers the reuse of freed pages, whose cached content differs from the committed one.
+TEST_F(ShardFileTest, RandomRollbacksAndOldSnapshotsMatchTheirCommits) {
+  const auto summarize = [](Database& database) {
+    return Query(database, "PRAGMA integrity_check") +
+           Query(database, "SELECT count(*), sum(k * v), sum(length(padding)) FROM t NOT INDEXED");
+  };
+  simulator::Random random(1);
+  Database& database = shard_.database();
+  const auto change_rows = [&] {
+    const int64_t first_key = random.DrawBetween(0, 300);
+    ASSERT_OK(database
+                  .ExecuteScript(fmt::format(
+                      "REPLACE INTO t SELECT {0} + i, {0}, printf('%.*c', {1}, 'x') FROM {2};"
+                      "DELETE FROM t WHERE k - {3} BETWEEN 0 AND 80",
+                      first_key, random.DrawBetween(1, 6000), GenerateSeries(60),
+                      first_key + random.DrawBetween(0, 90)))
+                  .status);
+  };
+  std::deque<std::pair<std::shared_ptr<const ShardSnapshot>, std::string>> commits;
+  for (int round = 0; round < 200; ++round) {
+    database.connection().SetCacheLimit(round % 20 < 10 ? 64 << 10 : 64 << 20);
+    change_rows();
+    ASSERT_OK(shard_.Commit(""));
+    commits.emplace_back(shard_.CreateSnapshot(), summarize(database));
+    ASSERT_TRUE(commits.back().second.starts_with("ok"));
+    change_rows();
+    const std::string summary_at_savepoint = summarize(database);
+    ASSERT_OK(database.PushSavepoint());
+    change_rows();
+    if (random.DrawPercent(30)) {
+      ASSERT_OK(shard_.Checkpoint());
+    }
+    ASSERT_OK(database.RollBackSavepoint());
+    ASSERT_EQ(summarize(database), summary_at_savepoint);
+    ASSERT_OK(shard_.Rollback());
+    ASSERT_EQ(summarize(database), commits.back().second);
+    ASSERT_EQ(summarize(*Unwrap(commits.front().first->OpenReader())), commits.front().second);
+    if (commits.size() > 8) commits.pop_front();
+  }
 }
 
 TEST_F(ShardFileTest, WriteOverBudgetReportsTheLostTransaction) {

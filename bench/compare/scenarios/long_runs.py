@@ -1,0 +1,69 @@
+"""How latency, throughput, memory and disk use develop under sustained load and overload."""
+
+import statistics
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from system_run import Figures, Run, Scenarios
+from systems import Kintsugi, run_sql
+from worker_usage import find_maxima, sample_usage
+
+PERIOD_COUNT = 5
+OVERLOAD_ARGUMENTS = ["--saturation-fraction=2", "--connections=4096", "--pipeline=8"]
+Item = TypeVar("Item")
+
+
+def split_into_periods(items: list[Item]) -> list[list[Item]]:
+    return [items[len(items) * index // PERIOD_COUNT:len(items) * (index + 1) // PERIOD_COUNT]
+            for index in range(PERIOD_COUNT)]
+
+
+def sum_epochs(run: Run) -> int:
+    """Every failover raises the sum."""
+    return int(run_sql(run.system.urls[0],
+                       "SELECT sum(epoch) FROM kintsugi.placements WHERE is_leader"))
+
+
+def summarize_seconds(seconds: list[Any]) -> Figures:
+    latencies_ms = [second["all"]["p99_ms"] for second in seconds if "all" in second]
+    completed_counts = [second["completed_count"] for second in seconds]
+    return {"operations/s": statistics.mean(completed_counts),
+            "operations in the slowest second": min(completed_counts),
+            "p99 of the median second, ms": statistics.median(latencies_ms),
+            "p99 of the worst second, ms": max(latencies_ms)}
+
+
+def measure_long_run(run: Run, name: str, generate_load: Callable[[str], Any]) -> Figures:
+    if not isinstance(run.system, Kintsugi):
+        return {}
+    initial_epoch_sum = sum_epochs(run)
+    with sample_usage(run.system) as samples:
+        report = generate_load(name)
+    totals = report["windows"]["whole_run"]["all"]
+    figures = {"offered operations/s": report["offered_rate"],
+               "failed requests": totals["failed_count"],
+               "requests over 100 ms": totals["slow_count"],
+               "p99, ms": totals["p99_ms"],
+               "p99.9, ms": totals["p999_ms"],
+               "slowest request, ms": totals["max_ms"],
+               "epoch changes": sum_epochs(run) - initial_epoch_sum}
+    periods = zip(split_into_periods(report["seconds"]), split_into_periods(samples))
+    for number, (seconds, usages) in enumerate(periods, 1):
+        sizes = {f"{label}, MB": size for label, size in find_maxima(usages).items()}
+        for label, value in (summarize_seconds(seconds) | sizes).items():
+            figures[f"{label}, period {number}"] = value
+    return {f"{name}, {label}": value for label, value in sorted(figures.items())}
+
+
+def measure_steady_state(run: Run) -> Figures:
+    return measure_long_run(
+        run, "steady-state", lambda name: run.run_open_loop(name, "--no-verify-placements"))
+
+
+def measure_overload(run: Run) -> Figures:
+    return measure_long_run(
+        run, "overload",
+        lambda name: run.run_bench(name, "--no-verify-placements", *OVERLOAD_ARGUMENTS))
+
+
+SCENARIOS: Scenarios = {"steady-state": measure_steady_state, "overload": measure_overload}

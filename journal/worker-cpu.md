@@ -1,0 +1,1 @@
+# CPU per operation on the workers

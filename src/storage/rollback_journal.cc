@@ -1,0 +1,87 @@
+#include "storage/rollback_journal.h"
+
+#include <endian.h>
+
+#include <cstring>
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr size_t kNumberSize = sizeof(uint32_t);
+constexpr size_t kRecordSize = kNumberSize + kPageSize + kNumberSize;
+constexpr size_t kNonceOffset = 12;
+constexpr size_t kChecksumStride = 200;
+
+uint32_t LoadNumber(const char* bytes) {
+  uint32_t big_endian_number = 0;
+  std::memcpy(&big_endian_number, bytes, kNumberSize);
+  return be32toh(big_endian_number);
+}
+
+void StoreNumber(char* bytes, uint32_t number) {
+  const uint32_t big_endian_number = htobe32(number);
+  std::memcpy(bytes, &big_endian_number, kNumberSize);
+}
+
+uint32_t ComputeRecordChecksum(uint32_t nonce, const char* page) {
+  uint32_t checksum = nonce;
+  for (size_t offset = kPageSize % kChecksumStride; offset < kPageSize; offset += kChecksumStride) {
+    checksum += static_cast<uint8_t>(page[offset]);
+  }
+  return checksum;
+}
+
+}  // namespace
+
+Status RollbackJournal::Read(uint64_t offset, std::span<char> output) {
+  while (!output.empty()) {
+    std::string_view part(header_.data(), header_.size());
+    if (offset < kSectorSize) {
+      part.remove_prefix(offset);
+    } else {
+      RETURN_IF_ERROR(LoadRecord((offset - kSectorSize) / kRecordSize));
+      part = {record_.data(), record_.size()};
+      part.remove_prefix((offset - kSectorSize) % kRecordSize);
+    }
+    const size_t size = part.copy(output.data(), output.size());
+    output = output.subspan(size);
+    offset += size;
+  }
+  return {};
+}
+
+Status RollbackJournal::Write(uint64_t offset, std::string_view bytes) {
+  KINTSUGI_CHECK(offset == size_bytes_);
+  size_bytes_ += bytes.size();
+  if (offset == 0) {
+    KINTSUGI_CHECK(bytes.size() == kSectorSize);
+    bytes.copy(header_.data(), kSectorSize);
+  } else if ((offset - kSectorSize) % kRecordSize == 0) {
+    KINTSUGI_CHECK(bytes.size() == kNumberSize);
+    page_numbers_.push_back(LoadNumber(bytes.data()));
+  }
+  return {};
+}
+
+void RollbackJournal::Truncate(uint64_t size_bytes) {
+  KINTSUGI_CHECK(size_bytes == 0);
+  size_bytes_ = 0;
+  page_numbers_ = std::vector<PageNumber>();
+  record_ = std::vector<char>();
+}
+
+// The checksum that SQLite wrote may not fit: a commit skips the cached changes of a freed page.
+Status RollbackJournal::LoadRecord(size_t index) {
+  if (!record_.empty() && record_index_ == index) return {};
+  std::vector<char> record(kRecordSize);
+  char* page = record.data() + kNumberSize;
+  StoreNumber(record.data(), page_numbers_[index]);
+  RETURN_IF_ERROR(store_.ReadPage(page_numbers_[index], page));
+  const uint32_t nonce = LoadNumber(&header_[kNonceOffset]);
+  StoreNumber(page + kPageSize, ComputeRecordChecksum(nonce, page));
+  record_ = std::move(record);
+  record_index_ = index;
+  return {};
+}
+
+}  // namespace kintsugi::storage

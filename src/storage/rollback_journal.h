@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "storage/page_store.h"
+#include "storage/temporary_file.h"
+
+namespace kintsugi::storage {
+
+// SQLite's rollback journal of a shard. It keeps only page numbers, because the old content of each
+// page is the store's last commit. Reads rebuild SQLite's format, whose numbers are big-endian:
+//
+//   header   one sector, with the checksum nonce at offset 12
+//   record   page number (4 bytes), page, checksum (4 bytes)
+//
+// Requires synchronous=OFF, with which SQLite writes no further headers.
+class RollbackJournal final : public VolatileFile {
+ public:
+  static constexpr size_t kSectorSize = 512;
+
+  explicit RollbackJournal(const PageStore& store) : store_(store) {}
+
+  Status Read(uint64_t offset, std::span<char> output) override;
+  Status Write(uint64_t offset, std::string_view bytes) override;
+  void Truncate(uint64_t size_bytes) override;
+  uint64_t size_bytes() const override { return size_bytes_; }
+
+ private:
+  // Fills in `record_`.
+  Status LoadRecord(size_t index);
+
+  const PageStore& store_;
+  uint64_t size_bytes_ = 0;
+  std::array<char, kSectorSize> header_{};
+  std::vector<PageNumber> page_numbers_;
+  // SQLite reads a record in three parts. Empty if no record is loaded.
+  std::vector<char> record_;
+  size_t record_index_ = 0;
+};
+
+}  // namespace kintsugi::storage
