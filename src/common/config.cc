@@ -196,8 +196,6 @@ const std::vector<Setting>& GetSettings() {
       DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease", "parallel_confirmation"},
                    "What proves that a leader may answer reads: confirmation, lease or "
                    "parallel_confirmation."),
-      DefineChoice("commit_strategy", &C::commit_strategy, {"deferred", "per_batch", "log_first"},
-                   "The order of execution, logging and commit: deferred, per_batch or log_first."),
       DefineInteger("session_lease_ms", &C::session_lease_ms, 100, kDayMs,
                     "How long a silent coordinator keeps its locks."),
       DefineInteger("request_timeout_ms", &C::request_timeout_ms, 1, kDayMs,

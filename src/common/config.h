@@ -12,7 +12,6 @@ namespace kintsugi {
 enum class NodeRole { kCoordinator, kWorker };
 enum class RepairMode { kOnline, kBlockWrites };
 enum class ReadProof { kConfirmation, kLease, kParallelConfirmation };
-enum class CommitStrategy { kDeferred, kPerBatch, kLogFirst };
 enum class IoBackend { kEpoll, kIoUring };
 
 // Written as "name=host:port".
@@ -72,8 +71,6 @@ struct NodeConfig {
   // loopback. It is off because only the simulator has checked it under faults. Turn it on between
   // machines. See journal/parallel-read-confirmation.md and journal/trade-offs.md.
   ReadProof read_proof = ReadProof::kConfirmation;
-  // The other strategies exist to be measured. See journal/replication.md.
-  CommitStrategy commit_strategy = CommitStrategy::kDeferred;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
   int64_t idle_transaction_timeout_ms = 60000;

@@ -55,8 +55,6 @@ Leader::~Leader() {
   std::for_each(reads_.begin(), reads_.end(), refuse);
   std::for_each(writes_.begin(), writes_.end(), refuse);
   std::for_each(blocked_.begin(), blocked_.end(), refuse);
-  for (const auto& write : unexecuted_) refuse(write.first);
-  store_.set_unexecuted_count(0);
   if (running_) {
     running_->is_cancelled = true;
     refuse(running_);
@@ -175,12 +173,7 @@ bool Leader::Poll() {
     const uint64_t reference_version = host_.cluster().reference_version;
     needs_wake_ |= std::exchange(last_reference_version_, reference_version) != reference_version;
     if (!writer_.is_busy()) {
-      ExecuteCommittedWrites();
-      if (host_.config().commit_strategy == CommitStrategy::kPerBatch &&
-          store_.has_uncommitted_rows()) {
-        scheduler_.CommitFile();
-      }
-      if (has_cancellations_ && unexecuted_.empty()) AnswerCancelledRequests();
+      if (has_cancellations_) AnswerCancelledRequests();
       scheduler_.Poll();
     }
     if (needs_wake_) WakeBlockedRequests();
@@ -257,8 +250,6 @@ void Leader::RunQueue(RequestQueue& queue, bool (Leader::*may_run)() const) {
 }
 
 Leader::Step Leader::Run(const RequestPointer& request) {
-  if (!unexecuted_.empty() && !IsPlainRead(*request) && !CanLogFirst(*request))
-    return Step::kStalled;
   switch (request->request.operation()) {
     case rpc::READ:
       return request->request.has_transaction() ? RunStatement(request) : RunRead(request);
@@ -342,9 +333,8 @@ bool Leader::HasOpenTransactions() const {
 }
 
 size_t Leader::GetRequestCount() const {
-  return reads_.size() + writes_.size() + blocked_.size() + unexecuted_.size() +
-         (running_ ? 1 : 0) + (verifier_ ? 1 : 0) + snapshot_reads_.size() +
-         replicator_.held_response_count();
+  return reads_.size() + writes_.size() + blocked_.size() + (running_ ? 1 : 0) +
+         (verifier_ ? 1 : 0) + snapshot_reads_.size() + replicator_.held_response_count();
 }
 
 Leader::Step Leader::Answer(const PendingRequest& request, rpc::Response response) {

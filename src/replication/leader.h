@@ -103,11 +103,6 @@ class Leader {
   std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
   Step UpgradeSchema(uint64_t version);
 
-  // leader_log_first.cc
-  bool CanLogFirst(const PendingRequest& request) const;
-  Step LogUnexecutedWrite(const RequestPointer& request);
-  void ExecuteCommittedWrites();
-
   // leader_transactions.cc
   Step RunCommit(const PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
@@ -141,8 +136,6 @@ class Leader {
   RequestQueue reads_;   // Outside transactions.
   RequestQueue writes_;  // All other requests.
   std::vector<RequestPointer> blocked_;
-  std::deque<std::pair<RequestPointer, std::string>> unexecuted_;  // With their serialized entries.
-  std::optional<uint64_t> logged_reference_version_;
   RequestPointer running_;  // In the background, on the connection.
   // Serves short reads while the connection is occupied.
   std::unique_ptr<storage::Database> reader_;

@@ -121,7 +121,6 @@ Leader::Step Leader::RunStatement(const RequestPointer& request) {
     request->request.set_begins_transaction(false);
   }
   if (const std::optional<Step> step = CheckVersions(*request)) return *step;
-  if (CanLogFirst(*request)) return LogUnexecutedWrite(request);
   if (message.operation() == rpc::WRITE) {
     if (const std::optional<Step> step = AcquireLocks(*request, transaction.get())) return *step;
     if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
@@ -282,7 +281,7 @@ std::optional<Leader::Step> Leader::AcquireLocks(PendingRequest& request,
 Leader::Step Leader::UpgradeSchema(uint64_t version) {
   // A prepared transaction must be able to commit as it was prepared.
   if (!store_.state().prepared().empty()) return Step::kBlocked;
-  if (!MayLog() || store_.is_busy() || !unexecuted_.empty()) return Step::kStalled;
+  if (!MayLog() || store_.is_busy()) return Step::kStalled;
   auto entry = std::make_shared<rpc::LogEntry>();
   entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
   entry->set_schema_version(version);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/responses.h"
-
 namespace kintsugi::replication {
 namespace {
 
@@ -26,17 +24,6 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
       // The answer to COMMIT has no rows.
       if (entry.has_transaction()) return WriteResult();
       return result;
-    }
-    case rpc::LogEntry::UNEXECUTED_WRITE: {
-      storage::ExecuteResult result =
-          database.Execute(entry.statements(0).statement(),
-                           {.reference_snapshot = state.references(), .random_salt = shard_id});
-      if (result.outcome == storage::ExecuteOutcome::kUserError) {
-        return WriteResult{.error = std::make_shared<rpc::ErrorDetails>(
-                               MakeErrorResponse(0, result.status).error())};
-      }
-      RETURN_IF_ERROR(result.status);
-      return WriteResult{std::move(result.rows), result.row_count, result.changed_row_count};
     }
     case rpc::LogEntry::SCHEMA_CHANGE:
       RETURN_IF_ERROR(ReplaySchemaChange(database, entry));

@@ -15,10 +15,6 @@ inline rpc::Response MakeResponse(uint64_t sequence, rpc::Outcome outcome = rpc:
 
 inline rpc::Response MakeResultResponse(uint64_t sequence, WriteResult result) {
   rpc::Response response = MakeResponse(sequence);
-  if (result.error) {
-    response.set_outcome(rpc::FAILED);
-    *response.mutable_error() = *result.error;
-  }
   if (!result.rows.empty()) response.set_rows(std::move(result.rows));
   response.set_row_count(result.row_count);
   response.set_changed_row_count(result.changed_row_count);

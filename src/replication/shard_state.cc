@@ -32,15 +32,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
     for (const rpc::Response& result : stored.results()) {
       origin.results[result.sequence()] = {result.rows(), result.row_count(),
                                            result.changed_row_count(), result.is_partial()};
-      if (result.has_error())
-        origin.results[result.sequence()].error =
-            std::make_shared<rpc::ErrorDetails>(result.error());
     }
-  }
-  if (rpc::ReferenceChange change;
-      !record.references().empty() && change.ParseFromString(record.references())) {
-    state.serialized_references_ = record.references();
-    state.references_ = storage::ReferenceSnapshot().Apply(change);
   }
   for (auto& prepared : *record.mutable_prepared()) {
     const TransactionKey key = MakeTransactionKey(prepared.id());
@@ -71,7 +63,6 @@ std::string ShardState::Serialize() const {
       rpc::Response& response = *stored.add_results();
       response.set_sequence(sequence);
       if (!result.rows.empty()) response.set_rows(result.rows);
-      if (result.error) *response.mutable_error() = *result.error;
       response.set_is_partial(result.has_lost_rows);
       response.set_row_count(result.row_count);
       response.set_changed_row_count(result.changed_row_count);
@@ -79,7 +70,6 @@ std::string ShardState::Serialize() const {
   }
   for (const auto& [key, prepared] : prepared_) *record.add_prepared() = prepared;
   for (const auto& [key, decision] : decisions_) *record.add_decisions() = decision;
-  record.set_references(serialized_references_);
   return record.SerializeAsString();
 }
 
@@ -90,11 +80,6 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result) {
     fragments_ = std::string();
   }
   switch (entry.kind()) {
-    case rpc::LogEntry::REFERENCES:
-      serialized_references_ = entry.references().SerializeAsString();
-      references_ = storage::ReferenceSnapshot().Apply(entry.references());
-      break;
-    case rpc::LogEntry::UNEXECUTED_WRITE:
     case rpc::LogEntry::WRITE:
       StoreResult(entry, std::move(result));
       if (entry.has_decision()) {

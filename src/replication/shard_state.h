@@ -11,7 +11,6 @@
 #include "common/ids.h"
 #include "common/status.h"
 #include "rpc/peer.pb.h"
-#include "storage/reference_snapshot.h"
 
 namespace kintsugi::replication {
 
@@ -27,8 +26,7 @@ struct WriteResult {
   std::string rows;
   uint64_t row_count = 0;
   uint64_t changed_row_count = 0;
-  bool has_lost_rows = false;                      // `rows` were too large to store.
-  std::shared_ptr<const rpc::ErrorDetails> error;  // Of an UNEXECUTED_WRITE that failed.
+  bool has_lost_rows = false;  // `rows` were too large to store.
 };
 
 // The replicated state of a shard besides its tables. It is a function of the applied entries, and
@@ -60,7 +58,6 @@ class ShardState {
 
   const std::map<TransactionKey, rpc::PreparedTransaction>& prepared() const { return prepared_; }
   const std::map<TransactionKey, rpc::CommitDecision>& decisions() const { return decisions_; }
-  const storage::ReferenceSnapshot* references() const { return references_.get(); }
 
  private:
   struct EpochStart {
@@ -81,8 +78,6 @@ class ShardState {
   std::map<uint32_t, OriginResults> origins_;
   std::map<TransactionKey, rpc::PreparedTransaction> prepared_;
   std::map<TransactionKey, rpc::CommitDecision> decisions_;
-  std::string serialized_references_;
-  std::shared_ptr<const storage::ReferenceSnapshot> references_;
   std::string fragments_;
   uint32_t next_fragment_index_ = 0;
 };

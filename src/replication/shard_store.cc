@@ -125,14 +125,6 @@ void ShardStore::Record(rpc::LogEntry entry, WriteResult result) {
   applied_lsn_ = last_lsn_;
 }
 
-void ShardStore::Execute(std::string_view entry) {
-  if (applied_lsn_ == file_lsn_) first_uncommitted_time_us_ = host_.GetRunningTimeUs();
-  const auto kind =
-      ReplayEntry(core_->file.database(), core_->state, shard_id_, applied_lsn_ + 1, entry);
-  if (!kind.ok()) return ReportFault(kind.status());
-  changed_rows_lsn_ = ++applied_lsn_;
-}
-
 void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done) {
   RunJob(
       [work = std::move(work)](Core& core) mutable {

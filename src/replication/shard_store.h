@@ -56,18 +56,13 @@ class ShardStore {
   Lsn file_lsn() const { return file_lsn_; }
   // Whether state() may be read, and reflects the whole log.
   bool is_state_current() const {
-    return is_loaded_ && !is_state_busy_ && !needs_revert_ &&
-           applied_lsn_ + unexecuted_count_ == last_lsn_;
+    return is_loaded_ && !is_state_busy_ && !needs_revert_ && applied_lsn_ == last_lsn_;
   }
   const ShardState& state() const { return core_->state; }
   // Opens the connection if needed. Returns null while is_busy(), and after a fault.
   storage::Database* GetDatabase();
   // Records an entry that the leader has executed and appended.
   void Record(rpc::LogEntry entry, WriteResult result);
-  // The entries at the log's end that the leader will pass to Execute(), or else leave to Replay().
-  void set_unexecuted_count(uint64_t count) { unexecuted_count_ = count; }
-  // Applies the next entry on the event loop. Requires GetDatabase().
-  void Execute(std::string_view entry);
   // Runs `work` on the connection in the background. It must not touch the state. Requires
   // GetDatabase().
   void RunInBackground(Function<void(storage::Database&)> work, Callback done);
@@ -149,7 +144,6 @@ class ShardStore {
   Epoch last_epoch_ = 0;
   Lsn durable_lsn_ = 0;
   Lsn applied_lsn_ = 0;
-  uint64_t unexecuted_count_ = 0;
   Lsn changed_rows_lsn_ = 0;
   Lsn file_lsn_ = 0;
   Lsn checkpointed_lsn_ = 0;

@@ -26,7 +26,6 @@ NodeConfig DrawCommonConfig(Random& random) {
                                               ReadProof::kConfirmation,
                                               ReadProof::kParallelConfirmation};
   config.read_proof = read_proofs[random.DrawBetween(0, 99) / 25];
-  config.commit_strategy = static_cast<CommitStrategy>(random.DrawBetween(0, 2));
   config.repair_mode = random.DrawPercent(10) ? RepairMode::kBlockWrites : RepairMode::kOnline;
   config.repair_grace_ms = random.DrawElement<int64_t>({100, 500, 2000});
   config.repair_bytes_per_second = random.DrawElement<int64_t>({0, 0, 1 << 20, 256 << 10});
