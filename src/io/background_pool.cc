@@ -12,6 +12,10 @@ constexpr int kBulkNiceIncrement = 10;
 
 }  // namespace
 
+void LowerThreadPriority() {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBulkNiceIncrement);
+}
+
 BackgroundPool::~BackgroundPool() {
   for (Queue& queue : queues_) {
     {
@@ -38,9 +42,7 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
 
 void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
-  if (lane == Lane::kBulk) {
-    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBulkNiceIncrement);
-  }
+  if (lane == Lane::kBulk) LowerThreadPriority();
   std::unique_lock lock(queue.mutex);
   while (true) {
     ++queue.idle_thread_count;

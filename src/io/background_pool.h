@@ -11,6 +11,9 @@
 
 namespace kintsugi {
 
+// Gives the calling thread, and those that it starts, the CPU priority of Lane::kBulk.
+void LowerThreadPriority();
+
 // The threads behind EventLoop::RunInBackground(), started on demand. Thread-safe.
 class BackgroundPool {
  public:

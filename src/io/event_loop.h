@@ -68,8 +68,9 @@ class EventLoop {
   // Returns at once. Output is queued until the connection is established, and a failure to connect
   // is reported to on_close. There is no connect timeout.
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
-  // Moves an accepted connection, on which Start() has not been called, to `target`, another loop
-  // of the same node. `on_accept` runs on `target`.
+  // Moves an accepted connection to `target`, another loop of the same node, where `on_accept` runs
+  // and must call Start(). One that was started loses its handlers, and its peer must send nothing
+  // meanwhile. Call it outside those handlers.
   virtual void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
                                   AcceptHandler on_accept) = 0;
 

@@ -36,8 +36,10 @@ void SocketDriver::FlushSockets() {
   flushing_.clear();
 }
 
-void StreamSocket::Adopt(FileDescriptor descriptor) {
-  descriptor_ = std::move(descriptor);
+void StreamSocket::Adopt(Transport transport) {
+  if (!transport.descriptor.is_open()) return HandleError("receive from", ECONNRESET);
+  descriptor_ = std::move(transport.descriptor);
+  tls_ = std::move(transport.tls);
   SetSocketOptions(descriptor_.get());
   state_ = State::kOpen;
 }
@@ -56,11 +58,12 @@ void StreamSocket::Connect(const Result<SocketAddress>& address) {
   UpdateInterest();
 }
 
-FileDescriptor StreamSocket::ReleaseDescriptor() {
-  KINTSUGI_CHECK(is_open() && !is_started_ && GetPendingOutputSize() == 0);
+StreamSocket::Transport StreamSocket::ReleaseTransport() {
+  KINTSUGI_CHECK(!is_in_handler_);
+  if (!is_open() || !input_.empty() || GetPendingOutputSize() != 0) return {};
   Detach();
   state_ = State::kClosed;
-  return std::move(descriptor_);
+  return {std::move(descriptor_), std::move(tls_)};
 }
 
 void StreamSocket::HandleConnectResult() {

@@ -49,11 +49,17 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
       : loop_(loop), driver_(driver), peer_address_(std::move(peer_address)) {}
   virtual ~StreamSocket() = default;
 
+  // What moves with a connection to another event loop.
+  struct Transport {
+    FileDescriptor descriptor;
+    std::unique_ptr<TlsSession> tls;
+  };
+
   // One of these supplies the descriptor.
-  void Adopt(FileDescriptor descriptor);
+  void Adopt(Transport transport);
   void Connect(const Result<SocketAddress>& address);
-  // Takes the descriptor back from an adopted socket that was not started.
-  FileDescriptor ReleaseDescriptor();
+  // Closes this socket but not its connection. The descriptor is closed if the socket was not idle.
+  Transport ReleaseTransport();
 
   // See Connection.
   void Start(Connection::Handlers handlers);

@@ -122,7 +122,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     return ListenOnTcp(
         *this, poller_, address,
         [this, on_accept = std::move(on_accept)](FileDescriptor socket, std::string peer) mutable {
-          on_accept(AdoptSocket(std::move(socket), std::move(peer)));
+          on_accept(AdoptSocket({.descriptor = std::move(socket)}, std::move(peer)));
         });
   }
 
@@ -144,9 +144,9 @@ class LinuxEventLoop final : public SystemEventLoop {
                           AcceptHandler on_accept) override {
     StreamSocket& socket = static_cast<SocketConnection&>(*connection).socket();
     target.Post([&loop = static_cast<LinuxEventLoop&>(target), peer = socket.peer_address(),
-                 descriptor = socket.ReleaseDescriptor(),
+                 transport = socket.ReleaseTransport(),
                  on_accept = std::move(on_accept)]() mutable {
-      on_accept(loop.AdoptSocket(std::move(descriptor), std::move(peer)));
+      on_accept(loop.AdoptSocket(std::move(transport), std::move(peer)));
     });
   }
 
@@ -180,9 +180,10 @@ class LinuxEventLoop final : public SystemEventLoop {
  private:
   static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
 
-  std::unique_ptr<Connection> AdoptSocket(FileDescriptor descriptor, std::string peer_address) {
+  std::unique_ptr<Connection> AdoptSocket(StreamSocket::Transport transport,
+                                          std::string peer_address) {
     std::shared_ptr<StreamSocket> socket = driver_->CreateSocket(std::move(peer_address));
-    socket->Adopt(std::move(descriptor));
+    socket->Adopt(std::move(transport));
     return std::make_unique<SocketConnection>(std::move(socket));
   }
 

@@ -5,27 +5,22 @@
 
 #include "common/function.h"
 #include "io/event_loop.h"
+#include "repair/rate_controller.h"
 
 namespace kintsugi::repair {
 
-// Limits the rate of a worker's copies: to the operator's limit, and, while it copies, to what
-// keeps the latency of its log syncs near their latency without copies.
+// Spaces the chunks of all copies of a worker evenly, at the rate of a RateController.
 class Pacer {
  public:
   enum class Direction { kSend, kReceive };
 
-  Pacer(EventLoop& loop, bool yields_to_traffic)
-      : loop_(loop), yields_to_traffic_(yields_to_traffic), send_(loop), receive_(loop) {}
+  Pacer(EventLoop& loop, RateController& controller)
+      : loop_(loop), controller_(controller), send_(loop), receive_(loop) {}
 
-  // For each direction. Zero means no limit.
-  void set_limit(uint64_t bytes_per_second) { limit_ = bytes_per_second; }
   // Returns a chunk size at which the current rate is smooth: a multiple of the page size.
   uint64_t GetChunkSizeBytes() const;
   // Calls `proceed` in a later callback, in the order of the calls, when `size_bytes` may be moved.
   void Acquire(Direction direction, uint64_t size_bytes, Callback proceed);
-
-  // Reports how long foreground work waited for one log sync.
-  void RecordLatency(int64_t latency_us);
 
  private:
   struct Queue {
@@ -37,23 +32,12 @@ class Pacer {
     Timer timer;
   };
 
-  double GetRate() const;
   void Release(Queue& queue);
-  void AdjustRate(int64_t now_us);
 
   EventLoop& loop_;
-  const bool yields_to_traffic_;
-  uint64_t limit_ = 0;
+  RateController& controller_;
   Queue send_;
   Queue receive_;
-
-  double adaptive_rate_ = 0;  // Bytes per second; zero while latency is no concern.
-  double baseline_latency_us_ = 0;
-  // The current measurement window.
-  int64_t window_start_us_ = 0;
-  int64_t latency_sum_us_ = 0;
-  int64_t latency_count_ = 0;
-  uint64_t moved_bytes_ = 0;
 };
 
 }  // namespace kintsugi::repair

@@ -2,12 +2,10 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "repair/chunk_codec.h"
 
 namespace kintsugi::repair {
 namespace {
 
-constexpr int kMaxUnacknowledgedChunkCount = 24;
 constexpr int64_t kReplyTimeoutUs = 30 * kMicrosecondsPerSecond;
 // Replaying an entry takes about as long as copying this much.
 constexpr uint64_t kEntryCostBytes = 1024;
@@ -23,13 +21,11 @@ constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-Source::Source(replication::Host& host, replication::Placement& placement, Pacer& pacer,
-               Metric& copied_bytes, Connector connect)
+Source::Source(replication::Host& host, replication::Placement& placement, CopyService& copies,
+               const rpc::NodeState& target)
     : host_(host),
       placement_(placement),
       store_(placement.store()),
-      pacer_(pacer),
-      copied_bytes_(copied_bytes),
       order_(placement.config().repair()),
       epoch_(placement.config().epoch()),
       stage_start_time_us_(host.GetRunningTimeUs()),
@@ -37,10 +33,20 @@ Source::Source(replication::Host& host, replication::Placement& placement, Pacer
   report_.set_repair_id(order_.repair_id());
   report_.set_shard_id(store_.shard_id());
   report_.set_phase(rpc::COPY);
-  channel_ = connect({.on_message = [this](std::string_view message,
-                                           std::string_view /*payload*/) { HandleReply(message); },
-                      .on_close = [this](const Status& reason) { Abandon(reason.ToString()); }});
-  channel_->Send(MakeRequest(rpc::CopyRequest::OPEN));
+  auto on_reply = [this](const rpc::CopyReply& reply) { HandleReply(reply); };
+  auto on_failure = [this](const std::string& reason) { Abandon(reason); };
+  auto on_damage = [this](const Status& fault) {
+    store_.ReportFault(fault);
+    Abandon("the source is damaged: " + fault.ToString());
+  };
+  sender_ = copies.CreateSender(target,
+                                {.repair_id = repair_id(),
+                                 .shard_id = store_.shard_id(),
+                                 .compresses = host.config().repair_compression,
+                                 .progress = progress_,
+                                 .on_reply = BindToLoop(host.loop(), lifetime_.Guard(on_reply)),
+                                 .on_failure = BindToLoop(host.loop(), lifetime_.Guard(on_failure)),
+                                 .on_damage = BindToLoop(host.loop(), lifetime_.Guard(on_damage))});
 }
 
 void Source::Poll() {
@@ -53,9 +59,10 @@ void Source::Poll() {
   }
   if (stage_ == Stage::kChoosing) return ChooseMethod(*leader);
   if (stage_ < Stage::kCatchingUp) {
-    const int64_t now_us = host_.GetRunningTimeUs();
-    if (stage_ == Stage::kCopying && unacknowledged_chunk_count_ == 0) last_reply_time_us_ = now_us;
-    if (now_us - last_reply_time_us_ > kReplyTimeoutUs) Abandon("the target does not answer");
+    UpdateProgress();
+    if (host_.GetRunningTimeUs() - last_reply_time_us_ > kReplyTimeoutUs) {
+      Abandon("the target does not answer");
+    }
     return;
   }
   replication::Replica* target = leader->replicator().FindReplica(order_.target_node_id());
@@ -71,19 +78,13 @@ void Source::Stop() {
   if (stage_ != Stage::kEnded) ReleaseTarget();
 }
 
-void Source::HandleReply(std::string_view message) {
-  rpc::CopyReply reply;
-  if (!rpc::ParseMessage(message, reply)) return Abandon("the target's reply is malformed");
-  if (!reply.error().empty()) return Abandon("the target failed: " + reply.error());
-  last_reply_time_us_ = host_.GetRunningTimeUs();
+void Source::HandleReply(const rpc::CopyReply& reply) {
+  UpdateProgress();
   if (reply.kind() == rpc::CopyRequest::OPEN && stage_ == Stage::kOpening) {
     target_position_ = reply;
     stage_ = Stage::kChoosing;
     host_.SchedulePoll(store_.shard_id());
-  } else if (reply.kind() == rpc::CopyRequest::CHUNK && stage_ >= Stage::kCopying) {
-    --unacknowledged_chunk_count_;
-    ContinueCopy();
-  } else if (reply.kind() == rpc::CopyRequest::INSTALL && stage_ == Stage::kInstalling &&
+  } else if (reply.kind() == rpc::CopyRequest::INSTALL && stage_ == Stage::kCopying &&
              reply.applied_lsn() == start_lsn_) {
     StartCatchUp(start_lsn_);
   } else {
@@ -97,14 +98,15 @@ void Source::ChooseMethod(replication::Leader& leader) {
     KINTSUGI_PROBE("repair.skips_copy");
     return StartCatchUp(target_position_.applied_lsn());
   }
-  image_ = leader.TakeImage(start_lsn_);
-  if (!image_) return;
+  std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(start_lsn_);
+  if (!image) return;
   KINTSUGI_PROBE("repair.copies");
   KINTSUGI_PROBE("repair.phase.copy");
   store_.PinLog(start_lsn_);
-  report_.set_bytes_total(start_lsn_ == 0 ? 0 : image_->GetSizeBytes());
+  if (start_lsn_ == 0) image = nullptr;
+  report_.set_bytes_total(image ? image->GetSizeBytes() : 0);
   SetStage(Stage::kCopying, rpc::COPY);
-  ContinueCopy();
+  sender_->Post([image = std::move(image)](ImageSender& sender) { sender.SendImage(image); });
 }
 
 bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
@@ -119,51 +121,18 @@ bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
              std::max(kAlwaysReplayedEntryCount, store_.GetSizeBytes() / kEntryCostBytes);
 }
 
-void Source::ContinueCopy() {
-  if (stage_ != Stage::kCopying || is_reading_) return;
-  const uint64_t remaining_bytes = report_.bytes_total() - report_.bytes_copied();
-  if (remaining_bytes == 0) {
-    image_ = nullptr;
-    stage_ = Stage::kInstalling;
-    rpc::CopyRequest request = MakeRequest(rpc::CopyRequest::INSTALL);
-    request.set_size_bytes(report_.bytes_total());
-    return channel_->Send(request);
+void Source::UpdateProgress() {
+  report_.set_bytes_copied(progress_->sent_bytes);
+  const uint64_t reply_count = progress_->reply_count;
+  if (std::exchange(reply_count_, reply_count) != reply_count ||
+      reply_count == progress_->request_count) {
+    last_reply_time_us_ = host_.GetRunningTimeUs();
   }
-  if (unacknowledged_chunk_count_ == kMaxUnacknowledgedChunkCount) return;
-  is_reading_ = true;
-  const uint64_t size_bytes = std::min(remaining_bytes, pacer_.GetChunkSizeBytes());
-  pacer_.Acquire(Pacer::Direction::kSend, size_bytes,
-                 lifetime_.Guard([this, size_bytes] { ReadChunk(size_bytes); }));
-}
-
-void Source::ReadChunk(uint64_t size_bytes) {
-  rpc::CopyRequest request = MakeRequest(rpc::CopyRequest::CHUNK);
-  request.set_offset(report_.bytes_copied());
-  request.set_size_bytes(size_bytes);
-  request.set_is_compressed(host_.config().repair_compression);
-  auto chunk = std::make_shared<Result<std::string>>(std::string());
-  host_.loop().RunInBackground(
-      Lane::kBulk,
-      [image = image_, request, chunk] {
-        *chunk = image->ReadImage(request.offset(), request.size_bytes());
-        if (chunk->ok() && request.is_compressed()) *chunk = CompressChunk(**chunk);
-      },
-      lifetime_.Guard([this, request, chunk] {
-        is_reading_ = false;
-        if (!chunk->ok()) {
-          store_.ReportFault(chunk->status());
-          return Abandon("the source is damaged: " + chunk->status().ToString());
-        }
-        channel_->Send(request, **chunk);
-        ++unacknowledged_chunk_count_;
-        report_.set_bytes_copied(request.offset() + request.size_bytes());
-        copied_bytes_.Add(static_cast<int64_t>(request.size_bytes()));
-        ContinueCopy();
-      }));
 }
 
 void Source::StartCatchUp(Lsn lsn) {
-  channel_ = nullptr;
+  lifetime_.Reset();
+  sender_.reset();
   if (placement_.leader() == nullptr) return Abandon("the source does not serve");
   store_.PinLog(start_lsn_ = lsn);
   placement_.leader()->replicator().AddTarget(order_, lsn);
@@ -221,8 +190,7 @@ void Source::Abandon(const std::string& reason) {
 
 void Source::ReleaseTarget() {
   lifetime_.Reset();
-  channel_ = nullptr;
-  image_ = nullptr;
+  sender_.reset();
   store_.PinLog(replication::ShardStore::kNoPin);
   replication::Leader* leader = placement_.leader();
   const rpc::ShardConfig& config = placement_.config();
@@ -243,14 +211,6 @@ void Source::SetStage(Stage stage, rpc::RepairPhase phase) {
   stage_start_time_us_ = host_.GetRunningTimeUs();
   report_.set_phase(phase);
   has_news_ = true;
-}
-
-rpc::CopyRequest Source::MakeRequest(rpc::CopyRequest::Kind kind) const {
-  rpc::CopyRequest request;
-  request.set_kind(kind);
-  request.set_repair_id(repair_id());
-  request.set_shard_id(store_.shard_id());
-  return request;
 }
 
 }  // namespace kintsugi::repair

@@ -4,9 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "repair/pacer.h"
+#include "repair/copy_service.h"
 #include "replication/placement.h"
-#include "rpc/channel.h"
 
 namespace kintsugi::repair {
 
@@ -20,11 +19,9 @@ namespace kintsugi::repair {
 //    proposed. Writes wait only for the target's remaining lag, and not for the proposal.
 class Source {
  public:
-  using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
-
-  // `connect` opens a `copy` channel to the target. `placement` outlives this object.
-  Source(replication::Host& host, replication::Placement& placement, Pacer& pacer,
-         Metric& copied_bytes, Connector connect);
+  // `placement` and `copies` outlive this object.
+  Source(replication::Host& host, replication::Placement& placement, CopyService& copies,
+         const rpc::NodeState& target);
 
   RepairId repair_id() const { return report_.repair_id(); }
   const rpc::RepairReport& report() const { return report_; }
@@ -38,21 +35,12 @@ class Source {
   void Stop();
 
  private:
-  enum class Stage {
-    kOpening,
-    kChoosing,
-    kCopying,
-    kInstalling,
-    kCatchingUp,
-    kCuttingOver,
-    kEnded
-  };
+  enum class Stage { kOpening, kChoosing, kCopying, kCatchingUp, kCuttingOver, kEnded };
 
-  void HandleReply(std::string_view message);
+  void HandleReply(const rpc::CopyReply& reply);
   void ChooseMethod(replication::Leader& leader);
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
-  void ContinueCopy();
-  void ReadChunk(uint64_t size_bytes);
+  void UpdateProgress();
   void StartCatchUp(Lsn lsn);
   void CatchUp(replication::Leader& leader, replication::Replica& target);
   void CutOver(replication::Replica& target);
@@ -64,23 +52,20 @@ class Source {
   replication::Host& host_;
   replication::Placement& placement_;
   replication::ShardStore& store_;
-  Pacer& pacer_;
-  Metric& copied_bytes_;
   const rpc::RepairOrder order_;
   const Epoch epoch_;
-  std::unique_ptr<rpc::Channel> channel_;
+  std::optional<LoopBound<ImageSender>> sender_;
+  std::shared_ptr<ImageSender::Progress> progress_ = std::make_shared<ImageSender::Progress>();
 
   Stage stage_ = Stage::kOpening;
   rpc::RepairReport report_;
   bool has_news_ = false;
   int64_t stage_start_time_us_;
   int64_t last_reply_time_us_;
+  uint64_t reply_count_ = 0;
 
   rpc::CopyReply target_position_;
-  std::shared_ptr<const storage::ShardSnapshot> image_;
   Lsn start_lsn_ = 0;
-  bool is_reading_ = false;
-  int unacknowledged_chunk_count_ = 0;
 
   Lsn cutover_lsn_ = 0;
   int64_t cutover_start_time_us_ = 0;

@@ -36,7 +36,8 @@ void AppendFrame(std::string& output, std::string_view message, std::string_view
 
 class FramedChannel final : public Channel {
  public:
-  // Runs once, when an accepted channel's handshake ends. It may destroy the channel.
+  // Runs once, when the peer of an accepted channel is authenticated or has failed. It must destroy
+  // the channel, or call SendWelcome() or TransferTo().
   using HandshakeHandler = Function<void(const Status&)>;
 
   FramedChannel(EventLoop& loop, Credentials credentials, std::unique_ptr<Connection> connection)
@@ -63,6 +64,31 @@ class FramedChannel final : public Channel {
     challenge.set_nonce(GenerateNonce());
     transcript_ = challenge.SerializeAsString();
     AppendFrame(connection_->GetOutputBuffer(), transcript_, {});
+  }
+
+  void SendWelcome() {
+    AppendFrame(connection_->GetOutputBuffer(), handshake::Welcome().SerializeAsString(),
+                ComputeProof("server"));
+    Open();
+  }
+
+  // Finishes the handshake on `target`, where `on_accept` gets this channel's replacement. The
+  // connection is idle, because the peer waits for the welcome. Call it outside all handlers.
+  void TransferTo(EventLoop& target, ChannelServer::AcceptHandler& on_accept) {
+    if (state_ == State::kClosed) return;
+    loop_.TransferConnection(
+        std::move(connection_), target,
+        [&target, &on_accept, credentials = credentials_, transcript = transcript_,
+         peer_name = peer_name_, service = service_](std::unique_ptr<Connection> connection) {
+          auto channel =
+              std::make_unique<FramedChannel>(target, credentials, std::move(connection));
+          channel->transcript_ = transcript;
+          channel->peer_name_ = peer_name;
+          channel->service_ = service;
+          channel->StartReading();
+          channel->SendWelcome();
+          on_accept(std::move(channel));
+        });
   }
 
   void Start(Handlers handlers) override { shared_->handlers = std::move(handlers); }
@@ -102,7 +128,14 @@ class FramedChannel final : public Channel {
   Service service() const override { return service_; }
 
  private:
-  enum class State { kAwaitingChallenge, kAwaitingHello, kAwaitingWelcome, kOpen, kClosed };
+  enum class State {
+    kAwaitingChallenge,
+    kAwaitingHello,
+    kAwaitingWelcome,
+    kAuthenticated,
+    kOpen,
+    kClosed
+  };
 
   // The connection's handlers hold this, so it survives a handler that destroys the channel.
   struct Shared {
@@ -126,6 +159,12 @@ class FramedChannel final : public Channel {
 
   void StartConnection(TlsRole role) {
     if (credentials_.tls) connection_->StartTls(credentials_.tls, role);
+    StartReading();
+    handshake_timer_.Start(kHandshakeTimeoutUs,
+                           [this] { Close(MakeFailure("the handshake timed out")); });
+  }
+
+  void StartReading() {
     connection_->Start({
         .on_data = [this, shared = shared_](auto input) { return ConsumeFrames(*shared, input); },
         .on_close = [this](Status reason) { Close(reason); },
@@ -136,8 +175,6 @@ class FramedChannel final : public Channel {
               }
             },
     });
-    handshake_timer_.Start(kHandshakeTimeoutUs,
-                           [this] { Close(MakeFailure("the handshake timed out")); });
   }
 
   Status MakeFailure(std::string_view reason) const {
@@ -176,9 +213,12 @@ class FramedChannel final : public Channel {
     if (state_ == State::kAwaitingChallenge) {
       status = HandleChallenge(message);
       if (status.ok()) return;
+    } else if (state_ == State::kAwaitingHello) {
+      status = HandleHello(message, proof);
+      if (status.ok()) return std::exchange(on_handshake_, nullptr)(status);
     } else {
-      status = state_ == State::kAwaitingHello ? HandleHello(message, proof)
-                                               : HandleWelcome(message, proof);
+      status = state_ == State::kAwaitingWelcome ? HandleWelcome(message, proof)
+                                                 : MakeFailure("a message precedes the welcome");
     }
     status.ok() ? Open() : Close(status);
   }
@@ -212,16 +252,15 @@ class FramedChannel final : public Channel {
       welcome.set_refusal(fmt::format("the node is \"{}\", expected \"{}\"", credentials_.node_name,
                                       hello.server_name()));
     }
-    const bool is_accepted = welcome.refusal().empty();
-    AppendFrame(connection_->GetOutputBuffer(), welcome.SerializeAsString(),
-                is_accepted ? ComputeProof("server") : "");
-    if (!is_accepted) {
+    if (!welcome.refusal().empty()) {
+      AppendFrame(connection_->GetOutputBuffer(), welcome.SerializeAsString(), {});
       LOG_WARNING("node connection refused", "address", connection_->GetPeerAddress(), "reason",
                   welcome.refusal());
       return MakeFailure(welcome.refusal());
     }
     peer_name_ = hello.client_name();
     service_ = static_cast<Service>(hello.service());
+    state_ = State::kAuthenticated;
     return {};
   }
 
@@ -245,7 +284,6 @@ class FramedChannel final : public Channel {
     transcript_ = {};
     if (!queued_output_.empty()) connection_->Write(std::exchange(queued_output_, {}));
     if (is_paused_) connection_->PauseReading();
-    if (on_handshake_) return std::exchange(on_handshake_, nullptr)(Status());
     if (shared_->handlers.on_open) shared_->handlers.on_open();
   }
 
@@ -298,8 +336,8 @@ ChannelServer::ChannelServer(EventLoop& loop, Credentials credentials)
 
 ChannelServer::~ChannelServer() = default;
 
-void ChannelServer::SetHandler(Service service, AcceptHandler on_accept) {
-  handlers_[service] = std::move(on_accept);
+void ChannelServer::SetHandler(Service service, AcceptHandler on_accept, EventLoop* loop) {
+  handlers_[service] = {std::move(on_accept), loop};
 }
 
 Status ChannelServer::Listen(const std::string& address) {
@@ -316,11 +354,21 @@ void ChannelServer::AcceptConnection(std::unique_ptr<Connection> connection) {
   auto channel = std::make_unique<FramedChannel>(loop_, credentials_, std::move(connection));
   channel->StartServer([this, id](const Status& status) {
     std::unique_ptr<Channel> accepted = std::move(unauthenticated_channels_.extract(id).mapped());
-    if (!status.ok()) return;
-    auto handler = handlers_.find(accepted->service());
-    if (handler != handlers_.end()) handler->second(std::move(accepted));
+    if (status.ok()) DispatchChannel(std::move(accepted));
   });
   unauthenticated_channels_[id] = std::move(channel);
+}
+
+void ChannelServer::DispatchChannel(std::unique_ptr<Channel> channel) {
+  auto& framed = static_cast<FramedChannel&>(*channel);
+  const auto found = handlers_.find(channel->service());
+  if (found != handlers_.end() && found->second.loop != nullptr) {
+    return loop_.Defer([&framed, &handler = found->second, owner = std::move(channel)] {
+      framed.TransferTo(*handler.loop, handler.on_accept);
+    });
+  }
+  framed.SendWelcome();
+  if (found != handlers_.end()) found->second.on_accept(std::move(channel));
 }
 
 }  // namespace kintsugi::rpc

@@ -89,18 +89,25 @@ class ChannelServer {
   ChannelServer(EventLoop& loop, Credentials credentials);
   ~ChannelServer();
 
-  // A channel for a service without a handler is closed.
-  void SetHandler(Service service, AcceptHandler on_accept);
+  // A channel for a service without a handler is closed. With `loop`, the service's channels and
+  // `on_accept` run on that loop. Call it before Listen().
+  void SetHandler(Service service, AcceptHandler on_accept, EventLoop* loop = nullptr);
   Status Listen(const std::string& address);
   // The bound address. Requires a successful Listen().
   std::string GetAddress() const { return listener_->GetAddress(); }
 
  private:
+  struct Handler {
+    AcceptHandler on_accept;
+    EventLoop* loop = nullptr;
+  };
+
   void AcceptConnection(std::unique_ptr<Connection> connection);
+  void DispatchChannel(std::unique_ptr<Channel> channel);
 
   EventLoop& loop_;
   Credentials credentials_;
-  std::map<Service, AcceptHandler> handlers_;
+  std::map<Service, Handler> handlers_;
   std::map<uint64_t, std::unique_ptr<Channel>> unauthenticated_channels_;  // In accept order.
   uint64_t accept_count_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -12,8 +12,6 @@ namespace {
 
 constexpr uint64_t kReaderCacheBytes = 8 << 20;
 constexpr uint64_t kFetchBytes = 256 << 10;
-// Bounds the dirty data that a sync of the statement log may have to wait for.
-constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
 
 // Returns the sum of the hashes of the rows of `sql`.
 Result<uint64_t> HashRows(Database& database, const std::string& sql,
@@ -108,12 +106,10 @@ Status ImageWriter::Append(std::string_view pages) {
   RETURN_IF_ERROR(file_->Write(size_bytes_, pages));
   file_->Advise(size_bytes_, pages.size(), CacheAdvice::kStartWriteback);
   size_bytes_ += pages.size();
-  if (size_bytes_ - synced_bytes_ < kImageSyncIntervalBytes) return {};
-  RETURN_IF_ERROR(file_->Sync());
-  file_->Advise(synced_bytes_, size_bytes_ - synced_bytes_, CacheAdvice::kDontNeed);
-  synced_bytes_ = size_bytes_;
   return {};
 }
+
+Status ImageWriter::Sync() { return file_->Sync(); }
 
 Status ImageWriter::Finish() {
   if (size_bytes_ == 0 || size_bytes_ != expected_size_bytes_) {

@@ -54,9 +54,11 @@ class ImageWriter {
   ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file);
   ~ImageWriter();
 
-  // Appends whole pages after verifying their checksums (XX001). Syncs every few MiB and drops the
-  // written range from the operating system's cache.
+  // Appends whole pages after verifying their checksums (XX001). They stay in the operating
+  // system's cache, because the catch-up reads them next.
   Status Append(std::string_view pages);
+  // May run beside Append() on another thread. After a failure the image must not be installed.
+  Status Sync();
   uint64_t size_bytes() const { return size_bytes_; }
 
  private:
@@ -69,7 +71,6 @@ class ImageWriter {
   std::string path_;
   std::unique_ptr<File> file_;
   uint64_t size_bytes_ = 0;
-  uint64_t synced_bytes_ = 0;
   uint64_t expected_size_bytes_ = 0;
 };
 

@@ -11,9 +11,11 @@ constexpr uint64_t kExtraPoolBytes = 32 << 20;
 
 }  // namespace
 
-Worker::Worker(const NodeConfig& config, EventLoop& loop, FileSystem& file_system)
+Worker::Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
+               FileSystem& file_system)
     : config_(config),
       loop_(loop),
+      copy_loop_(copy_loop),
       file_system_(file_system),
       fatal_handler_(
           [](const Status& status) { FailCheck(status.ToString(), __FILE__, __LINE__); }) {}
@@ -27,8 +29,9 @@ Status Worker::Start() {
                                        &file_system_, config_.data_directory + "/shards",
                                        {.cache_bytes = cache_bytes / 4,
                                         .pool_bytes = cache_bytes / 4 * 3 + kExtraPoolBytes}));
-  node_ = std::make_unique<WorkerNode>(config_, loop_, file_system_, std::move(credentials),
-                                       std::move(directory), std::move(fatal_handler_));
+  node_ =
+      std::make_unique<WorkerNode>(config_, loop_, copy_loop_, file_system_, std::move(credentials),
+                                   std::move(directory), std::move(fatal_handler_));
   return node_->Start();
 }
 

@@ -11,8 +11,8 @@ constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& file_system,
-                       rpc::Credentials credentials,
+WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
+                       FileSystem& file_system, rpc::Credentials credentials,
                        std::shared_ptr<storage::ShardDirectory> directory,
                        Function<void(Status)> fatal_handler)
     : config_(config),
@@ -21,8 +21,6 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& fi
       credentials_(std::move(credentials)),
       directory_(std::move(directory)),
       fatal_handler_(std::move(fatal_handler)),
-      copied_bytes_(loop.metrics().AddCounter("kintsugi_repair_sent_bytes_total",
-                                              "Bytes of shard files sent to repair targets.")),
       placement_count_(
           loop.metrics().AddGauge("kintsugi_worker_placements", "Placements on this worker.")),
       log_size_bytes_(
@@ -35,7 +33,8 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& fi
                               const bool peers_wait = peers_.Tick();
                               return placements_.Tick() || peers_wait;
                             }}),
-      pacer_(loop, config.repair_yields_to_traffic),
+      copies_(*this, copy_loop, credentials_, directory_,
+              [this](ShardId shard_id) { return placements_.Find(shard_id); }),
       placements_(*this, scheduler_, directory_,
                   {.create_source = [this](auto& placement) { return CreateSource(placement); },
                    .on_repair_news =
@@ -59,10 +58,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& fi
       shutdown_timer_(loop) {}
 
 // A placement sends its last messages as it is destroyed, so it must go before the transports.
-WorkerNode::~WorkerNode() {
-  targets_.clear();
-  placements_.Clear();
-}
+WorkerNode::~WorkerNode() { placements_.Clear(); }
 
 Status WorkerNode::Start() {
   RETURN_IF_ERROR(OpenLog());
@@ -70,7 +66,9 @@ Status WorkerNode::Start() {
                      [this](auto channel) { clients_.Accept(std::move(channel)); });
   server_.SetHandler(rpc::Service::kPeer,
                      [this](auto channel) { peers_.Accept(std::move(channel)); });
-  server_.SetHandler(rpc::Service::kCopy, [this](auto channel) { AcceptCopy(std::move(channel)); });
+  server_.SetHandler(
+      rpc::Service::kCopy, [this](auto channel) { copies_.Accept(std::move(channel)); },
+      &copies_.copy_loop());
   RETURN_IF_ERROR(server_.Listen(config_.listen_address));
   control_.Connect();
   SendHeartbeat();
@@ -97,7 +95,7 @@ Status WorkerNode::OpenLog() {
       std::clamp<uint64_t>(options.retention_bytes / 4, 16 << 10, options.segment_bytes);
   options.on_durable = [this](storage::SyncSequence sequence) {
     const int64_t wait_us = placements_.HandleSync(sequence);
-    if (wait_us != 0) pacer_.RecordLatency(wait_us);
+    if (wait_us != 0) copies_.rate_controller().RecordLatency(loop_.GetMonotonicTimeUs(), wait_us);
   };
   options.on_failure = [this](const Status& status) { Fail(status); };
   ASSIGN_OR_RETURN(log_, storage::StatementLog::Open(&loop_, &file_system_, std::move(options)));
@@ -133,7 +131,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   const uint64_t previous_reference_version = cluster_.reference_version;
   cluster_.ApplyUpdate(update);
   placements_.HandleStoredPosition(cluster_.stored_position);
-  pacer_.set_limit(update.repair_bytes_per_second());
+  copies_.rate_controller().SetLimit(update.repair_bytes_per_second());
   for (const rpc::NodeState& node : update.nodes()) ApplyNodeState(node);
   std::set<ShardId> shard_ids;
   for (const rpc::ShardConfig& config : update.shards()) {
@@ -204,18 +202,7 @@ void WorkerNode::WaitForHandover(int64_t deadline_us) {
 std::unique_ptr<repair::Source> WorkerNode::CreateSource(replication::Placement& placement) {
   const rpc::NodeState* target = cluster_.FindNode(placement.config().repair().target_node_id());
   KINTSUGI_CHECK(target != nullptr);
-  return std::make_unique<repair::Source>(
-      *this, placement, pacer_, copied_bytes_, [this, target](rpc::Channel::Handlers handlers) {
-        return rpc::Channel::Connect(loop_, credentials_, target->address(), target->node_name(),
-                                     rpc::Service::kCopy, std::move(handlers));
-      });
-}
-
-void WorkerNode::AcceptCopy(std::unique_ptr<rpc::Channel> channel) {
-  const uint64_t id = ++target_count_;
-  targets_[id] = std::make_unique<repair::Target>(
-      *this, directory_, pacer_, [this](ShardId shard_id) { return placements_.Find(shard_id); },
-      std::move(channel), [this, id] { targets_.erase(id); });
+  return std::make_unique<repair::Source>(*this, placement, copies_, *target);
 }
 
 void WorkerNode::Fail(const Status& status) {

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "io/file_system.h"
-#include "repair/pacer.h"
-#include "repair/target.h"
+#include "repair/copy_service.h"
 #include "worker/checkpoint_scheduler.h"
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
@@ -21,8 +19,9 @@ namespace kintsugi::worker {
 // Connects the parts of a running worker to each other, and applies the primary's updates to them.
 class WorkerNode : public replication::Host {
  public:
-  WorkerNode(const NodeConfig& config, EventLoop& loop, FileSystem& file_system,
-             rpc::Credentials credentials, std::shared_ptr<storage::ShardDirectory> directory,
+  WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
+             FileSystem& file_system, rpc::Credentials credentials,
+             std::shared_ptr<storage::ShardDirectory> directory,
              Function<void(Status)> fatal_handler);
   ~WorkerNode() override;
 
@@ -62,7 +61,6 @@ class WorkerNode : public replication::Host {
   void SendHeartbeat();
   void WaitForHandover(int64_t deadline_us);
   std::unique_ptr<repair::Source> CreateSource(replication::Placement& placement);
-  void AcceptCopy(std::unique_ptr<rpc::Channel> channel);
   void Fail(const Status& status);
 
   const NodeConfig& config_;
@@ -74,7 +72,6 @@ class WorkerNode : public replication::Host {
   bool has_failed_ = false;
   uint64_t cluster_id_ = 0;
 
-  Metric& copied_bytes_;
   Metric& placement_count_;
   Metric& log_size_bytes_;
   Metric& free_disk_bytes_;
@@ -82,7 +79,7 @@ class WorkerNode : public replication::Host {
   std::unique_ptr<storage::StatementLog> log_;
   ClusterMetadata cluster_;
   Scheduler scheduler_;
-  repair::Pacer pacer_;
+  repair::CopyService copies_;
   PlacementTable placements_;
   CheckpointScheduler checkpoints_;
   PeerNetwork peers_;
@@ -90,8 +87,6 @@ class WorkerNode : public replication::Host {
   ControlClient control_;
   ShardClient shard_client_;
   Scrubber scrubber_;
-  std::map<uint64_t, std::unique_ptr<repair::Target>> targets_;
-  uint64_t target_count_ = 0;
   rpc::ChannelServer server_;
 
   Timer heartbeat_timer_;

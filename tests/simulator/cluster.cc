@@ -112,7 +112,7 @@ void Machine::Start() {
   disk_.CreateDirectories(config_.data_directory);
   is_shutting_down_ = false;
   file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
-  const int loop_count = is_coordinator() ? 1 + config_.sql_thread_count : 1;
+  const int loop_count = is_coordinator() ? 1 + config_.sql_thread_count : 2;
   process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
   ApplyConditions();
   LOG_INFO("process starts");
@@ -121,7 +121,8 @@ void Machine::Start() {
 
 Status Machine::StartNode() {
   if (!is_coordinator()) {
-    worker_ = std::make_unique<worker::Worker>(config_, process_->loop(), *file_system_);
+    worker_ = std::make_unique<worker::Worker>(config_, process_->loop(), process_->loop(1),
+                                               *file_system_);
     worker_->set_fatal_handler([this](const Status& error) { HandleFatalError(error); });
     return worker_->Start();
   }

@@ -28,7 +28,7 @@ namespace {
 // A process that was just killed holds its lock until the kernel has torn it down.
 constexpr int64_t kLockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
-// The first loop is a worker's only one, and a coordinator's control loop.
+// A worker's main loop and copy loop, or a coordinator's control loop and SQL loops.
 using EventLoops = std::vector<std::unique_ptr<SystemEventLoop>>;
 
 // Abseil's own unwinder needs frame pointers.
@@ -79,6 +79,10 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   for (std::unique_ptr<SystemEventLoop>& loop : loops) {
     ASSIGN_OR_RETURN(loop, SystemEventLoop::Create(options));
   }
+  if (config.role == NodeRole::kWorker) {
+    // The copy loop has its own background threads, because they inherit its low priority.
+    ASSIGN_OR_RETURN(loops.emplace_back(), SystemEventLoop::Create({.metrics = options.metrics}));
+  }
   return loops;
 }
 
@@ -86,8 +90,10 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
 [[noreturn]] void ServeUntilSignal(const NodeConfig& config, EventLoops& loops,
                                    Function<void(Callback)> shut_down) {
   for (size_t i = 0; i < loops.size(); ++i) {
-    std::thread([&loop = *loops[i], i] {
-      pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : "sql-loop");
+    std::thread([&loop = *loops[i], i, is_worker = config.role == NodeRole::kWorker] {
+      const char* other_name = is_worker ? "copy-loop" : "sql-loop";
+      pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : other_name);
+      if (is_worker && i != 0) LowerThreadPriority();
       loop.Run();
     }).detach();
   }
@@ -151,7 +157,7 @@ Status RunNode(NodeConfig config) {
   }
 
   if (config.role == NodeRole::kWorker) {
-    worker::Worker node(config, *loops[0], file_system);
+    worker::Worker node(config, *loops[0], *loops[1], file_system);
     node.set_fatal_handler(ExitOnFatalError);
     StartAndServe(config, loops, node);
   }

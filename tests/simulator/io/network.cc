@@ -259,6 +259,7 @@ std::shared_ptr<Socket> Network::Accept(const std::shared_ptr<Socket>& client) {
 
 void Network::MoveConnection(Connection& connection, SimulatedEventLoop& target) {
   Socket& socket = static_cast<SimulatedConnection&>(connection).socket();
+  socket.handlers_.reset();
   if (socket.loop_ != nullptr) socket.loop_ = &target;
 }
 

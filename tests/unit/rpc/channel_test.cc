@@ -16,13 +16,17 @@ class ChannelTest : public testing::Test {
  protected:
   void Connect(const std::string& peer_name = "server") {
     server_ = std::make_unique<ChannelServer>(*loop_, server_credentials_);
-    server_->SetHandler(Service::kPeer, [this](std::unique_ptr<Channel> channel) {
-      accepted_ = std::move(channel);
-      accepted_->Start({.on_message = [this](std::string_view message, std::string_view payload) {
-        if (after_message_) after_message_();
-        received_.push_back(fmt::format("{}|{}", message, payload));
-      }});
-    });
+    server_->SetHandler(
+        Service::kPeer,
+        [this](std::unique_ptr<Channel> channel) {
+          accepted_ = std::move(channel);
+          accepted_->Start(
+              {.on_message = [this](std::string_view message, std::string_view payload) {
+                if (after_message_) after_message_();
+                received_.push_back(fmt::format("{}|{}", message, payload));
+              }});
+        },
+        service_loop_.get());
     ASSERT_TRUE(server_->Listen("127.0.0.1:0").ok());
     client_ = Channel::Connect(*loop_, client_credentials_, server_->GetAddress(), peer_name,
                                Service::kPeer,
@@ -43,6 +47,7 @@ class ChannelTest : public testing::Test {
   }
 
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
+  std::unique_ptr<SystemEventLoop> service_loop_;
   Credentials server_credentials_{"server", "secret"};
   Credentials client_credentials_{"client", "secret"};
   std::unique_ptr<ChannelServer> server_;
@@ -68,6 +73,20 @@ TEST_F(ChannelTest, WorksOverTls) {
   server_credentials_.tls = client_credentials_.tls = TestCertificate().Load();
   Connect();
   EXPECT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+}
+
+TEST_F(ChannelTest, MovesATlsChannelToTheLoopOfItsService) {
+  service_loop_ = SystemEventLoop::Create();
+  server_credentials_.tls = client_credentials_.tls = TestCertificate().Load();
+  bool is_service_loop_running = false;
+  after_message_ = [&] { EXPECT_TRUE(is_service_loop_running); };
+  Connect();
+  for (int i = 0; i < 10000 && received_.size() < 2; ++i) {
+    is_service_loop_running = i % 2 == 0;
+    (is_service_loop_running ? service_loop_ : loop_)->RunUntil([] { return false; }, 1000);
+  }
+  ASSERT_THAT(received_, ElementsAre("first|payload", "second|"));
+  EXPECT_EQ(accepted_->peer_name(), "client");
 }
 
 TEST_F(ChannelTest, RefusesAnotherSecret) {

@@ -1,0 +1,82 @@
+#include "repair/image_sender.h"
+
+#include "repair/chunk_codec.h"
+
+namespace kintsugi::repair {
+namespace {
+
+constexpr uint64_t kMaxUnacknowledgedChunkCount = 24;
+
+}  // namespace
+
+ImageSender::ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Options options)
+    : pacer_(pacer),
+      sent_bytes_(sent_bytes),
+      options_(std::move(options)),
+      progress_(*options_.progress) {
+  channel_ =
+      connect({.on_message = [this](auto message, auto /*payload*/) { HandleReply(message); },
+               .on_close = [this](const Status& reason) { options_.on_failure(reason.ToString()); },
+               .on_drained = [this] { ScheduleChunk(); }});
+  Send(rpc::CopyRequest::OPEN, {});
+}
+
+void ImageSender::SendImage(std::shared_ptr<const storage::ShardSnapshot> image) {
+  image_ = std::move(image);
+  image_ ? ScheduleChunk() : SendInstall();
+}
+
+void ImageSender::HandleReply(std::string_view message) {
+  rpc::CopyReply reply;
+  if (!rpc::ParseMessage(message, reply)) {
+    return options_.on_failure("the target's reply is malformed");
+  }
+  if (!reply.error().empty()) return options_.on_failure("the target failed: " + reply.error());
+  ++progress_.reply_count;
+  reply.kind() == rpc::CopyRequest::CHUNK ? ScheduleChunk() : options_.on_reply(std::move(reply));
+}
+
+void ImageSender::ScheduleChunk() {
+  if (!image_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 ||
+      progress_.request_count - progress_.reply_count >= kMaxUnacknowledgedChunkCount) {
+    return;
+  }
+  is_chunk_scheduled_ = true;
+  const uint64_t size_bytes =
+      std::min(image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes());
+  pacer_.Acquire(Pacer::Direction::kSend, size_bytes,
+                 lifetime_.Guard([this, size_bytes] { SendChunk(size_bytes); }));
+}
+
+void ImageSender::SendChunk(uint64_t size_bytes) {
+  Result<std::string> chunk = image_->ReadImage(progress_.sent_bytes, size_bytes);
+  if (!chunk.ok()) return options_.on_damage(chunk.status());
+  if (options_.compresses) chunk = CompressChunk(*chunk);
+  rpc::CopyRequest request;
+  request.set_offset(progress_.sent_bytes);
+  request.set_size_bytes(size_bytes);
+  request.set_is_compressed(options_.compresses);
+  Send(rpc::CopyRequest::CHUNK, std::move(request), *chunk);
+  is_chunk_scheduled_ = false;
+  progress_.sent_bytes += size_bytes;
+  sent_bytes_.Add(static_cast<int64_t>(size_bytes));
+  if (progress_.sent_bytes == image_->GetSizeBytes()) SendInstall();
+}
+
+void ImageSender::SendInstall() {
+  image_ = nullptr;
+  rpc::CopyRequest request;
+  request.set_size_bytes(progress_.sent_bytes);
+  Send(rpc::CopyRequest::INSTALL, std::move(request));
+}
+
+void ImageSender::Send(rpc::CopyRequest::Kind kind, rpc::CopyRequest request,
+                       std::string_view payload) {
+  request.set_kind(kind);
+  request.set_repair_id(options_.repair_id);
+  request.set_shard_id(options_.shard_id);
+  ++progress_.request_count;
+  channel_->Send(request, payload);
+}
+
+}  // namespace kintsugi::repair

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "common/ids.h"
+#include "repair/pacer.h"
+#include "rpc/channel.h"
+#include "rpc/peer.pb.h"
+#include "storage/shard_snapshot.h"
+
+namespace kintsugi::repair {
+
+// The source's end of a `copy` channel, on the copy loop. It sends OPEN at once.
+class ImageSender {
+ public:
+  using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
+  // Read by the main loop.
+  struct Progress {
+    std::atomic<uint64_t> sent_bytes = 0;
+    std::atomic<uint64_t> request_count = 0;
+    std::atomic<uint64_t> reply_count = 0;
+  };
+  struct Options {
+    RepairId repair_id = 0;
+    ShardId shard_id = 0;
+    bool compresses = false;
+    std::shared_ptr<Progress> progress;
+    Function<void(rpc::CopyReply)> on_reply;  // To OPEN and INSTALL.
+    Function<void(std::string reason)> on_failure;
+    Function<void(Status)> on_damage;  // The image could not be read.
+  };
+
+  ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Options options);
+
+  // Streams `image`, which is null for an empty shard, and then sends INSTALL.
+  void SendImage(std::shared_ptr<const storage::ShardSnapshot> image);
+
+ private:
+  void HandleReply(std::string_view message);
+  void ScheduleChunk();
+  void SendChunk(uint64_t size_bytes);
+  void SendInstall();
+  void Send(rpc::CopyRequest::Kind kind, rpc::CopyRequest request, std::string_view payload = {});
+
+  Pacer& pacer_;
+  Metric& sent_bytes_;
+  Options options_;
+  Progress& progress_;
+  std::unique_ptr<rpc::Channel> channel_;
+  std::shared_ptr<const storage::ShardSnapshot> image_;  // Null unless chunks remain to be sent.
+  bool is_chunk_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::repair
