@@ -40,7 +40,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   commit_lsn_ = std::max(commit_lsn_, append.commit_lsn());
 }
 
-bool Follower::Poll() {
+NextPoll Follower::Poll() {
   const Lsn durable_lsn = store_.GetDurableLsn();
   if (connection_id_ != 0 && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
                               IsBacklogged() != reported_backlog_)) {
@@ -62,7 +62,9 @@ bool Follower::Poll() {
       }));
     }
   }
-  return store_.file_lsn() < safe_lsn;
+  // The end of a background job schedules a poll by itself.
+  if (store_.applied_lsn() < safe_lsn && !store_.is_busy()) return NextPoll::kOnTick;
+  return store_.file_lsn() < safe_lsn ? NextPoll::kOnHeartbeat : NextPoll::kNever;
 }
 
 void Follower::SendResult(rpc::AppendResult::Status status) {

@@ -16,8 +16,7 @@ class Follower {
   Epoch leader_epoch() const { return leader_epoch_; }
 
   void HandleAppend(ConnectionId connection_id, const rpc::Append& append);
-  // Returns whether it needs to be polled on every tick.
-  bool Poll();
+  NextPoll Poll();
 
  private:
   void SendResult(rpc::AppendResult::Status status);

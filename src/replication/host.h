@@ -20,6 +20,13 @@ using ConnectionId = uint64_t;
 // Numbers the batches that a worker sends to its peers. Rises with time.
 using Round = uint64_t;
 
+// When a placement must be polled again, if no event concerns it sooner. Ordered by urgency.
+enum class NextPoll {
+  kNever,
+  kOnHeartbeat,  // For work that no request waits for, and timeouts of seconds.
+  kOnTick,
+};
+
 // A worker's messages to the other placements of its shards. No method calls back into a placement.
 class PeerTransport {
  public:

@@ -160,11 +160,12 @@ void Leader::DropConnection(ConnectionId connection_id) {
   }
 }
 
-bool Leader::Poll() {
+NextPoll Leader::Poll() {
   replicator_.ReleaseResponses();
   writer_.Poll();
-  bool has_work = !PrepareState();
-  if (!has_work) {
+  bool needs_tick = !PrepareState();
+  bool is_resolving = false;
+  if (!needs_tick) {
     const int64_t now_us = host_.GetRunningTimeUs();
     if (std::exchange(last_tick_time_us_, now_us) != now_us) {
       needs_wake_ = true;
@@ -180,16 +181,20 @@ bool Leader::Poll() {
     RunQueue(reads_, &Leader::MayRunReads);
     RunQueue(writes_, &Leader::MayRunWrites);
     if (needs_wake_ && !blocked_.empty()) host_.SchedulePoll(store_.shard_id());
-    if (store_.is_state_current()) has_work = resolver_.Poll();
+    if (store_.is_state_current()) is_resolving = resolver_.Poll();
   }
   if (verifier_ && verifier_->Poll()) {
     verifier_ = nullptr;
     needs_wake_ = true;
   }
   if (reader_ && !scheduler_.IsOccupied() && !writer_.is_busy()) reader_ = nullptr;
-  has_work |= replicator_.Flush();
-  return has_work || GetRequestCount() != 0 || !transactions_.transactions().empty() ||
-         UsesConnection() || store_.file_lsn() != store_.last_lsn() || drain_deadline_us_ != 0;
+  const NextPoll next_poll = replicator_.Flush();
+  needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
+                drain_deadline_us_ != 0;
+  if (needs_tick) return NextPoll::kOnTick;
+  const bool has_deferred_work = is_resolving || !transactions_.transactions().empty() ||
+                                 UsesConnection() || store_.file_lsn() != store_.last_lsn();
+  return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
 }
 
 std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn& lsn) {

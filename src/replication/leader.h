@@ -53,8 +53,8 @@ class Leader {
   // Drops the connection's requests and aborts its unprepared transactions.
   void DropConnection(ConnectionId connection_id);
 
-  // Makes all possible progress. Returns whether it needs to be polled on every tick.
-  bool Poll();
+  // Makes all possible progress. 
+  NextPoll Poll();
 
   // Returns the file as of a commit that needs no further entry to be valid, and its LSN. Returns
   // null if the caller must try again after the next poll.

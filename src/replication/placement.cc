@@ -94,18 +94,20 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason) {
   }
 }
 
-bool Placement::Poll() {
-  if (!store_.is_loaded()) return !waiting_requests_.empty();
+NextPoll Placement::Poll() {
+  if (!store_.is_loaded()) return waiting_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   if (!store_.fault().ok()) RecoverFromFault();
   UpdateRole();
   if (!waiting_requests_.empty()) DispatchWaitingRequests();
 
   bool needs_tick = !waiting_requests_.empty();
-  if (leader_) needs_tick |= leader_->Poll();
-  if (follower_) needs_tick |= follower_->Poll();
-  if (!is_active() || config_.is_distrusted()) return needs_tick;
-  if (HasRestarted()) return Reconcile() || needs_tick;
-  return SupervisePeer() || needs_tick;
+  NextPoll next_poll = NextPoll::kNever;
+  if (leader_) next_poll = leader_->Poll();
+  if (follower_) next_poll = std::max(next_poll, follower_->Poll());
+  if (is_active() && !config_.is_distrusted()) {
+    needs_tick |= HasRestarted() ? Reconcile() : SupervisePeer();
+  }
+  return needs_tick ? NextPoll::kOnTick : next_poll;
 }
 
 void Placement::StopFollowing() {

@@ -45,8 +45,7 @@ class Placement {
   // The connection to `node_id` was reset, or it has been silent for the failure timeout.
   void HandlePeerFailure(NodeId node_id, const std::string& reason);
 
-  // Returns whether it needs to be polled on every tick.
-  bool Poll();
+  NextPoll Poll();
 
   // For a repair target: stops or starts accepting the leader's entries for `repair_id`.
   void StopFollowing();

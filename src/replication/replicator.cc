@@ -173,10 +173,10 @@ void Replicator::ReleaseResponses() {
   });
 }
 
-bool Replicator::Flush() {
-  bool needs_tick = false;
-  for (Replica& replica : replicas_) needs_tick |= FlushReplica(replica);
-  return needs_tick;
+NextPoll Replicator::Flush() {
+  NextPoll next_poll = NextPoll::kNever;
+  for (Replica& replica : replicas_) next_poll = std::max(next_poll, FlushReplica(replica));
+  return next_poll;
 }
 
 Lsn Replicator::LimitToStoredPosition(Lsn durable_lsn) {
@@ -260,7 +260,7 @@ void Replicator::SendEntries(Replica& replica) {
   replica.unacknowledged_bytes += size_bytes;
 }
 
-bool Replicator::FlushReplica(Replica& replica) {
+NextPoll Replicator::FlushReplica(Replica& replica) {
   const int64_t now_us = host_.GetRunningTimeUs();
   const bool needs_proof = replica.is_required && !held_responses_.empty() &&
                            needed_round_ > host_.peers().GetConfirmedRound(replica.node_id);
@@ -274,7 +274,7 @@ bool Replicator::FlushReplica(Replica& replica) {
     replica.last_progress_time_us = now_us;
   }
   CheckProgress(replica, now_us);
-  if (now_us < replica.retry_time_us) return true;
+  if (now_us < replica.retry_time_us) return NextPoll::kOnTick;
 
   // A stream opens with an empty Append, whose answer tells where the replica's log ends.
   if (!replica.is_stream_open && needs_stream) StartAppend(replica);
@@ -298,7 +298,8 @@ bool Replicator::FlushReplica(Replica& replica) {
     replica.confirmation_round = host_.peers().GetCurrentRound();
     host_.peers().RequestConfirmation(replica.node_id, store_.shard_id());
   }
-  return !is_idle || has_news || needs_proof;
+  if (!is_idle || needs_proof || replica.repair_id != 0) return NextPoll::kOnTick;
+  return has_news ? NextPoll::kOnHeartbeat : NextPoll::kNever;
 }
 
 void Replicator::CheckProgress(Replica& replica, int64_t now_us) {

@@ -73,8 +73,8 @@ class Replicator {
   void HandleConnectionLoss(NodeId node_id, const std::string& reason);
   // Advances commit_lsn() and sends the responses that became safe.
   void ReleaseResponses();
-  // Sends new entries and confirmation requests. Returns whether it needs a poll on every tick.
-  bool Flush();
+  // Sends new entries and confirmation requests.
+  NextPoll Flush();
 
  private:
   struct HeldResponse {
@@ -92,7 +92,7 @@ class Replicator {
   void RestartStream(Replica& replica);
   rpc::Append& StartAppend(Replica& replica);
   void SendEntries(Replica& replica);
-  bool FlushReplica(Replica& replica);
+  NextPoll FlushReplica(Replica& replica);
   void CheckProgress(Replica& replica, int64_t now_us);
 
   Host& host_;

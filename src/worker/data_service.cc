@@ -133,6 +133,7 @@ void DataService::Close(replication::ConnectionId connection_id) {
   });
   // Only placements that wait for something can have been affected.
   placements_.Tick();
+  placements_.ScheduleDeferredPolls();
 }
 
 DataService::Client* DataService::FindClientForOutput(replication::ConnectionId connection_id) {

@@ -119,14 +119,21 @@ void PlacementTable::HandleStoredPosition(uint64_t position) {
 void PlacementTable::RunPolls() {
   PollSome(poll_queue_, &Slot::is_poll_scheduled);
   PollSome(tick_queue_, &Slot::is_tick_scheduled);
-  if (!poll_queue_.empty() || !tick_queue_.empty()) scheduler_.RequestFlush();
+  PollSome(deferred_queue_, &Slot::is_deferred);
+  if (!poll_queue_.empty() || !tick_queue_.empty() || !deferred_queue_.empty()) {
+    scheduler_.RequestFlush();
+  }
   CloseUnusedFiles();
 }
 
-bool PlacementTable::Tick() {
-  tick_queue_.insert(tick_queue_.end(), tick_shard_ids_.begin(), tick_shard_ids_.end());
-  tick_shard_ids_.clear();
-  if (tick_queue_.empty()) return false;
+bool PlacementTable::Tick() { return EnqueuePolls(tick_shard_ids_, tick_queue_); }
+
+void PlacementTable::ScheduleDeferredPolls() { EnqueuePolls(deferred_shard_ids_, deferred_queue_); }
+
+bool PlacementTable::EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<ShardId>& queue) {
+  queue.insert(queue.end(), shard_ids.begin(), shard_ids.end());
+  shard_ids.clear();
+  if (queue.empty()) return false;
   scheduler_.RequestFlush();
   return true;
 }
@@ -178,13 +185,16 @@ PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
 }
 
 void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
-  bool needs_tick = slot.placement.Poll();
+  replication::NextPoll next_poll = slot.placement.Poll();
   if (slot.is_removed && !ContinueRemoval(shard_id, slot)) return;
   if (slot.placement.config().has_repair()) {
     PollSource(shard_id, slot);
-    needs_tick |= slot.source != nullptr;
+    if (slot.source) next_poll = replication::NextPoll::kOnTick;
   }
-  if (needs_tick && !std::exchange(slot.is_tick_scheduled, true)) {
+  if (next_poll == replication::NextPoll::kOnHeartbeat && !std::exchange(slot.is_deferred, true)) {
+    deferred_shard_ids_.push_back(shard_id);
+  }
+  if (next_poll == replication::NextPoll::kOnTick && !std::exchange(slot.is_tick_scheduled, true)) {
     tick_shard_ids_.push_back(shard_id);
     scheduler_.RequestTicks();
   }

@@ -62,6 +62,8 @@ class PlacementTable {
   void RunPolls();
   // Schedules the placements that wait for something. Returns whether there are any.
   bool Tick();
+  // Schedules the placements that returned NextPoll::kOnHeartbeat.
+  void ScheduleDeferredPolls();
 
   void AddRepairReports(rpc::WorkerMessage& message) const;
   // Adds the sizes of led shards that may have changed since the last call.
@@ -77,6 +79,7 @@ class PlacementTable {
     std::unique_ptr<repair::Source> source;
     bool is_poll_scheduled = false;
     bool is_tick_scheduled = false;
+    bool is_deferred = false;
     bool is_listed_as_open = false;
     bool is_removed = false;
     bool is_erased = false;
@@ -89,6 +92,8 @@ class PlacementTable {
 
   Slot* FindSlot(ShardId shard_id);
   Slot& GetSlot(ShardId shard_id);
+  // Moves `shard_ids` to `queue`, and returns whether that holds any.
+  bool EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<ShardId>& queue);
   void PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued);
   void Poll(ShardId shard_id, Slot& slot);
   void PollSource(ShardId shard_id, Slot& slot);
@@ -109,6 +114,8 @@ class PlacementTable {
   // Polls for a tick have their own queue, so that thousands of them delay no request.
   std::deque<ShardId> tick_queue_;
   std::vector<ShardId> tick_shard_ids_;  // For the next tick.
+  std::deque<ShardId> deferred_queue_;
+  std::vector<ShardId> deferred_shard_ids_;  // For the next heartbeat.
   std::deque<SyncWaiter> sync_waiters_;
   std::deque<std::pair<uint64_t, ShardId>> position_waiters_;  // By ascending position.
   std::deque<ShardId> open_shard_ids_;

@@ -168,6 +168,7 @@ void WorkerNode::ApplyNodeState(const rpc::NodeState& node) {
 void WorkerNode::SendHeartbeat() {
   heartbeat_timer_.Start(kHeartbeatIntervalUs, [this] { SendHeartbeat(); });
   scheduler_.AdvanceClock();
+  placements_.ScheduleDeferredPolls();
   loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
   if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));

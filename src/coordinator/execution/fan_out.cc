@@ -118,8 +118,11 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
   Indexes conflicts;
   size_t started_count = 0;
   while (true) {
+    // The window grows with each granted lock, because a conflict wastes all that is in flight.
+    const size_t concurrency = std::min(
+        kMaxFanOutConcurrency + started_count - group.active_count(), kMaxRowlessConcurrency);
     while (status.ok() && conflicts.empty() && started_count < indexes.size() &&
-           group.active_count() < kMaxFanOutConcurrency) {
+           group.active_count() < concurrency) {
       const size_t index = indexes[started_count++];
       if (!input_positions_.empty()) input_positions_[index] = {};
       status = co_await StartCall(group, index, rpc::WRITE, includes_statement, lock_timeout_ms);
@@ -241,7 +244,7 @@ size_t FanOut::GetConcurrency() const {
     request_size_bytes +=
         statement_.splits_input ? std::min(mean_size_bytes, kInputBatchSizeBytes) : mean_size_bytes;
   }
-  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1, kMaxFanOutConcurrency);
+  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1, sink_ == nullptr ? kMaxRowlessConcurrency : kMaxFanOutConcurrency);
 }
 
 }  // namespace kintsugi::coordinator

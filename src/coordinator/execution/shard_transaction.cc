@@ -39,7 +39,7 @@ Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
   Status status;
   auto next = write_counts.begin();
   while (next != write_counts.end() || group.active_count() > 0) {
-    for (; next != write_counts.end() && group.active_count() < kMaxFanOutConcurrency; ++next) {
+    for (; next != write_counts.end() && group.active_count() < kMaxRowlessConcurrency; ++next) {
       ShardCall& call = group.Acquire();
       call.request() = request;
       call.request().set_shard_id(next->first);
