@@ -53,7 +53,7 @@ class Leader {
   // Drops the connection's requests and aborts its unprepared transactions.
   void DropConnection(ConnectionId connection_id);
 
-  // Makes all possible progress. 
+  // Makes all possible progress.
   NextPoll Poll();
 
   // Returns the file as of a commit that needs no further entry to be valid, and its LSN. Returns

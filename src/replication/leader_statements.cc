@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "replication/leader.h"
+#include "replication/migration_script.h"
 #include "replication/responses.h"
 
 namespace kintsugi::replication {
@@ -282,17 +283,18 @@ Leader::Step Leader::UpgradeSchema(uint64_t version) {
   // A prepared transaction must be able to commit as it was prepared.
   if (!store_.state().prepared().empty()) return Step::kBlocked;
   if (!MayLog() || store_.is_busy()) return Step::kStalled;
-  auto entry = std::make_shared<rpc::LogEntry>();
-  entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
-  entry->set_schema_version(version);
+  std::vector<std::string_view> statements;
   for (uint64_t next = store_.state().schema_version() + 1; next <= version; ++next) {
     const rpc::SchemaChange* change = host_.cluster().FindSchemaChange(colocation_id_, next);
     if (change == nullptr) return Step::kBlocked;
-    for (const std::string& sql : change->statements()) {
-      entry->add_statements()->mutable_statement()->set_sql(sql);
-    }
+    statements.insert(statements.end(), change->statements().begin(), change->statements().end());
   }
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;
+  auto entry = std::make_shared<rpc::LogEntry>();
+  entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
+  entry->set_schema_version(version);
+  entry->add_statements()->mutable_statement()->set_sql(
+      BuildMigrationScript(std::move(statements)));
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) { *status = ReplaySchemaChange(connection, *entry); },

@@ -17,6 +17,26 @@ constexpr const char* kWriterPragmas = "PRAGMA journal_mode=TRUNCATE; PRAGMA syn
 
 SqliteConnection& GetConnection(void* pointer) { return *static_cast<SqliteConnection*>(pointer); }
 
+// Implements kintsugi_execute(sql, parameters...), which runs the first step of a query at once,
+// for the error that it may raise.
+void ExecuteNestedQuery(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+  sqlite3* handle = sqlite3_context_db_handle(call);
+  std::string_view sql = argument_count == 0 ? "" : types::GetValue(arguments[0]).bytes();
+  StatementCache::Lease query;
+  int code = StatementCache::AcquireUncached(handle, &sql, &query);
+  if (code == SQLITE_OK &&
+      (sqlite3_column_count(query.get()) == 0 || sqlite3_stmt_readonly(query.get()) == 0)) {
+    return sqlite3_result_error(call, "kintsugi_execute needs the text of a query", -1);
+  }
+  for (int index = 1; index < argument_count && code == SQLITE_OK; ++index) {
+    code = sqlite3_bind_value(query.get(), index, arguments[index]);
+  }
+  if (code == SQLITE_OK) code = sqlite3_step(query.get());
+  if (code == SQLITE_ROW || code == SQLITE_DONE) return;
+  sqlite3_result_error(call, sqlite3_errmsg(handle), -1);
+  sqlite3_result_error_code(call, code);
+}
+
 std::string_view FindUserErrorCode(int code, std::string_view message) {
   switch (code) {
     case SQLITE_CONSTRAINT_UNIQUE:
@@ -130,7 +150,7 @@ int SqliteConnection::InstallCallbacks() {
         },
         this);
   }
-  const int code = sqlite3_create_function(
+  int code = sqlite3_create_function(
       handle(), "kintsugi_defer", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, this,
       [](sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
         SqliteConnection& connection = GetConnection(sqlite3_user_data(call));
@@ -141,6 +161,9 @@ int SqliteConnection::InstallCallbacks() {
         sqlite3_result_error(call, "kintsugi_defer failed", -1);
       },
       nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
+  code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                 nullptr, ExecuteNestedQuery, nullptr, nullptr);
   return code == SQLITE_OK ? InstallRowsModules(this) : code;
 }
 

@@ -244,7 +244,8 @@ size_t FanOut::GetConcurrency() const {
     request_size_bytes +=
         statement_.splits_input ? std::min(mean_size_bytes, kInputBatchSizeBytes) : mean_size_bytes;
   }
-  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1, sink_ == nullptr ? kMaxRowlessConcurrency : kMaxFanOutConcurrency);
+  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1,
+                              sink_ == nullptr ? kMaxRowlessConcurrency : kMaxFanOutConcurrency);
 }
 
 }  // namespace kintsugi::coordinator

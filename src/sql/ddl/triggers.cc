@@ -12,39 +12,30 @@
 namespace kintsugi::sql::ddl {
 namespace {
 
-// Keeps the detail's expression well below SQLite's depth limit.
+// Keeps the detail's expression and arguments below SQLite's limits.
 constexpr int kMaxDetailColumnCount = 100;
 
-std::string RenderFailingRow(const catalog::Table& table) {
-  if (table.columns_size() > kMaxDetailColumnCount) return "NULL";
-  std::vector<std::string> values;
-  for (const catalog::Column& column : table.columns()) {
-    values.push_back(
-        RenderValueText("NEW." + catalog::GetPhysicalColumnName(column.id()), column.type_oid()));
-  }
-  return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
-}
+// A NOT NULL or CHECK constraint.
+struct RowRule {
+  std::string violation;  // A condition on NEW.
+  std::string_view code;
+  std::string message;
+  std::string column_name = "NULL";
+  std::string constraint_name = "NULL";
+};
 
-// Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation in PostgreSQL's
-// order.
-void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>* triggers) {
-  std::vector<std::string> cases;
-  std::vector<std::string> errors;
-  const auto add_rule = [&](const std::string& violation, std::string_view code,
-                            const std::string& message, const std::string& column,
-                            const std::string& constraint) {
-    cases.push_back(fmt::format("WHEN {} THEN {}", violation, cases.size() + 1));
-    errors.push_back(fmt::format("({}, '{}', {}, {}, {})", cases.size(), code, RenderText(message),
-                                 column, constraint));
-  };
+// Returns the rules in the order in which PostgreSQL checks them.
+std::vector<RowRule> ListRowRules(const catalog::Table& table) {
+  std::vector<RowRule> rules;
   for (const catalog::Column& column : table.columns()) {
     if (!column.is_not_null()) continue;
-    add_rule(
-        fmt::format("NEW.{} IS NULL", catalog::GetPhysicalColumnName(column.id())),
-        sqlstate::kNotNullViolation,
-        fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                    column.name(), table.name()),
-        RenderText(column.name()), "NULL");
+    rules.push_back(
+        {.violation = fmt::format("NEW.{} ISNULL", catalog::GetPhysicalColumnName(column.id())),
+         .code = sqlstate::kNotNullViolation,
+         .message = fmt::format(
+             "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+             column.name(), table.name()),
+         .column_name = RenderText(column.name())});
   }
   std::vector<const catalog::Constraint*> checks;
   for (const catalog::Constraint& constraint : table.constraints()) {
@@ -53,21 +44,54 @@ void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>*
   std::sort(checks.begin(), checks.end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
   for (const catalog::Constraint* check : checks) {
-    add_rule("NOT " + check->check().trigger_sql(), sqlstate::kCheckViolation,
-             fmt::format("new row for relation \"{}\" violates check constraint \"{}\"",
-                         table.name(), check->name()),
-             "NULL", RenderText(check->name()));
+    rules.push_back(
+        {.violation = "NOT " + check->check().trigger_sql(),
+         .code = sqlstate::kCheckViolation,
+         .message = fmt::format("new row for relation \"{}\" violates check constraint \"{}\"",
+                                table.name(), check->name()),
+         .constraint_name = RenderText(check->name())});
+  }
+  return rules;
+}
+
+std::string RenderFailingRow(const catalog::Table& table, const Key& operands) {
+  std::vector<std::string> values;
+  for (const catalog::Column& column : table.columns()) {
+    values.push_back(RenderValueText(operands[values.size()], column.type_oid()));
+  }
+  return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
+}
+
+// Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation. The statement that
+// builds the error is a string, which a shard compiles only for a violation: see
+// journal/cost-per-shard.md.
+void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>* triggers) {
+  std::vector<std::string> cases;
+  std::vector<std::string> errors;
+  for (const RowRule& rule : ListRowRules(table)) {
+    cases.push_back(fmt::format("WHEN {} THEN {}", rule.violation, cases.size() + 1));
+    errors.push_back(fmt::format("({}, '{}', {}, {}, {})", cases.size(), rule.code,
+                                 RenderText(rule.message), rule.column_name, rule.constraint_name));
   }
   if (cases.empty()) return;
 
   const std::string violation = fmt::format("CASE {} END", Join(cases, " "));
+  Key arguments;
+  std::string detail = "NULL";
+  if (table.columns_size() <= kMaxDetailColumnCount) {
+    arguments = RenderColumns(GetColumnIds(table), "NEW.");
+    detail = RenderFailingRow(table, RenderParameters(arguments.size()));
+  }
+  arguments.push_back(violation);
   const std::string raise = fmt::format(
       "SELECT kintsugi_raise(column2, column3, {}, {}, column4, column5) FROM (VALUES {}) "
-      "WHERE column1 = {}",
-      RenderFailingRow(table), RenderText(table.name()), Join(errors), violation);
+      "WHERE column1 = ?{}",
+      detail, RenderText(table.name()), Join(errors), arguments.size());
+  const std::string body =
+      fmt::format("SELECT kintsugi_execute({}, {})", RenderText(raise), Join(arguments));
   const std::string name = catalog::GetPhysicalTableName(table.id());
-  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {raise}, violation));
-  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {raise}, violation));
+  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {body}, violation));
+  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {body}, violation));
 }
 
 std::string RenderDeferral(const std::string& sql, const Key& arguments) {

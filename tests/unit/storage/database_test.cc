@@ -110,6 +110,18 @@ TEST_F(DatabaseTest, DeferredStatementsRunAfterTheStatementAndFailIt) {
   EXPECT_EQ(Run("SELECT count(*) FROM t"), "4");
 }
 
+TEST_F(DatabaseTest, NestedQueryFailsTheStatementAtOnce) {
+  ASSERT_OK(
+      database_
+          ->ExecuteScript("CREATE TRIGGER r BEFORE INSERT ON t BEGIN SELECT kintsugi_execute("
+                          "'SELECT kintsugi_raise(?2, ''m'') WHERE ?1 = 1', NEW.k, '23502'); END")
+          .status);
+  EXPECT_EQ(Run("INSERT INTO t(k) VALUES (3), (1)"), "23502");
+  EXPECT_EQ(Run("INSERT INTO t(k) VALUES (3) RETURNING k"), "3");
+  EXPECT_EQ(Run("SELECT kintsugi_execute('DELETE FROM t RETURNING k')"), "XX000");
+  EXPECT_EQ(Run("SELECT count(*) FROM t"), "3");
+}
+
 TEST_F(DatabaseTest, InterleavedCursorsKeepTheirOwnInputs) {
   std::vector<std::unique_ptr<Cursor>> cursors;
   for (const int base : {10, 20}) {
