@@ -17,6 +17,16 @@ bool AreInSameRack(const Snapshot& snapshot, NodeId left, NodeId right) {
   return snapshot.FindNode(left)->rack == snapshot.FindNode(right)->rack;
 }
 
+std::string_view GetHost(const Node& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
+
+// A cluster on loopback addresses emulates one machine per worker.
+bool AreOnSameMachine(const Snapshot& snapshot, NodeId left, NodeId right) {
+  const std::string_view host = GetHost(*snapshot.FindNode(left));
+  return host == GetHost(*snapshot.FindNode(right)) && !host.starts_with("127.");
+}
+
 // Spaces each rack's workers evenly around the ring.
 std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
   std::map<std::string_view, std::vector<NodeId>> racks;
@@ -42,6 +52,8 @@ std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
 PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config)
     : min_free_disk_bytes_(config.min_free_disk_bytes),
       ring_(BuildRing(snapshot)),
+      has_one_machine_(std::ranges::all_of(
+          ring_, [&](NodeId id) { return AreOnSameMachine(snapshot, id, ring_[0]); })),
       partner_ids_(GetNodeIdLimit(snapshot)) {
   const size_t count = ring_.size();
   const bool has_one_rack = std::all_of(
@@ -54,6 +66,7 @@ PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& con
       for (size_t distance = 1; distance < count && partners.size() < limit; ++distance) {
         NodeId id = ring_[(position + distance * step) % count];
         if ((has_one_rack || !AreInSameRack(snapshot, id, ring_[position])) &&
+            CanShareShard(snapshot, id, ring_[position]) &&
             std::find(partners.begin(), partners.end(), id) == partners.end()) {
           partners.push_back(id);
         }
@@ -83,6 +96,10 @@ bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
   return disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes;
 }
 
+bool PlacementPolicy::CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const {
+  return left != right && (has_one_machine_ || !AreOnSameMachine(snapshot, left, right));
+}
+
 Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, ColocationId id,
                                                    uint32_t shard_count) const {
   std::vector<NodeId> usable_ids = ring_;
@@ -97,7 +114,7 @@ Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, Col
   for (NodeId leader_id : usable_ids) {
     auto collect = [&](const std::vector<NodeId>& ids, bool requires_other_rack) {
       for (NodeId other : ids) {
-        if (other != leader_id && CanReceive(snapshot, other, 0) &&
+        if (CanShareShard(snapshot, other, leader_id) && CanReceive(snapshot, other, 0) &&
             !(requires_other_rack && AreInSameRack(snapshot, other, leader_id))) {
           follower_choices[leader_id].push_back(other);
         }
@@ -144,6 +161,7 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
     for (size_t k = 0; k < ids.size(); ++k) {
       NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
       if (query.shard.IsActiveOn(id) || loads[id].placement_count > query.max_placement_count ||
+          !CanShareShard(snapshot, id, query.source_id) ||
           !CanReceive(snapshot, id, size_bytes + loads[id].incoming_bytes)) {
         continue;
       }

@@ -17,10 +17,10 @@ struct WorkerLoad {
 };
 using WorkerLoads = std::vector<WorkerLoad>;
 
-// Chooses workers for placements. A shard's two placements go to different racks where possible,
-// and to partners: workers form a ring in which racks alternate, and each is a partner of about
-// copyset_width neighbours in other racks. Few partners make it unlikely that two failed workers
-// share a shard. More partners give a failed worker more repair sources.
+// Chooses workers for placements. A shard's two placements go to different machines, to different
+// racks where possible, and to partners: workers form a ring in which racks alternate, and each is
+// a partner of about copyset_width neighbours in other racks. Few partners make it unlikely that
+// two failed workers share a shard. More partners give a failed worker more repair sources.
 class PlacementPolicy {
  public:
   // O(worker count * copyset_width). Build a new one when workers join or leave.
@@ -31,6 +31,10 @@ class PlacementPolicy {
 
   // Whether the worker is an undrained member that is up and has room for `size_bytes` more.
   bool CanReceive(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
+
+  // Whether two workers may hold the placements of one shard. Workers that advertise the same host
+  // are on one machine and may not, unless the cluster has no other machine.
+  bool CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const;
 
   // Spreads the leaders and the placements of a new group evenly. Fails with 53000 if no worker can
   // receive a placement.
@@ -53,6 +57,7 @@ class PlacementPolicy {
  private:
   uint64_t min_free_disk_bytes_;
   std::vector<NodeId> ring_;
+  bool has_one_machine_;
   std::vector<std::vector<NodeId>> partner_ids_;  // By node id.
 };
 

@@ -70,12 +70,20 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
                      "{} is down, draining or short of disk space",
                      snapshot.GetNodeName(target_id));
   }
+  if (target_id != 0 && !policy.CanShareShard(snapshot, target_id, source.id)) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} is on the same machine as {}, which leads shard {}",
+                     snapshot.GetNodeName(target_id), source.name, shard.id);
+  }
   std::vector<NodeId> preferred_ids(shard.former_node_ids.begin(), shard.former_node_ids.end());
   if (const Repair* current = snapshot.repairs.Find(shard.repair_id)) {
     preferred_ids.insert(preferred_ids.begin(), current->target.node_id);
   }
   for (NodeId id : preferred_ids) {
-    if (target_id == 0 && policy.CanReceive(snapshot, id, 0)) target_id = id;
+    if (target_id == 0 && policy.CanReceive(snapshot, id, 0) &&
+        policy.CanShareShard(snapshot, id, source.id)) {
+      target_id = id;
+    }
   }
   if (target_id == 0) {
     target_id = policy.ChooseTarget(snapshot, metadata::PlacementPolicy::ComputeLoads(snapshot),

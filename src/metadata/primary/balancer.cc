@@ -115,23 +115,24 @@ bool Balancer::SeparateRacks() {
   const State& state = context_.state();
   std::set<std::string_view> racks;
   for (NodeId id : ListUsableWorkers()) racks.insert(state.FindNode(id)->rack);
-  if (!may_share_racks_ || racks.size() < 2) return false;
+  if (!may_share_racks_) return false;
+  const PlacementPolicy& policy = context_.GetPolicy();
   uint64_t pending_count = 0;
   bool has_unsettled_shards = false;
   state.shards.Visit([&](const Shard& shard) {
-    if (pending_count >= kMaxRackMoves || shard.GetActiveCount() < 2 ||
-        state.FindNode(shard.leader.node_id)->rack !=
-            state.FindNode(shard.follower.node_id)->rack) {
-      return;
-    }
+    if (pending_count >= kMaxRackMoves || shard.GetActiveCount() < 2) return;
+    const Node& leader = *state.FindNode(shard.leader.node_id);
+    const Node& follower = *state.FindNode(shard.follower.node_id);
+    const bool shares_machine = !policy.CanShareShard(state, leader.id, follower.id);
+    if (!shares_machine && (racks.size() < 2 || leader.rack != follower.rack)) return;
     if (!IsSettled(shard)) {
       has_unsettled_shards = true;
       pending_count += shard.repair_id != 0;
       return;
     }
-    NodeId target_id = context_.GetPolicy().ChooseTarget(
+    NodeId target_id = policy.ChooseTarget(
         state, loads_,
-        {.shard = shard, .source_id = shard.leader.node_id, .requires_other_rack = true});
+        {.shard = shard, .source_id = leader.id, .requires_other_rack = !shares_machine});
     if (target_id == 0) return;
     RequestMove(shard, target_id);
     ++pending_count;

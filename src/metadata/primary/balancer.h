@@ -8,8 +8,9 @@
 namespace kintsugi::metadata {
 
 // Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
-// separates placements that share a rack, evens out placement counts while an operator's rebalance
-// lasts, and evens out leader counts. All but draining wait until repairs have finished.
+// separates placements that share a rack or a machine, evens out placement counts while an
+// operator's rebalance lasts, and evens out leader counts. All but draining wait until repairs have
+// finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}

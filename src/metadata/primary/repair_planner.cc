@@ -72,6 +72,7 @@ NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need
         id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
     if (id != 0 && id != need.evicted_id && !has_failed &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
+        context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader.node_id) &&
         context_.GetPolicy().CanReceive(context_.state(), id, 0)) {
       return id;
     }

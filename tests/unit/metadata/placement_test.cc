@@ -74,5 +74,24 @@ TEST_F(PlacementTest, TargetNeedsDiskSpaceAndSharesRackOnlyAsLastResort) {
   EXPECT_EQ(choose(true), 0);
 }
 
+TEST_F(PlacementTest, PlacementsShareAMachineOnlyIfThereIsNoOther) {
+  const NodeId first_id = RegisterWorker("m1/a", "r1");
+  const NodeId second_id = RegisterWorker("m1/b", "r2");
+  EXPECT_TRUE(PlacementPolicy(state(), config_).CanShareShard(state(), first_id, second_id));
+
+  const NodeId remote_id = RegisterWorker("m2/a", "r1");
+  CreateParcelSchema(12);
+  const PlacementPolicy policy(state(), config_);
+  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+    const Shard& shard = GetShard(id);
+    EXPECT_EQ(shard.GetActiveCount(), 2);
+    EXPECT_TRUE(shard.IsActiveOn(remote_id));
+    const NodeId source_id = shard.IsActiveOn(first_id) ? first_id : second_id;
+    EXPECT_EQ(policy.ChooseTarget(state(), PlacementPolicy::ComputeLoads(state()),
+                                  {.shard = shard, .source_id = source_id}),
+              0);
+  }
+}
+
 }  // namespace
 }  // namespace kintsugi::metadata

@@ -89,6 +89,7 @@ class StateFixture : public testing::Test {
     Apply(command);
   }
 
+  // Workers named "host/a" and "host/b" are on one machine.
   NodeId RegisterWorker(const std::string& name, const std::string& rack, uint64_t disk_id = 1,
                         uint64_t position = 0, uint64_t seen_position = 0) {
     Command command;
@@ -97,6 +98,7 @@ class StateFixture : public testing::Test {
         *command.mutable_worker_registration()->mutable_registration();
     registration.set_node_name(name);
     registration.set_rack(rack);
+    registration.set_address(name.substr(0, name.find('/')) + ":7440");
     registration.set_disk_id(disk_id);
     registration.set_process_id(state().index);
     registration.set_durable_position(position);
