@@ -159,11 +159,16 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--warmup", options->warmup_seconds, 0, "Seconds of load that are not measured");
   add_number("--duration", options->duration_seconds, 0, "Seconds to measure; 0 only loads");
   add_number("--drift", options->drift_period_seconds, 0, "Seconds between moves of the hot set");
+  add_number("--reference-writes", options->reference_writes_per_second, 0, "Depot updates/s");
+  add_number("--schema-change-interval", options->schema_change_interval_seconds, 0,
+             "Seconds between statements that add or drop a column");
   add_number("--threads", options->thread_count, 0, "0 chooses by the cores");
   add_number("--connections", options->connection_count, 0,
              "Over all URLs; 0 is 1024 for Kintsugi, else 64");
   add_number("--pipeline", options->pipeline_depth, 1, "The most requests on one connection");
   add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
+  add_number("--server-timeout-ms", options->server_timeout_ms, 0,
+             "Leaves a URL that is silent for this long while another answers");
 
   CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
   CLI::Option* pause =

@@ -4,7 +4,7 @@ import shlex
 
 import pytest
 
-from harness import run_bench
+from harness import run_bench, run_command
 
 
 def run_with_sql_fault(url, sql, check=True):
@@ -54,3 +54,24 @@ def test_lost_connections_are_replaced_and_cause_no_false_alarm(postgres_url):
     groups = report["windows"]["whole_run"]
     assert groups["all"]["retried_count"] > 0
     assert groups["reads"]["failed_count"] == 0
+
+
+def test_reference_writes_and_schema_changes_are_checked(postgres_url):
+    arguments = ["--url", postgres_url, "--rate=200", "--duration=3", "--reference-writes=10",
+                 "--schema-change-interval=1"]
+    statements = run_bench(*arguments, "--load", "--parcels=1000")["periodic_statements"]
+    for kind in ["reference_writes", "schema_changes"]:
+        assert statements[kind]["request_count"] >= 2
+        assert statements[kind]["failed_count"] == 0
+
+    run_command("psql", "--no-psqlrc", postgres_url, "--command",
+                "CREATE RULE ignore_updates AS ON UPDATE TO depots DO INSTEAD NOTHING")
+    assert run_bench(*arguments, check=False)["wrong_answer_count"] > 0
+
+
+def test_server_timeout_moves_requests_off_a_silent_coordinator(cluster):
+    report = run_bench("--dir", cluster.directory, "--load", "--parcels=1000", "--rate=500",
+                       "--duration=4", "--fault-at=1", "--pause=coordinator-2",
+                       "--server-timeout-ms=300", "--no-verify-placements")
+    assert report["windows"]["incident"]["reads"]["retried_count"] > 0
+    assert report["windows"]["incident"]["reads"]["failed_count"] == 0

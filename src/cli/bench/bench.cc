@@ -7,6 +7,7 @@
 
 #include "cli/bench/cpu_meter.h"
 #include "cli/bench/fault.h"
+#include "cli/bench/periodic_statements.h"
 #include "cli/bench/report.h"
 #include "cli/interrupt.h"
 #include "cli/polling.h"
@@ -43,6 +44,7 @@ Result<Generators> ConnectGenerators(const BenchOptions& options,
         .connection_count = end_index - first_index,
         .pipeline_depth = static_cast<size_t>(options.pipeline_depth),
         .request_timeout_us = options.request_timeout_seconds * kMicrosecondsPerSecond,
+        .server_timeout_us = options.server_timeout_ms * kMicrosecondsPerMillisecond,
         .drift_period_us = options.drift_period_seconds * kMicrosecondsPerSecond};
     generators.push_back(std::make_unique<TrafficGenerator>(traffic, checker, shard_map));
     RETURN_IF_ERROR(generators.back()->Connect());
@@ -62,6 +64,20 @@ class LoadRun {
         cpu_meter_(options.location.directory, options.server_pids) {
     measurement_.shard_map = shard_map;
     if (shard_map.is_kintsugi()) monitor_.emplace(urls, time_origin_us_);
+  }
+
+  // They run until Measure() returns.
+  void StartPeriodicStatements(const std::vector<DatabaseUrl>& urls, Checker& checker) {
+    if (options_.reference_writes_per_second > 0) {
+      periodic_statements_.try_emplace(
+          "reference_writes", urls, checker, MakeReferenceWrite, time_origin_us_,
+          kMicrosecondsPerSecond / options_.reference_writes_per_second);
+    }
+    if (options_.schema_change_interval_seconds > 0) {
+      periodic_statements_.try_emplace(
+          "schema_changes", urls, checker, MakeSchemaChange, time_origin_us_,
+          options_.schema_change_interval_seconds * kMicrosecondsPerSecond);
+    }
   }
 
   // `fault` may be null.
@@ -84,6 +100,9 @@ class LoadRun {
     }
     should_stop = true;
     for (std::thread& thread : threads) thread.join();
+    for (auto& [kind, statements] : periodic_statements_) {
+      measurement_.periodic_statements[kind] = statements.Stop();
+    }
     CollectSamples();
     CollectGeneratorStatistics();
     if (fault_result_.valid()) RETURN_IF_ERROR(fault_result_.get());
@@ -173,6 +192,7 @@ class LoadRun {
   CpuMeter cpu_meter_;
   int64_t cpu_time_us_ = 0;
   std::optional<RedundancyMonitor> monitor_;
+  std::map<std::string, PeriodicStatements> periodic_statements_;
   std::future<Status> fault_result_;
   std::vector<Sample> unfiled_samples_;  // Scheduled after the last recorded second.
   std::map<int64_t, int64_t> completed_counts_;
@@ -194,9 +214,9 @@ Result<Measurement> GenerateLoad(const BenchOptions& options, const std::vector<
   }
   fmt::print("Running the parcel mix on {} parcels at {}\n", checker.parcel_count(),
              rate > 0 ? fmt::format("{:.0f} operations/s", rate) : "saturation");
-  ASSIGN_OR_RETURN(
-      Measurement measurement,
-      LoadRun(options, urls, generators, shard_map).Measure(rate, options.duration_seconds, fault));
+  LoadRun run(options, urls, generators, shard_map);
+  run.StartPeriodicStatements(urls, checker);
+  ASSIGN_OR_RETURN(Measurement measurement, run.Measure(rate, options.duration_seconds, fault));
   measurement.saturation_rate = saturation_rate;
   return measurement;
 }

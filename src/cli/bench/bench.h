@@ -22,11 +22,14 @@ struct BenchOptions {
   int warmup_seconds = 2;
   int duration_seconds = 20;
   int drift_period_seconds = 0;
+  int reference_writes_per_second = 0;
+  int schema_change_interval_seconds = 0;  // 0 means no schema changes.
 
   int thread_count = 0;      // 0 chooses by the cores.
   int connection_count = 0;  // 0 chooses by the server.
   int pipeline_depth = 4;
   int request_timeout_seconds = 30;
+  int server_timeout_ms = 0;  // See TrafficOptions.
 
   // At most one fault: racks or nodes of a local cluster to kill or to pause, or a shell command.
   std::vector<std::string> kill_names;

@@ -141,11 +141,14 @@ std::string Checker::CheckHistory(const Request& request, const Response& respon
   return "";
 }
 
+void Checker::ReportWrongAnswer(std::string description) {
+  Report(&CheckResult::wrong_answer_count, 1, std::move(description));
+}
+
 void Checker::ReportWrongAnswer(const Request& request, std::string_view problem) {
-  Report(&CheckResult::wrong_answer_count, 1,
-         fmt::format("{} of parcel {}: {}",
-                     kParcelStatements[static_cast<size_t>(request.operation)].name,
-                     request.parcel_id, problem));
+  ReportWrongAnswer(fmt::format("{} of parcel {}: {}",
+                                kParcelStatements[static_cast<size_t>(request.operation)].name,
+                                request.parcel_id, problem));
 }
 
 void Checker::Report(int64_t CheckResult::*counter, int64_t count, std::string description) {

@@ -37,6 +37,7 @@ class Checker {
   void Begin(Request& request);
   void CheckRead(const Request& request, const Response& response);
   void EndWrite(const Request& request, Outcome outcome);
+  void ReportWrongAnswer(std::string description);
   void ReportWrongAnswer(const Request& request, std::string_view problem);
 
   // The rest requires that no request is running.

@@ -16,7 +16,9 @@ namespace kintsugi::cli {
 namespace {
 
 constexpr int64_t kStreamCount = 8;
-constexpr int64_t kParcelsPerCopy = 10000;
+constexpr int64_t kMinParcelsPerCopy = 10000;
+// Each shard that a COPY writes takes part in its two-phase commit.
+constexpr int64_t kMinParcelsPerShardAndCopy = 2;
 constexpr int64_t kTimeoutUs = 600 * kMicrosecondsPerSecond;
 constexpr int kMaxCopyAttemptCount = 10;
 constexpr std::string_view kUndefinedFunction = "42883";
@@ -60,12 +62,15 @@ Status LoadRange(SqlClient& client, int64_t first_id, int64_t last_id) {
   return CopyWithRetries(client, "parcel_events", events);
 }
 
-Status LoadStream(const DatabaseUrl& url, int64_t stream_index, int64_t parcel_count) {
+Status LoadStream(const DatabaseUrl& url, int64_t stream_index, const LoadOptions& options) {
+  const int64_t parcel_count = options.parcel_count;
+  const int64_t parcels_per_copy =
+      std::max(kMinParcelsPerCopy, kMinParcelsPerShardAndCopy * options.shard_count);
   SqlClient client({url}, kTimeoutUs);
-  for (int64_t first_id = 1 + stream_index * kParcelsPerCopy; first_id <= parcel_count;
-       first_id += kStreamCount * kParcelsPerCopy) {
+  for (int64_t first_id = 1 + stream_index * parcels_per_copy; first_id <= parcel_count;
+       first_id += kStreamCount * parcels_per_copy) {
     RETURN_IF_ERROR(
-        LoadRange(client, first_id, std::min(first_id + kParcelsPerCopy - 1, parcel_count)));
+        LoadRange(client, first_id, std::min(first_id + parcels_per_copy - 1, parcel_count)));
   }
   return {};
 }
@@ -83,8 +88,7 @@ Status LoadParcels(const std::vector<DatabaseUrl>& urls, const LoadOptions& opti
 
   std::vector<std::future<Status>> streams(kStreamCount);
   for (size_t i = 0; i < streams.size(); ++i) {
-    streams[i] =
-        std::async(std::launch::async, LoadStream, urls[i % urls.size()], i, options.parcel_count);
+    streams[i] = std::async(std::launch::async, LoadStream, urls[i % urls.size()], i, options);
   }
   for (std::future<Status>& stream : streams) RETURN_IF_ERROR(stream.get());
   // A server that plans from statistics needs this, and another may refuse it.

@@ -211,6 +211,10 @@ Json BuildReport(const Measurement& measurement) {
   for (const auto& [code, error] : measurement.errors) {
     errors[code] = {{"count", error.count}, {"first_message", error.first_message}};
   }
+  Json periodic_statements = Json::object();
+  for (const auto& [kind, summary] : measurement.periodic_statements) {
+    periodic_statements[kind] = ConvertToJson(summary);
+  }
   Json restore_seconds;
   if (redundancy.restored_time_us) {
     const int64_t start_us = fault_time_us.value_or(*redundancy.first_degraded_time_us);
@@ -235,6 +239,7 @@ Json BuildReport(const Measurement& measurement) {
       {"inconsistent_shard_count", ConvertToJson(measurement.inconsistent_shard_count)},
       {"violations", measurement.check.examples},
       {"errors", errors},
+      {"periodic_statements", periodic_statements},
       {"repairs", SummarizeRepairs(redundancy)},
       {"windows", windows},
       {"seconds", analysis.SummarizeSeconds()},
@@ -270,6 +275,12 @@ std::string FormatReport(const Json& report) {
   add_line("Lost acknowledged writes", report["lost_write_count"], 0);
   add_line("Wrong answers", report["wrong_answer_count"], 0);
   add_line("Shards whose placements differ", report["inconsistent_shard_count"], 0);
+  for (const auto& kind : report["periodic_statements"].items()) {
+    auto get = [&](const char* key) { return kind.value()[key].get<double>(); };
+    text += fmt::format("{:.0f} {}: {:.0f} failed, p50 {:.1f} ms, p99 {:.1f} ms\n",
+                        get("request_count"), kind.key(), get("failed_count"), get("p50_ms"),
+                        get("p99_ms"));
+  }
   for (const auto& error : report["errors"].items()) {
     text += fmt::format("{} attempts failed with {}: {}\n", error.value()["count"].get<int64_t>(),
                         error.key(), error.value()["first_message"].get<std::string>());

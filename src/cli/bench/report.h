@@ -50,6 +50,7 @@ struct Measurement {
   RedundancyHistory redundancy;
   std::map<std::string, ErrorSummary> errors;
   int64_t max_schedule_lag_us = 0;
+  std::map<std::string, LatencySummary> periodic_statements;  // By kind.
   CheckResult check;
   std::optional<int64_t> inconsistent_shard_count;
 };

@@ -35,6 +35,7 @@ TrafficGenerator::TrafficGenerator(TrafficOptions options, Checker& checker,
       shard_map_(shard_map),
       chooser_(checker.parcel_count(), options_.drift_period_us),
       slots_(options_.connection_count),
+      answer_times_us_(options_.urls.size()),
       flows_(shard_map.shard_count() * 2) {}
 
 Status TrafficGenerator::Connect() {
@@ -83,12 +84,20 @@ void TrafficGenerator::MarkIdle(Slot& slot) {
   if (!std::exchange(slot.is_listed_idle, true)) idle_slots_.push_back(&slot);
 }
 
+bool TrafficGenerator::IsServerSilent(const Slot& slot) const {
+  const int64_t silent_since_us = std::max(
+      slot.last_progress_time_us, answer_times_us_[slot.url_index % answer_times_us_.size()]);
+  return options_.server_timeout_us > 0 &&
+         std::ranges::max(answer_times_us_) - silent_since_us > options_.server_timeout_us;
+}
+
 // Replaces failed connections, and enforces the request timeout where no response will.
 void TrafficGenerator::Maintain() {
   const int64_t now_us = GetTimeUs();
   for (Slot& slot : slots_) {
     if (slot.connection->pending_count() > 0 &&
-        now_us - slot.last_progress_time_us > options_.request_timeout_us) {
+        (now_us - slot.last_progress_time_us > options_.request_timeout_us ||
+         IsServerSilent(slot))) {
       slot.connection->Close(MakeError(sqlstate::kConnectionFailure, "the request timed out"));
     }
     if (slot.connection->is_closed()) {
@@ -234,6 +243,7 @@ void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   if (!response.status.ok()) {
     HandleError(request, response.status, now_us);
   } else {
+    answer_times_us_[slot.url_index % answer_times_us_.size()] = now_us;
     if (!IsWrite(request.operation)) {
       checker_.CheckRead(request, response);
     } else if (response.command_tag !=

@@ -18,6 +18,9 @@ struct TrafficOptions {
   size_t connection_count = 0;
   size_t pipeline_depth = 0;
   int64_t request_timeout_us = 0;
+  // The connections to a URL are closed if none of them answers for this long while another URL
+  // does, as a load balancer would. 0 leaves them open until request_timeout_us.
+  int64_t server_timeout_us = 0;
   int64_t drift_period_us = 0;
 };
 
@@ -74,6 +77,7 @@ class TrafficGenerator {
   void OpenConnection(Slot& slot);
   void HandlePrepared(Slot& slot, const Status& status);
   void MarkIdle(Slot& slot);
+  bool IsServerSilent(const Slot& slot) const;
   void Maintain();
   void ScheduleArrivals();
   Request CreateRequest(int64_t scheduled_time_us);
@@ -98,6 +102,7 @@ class TrafficGenerator {
   std::vector<Slot> slots_;
   std::deque<Slot*> idle_slots_;
   size_t next_slot_index_ = 0;
+  std::vector<int64_t> answer_times_us_;  // The last successful response, by URL.
   Status connect_error_;
   std::vector<Flow> flows_;
   std::deque<Request> ready_;

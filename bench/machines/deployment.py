@@ -1,0 +1,61 @@
+"""Steps that start, stop and rebalance the cluster."""
+
+import signal
+
+from local_nodes import LocalNode, erase_nodes, find_nodes, stop_nodes
+from machine import (COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, SQL_PORT_OFFSET,
+                     WORKER_PORT_OFFSET, Machine)
+
+
+def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
+                  workers_per_machine: str = "1", **settings: str) -> None:
+    """Starts the nodes that are not running. The first `machines` hosts of --workers are assigned
+    to `racks` racks in turn, and run `workers_per_machine` workers. Other options are settings."""
+    coordinator_port = machine.port + COORDINATOR_PORT_OFFSET
+    coordinators = [f"coordinator-{index + 1}={host}:{coordinator_port + index}"
+                    for index, host in enumerate(machine.coordinator_hosts)]
+
+    def start_node(name: str, port: int, **role_settings: str) -> None:
+        LocalNode(machine.directory / name).start_process(machine.binary, {
+            "coordinators": coordinators, "cluster_secret": machine.secret,
+            "listen_address": f"0.0.0.0:{port}",
+            "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
+        }, settings)
+
+    for index, host in enumerate(machine.coordinator_hosts):
+        if host == machine.host:
+            start_node(f"coordinator-{index + 1}", coordinator_port + index,
+                       admin_password=machine.secret,
+                       sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
+    hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
+    local_count = int(workers_per_machine)
+    if machine.host in hosts:
+        host_index = hosts.index(machine.host)
+        for index in range(local_count):
+            port = machine.port + WORKER_PORT_OFFSET + index
+            start_node(f"worker-{host_index * local_count + index + 1}", port,
+                       rack=f"rack-{host_index % int(racks) + 1}",
+                       advertise_address=f"{machine.host}:{port}")
+    if machine.is_client:
+        machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
+                           "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)
+        machine.wait_for_redundancy()
+
+
+def stop_cluster(machine: Machine) -> None:
+    """Stops the coordinators and then the workers, and keeps their data."""
+    for role in ["coordinator", "worker"]:
+        nodes = [node for node in find_nodes(machine.directory) if node.role == role]
+        stop_nodes(nodes, signal.SIGTERM)
+        machine.barrier.gather_values()
+
+
+def erase_cluster(machine: Machine, nodes: str = "") -> None:
+    """Kills `nodes` (nodes or racks joined by +; by default all), and deletes their data."""
+    erase_nodes(find_nodes(machine.directory, nodes.split("+") if nodes else None))
+
+
+def rebalance_cluster(machine: Machine) -> None:
+    """Evens out the placements, after a lost rack or more machines were started."""
+    if machine.is_client:
+        machine.query_rows("SELECT kintsugi.rebalance()")

@@ -1,0 +1,84 @@
+"""The coordinators and workers that run on this machine. They outlive the script."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+EXIT_POLL_SECONDS = 0.05
+
+
+@dataclass
+class LocalNode:
+    directory: Path
+
+    @property
+    def name(self) -> str:
+        return self.directory.name
+
+    @property
+    def role(self) -> str:
+        return self.name.split("-")[0]
+
+    @property
+    def config_file(self) -> Path:
+        return self.directory / "config.toml"
+
+    def get_pid(self) -> int | None:
+        """Returns None if the node is not running."""
+        with contextlib.suppress(OSError):
+            pid = int((self.directory / "pid").read_text())
+            if str(self.config_file) in Path(f"/proc/{pid}/cmdline").read_text():
+                return pid
+        return None
+
+    def start_process(self, binary: Path, settings: dict[str, object],
+                      overrides: dict[str, str]) -> None:
+        if self.get_pid() is not None:
+            return
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        settings = {"name": self.name, "data_directory": str(self.directory / "data"), **settings}
+        self.config_file.write_text(
+            "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
+        with (self.directory / "log").open("a") as log:
+            process = subprocess.Popen(
+                [binary, self.role, "--config", self.config_file,
+                 *(f"--set={key}={value}" for key, value in overrides.items())],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        (self.directory / "pid").write_text(str(process.pid))
+
+
+def find_nodes(directory: Path, names: list[str] | None = None) -> list[LocalNode]:
+    """Returns the nodes whose name or rack is in `names`, or all nodes."""
+    nodes = [LocalNode(path.parent) for path in directory.glob("*/config.toml")]
+    return [node for node in nodes if names is None or node.name in names
+            or tomllib.loads(node.config_file.read_text()).get("rack") in names]
+
+
+def signal_nodes(nodes: list[LocalNode], signal_number: int) -> list[int]:
+    """Returns the pids of the nodes that were running."""
+    pids = [pid for node in nodes if (pid := node.get_pid()) is not None]
+    for pid in pids:
+        os.kill(pid, signal_number)
+    return pids
+
+
+def stop_nodes(nodes: list[LocalNode], signal_number: int) -> None:
+    for pid in signal_nodes(nodes, signal_number):
+        # The ports are free once the last thread has exited, which leaves no task or a zombie.
+        with contextlib.suppress(OSError):
+            while (len(os.listdir(f"/proc/{pid}/task")) > 1
+                   or ") Z " not in Path(f"/proc/{pid}/stat").read_text()):
+                time.sleep(EXIT_POLL_SECONDS)
+
+
+def erase_nodes(nodes: list[LocalNode]) -> None:
+    stop_nodes(nodes, signal.SIGKILL)
+    for node in nodes:
+        shutil.rmtree(node.directory)
