@@ -78,8 +78,10 @@ because they have the same SQLite, the same schema and no statistics.
 - `tests/cluster/test_plan_shapes.py` found one wrong answer in its first 300 seeds of 250 statements,
   and it was SQLite's. When 3.40 merges a subquery into a LEFT JOIN, a result that is a plain column of an
   outer query keeps its value in unmatched rows. A unary plus avoids it. That run also met the parser
-  stack's limit once. The test now tolerates that documented error twice per seed. After the
-  fix, 400 seeds (100,000 statements) showed no difference.
+  stack's limit once. After the fix, 400 seeds (100,000 statements) showed no difference.
+- That test then tolerated the parser's limit twice per seed, which was too loose: it allowed 24 refusals
+  in the 12 default seeds, which have none, and 1,000 in 500 seeds, which have 3. It now names those 3
+  statements and requires `54001` of them.
 - Bounding the syntax tree's depth was not enough. A flat list of WITH queries that each read the last one
   twice expands exponentially, and one that reads it once builds
   an arbitrarily deep tree. Both the expanded size and the depth are now bounded in the binder.

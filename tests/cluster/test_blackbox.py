@@ -11,10 +11,11 @@ import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY, run_command
+from harness import REPOSITORY, run_command, wait_until
 
 ROUND_COUNT = int(os.environ.get("KINTSUGI_FAULT_ROUNDS", 1))
 SEED = int(os.environ.get("KINTSUGI_FAULT_SEED", 0))
@@ -89,6 +90,15 @@ class FaultDriver:
             "SELECT shard_id FROM kintsugi.placements JOIN kintsugi.shards USING (shard_id) "
             "WHERE node_name = %s AND state = 'active' AND active_placement_count = 1", [name]))
 
+    def _kill_redundant_node(self, name):
+        role = self._cluster.get_node(name)["role"]
+        while True:
+            self._checker.run("wait")
+            self._cluster.kill(name)
+            if role == "coordinator" or not self._has_only_active_placement(name):
+                break
+            self._cluster.start_node(name)
+
     def replace_disk(self, role, is_empty):
         """Restarts a node with an empty or old disk, at a time when the promises cover its loss."""
         name, = self._choose_target(role)
@@ -99,12 +109,7 @@ class FaultDriver:
             shutil.copytree(data_directory, old_directory)
             self._cluster.start_node(name)
             time.sleep(2)
-        while True:
-            self._checker.run("wait")
-            self._cluster.kill(name)
-            if role == "coordinator" or not self._has_only_active_placement(name):
-                break
-            self._cluster.start_node(name)
+        self._kill_redundant_node(name)
         shutil.rmtree(data_directory)
         if not is_empty:
             shutil.move(old_directory, data_directory)
@@ -118,6 +123,39 @@ class FaultDriver:
 
     def rebuild_placements(self):
         self._checker.run("repair", "--duration=6")
+
+    def _list_shard_files(self, name):
+        return sorted(Path(self._cluster.get_node(name)["data_directory"]).glob("shards/*.db"))
+
+    def damage_shard_files(self):
+        """Restarts a worker with flipped bits, and waits until no damaged placement is left."""
+        name = self._generator.choice(
+            list(filter(self._list_shard_files, self._cluster.get_node_names("worker"))))
+        self._kill_redundant_node(name)
+        for path in self._list_shard_files(name):
+            content = bytearray(path.read_bytes())
+            for _ in range(10):
+                content[self._generator.randrange(len(content))] ^= 1
+            path.write_bytes(content)
+        self._cluster.start_node(name)
+        self._checker.run("wait")
+        wait_until(lambda: self._cluster.query_value(
+            "SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()"))
+        self._checker.run("wait")
+
+    def drain_and_rebalance(self):
+        self._checker.run("wait")
+        names = self._choose_target("worker")
+        self._cluster.query("SELECT kintsugi.drain_worker(%s, wait => false)", names)
+        self.kill("worker")
+        self._cluster.query("SELECT kintsugi.drain_worker(%s)", names)
+        self._cluster.query("SELECT kintsugi.undrain_worker(%s)", names)
+        self._cluster.query("SELECT kintsugi.rebalance()")
+
+    def run_maintenance_round(self):
+        self.drain_and_rebalance()
+        self.damage_shard_files()
+        self.damage_shard_files()
 
     def run_round(self):
         faults = [(fault, scope) for fault in (self.kill, self.pause)
@@ -136,9 +174,9 @@ class FaultDriver:
             time.sleep(self._generator.uniform(0.5, 2))
 
 
-@pytest.mark.timeout(600 * ROUND_COUNT)
-def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
-    cluster = start_cluster(repair_bytes_per_second=8_000_000, **SETTINGS)
+def check_rounds_under_load(start_cluster, tmp_path, run_round, **settings):
+    """Returns the report, after asserting that it covers every workload and has no violation."""
+    cluster = start_cluster(repair_bytes_per_second=8_000_000, **settings | SETTINGS)
     checker = Checker(tmp_path)
     checker.run("setup", *cluster.urls, "--shards=12")
     with subprocess.Popen(checker.format_command("record", f"--duration={600 * ROUND_COUNT}"),
@@ -146,7 +184,7 @@ def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
         try:
             driver = FaultDriver(cluster, checker, random.Random(SEED))
             for _ in range(ROUND_COUNT):
-                driver.run_round()
+                run_round(driver)
         finally:
             (tmp_path / "stop").touch()
     assert recorder.returncode == 0
@@ -160,8 +198,21 @@ def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
                  "next_value", "scan"):
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
+    return report
+
+
+@pytest.mark.timeout(600 * ROUND_COUNT)
+def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
+    report = check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_round)
     assert report["repair_window_write_count"] > 0
     assert report["lock_takeover_count"] > 0
+
+
+@pytest.mark.timeout(600 * ROUND_COUNT)
+def test_promises_hold_through_moves_and_damaged_files(start_cluster, tmp_path):
+    """The cache is smaller than the data, so that workers read their shard files."""
+    check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_maintenance_round,
+                            cache_size_bytes=2 << 20)
 
 
 def test_checker_reports_a_rollback_of_every_disk(cluster, tmp_path):

@@ -87,6 +87,30 @@ def test_an_outdated_disk_never_leads_after_both_workers_stopped(cluster, tmp_pa
     assert_incremented_once_per_write(cluster, repeater)
 
 
+def test_a_sole_placement_with_an_old_disk_is_refused_after_every_node_stopped(cluster, tmp_path):
+    shard_id = create_one_shard(cluster, 100)
+    leader, follower = get_placement_nodes(cluster, 1)
+    directory = get_data_directory(cluster, leader)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.query("SELECT kintsugi.deactivate_placement(%s, %s)", [shard_id, follower])
+    with cluster.connect() as connection:
+        connection.execute("UPDATE accounts SET balance = 1 WHERE id = 1")
+        cluster.pause(leader)
+        shutil.copytree(directory, tmp_path / "backup")
+        cluster.resume(leader)
+        connection.execute("UPDATE accounts SET balance = 2 WHERE id = 1")
+        cluster.kill(*cluster.get_node_names())
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "backup", directory)
+
+    cluster.start()
+    with cluster.connect() as connection, pytest.raises(psycopg.OperationalError):
+        connection.execute("SET statement_timeout = '3s'")
+        connection.execute("SELECT balance FROM accounts WHERE id = 1")
+    wait_until(lambda: cluster.query_value(
+        "SELECT is_distrusted FROM kintsugi.shards WHERE shard_id = %s", [shard_id]))
+
+
 def test_a_read_of_a_damaged_leader_is_answered_by_the_follower(start_cluster):
     cluster = start_cluster(cache_size_bytes=1 << 20, scrub_bytes_per_second=0)
     shard_id = create_one_shard(cluster, PADDING_ROW_COUNT)
