@@ -14,6 +14,8 @@
 
 namespace kintsugi::replication {
 
+class EmptyShardCache;
+
 // Identifies an incoming connection of a worker. Never reused.
 using ConnectionId = uint64_t;
 
@@ -91,6 +93,7 @@ class Host {
   virtual const ClusterView& cluster() const = 0;
   virtual PeerTransport& peers() = 0;
   virtual ClientTransport& clients() = 0;
+  virtual EmptyShardCache& empty_shards() = 0;
 
   // A coarse clock that stops while the process does not run, so that a worker that resumes after a
   // pause does not blame its peers for the silence.

@@ -90,6 +90,9 @@ class Leader {
 
   // leader_statements.cc
   Step RunRead(const RequestPointer& request);
+  // Returns the shared empty database if it can answer the read, or null.
+  storage::Database* FindEmptyShard(const PendingRequest& request);
+  Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
   Step RunSnapshotRead(const RequestPointer& request);
   Step RunStatement(const RequestPointer& request);
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);

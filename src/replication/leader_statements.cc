@@ -1,6 +1,7 @@
 // How a Leader runs READ and WRITE requests.
 
 #include "common/probe.h"
+#include "replication/empty_shard_cache.h"
 #include "replication/leader.h"
 #include "replication/migration_script.h"
 #include "replication/responses.h"
@@ -45,6 +46,9 @@ Status MakeCancelledError() {
 
 Leader::Step Leader::RunRead(const RequestPointer& request) {
   if (request->is_cancelled) return Fail(*request, MakeCancelledError());
+  if (storage::Database* empty_shard = FindEmptyShard(*request)) {
+    return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
+  }
   if (const std::optional<Step> step = CheckVersions(*request)) return *step;
   if (request->is_long) return RunSnapshotRead(request);
 
@@ -64,9 +68,21 @@ Leader::Step Leader::RunRead(const RequestPointer& request) {
     }
     database = reader_.get();
   }
-  if (database == nullptr) return Step::kStalled;
+  return database == nullptr ? Step::kStalled : ExecuteRead(request, *database, visible_lsn);
+}
 
-  storage::ExecuteResult result = database->Execute(
+storage::Database* Leader::FindEmptyShard(const PendingRequest& request) {
+  // A write logs the schema first, so a shard at version 0 has no rows.
+  if (store_.state().schema_version() != 0 || request.is_long ||
+      request.request.reference_version() > host_.cluster().reference_version) {
+    return nullptr;
+  }
+  return host_.empty_shards().GetDatabase(colocation_id_, request.request.schema_version());
+}
+
+Leader::Step Leader::ExecuteRead(const RequestPointer& request, storage::Database& database,
+                                 Lsn visible_lsn) {
+  storage::ExecuteResult result = database.Execute(
       request->request.statement(), {.reference_snapshot = host_.cluster().references.get(),
                                      .is_read_only = true,
                                      .work_budget = kReadWorkBudget,
@@ -74,7 +90,7 @@ Leader::Step Leader::RunRead(const RequestPointer& request) {
                                      .random_salt = store_.shard_id()});
   if (NeedsBackground(result)) {
     request->is_long = true;
-    return RunSnapshotRead(request);
+    return RunRead(request);
   }
   if (!result.ok()) return FailStatement(*request, result);
   // The sender's confirmation stands for the proof only if the follower is the one replica that
@@ -283,18 +299,14 @@ Leader::Step Leader::UpgradeSchema(uint64_t version) {
   // A prepared transaction must be able to commit as it was prepared.
   if (!store_.state().prepared().empty()) return Step::kBlocked;
   if (!MayLog() || store_.is_busy()) return Step::kStalled;
-  std::vector<std::string_view> statements;
-  for (uint64_t next = store_.state().schema_version() + 1; next <= version; ++next) {
-    const rpc::SchemaChange* change = host_.cluster().FindSchemaChange(colocation_id_, next);
-    if (change == nullptr) return Step::kBlocked;
-    statements.insert(statements.end(), change->statements().begin(), change->statements().end());
-  }
+  std::optional<std::string> script = BuildMigrationScript(
+      host_.cluster(), colocation_id_, store_.state().schema_version(), version);
+  if (!script) return Step::kBlocked;
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;
   auto entry = std::make_shared<rpc::LogEntry>();
   entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
   entry->set_schema_version(version);
-  entry->add_statements()->mutable_statement()->set_sql(
-      BuildMigrationScript(std::move(statements)));
+  entry->add_statements()->mutable_statement()->set_sql(*std::move(script));
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) { *status = ReplaySchemaChange(connection, *entry); },

@@ -14,7 +14,7 @@ std::string_view ParseObjectName(std::string_view statement, std::string_view pr
 
 }  // namespace
 
-std::string BuildMigrationScript(std::vector<std::string_view> statements) {
+std::string JoinMigrations(std::vector<std::string_view> statements) {
   std::map<std::string_view, std::string_view*> creations_by_name;
   for (std::string_view& statement : statements) {
     if (const auto name = ParseObjectName(statement, "CREATE TRIGGER "); !name.empty()) {
@@ -29,6 +29,18 @@ std::string BuildMigrationScript(std::vector<std::string_view> statements) {
     if (!statement.empty()) script.append(statement).append(";");
   }
   return script;
+}
+
+std::optional<std::string> BuildMigrationScript(const ClusterView& cluster,
+                                                ColocationId colocation_id, uint64_t old_version,
+                                                uint64_t new_version) {
+  std::vector<std::string_view> statements;
+  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
+    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
+    if (change == nullptr) return std::nullopt;
+    statements.insert(statements.end(), change->statements().begin(), change->statements().end());
+  }
+  return JoinMigrations(std::move(statements));
 }
 
 }  // namespace kintsugi::replication

@@ -270,7 +270,8 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
   const bool needs_stream =
       store_.last_lsn() != 0 || replica.repair_id != 0 || !held_responses_.empty();
   const bool is_idle = !is_waiting && (replica.is_established || !needs_stream);
-  if (is_idle || (replica.is_established && replica.unacknowledged_sizes.empty())) {
+  if (std::exchange(replica.was_idle, is_idle) || is_idle ||
+      (replica.is_established && replica.unacknowledged_sizes.empty())) {
     replica.last_progress_time_us = now_us;
   }
   CheckProgress(replica, now_us);

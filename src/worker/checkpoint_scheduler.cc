@@ -10,6 +10,9 @@ constexpr int kMaxRunningCount = 2;
 // These bound the replay after a crash to a few seconds for each shard.
 constexpr uint64_t kMaxEntryCount = 250'000;
 constexpr int64_t kMaxAgeUs = 300 * kMicrosecondsPerSecond;
+// Shards that were loaded together reach that age together. One poll takes one in this many
+// changed shards for their age, so that hundreds of syncs do not compete with the log's.
+constexpr size_t kAgedShardDivisor = 512;
 // A shard that has gone quiet after large changes gains nothing by waiting.
 constexpr int64_t kQuietDurationUs = 2 * kMicrosecondsPerSecond;
 constexpr uint64_t kMinQuietSizeBytes = 4 << 20;
@@ -31,6 +34,7 @@ void CheckpointScheduler::Poll() {
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   QueueLargestShards();
   const int64_t now_us = host_.GetRunningTimeUs();
+  size_t aged_quota = 1 + dirty_shard_ids_.size() / kAgedShardDivisor;
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
@@ -38,8 +42,10 @@ void CheckpointScheduler::Poll() {
     if (backlog.entry_count == 0) return true;
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
                           now_us - backlog.last_commit_time_us >= kQuietDurationUs;
-    if (is_quiet || backlog.entry_count >= kMaxEntryCount ||
-        now_us - backlog.first_commit_time_us >= kMaxAgeUs) {
+    if (is_quiet || backlog.entry_count >= kMaxEntryCount) {
+      due_shard_ids_.push_back(shard_id);
+    } else if (now_us - backlog.first_commit_time_us >= kMaxAgeUs && aged_quota > 0) {
+      --aged_quota;
       due_shard_ids_.push_back(shard_id);
     }
     return false;

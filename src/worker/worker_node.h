@@ -4,6 +4,7 @@
 
 #include "io/file_system.h"
 #include "repair/copy_service.h"
+#include "replication/empty_shard_cache.h"
 #include "worker/checkpoint_scheduler.h"
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
@@ -34,6 +35,7 @@ class WorkerNode : public replication::Host {
   const replication::ClusterView& cluster() const override { return cluster_; }
   replication::PeerTransport& peers() override { return peers_; }
   replication::ClientTransport& clients() override { return clients_; }
+  replication::EmptyShardCache& empty_shards() override { return empty_shards_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
   void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
   void SchedulePollAfterSync(ShardId shard_id) override {
@@ -78,6 +80,7 @@ class WorkerNode : public replication::Host {
 
   std::unique_ptr<storage::StatementLog> log_;
   ClusterMetadata cluster_;
+  replication::EmptyShardCache empty_shards_{cluster_};
   Scheduler scheduler_;
   repair::CopyService copies_;
   PlacementTable placements_;

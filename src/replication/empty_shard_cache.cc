@@ -1,0 +1,35 @@
+#include "replication/empty_shard_cache.h"
+
+#include "replication/migration_script.h"
+
+namespace kintsugi::replication {
+namespace {
+
+constexpr size_t kMaxEntryCount = 64;
+// About 10 ms of work.
+constexpr size_t kMaxScriptBytes = 256 << 10;
+
+std::unique_ptr<storage::Database> CreateDatabase(const std::string& script) {
+  if (script.size() > kMaxScriptBytes) return nullptr;
+  auto database = storage::Database::OpenLocal();
+  if (!database.ok() || !(*database)->ExecuteScript(script).ok()) return nullptr;
+  return *std::move(database);
+}
+
+}  // namespace
+
+storage::Database* EmptyShardCache::GetDatabase(ColocationId colocation_id,
+                                                uint64_t schema_version) {
+  if (entries_.size() == kMaxEntryCount && !entries_.contains(colocation_id)) {
+    entries_.erase(entries_.begin());
+  }
+  Entry& entry = entries_[colocation_id];
+  if (entry.schema_version < schema_version) {
+    const std::optional<std::string> script =
+        BuildMigrationScript(cluster_, colocation_id, 0, schema_version);
+    if (script) entry = {schema_version, CreateDatabase(*script)};
+  }
+  return entry.schema_version == schema_version ? entry.database.get() : nullptr;
+}
+
+}  // namespace kintsugi::replication
