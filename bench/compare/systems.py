@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
@@ -106,15 +107,19 @@ class Kintsugi(System):
     def __init__(self, binary: Path, settings: list[str], port: int, cores: str) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         self.binary = binary
+        self.cores = cores
         run_command(binary, "cluster", "start", "--dir", self.directory, "--base-port", port,
                     *[s if s.startswith("--") else f"--set={s}" for s in settings], cores=cores)
-        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        nodes = self.read_nodes()
         super().__init__([node["url"] for node in nodes if "url" in node])
         self.pids = [int(node["pid"]) for node in nodes]
         self.bench_arguments = [f"--dir={self.directory}"]
 
+    def read_nodes(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())["nodes"]
+
     def destroy(self) -> None:
-        for pid in self.pids:
+        for pid in [node["pid"] for node in self.read_nodes()]:
             try:
                 descriptor = os.pidfd_open(pid)
                 if str(self.directory) in Path(f"/proc/{pid}/cmdline").read_text():
