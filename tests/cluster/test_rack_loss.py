@@ -9,10 +9,11 @@ import re
 import shlex
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import BINARY, PARCEL_WORKLOAD, run_bench, wait_until
+from harness import BINARY, PARCEL_WORKLOAD, has_exited, run_bench, wait_until
 
 PARCEL_COUNT = int(os.environ.get("KINTSUGI_PARCEL_COUNT", 20000))
 PGBENCH_SECONDS = 10 + PARCEL_COUNT // 50000
@@ -98,6 +99,15 @@ def test_block_writes_mode_repairs_correctly_but_disrupts_writes(start_cluster):
     report = run_checked_load(cluster, "--shards=6", "--parcels=10000", "--rate=1000",
                               "--kill", "rack-1")
     assert report["windows"]["incident"]["affected_writes"]["max_ms"] > 500
+
+
+def test_memory_holder_keeps_no_socket_open_and_exits_with_its_worker(cluster):
+    pid = cluster.get_node("worker-1")["pid"]
+    holder_pid = int(subprocess.check_output(["pgrep", "--parent", str(pid), "memory-holder"]))
+    [descriptor] = Path(f"/proc/{holder_pid}/fd").iterdir()
+    assert os.readlink(descriptor).startswith("pipe:")
+    cluster.kill("worker-1")
+    wait_until(lambda: has_exited(holder_pid), description="the memory holder's exit")
 
 
 def test_rack_that_returns_is_reconciled(cluster):

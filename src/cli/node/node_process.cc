@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cli/node/huge_pages.h"
+#include "cli/node/memory_holder.h"
 #include "cli/node/metrics_server.h"
 #include "cli/polling.h"
 #include "common/log.h"
@@ -142,6 +143,7 @@ Status RunNode(NodeConfig config) {
   const sigset_t signals = GetShutdownSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Inherited by all threads.
   InstallCrashHandler();
+  if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
   RETURN_IF_ERROR(ArmFaultFromEnvironment());
 
