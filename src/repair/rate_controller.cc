@@ -11,8 +11,9 @@ constexpr int64_t kWindowUs = 50 * kMicrosecondsPerMillisecond;
 // Lost redundancy is a risk too, so traffic never slows a worker's copies below this.
 constexpr double kMinAdaptiveRate = 48 << 20;
 constexpr double kMaxAdaptiveRate = 4e9;
-constexpr double kToleratedLatencyFactor = 1.5;
-constexpr double kToleratedLatencyUs = 500;
+// A queue's latency triples when other work takes two thirds of its spare capacity.
+constexpr double kToleratedLatencyFactor = 3;
+constexpr double kToleratedLatencyUs = 2000;
 
 }  // namespace
 
