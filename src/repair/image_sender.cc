@@ -18,7 +18,12 @@ ImageSender::ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Op
       connect({.on_message = [this](auto message, auto /*payload*/) { HandleReply(message); },
                .on_close = [this](const Status& reason) { options_.on_failure(reason.ToString()); },
                .on_drained = [this] { ScheduleChunk(); }});
-  Send(rpc::CopyRequest::OPEN, {});
+}
+
+void ImageSender::SendOpen(const replication::EpochHistory& history) {
+  rpc::CopyRequest request;
+  *request.mutable_history() = history;
+  Send(rpc::CopyRequest::OPEN, std::move(request));
 }
 
 void ImageSender::SendImage(std::shared_ptr<const storage::ShardSnapshot> image) {

@@ -6,13 +6,14 @@
 
 #include "common/ids.h"
 #include "repair/pacer.h"
+#include "replication/shard_state.h"
 #include "rpc/channel.h"
 #include "rpc/peer.pb.h"
 #include "storage/shard_snapshot.h"
 
 namespace kintsugi::repair {
 
-// The source's end of a `copy` channel, on the copy loop. It sends OPEN at once.
+// The source's end of a `copy` channel, on the copy loop.
 class ImageSender {
  public:
   using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
@@ -34,6 +35,7 @@ class ImageSender {
 
   ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Options options);
 
+  void SendOpen(const replication::EpochHistory& history);
   // Streams `image`, which is null for an empty shard, and then sends INSTALL.
   void SendImage(std::shared_ptr<const storage::ShardSnapshot> image);
 

@@ -57,6 +57,7 @@ void Source::Poll() {
   if (host_.log().GetSizeBytes() > host_.config().log_retention_bytes + kMaxPinnedLogBytes) {
     return Abandon("the source's log grew too large during the repair");
   }
+  if (stage_ == Stage::kStarting) return SendOpen();
   if (stage_ == Stage::kChoosing) return ChooseMethod(*leader);
   if (stage_ < Stage::kCatchingUp) {
     UpdateProgress();
@@ -78,6 +79,14 @@ void Source::Stop() {
   if (stage_ != Stage::kEnded) ReleaseTarget();
 }
 
+void Source::SendOpen() {
+  if (!store_.is_state_current()) return;
+  stage_ = Stage::kOpening;
+  last_reply_time_us_ = host_.GetRunningTimeUs();
+  sender_->Post(
+      [history = store_.state().GetHistory()](ImageSender& sender) { sender.SendOpen(history); });
+}
+
 void Source::HandleReply(const rpc::CopyReply& reply) {
   UpdateProgress();
   if (reply.kind() == rpc::CopyRequest::OPEN && stage_ == Stage::kOpening) {
@@ -85,7 +94,7 @@ void Source::HandleReply(const rpc::CopyReply& reply) {
     stage_ = Stage::kChoosing;
     host_.SchedulePoll(store_.shard_id());
   } else if (reply.kind() == rpc::CopyRequest::INSTALL && stage_ == Stage::kCopying &&
-             reply.applied_lsn() == start_lsn_) {
+             reply.last_lsn() == start_lsn_) {
     StartCatchUp(start_lsn_);
   } else {
     Abandon("the target's reply is unexpected");
@@ -94,9 +103,9 @@ void Source::HandleReply(const rpc::CopyReply& reply) {
 
 void Source::ChooseMethod(replication::Leader& leader) {
   if (!store_.is_state_current()) return;
-  if (CanReplayFrom(target_position_.applied_lsn(), target_position_.applied_epoch())) {
+  if (CanReplayFrom(target_position_.last_lsn(), target_position_.last_epoch())) {
     KINTSUGI_PROBE("repair.skips_copy");
-    return StartCatchUp(target_position_.applied_lsn());
+    return StartCatchUp(target_position_.last_lsn());
   }
   std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(start_lsn_);
   if (!image) return;

@@ -11,7 +11,7 @@ namespace kintsugi::repair {
 
 // Carries out one repair order on the shard's leader, while the shard keeps serving.
 //
-// 1. Open: the target reports the position of its file.
+// 1. Open: the target drops the entries that the leader does not have, and reports its position.
 // 2. Copy, unless the leader's log reaches back to that position: stream a snapshot of the file.
 // 3. Catch up: the target follows the leader's log, but commits do not wait for it.
 // 4. Cut over: commits and read proofs wait for the target like for a follower. Once it holds all
@@ -35,8 +35,9 @@ class Source {
   void Stop();
 
  private:
-  enum class Stage { kOpening, kChoosing, kCopying, kCatchingUp, kCuttingOver, kEnded };
+  enum class Stage { kStarting, kOpening, kChoosing, kCopying, kCatchingUp, kCuttingOver, kEnded };
 
+  void SendOpen();
   void HandleReply(const rpc::CopyReply& reply);
   void ChooseMethod(replication::Leader& leader);
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
@@ -57,7 +58,7 @@ class Source {
   std::optional<LoopBound<ImageSender>> sender_;
   std::shared_ptr<ImageSender::Progress> progress_ = std::make_shared<ImageSender::Progress>();
 
-  Stage stage_ = Stage::kOpening;
+  Stage stage_ = Stage::kStarting;
   rpc::RepairReport report_;
   bool has_news_ = false;
   int64_t stage_start_time_us_;

@@ -63,8 +63,8 @@ void Target::ReplaceFile(replication::Placement& placement) {
         KINTSUGI_PROBE("repair.target_file_installed");
       }
       placement.FollowAsTarget(request_.repair_id());
-      reply.set_applied_lsn(placement.store().file_lsn());
-      reply.set_applied_epoch(placement.store().last_epoch());
+      reply.set_last_lsn(placement.store().last_lsn());
+      reply.set_last_epoch(placement.store().last_epoch());
     }
     Reply(status, std::move(reply));
   });
@@ -73,7 +73,7 @@ void Target::ReplaceFile(replication::Placement& placement) {
   } else if (request_.kind() == rpc::CopyRequest::INSTALL || !store.fault().ok()) {
     store.Erase(std::move(finish));
   } else {
-    store.ResetToFile(std::move(finish));
+    store.ResetToCommonPrefix(request_.history(), std::move(finish));
   }
 }
 

@@ -124,6 +124,18 @@ std::optional<Epoch> ShardState::GetEpochAt(Lsn lsn) const {
   return std::nullopt;
 }
 
+EpochHistory ShardState::GetHistory() const {
+  EpochHistory history;
+  Lsn last_lsn = applied_lsn_;
+  for (auto start = epochs_.rbegin(); start != epochs_.rend(); ++start) {
+    rpc::EpochRange& range = *history.Add();
+    range.set_epoch(start->epoch);
+    range.set_first_lsn(start->first_lsn);
+    range.set_last_lsn(std::exchange(last_lsn, start->first_lsn - 1));
+  }
+  return history;
+}
+
 const WriteResult* ShardState::FindResult(uint32_t origin, uint64_t sequence) const {
   const auto found_origin = origins_.find(origin);
   if (found_origin == origins_.end()) return nullptr;

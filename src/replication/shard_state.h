@@ -21,6 +21,8 @@ inline TransactionKey MakeTransactionKey(const rpc::TransactionId& id) {
   return {id.origin(), id.sequence()};
 }
 
+using EpochHistory = google::protobuf::RepeatedPtrField<rpc::EpochRange>;
+
 // What a client is told about a write that succeeded.
 struct WriteResult {
   std::string rows;
@@ -49,6 +51,8 @@ class ShardState {
   Epoch applied_epoch() const { return epochs_.empty() ? 0 : epochs_.back().epoch; }
   // Returns the epoch of an applied entry, unless it is too old to be remembered.
   std::optional<Epoch> GetEpochAt(Lsn lsn) const;
+  // Returns the remembered epochs, newest first.
+  EpochHistory GetHistory() const;
   uint64_t schema_version() const { return schema_version_; }
 
   // Returns the result of a request that was applied, or null.

@@ -241,8 +241,19 @@ bool ShardStore::TryClose() {
   return true;
 }
 
-void ShardStore::ResetToFile(Function<void(Status)> done) {
-  ReplaceFile([](storage::ShardFile& file) { return file.Checkpoint(); }, std::move(done));
+void ShardStore::ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done) {
+  ReplaceFile([](storage::ShardFile& file) { return file.Checkpoint(); }, std::move(done),
+              FindCommonLsn(history));
+}
+
+// One leader writes all entries of an epoch, so logs that share an (epoch, LSN) agree up to it.
+Lsn ShardStore::FindCommonLsn(const EpochHistory& history) const {
+  for (const rpc::EpochRange& range : history) {
+    const Lsn lsn = std::min<Lsn>(range.last_lsn(), last_lsn_);
+    if (lsn >= range.first_lsn() && host_.log().GetEpoch(shard_id_, lsn) == range.epoch())
+      return lsn;
+  }
+  return 0;
 }
 
 void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
@@ -275,18 +286,18 @@ void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> don
 }
 
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
-                             Function<void(Status)> done) {
+                             Function<void(Status)> done, Lsn kept_lsn) {
   file_lifetime_.Reset();
   is_open_ = false;
   checkpointed_lsn_ = file_lsn_;
   RunJob(
       [change = std::move(change)](Core& core) mutable { return core.Reload(std::move(change)); },
-      [this, done = std::move(done)](const Status& status) mutable {
+      [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
         AdoptFileState();
         checkpointed_lsn_ = file_lsn_;
         needs_revert_ = false;
         ClearFault();
-        ResetLog();
+        status.ok() && kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
         if (!status.ok()) ReportFault(status);
         done(status);
       });
@@ -319,11 +330,22 @@ Status ShardStore::AdoptLogRange() {
 }
 
 void ShardStore::ResetLog() {
-  last_lsn_ = file_lsn_;
-  last_epoch_ = core_->state.applied_epoch();
+  const Epoch epoch = core_->state.applied_epoch();
+  SetLogEnd(epoch, file_lsn_, host_.log().Reset(shard_id_, file_lsn_, epoch));
+}
+
+void ShardStore::TruncateLog(Lsn lsn) {
+  KINTSUGI_PROBE("placement.keeps_log_prefix");
+  host_.log().Truncate(shard_id_, lsn);
+  SetLogEnd(host_.log().GetEpoch(shard_id_, lsn).value_or(0), lsn, host_.log().RequestSync());
+}
+
+void ShardStore::SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence) {
+  last_lsn_ = lsn;
+  last_epoch_ = epoch;
   // The position counts as durable only after this sync, which also raises the durable position.
   durable_lsn_ = 0;
-  pending_syncs_ = {{host_.log().Reset(shard_id_, last_lsn_, last_epoch_), last_lsn_}};
+  pending_syncs_ = {{sequence, lsn}};
   host_.SchedulePollAfterSync(shard_id_);
   UpdateTrimLsn();
 }

@@ -99,8 +99,9 @@ class ShardStore {
 
   // These discard the log, and what the file has not committed. They require !is_busy().
 
-  // Makes the last commit durable, and continues from there.
-  void ResetToFile(Function<void(Status)> done);
+  // Makes the last commit durable, and continues from there. It keeps the later log entries that
+  // are part of `history`.
+  void ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done);
   void InstallImage(std::unique_ptr<storage::ImageWriter> image, Function<void(Status)> done);
   // Empties the shard. The file of a faulty placement is kept under another name.
   void Erase(Function<void(Status)> done);
@@ -118,10 +119,17 @@ class ShardStore {
   };
 
   void RunJob(Function<Status(Core&)> work, Function<void(Status)> done);
-  void ReplaceFile(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done);
+  // Returns the last entry of the log that `history` contains too, or zero.
+  Lsn FindCommonLsn(const EpochHistory& history) const;
+  // Keeps the log up to `kept_lsn` if that is after the file's LSN.
+  void ReplaceFile(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done,
+                   Lsn kept_lsn = 0);
   void AdoptFileState();
   Status AdoptLogRange();
   void ResetLog();
+  void TruncateLog(Lsn lsn);
+  // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
+  void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
   void StartRevert();
   void NoteCommitted();
   void UpdateTrimLsn();

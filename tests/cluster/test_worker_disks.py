@@ -56,6 +56,28 @@ def test_a_restarted_placement_catches_up_from_the_log(start_cluster, role_index
     assert_incremented_once_per_write(cluster, repeater)
 
 
+def test_a_restarted_placement_keeps_the_entries_that_its_source_has_trimmed(start_cluster):
+    cluster = start_cluster(repair_grace_ms=60000, log_retention_bytes=1 << 20)
+    shard_id = create_one_shard(cluster, 10)
+    source, name = get_placement_nodes(cluster, 1)
+    # With a long log, this worker writes no checkpoint, so its entries exist only in that log.
+    cluster.kill(name)
+    cluster.start_node(name, log_retention_bytes=1 << 30)
+    wait_until(lambda: list_done_repairs(cluster, shard_id), description="the first repair")
+    first_segment = min((get_data_directory(cluster, source) / "log").iterdir())
+    with cluster.connect() as connection:
+        for index in range(100):
+            connection.execute("UPDATE padding SET content = %s WHERE id = 1", [f"{index:30000}"])
+    wait_until(lambda: not first_segment.exists(), description="a trimmed log")
+    with Repeater(cluster, increment_balance) as repeater:
+        cluster.kill(name)
+        repeater.wait_for_successes()
+    cluster.start_node(name)
+    cluster.wait_for_redundancy(timeout=30)
+    assert list_done_repairs(cluster, shard_id) == [(name, 0), (name, 0)]
+    assert_incremented_once_per_write(cluster, repeater)
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 @pytest.mark.parametrize("role_index", [0, 1], ids=["leader", "follower"])
 def test_an_outdated_disk_never_leads_after_both_workers_stopped(cluster, tmp_path, disk,
