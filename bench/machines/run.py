@@ -33,6 +33,10 @@ def parse_step(text: str) -> tuple[str, dict[str, str]]:
     return name, dict(option.split("=", 1) for option in options)
 
 
+def resolve_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
@@ -46,8 +50,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{role}s", dest=f"{role}_hosts", required=True, metavar="HOST,...",
                             type=lambda text: text.split(","))
     parser.add_argument("--port", type=int, default=7400, help="the first of 300 ports")
-    parser.add_argument("--binary", type=Path, default=Path("build/kintsugi"))
-    parser.add_argument("--directory", type=lambda text: Path(text).resolve(), required=True,
+    parser.add_argument("--binary", type=resolve_path, default=Path("build/kintsugi"))
+    parser.add_argument("--directory", type=resolve_path, required=True,
                         help="for the data and logs of this machine's nodes")
     parser.add_argument("--output-directory", type=Path, default=Path("build/machines"),
                         help="for the reports of the load generator")
