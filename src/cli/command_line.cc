@@ -39,10 +39,13 @@ void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& na
   struct Options {
     std::vector<std::string> config_files;
     std::vector<std::string> settings;
+    bool should_only_check = false;
   };
   auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand(name, "Runs a " + name + " in the foreground");
   command->add_option("--config", options->config_files, "A TOML file; later files and flags win");
+  command->add_flag("--check-config", options->should_only_check,
+                    "Validates the settings and exits");
   AddSettingsOption(command, options->settings);
   for (const SettingDescription& setting : DescribeSettings()) {
     std::string flag = "--" + setting.key;
@@ -60,7 +63,7 @@ void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& na
       RETURN_IF_ERROR(ApplyConfigToml(config, text, path));
     }
     RETURN_IF_ERROR(ApplySettings(config, options->settings));
-    return RunNode(config);
+    return options->should_only_check ? ValidateConfig(config) : RunNode(config);
   });
 }
 
@@ -122,7 +125,7 @@ void AddClusterCommands(CLI::App& app, Dispatcher& dispatcher) {
 }
 
 CLI::Option* AddLocationOptions(CLI::App* command, ClusterLocation& location) {
-  command->add_option("--url", location.urls, "A server's PostgreSQL URL; repeatable")
+  command->add_option("--url", location.urls, "A PostgreSQL URL with one or more hosts; repeatable")
       ->default_str("");
   return command->add_option("--dir", location.directory, "A local cluster's directory");
 }

@@ -20,48 +20,56 @@ struct Observation {
   Response placement_counts;
   Response shard_totals;
   size_t degraded_shard_count = 0;
+  bool are_repairs_paused = false;
   std::vector<RepairState> repairs;
 };
 
 Result<Observation> Observe(SqlClient& client) {
   Observation observation;
+  ASSIGN_OR_RETURN(observation.nodes,
+                   client.Read("SELECT node_name, role, rack, is_up, is_primary, membership "
+                               "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
   ASSIGN_OR_RETURN(
-      observation.nodes,
-      client.Read("SELECT node_name, role, rack, is_up, is_primary FROM kintsugi.nodes "
-                  "ORDER BY role, length(node_name), node_name"));
-  ASSIGN_OR_RETURN(observation.placement_counts,
-                   client.Read("SELECT node_name, count(*) FROM kintsugi.placements "
-                               "WHERE state = 'active' GROUP BY node_name"));
+      observation.placement_counts,
+      client.Read("SELECT node_name, count(*), count(*) FILTER (WHERE is_leader) "
+                  "FROM kintsugi.placements WHERE state = 'active' GROUP BY node_name"));
   ASSIGN_OR_RETURN(observation.shard_totals,
                    client.Read("SELECT count(*), sum(size_bytes) FROM kintsugi.shards"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
+  ASSIGN_OR_RETURN(const Response settings,
+                   client.Read("SELECT is_paused FROM kintsugi.get_repair_settings()"));
+  observation.are_repairs_paused = settings.GetText(0, 0) == "t";
   observation.time_us = GetTimeUs();
   return observation;
 }
 
 std::string FormatNodes(const Observation& observation) {
-  constexpr std::string_view kRow = "{:<18} {:<12} {:<12} {:<12} {:>10}\n";
-  std::map<std::string_view, int64_t> placement_counts;
-  for (size_t row = 0; row < observation.placement_counts.row_count(); ++row) {
-    placement_counts[observation.placement_counts.GetText(row, 0)] =
-        observation.placement_counts.GetInteger(row, 1);
+  constexpr std::string_view kRow = "{:<18} {:<12} {:<12} {:<12} {:>10} {:>8}\n";
+  const Response& counts = observation.placement_counts;
+  std::map<std::string_view, std::pair<int64_t, int64_t>> counts_by_name;
+  for (size_t row = 0; row < counts.row_count(); ++row) {
+    counts_by_name[counts.GetText(row, 0)] = {counts.GetInteger(row, 1), counts.GetInteger(row, 2)};
   }
   const Response& nodes = observation.nodes;
-  std::string text = fmt::format(kRow, "NODE", "ROLE", "RACK", "STATE", "PLACEMENTS");
+  std::string text = fmt::format(kRow, "NODE", "ROLE", "RACK", "STATE", "PLACEMENTS", "LEADERS");
   size_t hidden_count = 0;
   for (size_t row = 0; row < nodes.row_count(); ++row) {
     const bool is_worker = nodes.GetText(row, 1) == "worker";
     const bool is_up = nodes.GetText(row, 3) == "t";
-    if (is_worker && is_up && nodes.row_count() > 2 * kMaxRowCount) {
+    const bool is_draining = nodes.GetText(row, 5) == "draining";
+    if (is_worker && is_up && !is_draining && nodes.row_count() > 2 * kMaxRowCount) {
       ++hidden_count;
       continue;
     }
     const char* up_state = nodes.GetText(row, 4) == "t" ? "up, primary" : "up";
+    if (is_draining) up_state = "up, draining";
+    const auto [placement_count, leader_count] = counts_by_name[nodes.GetText(row, 0)];
     text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1),
                         is_worker ? nodes.GetText(row, 2) : "", is_up ? up_state : "DOWN",
-                        is_worker ? std::to_string(placement_counts[nodes.GetText(row, 0)]) : "");
+                        is_worker ? std::to_string(placement_count) : "",
+                        is_worker ? std::to_string(leader_count) : "");
   }
   if (hidden_count > 0) text += fmt::format("and {} workers that are up\n", hidden_count);
   return text;
@@ -118,9 +126,11 @@ std::string FormatStatus(const Observation& current, const Observation& previous
           ? fmt::format("all {} shards have two active placements", shard_count)
           : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
                         current.degraded_shard_count, shard_count);
-  return fmt::format("{}\nRedundancy: {}\nData: {}\n{}", FormatNodes(current), redundancy,
-                     FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
-                     FormatRepairs(current, previous));
+  return fmt::format(
+      "{}\nRedundancy: {}\nData: {}\n{}{}", FormatNodes(current), redundancy,
+      FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
+      current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
+      FormatRepairs(current, previous));
 }
 
 }  // namespace

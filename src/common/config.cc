@@ -234,12 +234,13 @@ Status MakeMissingKeyError(std::string_view key, std::string_view condition = ""
 // Returns a scalar, or an array joined by commas, in the syntax of a flag's value.
 std::string ConvertTomlToText(const toml::node& node) {
   if (node.is_string()) return node.as_string()->get();
-  std::ostringstream stream;
   if (const toml::array* array = node.as_array()) {
-    for (const toml::node& element : *array) stream << ConvertTomlToText(element) << ',';
-  } else {
-    stream << toml::toml_formatter(node);
+    std::vector<std::string> elements;
+    for (const toml::node& element : *array) elements.push_back(ConvertTomlToText(element));
+    return fmt::format("{}", fmt::join(elements, ","));
   }
+  std::ostringstream stream;
+  stream << toml::toml_formatter(node);
   return stream.str();
 }
 
@@ -258,7 +259,35 @@ Status ValidateTls(const NodeConfig& config) {
   return {};
 }
 
+bool IsLoopbackHost(std::string_view host) {
+  return host == "localhost" || host == "::1" || host.starts_with("127.");
+}
+
+Status ValidateWorkerAddress(const NodeConfig& config) {
+  ASSIGN_OR_RETURN(const HostAndPort advertised, ParseAddress(config.advertise_address));
+  if (advertised.host == "0.0.0.0" || advertised.host == "::") {
+    return MakeMissingKeyError("advertise_address", " when listen_address is a wildcard");
+  }
+  std::set<std::string> remote_hosts;
+  for (const CoordinatorAddress& coordinator : config.coordinators) {
+    ASSIGN_OR_RETURN(const HostAndPort address, ParseAddress(coordinator.address));
+    if (!IsLoopbackHost(address.host)) remote_hosts.insert(address.host);
+  }
+  // One host may be this machine.
+  if (remote_hosts.size() < 2 || !IsLoopbackHost(advertised.host)) return {};
+  return MakeError(
+      sqlstate::kConfigFileError,
+      "setting \"{}\" is \"{}\", which coordinators on other machines cannot reach",
+      config.advertise_address == config.listen_address ? "listen_address" : "advertise_address",
+      config.advertise_address);
+}
+
 }  // namespace
+
+Status AttributeToSetting(std::string_view key, const Status& status) {
+  if (status.ok()) return {};
+  return MakeError(status.error().sqlstate, "setting \"{}\": {}", key, status.error().message);
+}
 
 Status SetConfigValue(NodeConfig& config, std::string_view key, std::string_view value) {
   for (const Setting& setting : GetSettings()) {
@@ -322,10 +351,7 @@ Status ValidateConfig(NodeConfig& config) {
   }
 
   if (config.advertise_address.empty()) config.advertise_address = config.listen_address;
-  ASSIGN_OR_RETURN(HostAndPort advertised, ParseAddress(config.advertise_address));
-  if (!is_coordinator && (advertised.host == "0.0.0.0" || advertised.host == "::")) {
-    return MakeMissingKeyError("advertise_address", " when listen_address is a wildcard");
-  }
+  if (!is_coordinator) RETURN_IF_ERROR(ValidateWorkerAddress(config));
   if (config.sql_thread_count == 0) {
     config.sql_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 2, 1, 8);
   }

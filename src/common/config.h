@@ -96,6 +96,8 @@ Status SetConfigValue(NodeConfig& config, std::string_view key, std::string_view
 Status ApplyConfigToml(NodeConfig& config, std::string_view toml, std::string_view source_name);
 // Checks required keys and rules between keys, and fills in derived defaults.
 Status ValidateConfig(NodeConfig& config);
+// Prefixes an error with the key of the setting whose value caused it.
+Status AttributeToSetting(std::string_view key, const Status& status);
 // Returns a TOML document of the keys that differ from their defaults.
 std::string FormatConfigToml(const NodeConfig& config);
 

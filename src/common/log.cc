@@ -5,12 +5,18 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
+#include <mutex>
+#include <set>
 
 namespace kintsugi {
 namespace {
 
 constexpr std::array<std::string_view, 5> kLevelNames = {"debug", "info", "warning", "error",
                                                          "off"};
+
+constexpr std::chrono::seconds kWarningRepeatInterval(10);
+constexpr size_t kMaxRecentWarningCount = 4096;
 
 std::atomic<LogLevel> minimum_level = LogLevel::kWarning;
 
@@ -20,11 +26,26 @@ struct LogState {
   }
   spdlog::logger logger{"kintsugi", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   std::string context;
+  std::mutex mutex;  // Guards the fields below.
+  std::set<std::string> recent_warnings;
+  std::chrono::steady_clock::time_point cleared_at;
 };
 
 LogState& GetLogState() {
   static auto* state = new LogState;  // Never destroyed: threads may log during exit.
   return *state;
+}
+
+// A reconnect loop gives the same warning many times a second.
+bool IsRepeatedWarning(LogState& state, const std::string& line) {
+  const std::lock_guard lock(state.mutex);
+  const auto now = std::chrono::steady_clock::now();
+  if (now - state.cleared_at >= kWarningRepeatInterval ||
+      state.recent_warnings.size() >= kMaxRecentWarningCount) {
+    state.recent_warnings.clear();
+    state.cleared_at = now;
+  }
+  return !state.recent_warnings.insert(line).second;
 }
 
 std::string QuoteValue(std::string_view value) {
@@ -64,6 +85,7 @@ void WriteLogLine(LogLevel level, std::string_view message, fmt::format_args key
   for (int i = 0; i < argument_count; i += 2) {
     line += fmt::format(" {}={}", format_argument(i), QuoteValue(format_argument(i + 1)));
   }
+  if (level == LogLevel::kWarning && IsRepeatedWarning(state, line)) return;
   state.logger.log(spdlog::level::info, spdlog::string_view_t(line));
 }
 

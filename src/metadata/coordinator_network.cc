@@ -12,6 +12,11 @@ constexpr int64_t kReconnectIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kSilenceTimeoutUs = 2 * kMicrosecondsPerSecond;
 constexpr size_t kMaxPendingOutputBytes = size_t{128} << 20;
 
+void LogUnreachable(const CoordinatorAddress& peer, std::string_view reason) {
+  LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
+              reason);
+}
+
 }  // namespace
 
 CoordinatorNetwork::CoordinatorNetwork(EventLoop& loop, const NodeConfig& config, NodeId node_id,
@@ -34,7 +39,9 @@ rpc::Channel::Handlers CoordinatorNetwork::MakeHandlers(NodeId peer_id, Link& li
   };
   handlers.on_close = [this, peer_id, &link](const Status& reason) {
     std::unique_ptr<rpc::Channel> closed = std::move(link.channel);
-    if (!closed->was_opened()) return;
+    if (!closed->was_opened()) {
+      return LogUnreachable(config_.coordinators[peer_id - 1], reason.ToString());
+    }
     LOG_INFO("coordinator disconnected", "peer", closed->peer_name(), "reason", reason.ToString());
     handlers_.on_disconnected(peer_id);
   };
@@ -75,7 +82,10 @@ void CoordinatorNetwork::Tick() {
       int64_t active_at_us = link->channel->was_opened()
                                  ? std::max(heard_at_us, link->created_at_us)
                                  : link->created_at_us;
-      if (now_us - active_at_us > kSilenceTimeoutUs) link->channel.reset();
+      if (now_us - active_at_us <= kSilenceTimeoutUs) continue;
+      if (!link->channel->was_opened())
+        LogUnreachable(config_.coordinators[peer_id - 1], "timeout");
+      link->channel.reset();
     }
     if (peer.outgoing.channel == nullptr &&
         now_us - peer.outgoing.created_at_us >= kReconnectIntervalUs) {

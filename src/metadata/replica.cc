@@ -80,7 +80,7 @@ Status Replica::Start() {
   server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
     AcceptWorker(std::move(channel));
   });
-  RETURN_IF_ERROR(server_->Listen(config_.listen_address));
+  RETURN_IF_ERROR(AttributeToSetting("listen_address", server_->Listen(config_.listen_address)));
   started_at_us_ = loop_.GetMonotonicTimeUs();
   tick_timer_.Start(0, [this] { Tick(); });
   return {};

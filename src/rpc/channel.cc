@@ -254,8 +254,9 @@ class FramedChannel final : public Channel {
     }
     if (!welcome.refusal().empty()) {
       AppendFrame(connection_->GetOutputBuffer(), welcome.SerializeAsString(), {});
-      LOG_WARNING("node connection refused", "address", connection_->GetPeerAddress(), "reason",
-                  welcome.refusal());
+      const std::string address = connection_->GetPeerAddress();
+      LOG_WARNING("node connection refused", "host", address.substr(0, address.rfind(':')),
+                  "reason", welcome.refusal());
       return MakeFailure(welcome.refusal());
     }
     peer_name_ = hello.client_name();

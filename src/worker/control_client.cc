@@ -32,7 +32,7 @@ void ControlClient::Connect() {
   channel_ = rpc::Channel::Connect(
       host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
       {.on_message = [this](auto message, auto /*payload*/) { HandleMessage(message); },
-       .on_close = [this](const Status& /*reason*/) { Reconnect(); }});
+       .on_close = [this](const Status& reason) { HandleFailure(reason.ToString()); }});
   connect_time_us_ = host_.loop().GetMonotonicTimeUs();
   WatchSilence();
 
@@ -113,6 +113,15 @@ void ControlClient::HandleMessage(std::string_view message) {
   handlers_.on_update(update);
 }
 
+void ControlClient::HandleFailure(std::string_view reason) {
+  if (!channel_->was_opened()) {
+    const CoordinatorAddress& peer = host_.config().coordinators[coordinator_index_];
+    LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
+                reason);
+  }
+  Reconnect();
+}
+
 void ControlClient::Reconnect() {
   channel_ = nullptr;
   is_synchronized_ = false;
@@ -126,7 +135,7 @@ void ControlClient::WatchSilence() {
   const int64_t deadline_us = std::max(connect_time_us_, channel_->last_receive_time_us()) +
                               (is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs);
   const int64_t remaining_us = deadline_us - host_.loop().GetMonotonicTimeUs();
-  if (remaining_us <= 0) return Reconnect();
+  if (remaining_us <= 0) return HandleFailure("timeout");
   timer_.Start(std::min(remaining_us, kSilenceTimeoutUs), [this] { WatchSilence(); });
 }
 

@@ -41,6 +41,7 @@ class ControlClient {
 
  private:
   void HandleMessage(std::string_view message);
+  void HandleFailure(std::string_view reason);
   void Reconnect();
   void WatchSilence();
 

@@ -69,7 +69,7 @@ Status WorkerNode::Start() {
   server_.SetHandler(
       rpc::Service::kCopy, [this](auto channel) { copies_.Accept(std::move(channel)); },
       &copies_.copy_loop());
-  RETURN_IF_ERROR(server_.Listen(config_.listen_address));
+  RETURN_IF_ERROR(AttributeToSetting("listen_address", server_.Listen(config_.listen_address)));
   control_.Connect();
   SendHeartbeat();
   return {};

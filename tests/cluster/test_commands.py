@@ -1,8 +1,11 @@
 """The cluster, node, status and demo commands."""
 
 import shutil
+import socket
 import stat
+import time
 import urllib.error
+import urllib.parse
 from pathlib import Path
 
 import psycopg
@@ -79,6 +82,55 @@ def test_bad_setting_is_named(tmp_path):
     ]:
         result = run_kintsugi("worker", *arguments, check=False)
         assert result.returncode == 1 and message in result.stderr
+
+
+def test_unusable_address_or_directory_is_named(tmp_path):
+    (tmp_path / "file").touch()
+    arguments = ["worker", "--name=w", "--cluster-secret=0123456789abcdef",
+                 "--set=coordinators=c=127.0.0.1:1", f"--set=data_directory={tmp_path}/data"]
+    run_kintsugi(*arguments, "--check-config")
+    assert not (tmp_path / "data").exists()
+    result = run_kintsugi(*arguments, "--check-config", "--set=coordinators=a=db1:1,b=db2:1",
+                          check=False)
+    assert result.returncode == 1 and 'setting "listen_address" is "127.0.0.1:' in result.stderr
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"127.0.0.1:{server.getsockname()[1]}"
+        for key, value in [("listen_address", address), ("metrics_listen_address", address),
+                           ("data_directory", tmp_path / "file" / "data")]:
+            result = run_kintsugi(*arguments, f"--set={key}={value}", check=False, timeout=30)
+            assert result.returncode == 1 and f'setting "{key}"' in result.stderr.replace("\\", "")
+
+
+def test_second_worker_with_the_same_name_does_not_evict_the_first(cluster, tmp_path):
+    worker = cluster.get_node("worker-1")
+    result = run_kintsugi("worker", "--config", worker["config_file"], "--data-directory", tmp_path,
+                          "--listen-address=127.0.0.1:0", "--set=metrics_listen_address=",
+                          check=False, timeout=30)
+    assert result.returncode == 1 and "a worker of that name is running at" in result.stderr
+    assert cluster.query("SELECT is_up, incarnation FROM kintsugi.nodes "
+                         "WHERE node_name = 'worker-1'") == [(True, 1)]
+
+
+def test_nodes_log_an_unreachable_coordinator_without_a_line_for_each_retry(cluster):
+    def count_warnings(name):
+        log = (cluster.directory / "logs" / f"{name}.log").read_text()
+        return log.count('message="coordinator is unreachable" peer=coordinator-3')
+
+    names = ["worker-1", "coordinator-1"]
+    initial_counts = {name: count_warnings(name) for name in names}
+    cluster.kill("coordinator-2", "coordinator-3")
+    wait_until(lambda: all(count_warnings(name) > initial_counts[name] for name in names))
+    time.sleep(2)
+    assert all(count_warnings(name) <= initial_counts[name] + 3 for name in names)
+
+
+def test_status_takes_a_url_with_several_hosts_and_shows_operator_actions(cluster):
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.query("SELECT kintsugi.drain_worker('worker-1', wait => false)")
+    cluster.terminate("coordinator-1")
+    hosts = [urllib.parse.urlsplit(url).netloc.split("@")[1] for url in cluster.urls]
+    status = run_kintsugi("status", "--url", cluster.url.replace(hosts[0], ",".join(hosts))).stdout
+    assert "PAUSED" in status and "up, draining" in status and "LEADERS" in status
 
 
 def test_status_shows_lost_redundancy_and_repair_progress(start_cluster):

@@ -64,6 +64,15 @@ Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text) {
   return url;
 }
 
+std::vector<std::string> SplitUrlByHost(const std::string& text) {
+  static const RE2 pattern(R"(([^@]*@)([^/?]*)(.*))");
+  std::string prefix, hosts, suffix;
+  if (!RE2::FullMatch(text, pattern, &prefix, &hosts, &suffix)) return {text};
+  std::vector<std::string> urls = absl::StrSplit(hosts, ',');
+  for (std::string& url : urls) url = fmt::format("{}{}{}", prefix, url, suffix);
+  return urls;
+}
+
 std::string EncodeUrlComponent(const std::string& text) {
   std::string encoded;
   for (const unsigned char c : text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 
@@ -18,6 +19,9 @@ struct DatabaseUrl {
 // Parses postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE][?sslmode=MODE&sslrootcert=FILE]. The
 // password defaults to $PGPASSWORD. MODE is disable (the default), require or verify-ca.
 Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text);
+
+// Returns one URL for each host of postgresql://USER@HOST1:PORT,HOST2:PORT/DATABASE.
+std::vector<std::string> SplitUrlByHost(const std::string& text);
 
 // Escapes `text` for use as a URL's user, password or database.
 std::string EncodeUrlComponent(const std::string& text);

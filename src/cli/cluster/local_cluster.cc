@@ -362,7 +362,10 @@ Status ApplySettings(NodeConfig& config, const std::vector<std::string>& setting
 }
 
 Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
-  std::vector<std::string> texts = urls;
+  std::vector<std::string> texts;
+  for (const std::string& url : urls) {
+    for (std::string& text : SplitUrlByHost(url)) texts.push_back(std::move(text));
+  }
   if (texts.empty() && !directory.empty()) {
     ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(directory));
     for (const ManifestNode& node : manifest) {

@@ -148,14 +148,16 @@ Status RunNode(NodeConfig config) {
   RETURN_IF_ERROR(ArmFaultFromEnvironment());
 
   FileSystem& file_system = GetPosixFileSystem();
-  RETURN_IF_ERROR(file_system.CreateDirectories(config.data_directory));
-  ASSIGN_OR_RETURN(const auto lock, RetryUntilOk(kLockTimeoutUs, [&] {
-                     return file_system.LockDirectory(config.data_directory);
-                   }));
+  RETURN_IF_ERROR(
+      AttributeToSetting("data_directory", file_system.CreateDirectories(config.data_directory)));
+  const auto lock = RetryUntilOk(kLockTimeoutUs,
+                                 [&] { return file_system.LockDirectory(config.data_directory); });
+  RETURN_IF_ERROR(AttributeToSetting("data_directory", lock.status()));
   ASSIGN_OR_RETURN(EventLoops loops, CreateEventLoops(config));
   MetricsServer metrics_server(*loops[0]);
   if (!config.metrics_listen_address.empty()) {
-    RETURN_IF_ERROR(metrics_server.Listen(config.metrics_listen_address));
+    RETURN_IF_ERROR(AttributeToSetting("metrics_listen_address",
+                                       metrics_server.Listen(config.metrics_listen_address)));
   }
 
   if (config.role == NodeRole::kWorker) {

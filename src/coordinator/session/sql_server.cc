@@ -27,11 +27,10 @@ Status SqlServer::Start() {
     ASSIGN_OR_RETURN(state_->tls_context,
                      TlsContext::Load(config_.tls_certificate_file, config_.tls_key_file, ""));
   }
-  ASSIGN_OR_RETURN(listener_,
-                   groups_.front()->loop().Listen(config_.sql_listen_address,
-                                                  [this](std::unique_ptr<Connection> connection) {
-                                                    Accept(std::move(connection));
-                                                  }));
+  auto on_accept = [this](auto connection) { Accept(std::move(connection)); };
+  auto listener = groups_.front()->loop().Listen(config_.sql_listen_address, on_accept);
+  RETURN_IF_ERROR(AttributeToSetting("sql_listen_address", listener.status()));
+  listener_ = *std::move(listener);
   return {};
 }
 

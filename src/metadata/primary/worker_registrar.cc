@@ -84,6 +84,13 @@ std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
   if (registration.incarnation() != 0 && node->process_id != registration.process_id()) {
     return fmt::format("another process has registered as {}", name);
   }
+  // A copied configuration file must not evict a healthy worker. is_up alone may be left over from
+  // an earlier term.
+  if (node != nullptr && node->is_up && node->address != registration.address() &&
+      context_.GetHeardTimeUs(node->id) != context_.started_at_us) {
+    return fmt::format("setting \"name\" is \"{}\", and a worker of that name is running at {}",
+                       name, node->address);
+  }
   return "";
 }
 
