@@ -35,6 +35,32 @@ with its original priority. Its rows go to the client only after the commit, whi
 streamed read cannot take its rows back, so the coordinator hashes what it has sent, skips the same
 prefix from the new leader, and fails with 40001 only if the hashes differ.
 
+## The commit's three syncs
+
+An update of three rows on three shards was the worst shape beside PostgreSQL, at a fifth of its rate. Half of the server cores
+were idle with 32 clients, and one client needed 2.7 ms. So the limit was latency: prepare, decision and commit each waited
+for a sync on two placements. Updates per second, 12 server cores, three alternating runs:
+
+| | 1 client | 32 clients | 256 clients |
+|---|---|---|---|
+| three syncs | 368 / 351 / 446 | 8,482 / 7,382 / 7,967 | 21,122 / 18,068 / 19,070 |
+| and `FORGET` waits to share a later sync | 415 / 365 / 381 | 8,205 / 7,307 / 8,131 | 24,041 / 18,427 / 18,653 |
+| and the last sync follows the acknowledgment | 593 / 553 / 583 | 10,083 / 9,345 / 10,623 | 19,151 / 21,459 / 26,956 |
+
+We guessed that the sync of each `FORGET` competed for the disk. Delaying it gained nothing, so it is not kept. The third row is
+kept. The decision is durable, so only visibility needs the last round. A leader that has applied the commit shows it. A later
+leader may lack the entry, so it holds reads of the keys of the prepared transactions that it recovers. The coordinator repeats
+the request to learn that the commit is durable, before it lets the decision go.
+
+Two designs were rejected on paper:
+
+- Acknowledging right after the decision saves one more round trip. But every read would wait for prepared transactions, and a
+  dead coordinator would stall all scans of a shard for seconds.
+- Counting a transaction as committed once all shards have prepared needs one sync. It adds a prepare and a notice per shard to a
+  path that is limited by CPU at 256 clients, and each later read of those keys would wait for the two remaining syncs.
+
+The shape stays below one unreplicated server: it logs six entries on two placements each, where PostgreSQL writes one commit.
+
 ## Bugs found
 
 | symptom | cause |

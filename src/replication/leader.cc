@@ -232,7 +232,7 @@ void Leader::LoadPreparedTransactions() {
   for (const auto& [key, prepared] : store_.state().prepared()) {
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
-    transaction->is_prepared = true;
+    transaction->is_prepared = transaction->is_recovered = true;
     transaction->is_long = AreStatementsLong(prepared.statements());
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
@@ -257,6 +257,7 @@ void Leader::RunQueue(RequestQueue& queue, bool (Leader::*may_run)() const) {
 Leader::Step Leader::Run(const RequestPointer& request) {
   switch (request->request.operation()) {
     case rpc::READ:
+      if (!request->is_cancelled && MayMissCommit(*request)) return Step::kBlocked;
       return request->request.has_transaction() ? RunStatement(request) : RunRead(request);
     case rpc::WRITE:
       return RunStatement(request);

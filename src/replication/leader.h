@@ -119,6 +119,9 @@ class Leader {
   Step RunVerify(const RequestPointer& request);
   // Returns the request's transaction if it is open and has the expected number of writes.
   std::shared_ptr<Transaction> FindCommittableTransaction(const PendingRequest& request);
+  // Whether the READ covers a prepared transaction whose commit an earlier leader may have
+  // answered.
+  bool MayMissCommit(const PendingRequest& request) const;
   void EndTransaction(Transaction& transaction);
 
   Host& host_;

@@ -1,5 +1,7 @@
 // How a Leader ends transactions, takes part in two-phase commit, and verifies its follower.
 
+#include <algorithm>
+
 #include "common/probe.h"
 #include "replication/leader.h"
 #include "replication/responses.h"
@@ -108,7 +110,14 @@ Leader::Step Leader::LogCommitPrepared(const PendingRequest& request, Transactio
     store_.ReportFault(replay_status);
     return Step::kStalled;
   }
-  writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id), &request);
+  // A later leader that lacks the entry holds reads instead: see MayMissCommit().
+  const bool skips_sync = request.request.skips_sync() && !transaction.is_long;
+  writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id),
+                skips_sync ? nullptr : &request);
+  if (skips_sync) {
+    KINTSUGI_PROBE("transaction.answered_before_sync");
+    host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  }
   writer_.NoteChangedKeys(GetLockedKeys(transaction));
   EndTransaction(transaction);
   return Step::kDone;
@@ -185,6 +194,16 @@ std::shared_ptr<Transaction> Leader::FindCommittableTransaction(const PendingReq
   }
   EndTransaction(*transaction);
   return nullptr;
+}
+
+bool Leader::MayMissCommit(const PendingRequest& request) const {
+  if (transactions_.transactions().empty()) return false;
+  const std::vector<Transaction*> holders =
+      transactions_.FindBlockers(nullptr, request.key_hashes());
+  return std::any_of(holders.begin(), holders.end(), [](const Transaction* holder) {
+    return holder->is_recovered && !holder->is_long &&
+           KINTSUGI_SAFETY_RULE("reads_wait_for_recovered");
+  });
 }
 
 void Leader::EndTransaction(Transaction& transaction) {

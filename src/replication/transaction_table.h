@@ -26,6 +26,7 @@ struct Transaction {
   uint64_t size_bytes = 0;
   bool is_long = false;  // Undoing or repeating `writes` is too slow for the event loop.
   bool is_prepared = false;
+  bool is_recovered = false;  // Prepared under an earlier leadership.
   bool has_ended = false;
 
   std::vector<uint64_t> key_hashes;

@@ -24,6 +24,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"page_checksum", "damage_shard_files"},
       {"read_proof", "isolate_leader"},
+      {"reads_wait_for_recovered", "lose_unsynced_commit"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"seal_epoch", "hide_takeover"},
       {"store_sole_position", "restart_all_with_old_sole_placement"},

@@ -31,6 +31,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"restart_all_with_old_sole_placement", &Simulation::RestartAllWithOldSolePlacement},
       {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
+      {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }
@@ -155,6 +156,17 @@ void Simulation::DelayProposalPastRestart(const Cast& cast) {
   remedies_.emplace_back([&leader = cast.leader] { leader.ReleaseHold(); });
   for (Machine* coordinator : cluster_.coordinators()) Impose("slow_disk", *coordinator);
   ReadThrough(cast.primary, 2 * kSecondUs);
+}
+
+// A participant's commit is acknowledged, and then lost with its leader. No coordinator repeats it.
+void Simulation::LoseUnsyncedCommit(const Cast& cast) {
+  workload_.set_suspended(false);
+  if (!WaitForProbe("transaction.answered_before_sync", cast.leader, 3 * kSecondUs)) return;
+  Cut(cast.leader, cast.follower);
+  RunFor(random_.DrawBetween(1, 20) * kMillisecondUs);
+  Impose("power_loss", cast.leader);
+  for (Machine* coordinator : cluster_.coordinators()) coordinator->Crash(/*is_power_loss=*/false);
+  RunFor(3 * kSecondUs);
 }
 
 // The leader restarts with damage all over its file, catches up from the log, and may lead again.

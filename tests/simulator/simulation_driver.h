@@ -64,6 +64,7 @@ class Simulation {
   void RestartAllWithOldSolePlacement(const Cast& cast);
   void SwapDiskOfSolePlacement(const Cast& cast);
   void DelayProposalPastRestart(const Cast& cast);
+  void LoseUnsyncedCommit(const Cast& cast);
   void DamageShardFiles(const Cast& cast);
   // These return whether the statement succeeded within `timeout_us`.
   bool WriteThrough(const Machine& coordinator, int64_t timeout_us);

@@ -11,6 +11,8 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
+// Skipping the last sync costs a second request per participant, which pays only for a few.
+constexpr size_t kMaxUnsyncedParticipantCount = 16;
 
 // Table locks end with the coordinator's session, after which a TRUNCATE may commit. Shards apply
 // it lazily, so a commit under a later schema version would survive on some shards and not on
@@ -245,10 +247,17 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   ShardClient& client = transaction->client_;
   rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
   const CallOptions options;
-  status = co_await SendToParticipants(client, std::move(request), std::move(prepared), options);
+  const bool skips_sync = prepared.size() <= kMaxUnsyncedParticipantCount;
+  request.set_skips_sync(skips_sync);
+  status = co_await SendToParticipants(client, request, prepared, options);
   // Until every participant has committed, a later read could miss the writes.
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
+  if (skips_sync) {
+    request.set_skips_sync(false);
+    status = co_await SendToParticipants(client, request, prepared, options);
+    if (!status.ok()) co_return;
+  }
   transaction->background_tasks_.Spawn(
       NotifyParticipants(client, transaction->MakeRequest(rpc::FORGET), {{deciding_shard_id, 0}}));
 }
