@@ -45,7 +45,7 @@ double GetCpuTimeUs() {
 std::string FormatLoadScript(const Settings& settings) {
   return fmt::format(
       R"(
-    CREATE TABLE t1(c1 INTEGER PRIMARY KEY, c2, c3, c4, c5, c6, c7);
+    CREATE TABLE t1(c1 INTEGER PRIMARY KEY, c2, c3, c4, c5, c6, c7) {0};
     CREATE TABLE t2(c1 INTEGER, c2 INTEGER, c3 INTEGER, c4, c5 INTEGER, c6, PRIMARY KEY (c1, c2)) {0};
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {1})
       INSERT INTO t1 SELECT i, i * 7, 'in_transit', 1 + i % {2}, '12.345', 0, 850000000000000 FROM n;
@@ -207,7 +207,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--checkpoint-bytes", settings.checkpoint_bytes);
   app.add_option("--cache-bytes", settings.cache_bytes);
   app.add_flag("--rowids", settings.uses_rowids,
-               "Store events in a rowid table and a unique index");
+               "Store rows by rowid instead of by primary key");
   CLI11_PARSE(app, argument_count, arguments);
   kintsugi::storage::RunBenchmark(settings);
   std::filesystem::remove_all(settings.directory);

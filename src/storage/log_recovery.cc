@@ -121,12 +121,15 @@ Result<LogSegment> CreateSegment(FileSystem& file_system, const std::string& dir
                                  uint64_t number, uint64_t size_bytes) {
   // Syncing each part bounds the dirty data that a concurrent sync of the log may wait for.
   constexpr uint64_t kPartBytes = 1 << 20;
+  // Linux caches each write as one folio, and walks all of it at every later write and sync.
+  constexpr uint64_t kWriteBytes = 32 << 10;
   ASSIGN_OR_RETURN(auto file,
                    file_system.Open(FormatSegmentPath(directory, number), OpenMode::kTruncate));
-  const std::string zeros(std::min(size_bytes, kPartBytes), '\0');
-  for (uint64_t offset = 0; offset < size_bytes; offset += zeros.size()) {
+  const std::string zeros(kWriteBytes, '\0');
+  for (uint64_t offset = 0; offset < size_bytes;) {
     RETURN_IF_ERROR(file->Write(offset, std::string_view(zeros).substr(0, size_bytes - offset)));
-    RETURN_IF_ERROR(file->Sync());
+    offset += kWriteBytes;
+    if (offset % kPartBytes == 0 || offset >= size_bytes) RETURN_IF_ERROR(file->Sync());
   }
   RETURN_IF_ERROR(file_system.SyncDirectory(directory));
   return LogSegment{.number = number, .size_bytes = size_bytes, .file = std::move(file)};

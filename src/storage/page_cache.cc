@@ -1,43 +1,73 @@
 #include "storage/page_cache.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <sqlite3.h>
 
 #include <algorithm>
 #include <cstring>
-#include <list>
-#include <memory>
+#include <utility>
+#include <vector>
 
 #include "common/status.h"
+#include "storage/page_arena.h"
 
 namespace kintsugi::storage {
 namespace {
 
-constexpr unsigned kLockByteOffset = 0x40000000;
-constexpr size_t kCacheLineSize = 64;
+constexpr unsigned kLockBytePageNumber = 0x40000000 / kPageSize + 1;
 // For SQLite's own page headers, which take 208 bytes in version 3.40.
-constexpr size_t kMaxExtraSize = 256;
+constexpr size_t kMaxExtraSize = 272;
 // The value of xFetch's createFlag with which SQLite cannot free a page by spilling it.
 constexpr int kMustCreate = 2;
+constexpr size_t kMinBucketCount = 16;
 
-struct Frame : sqlite3_pcache_page {
-  std::list<Frame>::iterator position;
-  std::unique_ptr<char[]> bytes;
+// A node of a circular list. It is alone while it is in no list.
+struct QueueLink {
+  bool IsLinked() const { return next != this; }
+
+  void Unlink() {
+    previous->next = next;
+    next->previous = previous;
+    previous = next = this;
+  }
+
+  void LinkBefore(QueueLink& other) {
+    previous = other.previous;
+    next = &other;
+    previous->next = other.previous = this;
+  }
+
+  QueueLink* previous = this;
+  QueueLink* next = this;
+};
+
+struct Frame : sqlite3_pcache_page, QueueLink {
+  Frame* next_in_bucket = nullptr;
   unsigned page_number = 0;
   bool is_pinned = false;
-  bool is_queued = false;
   bool was_reused = false;
   alignas(void*) char extra[kMaxExtraSize];
+  char bytes[kPageSize];
 };
+static_assert(sizeof(Frame) == kPageBlockSize);
+
+// A binary search would miss about eight of these lines, one after the other.
+[[gnu::always_inline]] inline void PrefetchFrame(const Frame* frame) {
+  constexpr int kSecondLevelCache = 2;
+  for (size_t offset = 0; offset < sizeof(Frame); offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const char*>(frame) + offset, 0, kSecondLevelCache);
+  }
+}
 
 // The pages of one database file, with second-chance eviction: unlike LRU, a hit writes to no other
 // frame. SQLite serializes the calls.
 class PageCache {
  public:
-  PageCache(int page_size, bool is_purgeable)
-      : page_size_(page_size), is_purgeable_(is_purgeable) {}
+  explicit PageCache(bool is_purgeable) : is_purgeable_(is_purgeable) {}
+  PageCache(const PageCache&) = delete;
+  PageCache& operator=(const PageCache&) = delete;
+  ~PageCache() { Truncate(1); }
 
-  int GetPageCount() const { return static_cast<int>(slots_.size()); }
+  int GetPageCount() const { return static_cast<int>(frame_count_); }
 
   void SetCapacity(int page_count) {
     if (!is_purgeable_) return;
@@ -46,38 +76,34 @@ class PageCache {
   }
 
   sqlite3_pcache_page* Fetch(unsigned page_number, int create_mode) {
-    const auto slot = slots_.find(page_number);
-    if (slot == slots_.end()) return create_mode == 0 ? nullptr : Create(page_number, create_mode);
-    const auto [frame, bytes] = slot->second;
-    // SQLite would miss these lines one after the other.
-    for (size_t offset = 0; offset < kMaxExtraSize; offset += kCacheLineSize) {
-      __builtin_prefetch(bytes + offset);
-      __builtin_prefetch(frame->extra + offset);
-    }
+    if (const Frame* likely_frame = GetBucket(page_number)) PrefetchFrame(likely_frame);
+    Frame* frame = FindSlot(page_number);
+    if (frame == nullptr) return create_mode == 0 ? nullptr : Create(page_number, create_mode);
     frame->is_pinned = frame->was_reused = true;
     return frame;
   }
 
   void Unpin(sqlite3_pcache_page* page, int discards) {
     Frame& frame = *static_cast<Frame*>(page);
-    if (discards != 0 || slots_.size() > capacity_) return Remove(frame);
+    if (discards != 0 || frame_count_ > capacity_) return Remove(frame);
     frame.is_pinned = false;
-    if (!frame.is_queued) MoveToBack(frame, /*is_queued=*/true);
+    if (!frame.IsLinked()) frame.LinkBefore(eviction_queue_);
   }
 
-  void Rekey(sqlite3_pcache_page* page, unsigned old_number, unsigned new_number) {
-    slots_.erase(old_number);
-    if (const auto slot = slots_.find(new_number); slot != slots_.end()) {
-      Remove(*slot->second.frame);
-    }
-    AddSlot(*static_cast<Frame*>(page), new_number);
+  void Rekey(sqlite3_pcache_page* page, unsigned /*old_number*/, unsigned new_number) {
+    Frame& frame = *static_cast<Frame*>(page);
+    RemoveFromBucket(frame);
+    if (Frame* replaced_frame = FindSlot(new_number)) Remove(*replaced_frame);
+    AddToBucket(frame, new_number);
   }
 
   void Truncate(unsigned first_dropped_number) {
     if (first_dropped_number > max_page_number_) return;
-    for (auto slot = slots_.begin(); slot != slots_.end();) {
-      const auto current = slot++;
-      if (current->first >= first_dropped_number) Remove(*current->second.frame);
+    for (Frame* next_frame : buckets_) {
+      while (Frame* frame = next_frame) {
+        next_frame = frame->next_in_bucket;
+        if (frame->page_number >= first_dropped_number) Remove(*frame);
+      }
     }
     max_page_number_ = first_dropped_number - 1;
   }
@@ -87,91 +113,97 @@ class PageCache {
   }
 
  private:
-  // Repeats the address of the bytes, so that they can be prefetched together with the frame.
-  struct Slot {
-    Frame* frame;
-    const char* bytes;
-  };
+  // The pages of a file that fits in the cache never collide.
+  Frame*& GetBucket(unsigned page_number) { return buckets_[page_number & (buckets_.size() - 1)]; }
+
+  // Returns the pointer to the page's frame, which is null if the page is not cached.
+  Frame*& FindSlot(unsigned page_number) {
+    Frame** slot = &GetBucket(page_number);
+    while (*slot != nullptr && (*slot)->page_number != page_number) slot = &(*slot)->next_in_bucket;
+    return *slot;
+  }
 
   Frame* Create(unsigned page_number, int create_mode) {
-    const bool is_full = slots_.size() >= capacity_;
-    Frame* frame = is_full ? FindVictim() : nullptr;
+    const bool is_full = frame_count_ >= capacity_;
+    Frame* frame = is_full ? TakeVictim() : nullptr;
     if (frame != nullptr) {
-      slots_.erase(frame->page_number);
-      MoveToBack(*frame, /*is_queued=*/true);
+      RemoveFromBucket(*frame);
     } else if (is_full && create_mode != kMustCreate) {
       return nullptr;
     } else {
-      frame = &AllocateFrame();
+      frame = AllocateFrame();
     }
     frame->is_pinned = true;
-    frame->was_reused = false;
     // SQLite initializes a page whose extra bytes start with a null pointer.
     std::memset(frame->extra, 0, sizeof(void*));
-    AddSlot(*frame, page_number);
+    AddToBucket(*frame, page_number);
     return frame;
   }
 
-  Frame& AllocateFrame() {
-    Frame& frame = unqueued_frames_.emplace_front();
-    frame.position = unqueued_frames_.begin();
-    frame.bytes = std::make_unique_for_overwrite<char[]>(page_size_);
-    frame.pBuf = frame.bytes.get();
-    frame.pExtra = frame.extra;
+  Frame* AllocateFrame() {
+    if (++frame_count_ > buckets_.size()) DoubleBuckets();
+    auto* frame = new (AllocatePageBlock().release()) Frame;
+    frame->pBuf = frame->bytes;
+    frame->pExtra = frame->extra;
     return frame;
   }
 
-  void AddSlot(Frame& frame, unsigned page_number) {
+  void DoubleBuckets() {
+    for (Frame* next_frame : std::exchange(buckets_, std::vector<Frame*>(2 * buckets_.size()))) {
+      while (Frame* frame = next_frame) {
+        next_frame = frame->next_in_bucket;
+        AddToBucket(*frame, frame->page_number);
+      }
+    }
+  }
+
+  void AddToBucket(Frame& frame, unsigned page_number) {
     frame.page_number = page_number;
-    slots_[page_number] = {&frame, frame.bytes.get()};
+    frame.next_in_bucket = std::exchange(GetBucket(page_number), &frame);
     // A B-tree split uses the lock-byte page's number as a temporary. Counting it would make the
     // Truncate of each commit scan the cache.
-    if (page_number != kLockByteOffset / page_size_ + 1) {
+    if (page_number != kLockBytePageNumber) {
       max_page_number_ = std::max(max_page_number_, page_number);
     }
   }
 
+  void RemoveFromBucket(const Frame& frame) { FindSlot(frame.page_number) = frame.next_in_bucket; }
+
   // Returns null if all frames are pinned.
-  Frame* FindVictim() {
-    while (!eviction_queue_.empty()) {
-      Frame& frame = eviction_queue_.front();
-      if (!frame.is_pinned && !std::exchange(frame.was_reused, false)) return &frame;
-      MoveToBack(frame, /*is_queued=*/!frame.is_pinned);
+  Frame* TakeVictim() {
+    while (eviction_queue_.IsLinked()) {
+      auto* frame = static_cast<Frame*>(eviction_queue_.next);
+      frame->Unlink();
+      if (frame->is_pinned) continue;
+      if (!std::exchange(frame->was_reused, false)) return frame;
+      frame->LinkBefore(eviction_queue_);
     }
     return nullptr;
   }
 
   void ShrinkTo(size_t page_count) {
-    while (slots_.size() > page_count) {
-      Frame* frame = FindVictim();
+    while (frame_count_ > page_count) {
+      Frame* frame = TakeVictim();
       if (frame == nullptr) return;
       Remove(*frame);
     }
   }
 
-  void MoveToBack(Frame& frame, bool is_queued) {
-    std::list<Frame>& list = GetList(is_queued);
-    list.splice(list.end(), GetList(frame.is_queued), frame.position);
-    frame.is_queued = is_queued;
-  }
-
   void Remove(Frame& frame) {
-    slots_.erase(frame.page_number);
-    GetList(frame.is_queued).erase(frame.position);
+    RemoveFromBucket(frame);
+    frame.Unlink();
+    --frame_count_;
+    PageBlockDeleter()(reinterpret_cast<char*>(&frame));
   }
 
-  std::list<Frame>& GetList(bool is_queued) {
-    return is_queued ? eviction_queue_ : unqueued_frames_;
-  }
-
-  const size_t page_size_;
   const bool is_purgeable_;
   size_t capacity_ = SIZE_MAX;
+  size_t frame_count_ = 0;
   unsigned max_page_number_ = 0;
-  absl::flat_hash_map<unsigned, Slot> slots_;
-  // All unpinned frames, and the pinned ones that FindVictim has not reached.
-  std::list<Frame> eviction_queue_;
-  std::list<Frame> unqueued_frames_;
+  // The size is a power of two. Owns the frames.
+  std::vector<Frame*> buckets_ = std::vector<Frame*>(kMinBucketCount);
+  // All unpinned frames, and the pinned ones that TakeVictim has not reached.
+  QueueLink eviction_queue_;
 };
 
 template <auto Method, typename... Arguments>
@@ -180,8 +212,8 @@ auto CallMethod(sqlite3_pcache* handle, Arguments... arguments) {
 }
 
 sqlite3_pcache* CreateCache(int page_size, int extra_size, int is_purgeable) {
-  KINTSUGI_CHECK(static_cast<size_t>(extra_size) <= kMaxExtraSize);
-  return reinterpret_cast<sqlite3_pcache*>(new PageCache(page_size, is_purgeable != 0));
+  KINTSUGI_CHECK(page_size == kPageSize && std::cmp_less_equal(extra_size, kMaxExtraSize));
+  return reinterpret_cast<sqlite3_pcache*>(new PageCache(is_purgeable != 0));
 }
 
 }  // namespace

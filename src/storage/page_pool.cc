@@ -8,7 +8,7 @@
 
 namespace kintsugi::storage {
 
-PooledPage::PooledPage(PagePool* pool, std::unique_ptr<char[]> bytes)
+PooledPage::PooledPage(PagePool* pool, PageBlock bytes)
     : pool_(pool), bytes_(std::move(bytes)) {
   ++pool_->memory_page_count_;
 }
@@ -45,17 +45,21 @@ PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t mem
 PagePool::~PagePool() = default;
 
 Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
+  PageBlock copy = AllocatePageBlock();
+  std::memcpy(copy.get(), bytes, kPageSize);
+  return Store(std::move(copy), is_bulk);
+}
+
+Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
   const uint64_t page_limit = is_bulk ? memory_page_limit_ / 2 : memory_page_limit_;
   if (file_system_ == nullptr || memory_page_count_ < page_limit) {
-    std::unique_ptr<char[]> copy(new char[kPageSize]);
-    std::memcpy(copy.get(), bytes, kPageSize);
-    return std::make_shared<const PooledPage>(this, std::move(copy));
+    return std::make_shared<const PooledPage>(this, std::move(bytes));
   }
   KINTSUGI_PROBE("storage.page_spilled");
   ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
   auto page =
-      std::make_shared<const PooledPage>(this, slot, ComputeChecksum({bytes, kPageSize}, slot));
-  RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes, kPageSize}));
+      std::make_shared<const PooledPage>(this, slot, ComputeChecksum({bytes.get(), kPageSize}, slot));
+  RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes.get(), kPageSize}));
   return page;
 }
 

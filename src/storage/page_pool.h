@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "storage/page_arena.h"
 
 namespace kintsugi {
 class File;
@@ -16,14 +17,12 @@ class FileSystem;
 
 namespace kintsugi::storage {
 
-inline constexpr size_t kPageSize = 4096;
-
 class PagePool;
 
 // An immutable page that is held in memory or in its pool's spill file. Thread-safe.
 class PooledPage {
  public:
-  PooledPage(PagePool* pool, std::unique_ptr<char[]> bytes);
+  PooledPage(PagePool* pool, PageBlock bytes);
   PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum);
   PooledPage(const PooledPage&) = delete;
   PooledPage& operator=(const PooledPage&) = delete;
@@ -34,7 +33,7 @@ class PooledPage {
 
  private:
   PagePool* pool_;
-  std::unique_ptr<char[]> bytes_;
+  PageBlock bytes_;
   uint64_t slot_ = 0;
   uint64_t checksum_ = 0;
 };
@@ -53,6 +52,8 @@ class PagePool {
   // Copies kPageSize bytes. A page that `is_bulk` may use only half of the memory limit, so that
   // one large statement does not push the pages of all others to disk.
   Result<PageHandle> Store(const char* bytes, bool is_bulk);
+  // The same without the copy.
+  Result<PageHandle> Store(PageBlock bytes, bool is_bulk);
 
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
   uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }

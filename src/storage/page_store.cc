@@ -216,10 +216,10 @@ Status PageWriter::ReadPage(PageNumber page_number, char* output) {
 }
 
 Status PageWriter::WritePage(PageNumber page_number, const char* page) {
-  char bytes[kPageSize];
-  std::memcpy(bytes, page, kPageSize);
-  SetPageChecksum(page_number, bytes);
-  ASSIGN_OR_RETURN(PageHandle stored, store_->pool().Store(bytes, pages_.size() > kBulkPageCount));
+  PageBlock bytes = AllocatePageBlock();
+  std::memcpy(bytes.get(), page, kPageSize);
+  SetPageChecksum(page_number, bytes.get());
+  ASSIGN_OR_RETURN(PageHandle stored, store_->pool().Store(std::move(bytes), pages_.size() > kBulkPageCount));
   pages_[page_number] = std::move(stored);
   page_count_ = std::max(page_count_, page_number);
   return {};

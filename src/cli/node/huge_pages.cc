@@ -7,9 +7,12 @@
 #include <fstream>
 #include <thread>
 
-// jemalloc reads this option string: it marks all its mappings as eligible for huge pages.
+#include "storage/page_arena.h"
+
+// jemalloc reads this option string: it marks all its mappings as eligible for huge pages. With
+// one arena, a thread reuses the memory that another has freed.
 extern "C" {
-const char* malloc_conf = "thp:always";
+const char* malloc_conf = "thp:always,narenas:1";
 }
 
 namespace kintsugi::cli {
@@ -32,6 +35,7 @@ void UseHugePagesAbove(int64_t threshold_bytes) {
   std::thread([threshold_bytes] {
     while (ReadResidentBytes() <= threshold_bytes) std::this_thread::sleep_for(kPollInterval);
     prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL);
+    storage::PrefaultPageArena();
   }).detach();
 }
 

@@ -1,0 +1,157 @@
+#include "storage/page_arena.h"
+
+#include <sys/mman.h>
+
+#include <array>
+#include <bit>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "common/status.h"
+
+#if __has_include(<sanitizer/asan_interface.h>)
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(address, size)
+#define ASAN_UNPOISON_MEMORY_REGION(address, size)
+#endif
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr size_t kChunkSize = 2 << 20;
+constexpr size_t kChunkHeaderSize = 2 * kCacheLineSize;
+constexpr size_t kBlocksPerChunk = (kChunkSize - kChunkHeaderSize) / kPageBlockSize;
+constexpr size_t kBitsPerWord = 64;
+constexpr size_t kMinPrefaultedChunkCount = 4;
+constexpr size_t kMaxPrefaultedChunkCount = 8;
+
+// The header of kChunkSize bytes, which are aligned to their size.
+struct Chunk {
+  char* GetBlock(size_t index) {
+    return reinterpret_cast<char*>(this) + kChunkHeaderSize + index * kPageBlockSize;
+  }
+
+  char* TakeBlock() {
+    size_t word = 0;
+    while (used_bits[word] == UINT64_MAX) ++word;
+    const int bit = std::countr_one(used_bits[word]);
+    used_bits[word] |= uint64_t{1} << bit;
+    ++used_block_count;
+    return GetBlock(word * kBitsPerWord + bit);
+  }
+
+  void ReturnBlock(const char* block) {
+    const size_t index = (block - GetBlock(0)) / kPageBlockSize;
+    used_bits[index / kBitsPerWord] &= ~(uint64_t{1} << index % kBitsPerWord);
+    --used_block_count;
+  }
+
+  uint32_t used_block_count = 0;
+  uint32_t available_index = 0;
+  std::array<uint64_t, kBlocksPerChunk / kBitsPerWord + 1> used_bits{};
+};
+static_assert(sizeof(Chunk) <= kChunkHeaderSize);
+
+size_t GetOffsetInChunk(const char* address) {
+  return reinterpret_cast<uintptr_t>(address) % kChunkSize;
+}
+
+Chunk* MapChunk() {
+  void* mapping =
+      mmap(nullptr, 2 * kChunkSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  KINTSUGI_CHECK(mapping != MAP_FAILED);
+  // The highest aligned range adjoins the previous chunk, so that the kernel merges the mappings.
+  char* const start = static_cast<char*>(mapping);
+  const size_t excess_size = GetOffsetInChunk(start);
+  char* const chunk = start + kChunkSize - excess_size;
+  munmap(start, chunk - start);
+  if (excess_size != 0) munmap(chunk + kChunkSize, excess_size);
+  madvise(chunk, kChunkSize, MADV_HUGEPAGE);
+  return new (chunk) Chunk;
+}
+
+class PageArena {
+ public:
+  char* Allocate() {
+    std::unique_lock lock(mutex_);
+    if (available_chunks_.empty()) AddAvailableChunk(TakeEmptyChunk(lock));
+    Chunk* chunk = available_chunks_.back();
+    char* block = chunk->TakeBlock();
+    if (chunk->used_block_count == kBlocksPerChunk) available_chunks_.pop_back();
+    ASAN_UNPOISON_MEMORY_REGION(block, kPageBlockSize);
+    return block;
+  }
+
+  void Free(char* block) {
+    ASAN_POISON_MEMORY_REGION(block, kPageBlockSize);
+    auto* chunk = reinterpret_cast<Chunk*>(block - GetOffsetInChunk(block));
+    std::unique_lock lock(mutex_);
+    if (chunk->used_block_count == kBlocksPerChunk) AddAvailableChunk(chunk);
+    chunk->ReturnBlock(block);
+    if (chunk->used_block_count != 0) return;
+    available_chunks_.back()->available_index = chunk->available_index;
+    available_chunks_[chunk->available_index] = available_chunks_.back();
+    available_chunks_.pop_back();
+    if (empty_chunks_.size() < max_empty_chunk_count_) return empty_chunks_.push_back(chunk);
+    lock.unlock();
+    ASAN_UNPOISON_MEMORY_REGION(chunk, kChunkSize);
+    munmap(chunk, kChunkSize);
+  }
+
+  [[noreturn]] void Prefault() {
+    std::unique_lock lock(mutex_);
+    max_empty_chunk_count_ = kMaxPrefaultedChunkCount;
+    while (true) {
+      chunk_taken_.wait(lock, [this] { return empty_chunks_.size() < kMinPrefaultedChunkCount; });
+      lock.unlock();
+      Chunk* chunk = MapChunk();
+      lock.lock();
+      empty_chunks_.push_back(chunk);
+    }
+  }
+
+ private:
+  Chunk* TakeEmptyChunk(std::unique_lock<std::mutex>& lock) {
+    chunk_taken_.notify_one();
+    if (empty_chunks_.empty()) {
+      lock.unlock();
+      Chunk* chunk = MapChunk();
+      lock.lock();
+      return chunk;
+    }
+    Chunk* chunk = empty_chunks_.back();
+    empty_chunks_.pop_back();
+    return chunk;
+  }
+
+  void AddAvailableChunk(Chunk* chunk) {
+    chunk->available_index = available_chunks_.size();
+    available_chunks_.push_back(chunk);
+  }
+
+  std::mutex mutex_;
+  std::condition_variable chunk_taken_;
+  // The chunks that have both used and free blocks.
+  std::vector<Chunk*> available_chunks_;
+  std::vector<Chunk*> empty_chunks_;
+  size_t max_empty_chunk_count_ = 1;
+};
+
+// Never destroyed, because the prefaulting thread runs until the process exits.
+PageArena& GetArena() {
+  static auto* const arena = new PageArena;
+  return *arena;
+}
+
+}  // namespace
+
+void PageBlockDeleter::operator()(char* block) const { GetArena().Free(block); }
+
+PageBlock AllocatePageBlock() { return PageBlock(GetArena().Allocate()); }
+
+void PrefaultPageArena() { GetArena().Prefault(); }
+
+}  // namespace kintsugi::storage

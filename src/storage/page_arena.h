@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+// The process's memory for database pages. It is mapped and unmapped in whole huge pages, which
+// malloc would split as it returns free ranges (journal/worker-cpu.md). Thread-safe.
+namespace kintsugi::storage {
+
+inline constexpr size_t kPageSize = 4096;
+inline constexpr size_t kCacheLineSize = 64;
+// A page and its header in the page cache. An odd line count spreads blocks over CPU cache sets.
+inline constexpr size_t kPageBlockSize = kPageSize + 5 * kCacheLineSize;
+
+struct PageBlockDeleter {
+  void operator()(char* block) const;
+};
+using PageBlock = std::unique_ptr<char[], PageBlockDeleter>;
+
+// Returns kPageBlockSize uninitialized bytes, aligned to kCacheLineSize.
+PageBlock AllocatePageBlock();
+
+// Keeps a few MiB of the arena resident ahead of their use, so that other threads do not wait
+// milliseconds for the fault of a huge page. Optional; needs a thread of its own.
+[[noreturn]] void PrefaultPageArena();
+
+}  // namespace kintsugi::storage
