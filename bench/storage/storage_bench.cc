@@ -206,8 +206,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--commit-bytes", settings.commit_bytes);
   app.add_option("--checkpoint-bytes", settings.checkpoint_bytes);
   app.add_option("--cache-bytes", settings.cache_bytes);
-  app.add_flag("--rowids", settings.uses_rowids,
-               "Store rows by rowid instead of by primary key");
+  app.add_flag("--rowids", settings.uses_rowids, "Store rows by rowid instead of by primary key");
   CLI11_PARSE(app, argument_count, arguments);
   kintsugi::storage::RunBenchmark(settings);
   std::filesystem::remove_all(settings.directory);

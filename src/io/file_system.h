@@ -15,6 +15,7 @@ namespace kintsugi {
 // 58P01 (no such file), 53100 (disk full) or 58030 (anything else).
 
 inline constexpr size_t kDirectIoAlignment = 4096;
+inline constexpr std::string_view kNotCachedCode = sqlstate::kObjectNotInPrerequisiteState;
 
 enum class CacheAdvice {
   kWillNeed,        // Start reading the range into the page cache.
@@ -31,6 +32,8 @@ class File {
   // Like Read(), but from the disk even if the page cache holds the range. `offset` and the size of
   // `buffer` must be multiples of kDirectIoAlignment.
   virtual Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) = 0;
+  // Like Read(), but may fail with kNotCachedCode instead of waiting for the disk.
+  virtual Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) = 0;
   // Writes all of `data`. After an error, any part of it may have been written.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
   // Makes the content and size durable, but not the directory entry.

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -65,6 +66,14 @@ class PosixFile final : public File {
     }
     // Direct I/O is unavailable, so the range is evicted instead.
     Advise(offset, buffer.size(), CacheAdvice::kDontNeed);
+    return Read(offset, buffer);
+  }
+
+  Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) override {
+    const iovec range{buffer.data(), buffer.size()};
+    const ssize_t size = preadv2(descriptor_.get(), &range, 1, offset, RWF_NOWAIT);
+    if (size == std::ssize(buffer)) return buffer.size();
+    if (size < 0 && errno == EAGAIN) return MakeError(kNotCachedCode, "not cached");
     return Read(offset, buffer);
   }
 

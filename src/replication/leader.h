@@ -96,6 +96,7 @@ class Leader {
   Step RunSnapshotRead(const RequestPointer& request);
   Step RunStatement(const RequestPointer& request);
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
+  Step WaitForPage(const RequestPointer& request, const storage::ExecuteResult& result);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);

@@ -20,6 +20,8 @@ constexpr uint64_t kMaxTransactionBytes = 900 << 20;
 constexpr int kMaxShortWriteCount = 64;
 // Repeating more writes than this after each eviction would take quadratic time.
 constexpr int kLockEscalationWriteCount = 512;
+// Each wait repeats the statement, so one that needs more pages from the disk counts as long.
+constexpr int kMaxPageWaitCount = 24;
 constexpr size_t kMaxSnapshotReadCount = 256;
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 
@@ -32,6 +34,10 @@ bool HasLargeInput(const rpc::Statement& statement) {
 bool NeedsBackground(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
          result.outcome == storage::ExecuteOutcome::kResultTooLarge;
+}
+
+bool NeedsPage(const storage::ExecuteResult& result) {
+  return result.outcome == storage::ExecuteOutcome::kPageNotInMemory;
 }
 
 WriteResult TakeResult(storage::ExecuteResult& result) {
@@ -49,6 +55,7 @@ Leader::Step Leader::RunRead(const RequestPointer& request) {
   if (storage::Database* empty_shard = FindEmptyShard(*request)) {
     return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
   }
+  if (request->is_waiting_for_page) return Step::kBlocked;
   if (const std::optional<Step> step = CheckVersions(*request)) return *step;
   if (request->is_long) return RunSnapshotRead(request);
 
@@ -87,7 +94,9 @@ Leader::Step Leader::ExecuteRead(const RequestPointer& request, storage::Databas
                                      .is_read_only = true,
                                      .work_budget = kReadWorkBudget,
                                      .max_result_bytes = kMaxShortResultBytes,
+                                     .avoids_disk_reads = true,
                                      .random_salt = store_.shard_id()});
+  if (NeedsPage(result)) return WaitForPage(request, result);
   if (NeedsBackground(result)) {
     request->is_long = true;
     return RunRead(request);
@@ -123,6 +132,7 @@ Leader::Step Leader::RunStatement(const RequestPointer& request) {
     if (const std::optional<Step> step = AnswerRepeatedRequest(*request)) return *step;
   }
   if (request->is_cancelled) return Fail(*request, MakeCancelledError());
+  if (request->is_waiting_for_page) return Step::kBlocked;
   if (message.has_transaction()) {
     transaction = transactions_.Find(message.transaction());
     if (transaction ? transaction->is_prepared : !message.begins_transaction()) {
@@ -158,7 +168,10 @@ Leader::Step Leader::Execute(const RequestPointer& request,
                                      .random_salt = store_.shard_id()};
   if (!is_long) {
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
+    // A transaction that waited would be evicted, and its earlier writes repeated.
+    options.avoids_disk_reads = !transaction;
     storage::ExecuteResult result = database->Execute(request->request.statement(), options);
+    if (NeedsPage(result)) return WaitForPage(request, result);
     if (result.outcome != storage::ExecuteOutcome::kBudgetExceeded) {
       return FinishStatement(*request, transaction.get(), std::move(result));
     }
@@ -184,6 +197,20 @@ Leader::Step Leader::Execute(const RequestPointer& request,
   return Step::kDone;
 }
 
+Leader::Step Leader::WaitForPage(const RequestPointer& request,
+                                 const storage::ExecuteResult& result) {
+  KINTSUGI_PROBE("leader.page_wait");
+  scheduler_.HandleFailure(result);
+  request->is_long = ++request->page_wait_count == kMaxPageWaitCount;
+  request->is_waiting_for_page = true;
+  store_.PrefetchPage(result.missing_page_number, lifetime_.Guard([this, request] {
+    request->is_waiting_for_page = false;
+    needs_wake_ = true;
+    host_.SchedulePoll(store_.shard_id());
+  }));
+  return Step::kBlocked;
+}
+
 Leader::Step Leader::FinishStatement(PendingRequest& request, Transaction* transaction,
                                      storage::ExecuteResult result) {
   if (!result.ok()) return FailStatement(request, result);
@@ -194,6 +221,7 @@ Leader::Step Leader::FinishStatement(PendingRequest& request, Transaction* trans
     logged.mutable_reference_rows()->Swap(&result.reference_rows);
     logged.set_effect_digest(result.effect_digest);
     logged.set_is_long(request.is_long);
+    logged.set_may_skip_triggers(result.may_skip_triggers);
   }
 
   if (transaction == nullptr && result.effect_digest != 0) {

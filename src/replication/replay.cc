@@ -15,12 +15,35 @@ Status ParseEntry(std::string_view bytes, Lsn lsn, rpc::LogEntry& entry) {
   return MakeError(sqlstate::kDataCorrupted, "the log entry at LSN {} is malformed", lsn);
 }
 
+// A failure of the log's replay discards the connection. A serving leader keeps its triggers
+// enabled, because its next statement needs them.
+Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
+                                  const LoggedStatements& statements, bool is_log_replay) {
+  WriteResult last_result;
+  for (const rpc::LoggedStatement& logged : statements) {
+    if (logged.effect_digest() == 0) continue;
+    storage::ExecuteResult result = database.Execute(
+        logged.statement(), {.recorded_reference_rows = &logged.reference_rows(),
+                             .skips_savepoint = is_log_replay,
+                             .may_skip_triggers = is_log_replay && logged.may_skip_triggers(),
+                             .random_salt = shard_id});
+    RETURN_IF_ERROR(result.status);
+    if (result.effect_digest != logged.effect_digest()) {
+      return MakeError(sqlstate::kDataCorrupted,
+                       "a replayed statement has effect digest {:016x}, expected {:016x}",
+                       result.effect_digest, logged.effect_digest());
+    }
+    last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
+  }
+  return last_result;
+}
+
 Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState& state,
                                   ShardId shard_id, const rpc::LogEntry& entry) {
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE: {
-      ASSIGN_OR_RETURN(WriteResult result,
-                       ReplayStatements(database, shard_id, entry.statements()));
+      ASSIGN_OR_RETURN(WriteResult result, RunStatements(database, shard_id, entry.statements(),
+                                                         /*is_log_replay=*/true));
       // The answer to COMMIT has no rows.
       if (entry.has_transaction()) return WriteResult();
       return result;
@@ -33,7 +56,8 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
       if (prepared == state.prepared().end()) {
         return MakeError(sqlstate::kDataCorrupted, "a committed transaction was not prepared");
       }
-      return ReplayStatements(database, shard_id, prepared->second.statements());
+      return RunStatements(database, shard_id, prepared->second.statements(),
+                           /*is_log_replay=*/true);
     }
     default:
       return WriteResult();
@@ -44,21 +68,7 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
 
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const LoggedStatements& statements) {
-  WriteResult last_result;
-  for (const rpc::LoggedStatement& logged : statements) {
-    if (logged.effect_digest() == 0) continue;
-    storage::ExecuteResult result = database.Execute(
-        logged.statement(),
-        {.recorded_reference_rows = &logged.reference_rows(), .random_salt = shard_id});
-    RETURN_IF_ERROR(result.status);
-    if (result.effect_digest != logged.effect_digest()) {
-      return MakeError(sqlstate::kDataCorrupted,
-                       "a replayed statement has effect digest {:016x}, expected {:016x}",
-                       result.effect_digest, logged.effect_digest());
-    }
-    last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
-  }
-  return last_result;
+  return RunStatements(database, shard_id, statements, /*is_log_replay=*/false);
 }
 
 Status ReplaySchemaChange(storage::Database& database, const rpc::LogEntry& entry) {

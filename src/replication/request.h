@@ -29,6 +29,8 @@ struct PendingRequest {
   uint64_t sequence_floor = 0;
 
   bool is_long = false;  // It exceeded the event loop's work budget.
+  bool is_waiting_for_page = false;
+  int page_wait_count = 0;
   std::atomic<bool> is_cancelled = false;
   int64_t blocked_since_us = 0;  // When it first waited for a lock, or zero.
   int64_t last_probe_time_us = 0;

@@ -208,6 +208,12 @@ std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
   return is_accessible ? core_->file.CreateSnapshot() : nullptr;
 }
 
+void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
+  host_.loop().RunInBackground(
+      Lane::kGeneral, [core = core_, page_number] { core->file.PrefetchPage(page_number); },
+      std::move(done));
+}
+
 ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
   return {file_lsn_ - checkpointed_lsn_, core_->file.GetUncheckpointedBytes(),
           first_uncheckpointed_time_us_, last_commit_time_us_};

@@ -84,6 +84,8 @@ class ShardStore {
   // Returns the last commit, or null if it is not accessible now.
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
   uint64_t GetSizeBytes() const { return core_->file.GetSizeBytes(); }
+  // Reads a page from the disk in the background, without making the store busy.
+  void PrefetchPage(uint32_t page_number, Callback done);
   // The commits that are not durable in the file.
   struct Backlog {
     uint64_t entry_count;

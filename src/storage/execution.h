@@ -44,6 +44,12 @@ struct ExecuteOptions {
   uint64_t work_budget = 0;
   // Limit on the size of ExecuteResult::rows. Ignored by cursors.
   uint64_t max_result_bytes = std::numeric_limits<uint64_t>::max();
+  // Stops the statement with kPageNotInMemory instead of waiting for the disk.
+  bool avoids_disk_reads = false;
+  // Gives no savepoint to a write. After a failure the caller must discard the transaction.
+  bool skips_savepoint = false;
+  // Requires ExecuteResult::may_skip_triggers from an earlier execution on equal data.
+  bool may_skip_triggers = false;
   // May be set from any thread.
   const std::atomic<bool>* is_cancelled = nullptr;
 
@@ -61,6 +67,8 @@ enum class ExecuteOutcome : uint8_t {
   kBudgetExceeded,  // 54000: work_budget.
   kResultTooLarge,  // 54000: max_result_bytes.
   kCancelled,       // 57014.
+  // 55000: avoids_disk_reads. Repeat the statement after ShardFile::PrefetchPage.
+  kPageNotInMemory,
   // An I/O error (58030), a full disk (53100), a bad checksum (XX001) or memory exhaustion (53200).
   // A ShardFile's connection must not be used again until ShardFile::Close.
   kStorageFault,
@@ -75,6 +83,8 @@ struct ExecuteResult {
   // The failure also undid everything since the last commit, savepoints included. This happens when
   // a write is cancelled, exceeds its budget or meets a storage fault.
   bool is_transaction_rolled_back = false;
+  // With kPageNotInMemory.
+  uint32_t missing_page_number = 0;
 
   std::string rows;  // Row codec.
   uint32_t column_count = 0;
@@ -87,6 +97,8 @@ struct ExecuteResult {
   // Covers the old and new values of all changed rows, those of triggers too, but neither their
   // rowids nor their order. Zero if no row changed.
   uint64_t effect_digest = 0;
+  // Its triggers only checked rows, so the statement has the same effect without them.
+  bool may_skip_triggers = false;
   // Ordered by table and row id.
   ReferenceRows reference_rows;
 };

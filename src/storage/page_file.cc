@@ -136,9 +136,10 @@ Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
 
 Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
                            ReadMode mode) const {
-  const uint64_t offset = GetPageOffset(first_page_number);
-  ASSIGN_OR_RETURN(size_t size, mode == ReadMode::kCached ? file_->Read(offset, output)
-                                                          : file_->ReadUncached(offset, output));
+  auto read = &File::Read;
+  if (mode == ReadMode::kUncached) read = &File::ReadUncached;
+  if (mode == ReadMode::kOnlyCached) read = &File::ReadIfCached;
+  ASSIGN_OR_RETURN(size_t size, (*file_.*read)(GetPageOffset(first_page_number), output));
   std::memset(output.data() + size, 0, output.size() - size);
   return {};
 }

@@ -17,7 +17,8 @@ using PageMap = absl::btree_map<PageNumber, PageHandle>;
 
 enum class ReadMode : uint8_t {
   kCached,
-  kUncached,  // Bypasses the operating system's page cache, which can hide damage on the disk.
+  kUncached,    // Bypasses the operating system's page cache, which can hide damage on the disk.
+  kOnlyCached,  // May fail with kNotCachedCode instead of waiting for the disk.
 };
 
 // The file names of one shard.

@@ -8,8 +8,7 @@
 
 namespace kintsugi::storage {
 
-PooledPage::PooledPage(PagePool* pool, PageBlock bytes)
-    : pool_(pool), bytes_(std::move(bytes)) {
+PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(std::move(bytes)) {
   ++pool_->memory_page_count_;
 }
 
@@ -57,8 +56,8 @@ Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
   }
   KINTSUGI_PROBE("storage.page_spilled");
   ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
-  auto page =
-      std::make_shared<const PooledPage>(this, slot, ComputeChecksum({bytes.get(), kPageSize}, slot));
+  auto page = std::make_shared<const PooledPage>(this, slot,
+                                                 ComputeChecksum({bytes.get(), kPageSize}, slot));
   RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes.get(), kPageSize}));
   return page;
 }

@@ -49,14 +49,14 @@ PageHandle PageStore::FindPage(PageNumber page_number) const {
   return page ? std::move(page) : FindInMap(checkpointing_pages_, page_number);
 }
 
-Status PageStore::ReadPage(PageNumber page_number, char* output) const {
+Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) const {
   std::unique_lock lock(mutex_);
   const PageHandle page = FindPage(page_number);
   const PageFile* file = file_.get();
   lock.unlock();
   if (page) return page->Read(output);
   // No checkpoint can write this page meanwhile, because the writer would have to commit it first.
-  RETURN_IF_ERROR(file->ReadPages(page_number, {output, kPageSize}));
+  RETURN_IF_ERROR(file->ReadPages(page_number, {output, kPageSize}, mode));
   return VerifyPageChecksum(page_number, output, path_);
 }
 
@@ -125,6 +125,11 @@ Status PageStore::WriteCheckpointingPages() {
   return {};
 }
 
+void PageStore::PrefetchPage(PageNumber page_number) const {
+  char page[kPageSize];
+  if (const PageFile* file = GetFile()) std::ignore = file->ReadPages(page_number, page);
+}
+
 PageNumber PageStore::GetPageCount() const {
   const std::lock_guard lock(mutex_);
   return page_count_;
@@ -155,8 +160,8 @@ Status PageSnapshot::FindPages(PageNumber first_page_number, std::span<PageHandl
   return failure_;
 }
 
-Status PageSnapshot::ReadPage(PageNumber page_number, char* output) {
-  return ReadPages(page_number, {output, kPageSize});
+Status PageSnapshot::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
+  return ReadPages(page_number, {output, kPageSize}, mode);
 }
 
 Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output,
@@ -206,11 +211,11 @@ Status PageSnapshot::PreservePage(PageNumber page_number) {
 PageWriter::PageWriter(std::shared_ptr<PageStore> store)
     : store_(std::move(store)), page_count_(store_->GetPageCount()) {}
 
-Status PageWriter::ReadPage(PageNumber page_number, char* output) {
+Status PageWriter::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
   if (const auto entry = pages_.find(page_number); entry != pages_.end()) {
     return entry->second->Read(output);
   }
-  if (page_number <= store_->GetPageCount()) return store_->ReadPage(page_number, output);
+  if (page_number <= store_->GetPageCount()) return store_->ReadPage(page_number, output, mode);
   std::memset(output, 0, kPageSize);
   return {};
 }
@@ -219,7 +224,8 @@ Status PageWriter::WritePage(PageNumber page_number, const char* page) {
   PageBlock bytes = AllocatePageBlock();
   std::memcpy(bytes.get(), page, kPageSize);
   SetPageChecksum(page_number, bytes.get());
-  ASSIGN_OR_RETURN(PageHandle stored, store_->pool().Store(std::move(bytes), pages_.size() > kBulkPageCount));
+  ASSIGN_OR_RETURN(PageHandle stored,
+                   store_->pool().Store(std::move(bytes), pages_.size() > kBulkPageCount));
   pages_[page_number] = std::move(stored);
   page_count_ = std::max(page_count_, page_number);
   return {};

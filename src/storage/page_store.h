@@ -18,7 +18,7 @@ class PageSource {
   virtual ~PageSource() = default;
   virtual PageNumber GetPageCount() const = 0;
   // Verifies the checksum. Requires 1 <= page_number <= GetPageCount().
-  virtual Status ReadPage(PageNumber page_number, char* output) = 0;
+  virtual Status ReadPage(PageNumber page_number, char* output, ReadMode mode) = 0;
 };
 
 class PageSnapshot;
@@ -35,12 +35,13 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
             std::unique_ptr<PageFile> file);
 
   // For the writer.
-  Status ReadPage(PageNumber page_number, char* output) const;
+  Status ReadPage(PageNumber page_number, char* output, ReadMode mode) const;
   // Unless `needs_checkpoint`, the commit is not worth writing by itself.
   void Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint);
 
   std::shared_ptr<PageSnapshot> CreateSnapshot();
   Status Checkpoint();
+  void PrefetchPage(PageNumber page_number) const;
 
   PageNumber GetPageCount() const;
   uint64_t GetUncheckpointedPageCount() const;
@@ -79,7 +80,7 @@ class PageSnapshot : public PageSource {
   PageSnapshot(std::shared_ptr<PageStore> store, PageNumber page_count);
 
   PageNumber GetPageCount() const override { return page_count_; }
-  Status ReadPage(PageNumber page_number, char* output) override;
+  Status ReadPage(PageNumber page_number, char* output, ReadMode mode) override;
   // Reads and verifies consecutive pages.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached);
@@ -106,7 +107,7 @@ class PageWriter : public PageSource {
   explicit PageWriter(std::shared_ptr<PageStore> store);
 
   PageNumber GetPageCount() const override { return page_count_; }
-  Status ReadPage(PageNumber page_number, char* output) override;
+  Status ReadPage(PageNumber page_number, char* output, ReadMode mode) override;
   Status WritePage(PageNumber page_number, const char* page);
   void Truncate(PageNumber page_count);
 

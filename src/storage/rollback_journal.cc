@@ -76,7 +76,7 @@ Status RollbackJournal::LoadRecord(size_t index) {
   std::vector<char> record(kRecordSize);
   char* page = record.data() + kNumberSize;
   StoreNumber(record.data(), page_numbers_[index]);
-  RETURN_IF_ERROR(store_.ReadPage(page_numbers_[index], page));
+  RETURN_IF_ERROR(store_.ReadPage(page_numbers_[index], page, ReadMode::kCached));
   const uint32_t nonce = LoadNumber(&header_[kNonceOffset]);
   StoreNumber(page + kPageSize, ComputeRecordChecksum(nonce, page));
   record_ = std::move(record);

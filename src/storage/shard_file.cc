@@ -201,6 +201,10 @@ uint64_t ShardFile::GetSizeBytes() const {
   return closed_size_bytes_;
 }
 
+void ShardFile::PrefetchPage(uint32_t page_number) const {
+  if (const std::shared_ptr<PageStore> store = GetStore()) store->PrefetchPage(page_number);
+}
+
 Status ShardFile::Checkpoint() {
   const std::lock_guard file_lock(file_mutex_);
   const std::shared_ptr<PageStore> store = GetStore();

@@ -10,6 +10,9 @@ namespace {
 // SQLITE_BloomFilter and SQLITE_BloomPulldown, which drop rows under custom collations.
 constexpr unsigned kDisabledOptimizations = 0x180000;
 
+// Each change of the trigger mode makes SQLite prepare all statements again.
+constexpr int kWritesBeforeDisablingTriggers = 500;
+
 constexpr const char* kCommonPragmas =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA secure_delete=OFF; PRAGMA foreign_keys=OFF;"
     "PRAGMA legacy_alter_table=ON; PRAGMA temp_store=FILE;";
@@ -137,7 +140,7 @@ int SqliteConnection::InstallCallbacks() {
       },
       this);
   vfs_.set_page_read_observer([this] {
-    if (current_run_ != nullptr) current_run_->HandlePageRead();
+    return current_run_ != nullptr ? current_run_->HandlePageRead() : ReadMode::kCached;
   });
   if (vfs_.writer() != nullptr) {
     sqlite3_preupdate_hook(
@@ -196,6 +199,18 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
   return status;
 }
 
+void SqliteConnection::ChooseTriggerMode(bool needs_triggers, bool is_large_write) {
+  int& write_count = writes_until_triggers_disabled_;
+  const bool were_enabled = write_count > 0;
+  if (needs_triggers) {
+    write_count = kWritesBeforeDisablingTriggers;
+  } else if (were_enabled) {
+    write_count = is_large_write ? 0 : write_count - 1;
+  }
+  if (were_enabled == (write_count > 0)) return;
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_TRIGGER, were_enabled ? 0 : 1, nullptr);
+}
+
 Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
   const std::string_view message =
       code == SQLITE_MISUSE ? "not a single SQL statement" : sqlite3_errmsg(handle());
@@ -208,6 +223,10 @@ Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
     *outcome = ExecuteOutcome::kStorageFault;
     if (vfs_.has_shard()) permanent_fault_ = fault;
     return fault;
+  }
+  if (vfs_.has_missing_page()) {
+    *outcome = ExecuteOutcome::kPageNotInMemory;
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState, "a page is not in memory");
   }
   *outcome = ExecuteOutcome::kUserError;
   if (!function_error.ok()) return function_error;

@@ -43,6 +43,9 @@ class SqliteConnection {
 
   // Runs a statement of our own, which has no parameters or rows and cannot be interrupted.
   Status RunControlStatement(std::string_view sql);
+  // Enables or disables triggers for the next write, which `needs_triggers` or is correct both
+  // ways.
+  void ChooseTriggerMode(bool needs_triggers, bool is_large_write);
   // Translates the failure of the last SQLite call. A storage fault of a shard becomes permanent.
   Status TranslateError(int code, ExecuteOutcome* outcome);
   const Status& permanent_fault() const { return permanent_fault_; }
@@ -76,6 +79,8 @@ class SqliteConnection {
   StatementCache statement_cache_;
   StatementRun* current_run_ = nullptr;
   Status permanent_fault_;
+  // Zero while triggers are disabled.
+  int writes_until_triggers_disabled_ = 1;
   std::mutex use_mutex_;
   std::atomic<uint64_t> pending_cache_limit_bytes_ = 0;
 };

@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kWorkPerRow = 50;
 constexpr int64_t kWorkPerPageRead = 100;
 
+constexpr uint64_t kMinLargeInputRowCount = 500;
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
@@ -103,14 +104,18 @@ bool StatementRun::Activate(ExecuteResult* result) {
 
 void StatementRun::Deactivate() {
   connection_.set_current_run(nullptr);
+  result_->may_skip_triggers = MaySkipTriggers();
   random_state_ = connection_.context().random_state;
+  const PageNumber missing_page_number = connection_.vfs().TakeMissingPageNumber();
   if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
   if (result_->ok()) {
     result_->effect_digest = effect_digest_;
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
     return;
   }
-  *result_ = {.outcome = result_->outcome, .status = result_->status};
+  *result_ = {.outcome = result_->outcome,
+              .status = result_->status,
+              .missing_page_number = missing_page_number};
   if (sqlite3_get_autocommit(connection_.handle()) != 0) {
     result_->is_transaction_rolled_back = was_in_transaction_;
     if (connection_.vfs().writer() != nullptr) {
@@ -123,6 +128,13 @@ void StatementRun::Deactivate() {
   }
   // Closing is all that is left to do with such a connection, and that discards the transaction.
   if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
+}
+
+// Without triggers, SQLite may update or delete several rows in another order.
+bool StatementRun::MaySkipTriggers() const {
+  return change_count_ == result_->changed_row_count &&
+         (has_only_inserted_ || change_count_ == 1) &&
+         random_state_ == connection_.context().random_state;
 }
 
 bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
@@ -151,13 +163,18 @@ bool StatementRun::BeginWrite() {
     return Fail(ExecuteOutcome::kUserError,
                 MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
   }
+  is_writing_ = true;
+  const bool is_large =
+      !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
+  connection_.ChooseTriggerMode(!options_.may_skip_triggers, is_large);
+  if (options_.skips_savepoint) return true;
   has_savepoint_ = CheckControlStatus(connection_.RunControlStatement("SAVEPOINT w"));
   return has_savepoint_;
 }
 
 bool StatementRun::EndWrite() {
   prepared_.Release();
-  return CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+  return !has_savepoint_ || CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
 }
 
 bool StatementRun::ReadRows(uint64_t max_bytes, uint64_t max_row_count) {
@@ -192,7 +209,7 @@ bool StatementRun::StepToEnd() {
 }
 
 Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
-  if (arguments.empty() || !has_savepoint_) {
+  if (arguments.empty() || !is_writing_) {
     return MakeError(sqlstate::kInternalError, "kintsugi_defer needs SQL text and a write");
   }
   DeferredStatement& deferred = deferred_statements_.emplace_back();
@@ -233,10 +250,13 @@ bool StatementRun::HandleProgress() { return ChargeWork(kInstructionsPerCheck); 
 
 // count(*) walks a whole table in one instruction, which only an interrupt can stop. An interrupt
 // would also stop the other cursors of the connection.
-void StatementRun::HandlePageRead() {
+ReadMode StatementRun::HandlePageRead() {
   if (ChargeWork(kWorkPerPageRead) && connection_.open_cursor_count == 0) {
     sqlite3_interrupt(connection_.handle());
   }
+  // After the first miss SQLite is undoing the statement, which must not fail.
+  const bool may_stop = options_.avoids_disk_reads && !connection_.vfs().has_missing_page();
+  return may_stop ? ReadMode::kOnlyCached : ReadMode::kCached;
 }
 
 void StatementRun::HandleRowChange(int operation, std::string_view table_name) {
@@ -255,6 +275,8 @@ void StatementRun::HandleRowChange(int operation, std::string_view table_name) {
   if (operation != SQLITE_INSERT) hash_row(sqlite3_preupdate_old);
   if (operation != SQLITE_DELETE) hash_row(sqlite3_preupdate_new);
   effect_digest_ += hash;
+  ++change_count_;
+  has_only_inserted_ &= operation == SQLITE_INSERT;
   work_ += kWorkPerRow;
 }
 

@@ -32,7 +32,7 @@ class StatementRun {
   RowSources& row_sources() { return row_sources_; }
   // Returns true to interrupt the statement.
   bool HandleProgress();
-  void HandlePageRead();
+  ReadMode HandlePageRead();
   void HandleRowChange(int operation, std::string_view table_name);
   // Implements kintsugi_defer(sql, parameters...), which runs a statement after the current one.
   Status DeferStatement(std::span<sqlite3_value*> arguments);
@@ -58,6 +58,7 @@ class StatementRun {
 
   // Undoes a failed statement, and detaches from the connection.
   void Deactivate();
+  bool MaySkipTriggers() const;
   // Returns true if the statement must stop.
   bool ChargeWork(int64_t instruction_count);
 
@@ -74,10 +75,14 @@ class StatementRun {
   bool is_started_ = false;
 
   bool was_in_transaction_ = false;
+  bool is_writing_ = false;
   bool has_savepoint_ = false;
   int64_t work_ = 0;
   ExecuteOutcome stop_reason_ = ExecuteOutcome::kOk;
   uint64_t effect_digest_ = 0;
+  // These include the changes of triggers and deferred statements.
+  uint64_t change_count_ = 0;
+  bool has_only_inserted_ = true;
   std::list<DeferredStatement> deferred_statements_;
   uint64_t deferred_bytes_ = 0;
 };

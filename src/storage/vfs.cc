@@ -41,15 +41,22 @@ struct VfsCallbacks {
                                    : uint64_t{file.vfs->source_->GetPageCount()} * kPageSize;
   }
 
-  static Status ReadDatabase(Vfs& vfs, uint64_t offset, std::span<char> output) {
+  static int ReadDatabase(OpenFile& file, uint64_t offset, std::span<char> output) {
     KINTSUGI_CHECK(offset % kPageSize + output.size() <= kPageSize);
+    Vfs& vfs = *file.vfs;
     const PageNumber page_number = offset / kPageSize + 1;
-    if (vfs.page_read_observer_) vfs.page_read_observer_();
-    if (output.size() == kPageSize) return vfs.source_->ReadPage(page_number, output.data());
-    char page[kPageSize];
-    RETURN_IF_ERROR(vfs.source_->ReadPage(page_number, page));
-    std::memcpy(output.data(), page + offset % kPageSize, output.size());
-    return {};
+    const ReadMode mode = vfs.page_read_observer_ ? vfs.page_read_observer_() : ReadMode::kCached;
+    if (output.size() < kPageSize) {
+      char page[kPageSize];
+      Status status = vfs.source_->ReadPage(page_number, page, ReadMode::kCached);
+      if (status.ok()) std::memcpy(output.data(), page + offset % kPageSize, output.size());
+      return ReportStatus(file, std::move(status));
+    }
+    Status status = vfs.source_->ReadPage(page_number, output.data(), mode);
+    if (!status.HasCode(kNotCachedCode)) return ReportStatus(file, std::move(status));
+    vfs.missing_page_number_ = page_number;
+    // This code fails only the statement. SQLITE_IOERR would roll back the whole transaction.
+    return SQLITE_PROTOCOL;
   }
 
   static int Read(sqlite3_file* handle, void* buffer, int amount, sqlite3_int64 offset) {
@@ -58,9 +65,10 @@ struct VfsCallbacks {
     const std::span<char> output(static_cast<char*>(buffer),
                                  std::clamp<int64_t>(remaining, 0, amount));
     if (!output.empty()) {
-      Status status = file.content != nullptr ? file.content->Read(offset, output)
-                                              : ReadDatabase(*file.vfs, offset, output);
-      if (!status.ok()) return ReportStatus(file, std::move(status));
+      const int code = file.content != nullptr
+                           ? ReportStatus(file, file.content->Read(offset, output))
+                           : ReadDatabase(file, offset, output);
+      if (code != SQLITE_OK) return code;
     }
     if (remaining >= amount) return SQLITE_OK;
     std::memset(output.data() + output.size(), 0, amount - output.size());

@@ -27,12 +27,15 @@ class Vfs {
 
   // Returns the cause of the last failed file operation, once.
   Status TakeFault() { return std::exchange(fault_, Status()); }
+  // The page for which a read with ReadMode::kOnlyCached failed, or zero.
+  PageNumber TakeMissingPageNumber() { return std::exchange(missing_page_number_, 0); }
+  bool has_missing_page() const { return missing_page_number_ != 0; }
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
   bool has_shard() const { return source_ != nullptr; }
   PageWriter* writer() const { return writer_; }
 
-  // Runs for each database page that misses SQLite's cache.
-  void set_page_read_observer(std::function<void()> observer) {
+  // Runs for each database page that misses SQLite's cache, and chooses how to read it.
+  void set_page_read_observer(std::function<ReadMode()> observer) {
     page_read_observer_ = std::move(observer);
   }
 
@@ -45,8 +48,9 @@ class Vfs {
   std::string name_;
   sqlite3_vfs vfs_;
   const VolatileFile* journal_ = nullptr;
-  std::function<void()> page_read_observer_;
+  std::function<ReadMode()> page_read_observer_;
   Status fault_;
+  PageNumber missing_page_number_ = 0;
 };
 
 }  // namespace kintsugi::storage

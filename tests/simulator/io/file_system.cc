@@ -32,6 +32,13 @@ class SimulatedFile : public File {
     return size;
   }
 
+  // Every second call for an offset misses the page cache.
+  Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) override {
+    if (cached_offsets_.erase(offset) != 0) return Read(offset, buffer);
+    cached_offsets_.insert(offset);
+    return MakeError(kNotCachedCode, "{}: offset {} is not cached", path_, offset);
+  }
+
   Status Write(uint64_t offset, std::string_view data) override {
     const bool was_connected = file_system_->is_connected();
     const uint64_t size_bytes = inode_->content().size();
@@ -70,6 +77,7 @@ class SimulatedFile : public File {
   SimulatedFileSystem* file_system_;
   std::string path_;
   std::shared_ptr<Inode> inode_;
+  std::set<uint64_t> cached_offsets_;
 };
 
 void SimulatedFileSystem::CrashAfterChanges(int change_count, std::function<void()> on_crash) {

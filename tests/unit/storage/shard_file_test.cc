@@ -158,6 +158,59 @@ TEST_F(ShardFileTest, RandomRollbacksAndOldSnapshotsMatchTheirCommits) {
   }
 }
 
+TEST_F(ShardFileTest, StatementThatMissesAPageChangesNothing) {
+  ShardFile expected_shard(node_.directory, 2);
+  ASSERT_OK(expected_shard.Open());
+  ASSERT_OK(CommitRound(expected_shard, 0));
+  simulator::Random random(1);
+  int miss_count = 0;
+  for (int round = 0; round < 3000; ++round) {
+    const int64_t key = random.DrawBetween(0, 3000);
+    std::string sql = fmt::format("REPLACE INTO t VALUES ({0}, {1}, printf('{1}%.*c', {0}, 'x'))",
+                                  key, random.DrawBetween(0, 3000));
+    if (round % 4 == 0) sql = fmt::format("DELETE FROM t WHERE k BETWEEN {0} AND {0} + 5", key);
+    if (round == 0) sql = "CREATE INDEX deep_index ON t(padding)";
+    ExecuteResult result;
+    do {
+      result = shard_.database().Execute(MakeStatement(sql), {.avoids_disk_reads = true});
+      ASSERT_FALSE(result.is_transaction_rolled_back);
+      miss_count += result.missing_page_number != 0 ? 1 : 0;
+    } while (result.outcome == ExecuteOutcome::kPageNotInMemory && random.DrawPercent(98));
+    if (!result.ok()) result = shard_.database().Execute(MakeStatement(sql));
+    ASSERT_OK(result.status);
+    ASSERT_EQ(result.effect_digest,
+              expected_shard.database().Execute(MakeStatement(sql)).effect_digest);
+    if (round % 5 != 0) continue;
+    ASSERT_OK(shard_.Commit(""));
+    ASSERT_OK(shard_.Checkpoint());
+  }
+  EXPECT_GT(miss_count, 3000);
+  EXPECT_EQ(Query(shard_.database(), "PRAGMA integrity_check"), "ok");
+  EXPECT_EQ(Query(shard_.database(), "SELECT k, v FROM t"),
+            Query(expected_shard.database(), "SELECT k, v FROM t"));
+}
+
+TEST_F(ShardFileTest, OnlyTriggersWithoutEffectMayBeSkipped) {
+  Database& database = shard_.database();
+  ASSERT_OK(database
+                .ExecuteScript("CREATE TRIGGER a AFTER INSERT ON t BEGIN "
+                               "SELECT kintsugi_raise('23514', 'negative') WHERE NEW.v < 0;"
+                               "DELETE FROM t WHERE k = NEW.v; END")
+                .status);
+  const auto may_skip_triggers = [&](const char* sql) {
+    return database.Execute(MakeStatement(sql)).may_skip_triggers;
+  };
+  EXPECT_TRUE(may_skip_triggers("INSERT INTO t(v) VALUES (0), (0)"));
+  EXPECT_TRUE(may_skip_triggers("UPDATE t SET v = 1 WHERE k = 1"));
+  EXPECT_FALSE(may_skip_triggers("INSERT INTO t(v) VALUES (7)"));
+  EXPECT_FALSE(may_skip_triggers("UPDATE t SET v = 2"));
+
+  const std::string invalid_insert = "INSERT INTO t(v) VALUES (-1)";
+  for (int i = 0; i < 1000; ++i) Query(database, invalid_insert, {.may_skip_triggers = true});
+  EXPECT_EQ(Query(database, invalid_insert, {.may_skip_triggers = true}), "");
+  EXPECT_EQ(Query(database, invalid_insert), "23514");
+}
+
 TEST_F(ShardFileTest, WriteOverBudgetReportsTheLostTransaction) {
   Query(shard_.database(), "DELETE FROM t WHERE k = 1");
   const ExecuteResult result = shard_.database().Execute(
