@@ -73,7 +73,10 @@ class System:
 
 
 class Postgres(System):
-    """One local PostgreSQL 15 server without a replica, with fsync on."""
+    """One local PostgreSQL 15 server without a replica, with fsync on.
+
+    `options` may include server settings, as KEY=VALUE.
+    """
 
     def __init__(self, options: list[str], port: int, cores: str) -> None:
         self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
@@ -86,10 +89,13 @@ class Postgres(System):
         run_command(POSTGRES_BINARIES / "initdb", self._data, "--locale=C.UTF-8", "--no-sync",
                     "--username=postgres", "--auth=scram-sha-256",
                     f"--pwfile={self._directory}/password", user=self._user)
+        settings = [option for option in options if not option.startswith("--")]
+        options = [option for option in options if option not in settings]
         run_command(POSTGRES_BINARIES / "pg_ctl", "start", self._data,
                     f"--log={self._directory}/log", "--options",
                     f"-p {port} -k '' -h 127.0.0.1 -c max_connections=600 -c shared_buffers=8GB "
-                    "-c max_wal_size=8GB -c timezone=UTC", cores=cores, user=self._user)
+                    "-c max_wal_size=8GB -c timezone=UTC" + "".join(f" -c {s}" for s in settings),
+                    cores=cores, user=self._user)
         url = f"postgresql://postgres:{password}@127.0.0.1:{port}/postgres"
         run_sql(url, DISTRIBUTION_FUNCTIONS)
         pid = (self._directory / "data/postmaster.pid").read_text().split()[0]

@@ -1,0 +1,36 @@
+"""The parcel mix on data that exceeds the machine's memory, page cache included.
+
+The scenario occupies all but MEMORY_LIMIT_BYTES of the memory, so run it on a machine without swap
+or other work, and give the servers caches that fit.
+"""
+
+import mmap
+import os
+
+from system_run import Figures, Run, Scenarios
+
+MEMORY_LIMIT_BYTES = 2 << 30
+
+
+def occupy_memory(size_bytes: int) -> mmap.mmap:
+    memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    memory.madvise(mmap.MADV_DONTFORK)
+    for offset in range(0, size_bytes, mmap.PAGESIZE):
+        memory[offset] = 1
+    return memory
+
+
+def measure_limited_memory(run: Run) -> Figures:
+    with occupy_memory(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE - MEMORY_LIMIT_BYTES):
+        peak = run.run_bench("limited-memory-peak", "--no-verify-placements", "--warmup=10")
+        open_loop = run.run_open_loop("limited-memory", "--no-verify-placements")
+    figures = {"peak operations/s": peak["throughput"],
+               "server CPU per operation, us": peak["server_cpu_us_per_operation"] or 0,
+               "offered operations/s": open_loop["offered_rate"]}
+    for percentile in ("p50", "p99"):
+        figures[f"{percentile}, ms"] = open_loop["windows"]["whole_run"]["all"][f"{percentile}_ms"]
+    return {f"limited memory, {label}": value for label, value in figures.items()}
+
+
+SCENARIOS: Scenarios = {"limited-memory": measure_limited_memory}
