@@ -207,7 +207,7 @@ void Replica::HandleConnected(NodeId peer_id) {
 void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
   if (primary_ != nullptr) return primary_->AcceptWorker(std::move(channel));
   channel->Start({[](std::string_view, std::string_view) {}, [](const Status&) {}});
-  SendNotPrimary(*channel);
+  SendNotPrimary(*channel, log_->state().FindNode(log_->raft().leader_id()));
 }
 
 void Replica::AnswerPositionQuery(NodeId from, PositionQuery query) {

@@ -28,7 +28,7 @@ ControlClient::ControlClient(replication::Host& host, Scheduler& scheduler,
 
 void ControlClient::Connect() {
   const NodeConfig& config = host_.config();
-  const CoordinatorAddress& coordinator = config.coordinators[coordinator_index_];
+  const CoordinatorAddress& coordinator = GetCoordinator();
   channel_ = rpc::Channel::Connect(
       host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
       {.on_message = [this](auto message, auto /*payload*/) { HandleMessage(message); },
@@ -93,7 +93,8 @@ void ControlClient::Flush() {
 
 void ControlClient::HandleMessage(std::string_view message) {
   rpc::PrimaryMessage update;
-  if (!rpc::ParseMessage(message, update) || update.is_not_primary()) return Reconnect();
+  if (!rpc::ParseMessage(message, update)) return Reconnect();
+  if (update.is_not_primary()) return HandleNotPrimary(update);
   if (!update.refusal().empty()) {
     timer_.Cancel();
     channel_ = nullptr;
@@ -113,9 +114,27 @@ void ControlClient::HandleMessage(std::string_view message) {
   handlers_.on_update(update);
 }
 
+const CoordinatorAddress& ControlClient::GetCoordinator() const {
+  return redirect_ ? *redirect_ : host_.config().coordinators[coordinator_index_];
+}
+
+// `reply.nodes` holds the primary if the sender knows it. That may be stale, so it adds one attempt
+// to the rotation instead of replacing the configured address.
+void ControlClient::HandleNotPrimary(const rpc::PrimaryMessage& reply) {
+  const bool was_redirected = redirect_.has_value();
+  Reconnect();
+  if (was_redirected || reply.nodes().empty()) return;
+  const rpc::NodeState& primary = reply.nodes(0);
+  for (const CoordinatorAddress& configured : host_.config().coordinators) {
+    if (configured.name == primary.node_name() && configured.address != primary.address()) {
+      redirect_ = {configured.name, primary.address()};
+    }
+  }
+}
+
 void ControlClient::HandleFailure(std::string_view reason) {
   if (!channel_->was_opened()) {
-    const CoordinatorAddress& peer = host_.config().coordinators[coordinator_index_];
+    const CoordinatorAddress& peer = GetCoordinator();
     LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
                 reason);
   }
@@ -125,7 +144,9 @@ void ControlClient::HandleFailure(std::string_view reason) {
 void ControlClient::Reconnect() {
   channel_ = nullptr;
   is_synchronized_ = false;
-  coordinator_index_ = (coordinator_index_ + 1) % host_.config().coordinators.size();
+  if (!std::exchange(redirect_, std::nullopt)) {
+    coordinator_index_ = (coordinator_index_ + 1) % host_.config().coordinators.size();
+  }
   timer_.Start(std::min(failed_attempt_count_++ * kReconnectStepUs, kMaxReconnectDelayUs),
                [this] { Connect(); });
 }

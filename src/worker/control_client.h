@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "replication/host.h"
@@ -41,6 +42,8 @@ class ControlClient {
 
  private:
   void HandleMessage(std::string_view message);
+  const CoordinatorAddress& GetCoordinator() const;
+  void HandleNotPrimary(const rpc::PrimaryMessage& reply);
   void HandleFailure(std::string_view reason);
   void Reconnect();
   void WatchSilence();
@@ -53,6 +56,8 @@ class ControlClient {
 
   std::unique_ptr<rpc::Channel> channel_;
   size_t coordinator_index_ = 0;
+  // The primary at an address that the configuration lacks, while that is being tried or used.
+  std::optional<CoordinatorAddress> redirect_;
   int failed_attempt_count_ = 0;
   bool is_synchronized_ = false;
   bool is_stopping_ = false;

@@ -4,6 +4,7 @@ import collections
 import re
 import shutil
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -266,6 +267,30 @@ def test_rolling_restart_fails_no_request_on_the_other_coordinators(cluster):
             cluster.wait_for_redundancy(coordinator=others[0])
         assert load.longest_latency < 2
     assert count_repairs(cluster, f"phase IN {OPEN_PHASES}") == 0
+    cluster.assert_placements_match()
+
+
+def test_workers_reach_a_replaced_coordinator_at_an_address_that_they_were_not_given(cluster):
+    create_counters(cluster)
+    coordinators = cluster.get_node_names("coordinator")
+    wipe_node(cluster, "coordinator-3")
+    for name in coordinators:
+        path = Path(cluster.get_node(name)["config_file"])
+        assert "127.1.0.3:" in path.read_text()
+        path.write_text(path.read_text().replace("127.1.0.3:", "127.1.200.3:"))
+    cluster.start_node("coordinator-3")
+
+    def is_replacement_primary():
+        primary_name = cluster.get_primary_name(coordinator=2)
+        if primary_name != "coordinator-3":
+            cluster.restart(primary_name)
+        return primary_name == "coordinator-3"
+
+    wait_until(is_replacement_primary, timeout=200)
+    with CounterLoad(cluster):
+        cluster.kill("worker-1")
+        cluster.wait_for_redundancy("worker-1", timeout=30)
+    assert cluster.get_primary_name() == "coordinator-3"
     cluster.assert_placements_match()
 
 

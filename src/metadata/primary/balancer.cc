@@ -206,6 +206,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     if (context_.config.balance_leaders) EvenOutLeaders();
   } else if (!EvenOutPlacements(are_moves_pending)) {
     LOG_INFO("rebalance finished");
+    // The targets of moves are all followers.
+    if (context_.config.balance_leaders) EvenOutLeaders();
     Command command;
     command.set_is_rebalancing(false);
     ticket_ = context_.Propose(std::move(command));

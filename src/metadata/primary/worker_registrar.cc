@@ -15,9 +15,14 @@ constexpr size_t kMaxCandidateCount = 8192;
 
 }  // namespace
 
-void SendNotPrimary(rpc::Channel& channel) {
+void SendNotPrimary(rpc::Channel& channel, const Node* primary) {
   rpc::PrimaryMessage message;
   message.set_is_not_primary(true);
+  if (primary != nullptr) {
+    rpc::NodeState& node = *message.add_nodes();
+    node.set_node_name(primary->name);
+    node.set_address(primary->address);
+  }
   channel.Send(message);
 }
 

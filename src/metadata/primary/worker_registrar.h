@@ -61,7 +61,8 @@ class WorkerRegistrar {
   Lifetime lifetime_;
 };
 
-// Tells the worker to look for another primary. The caller then closes the channel.
-void SendNotPrimary(rpc::Channel& channel);
+// Tells the worker to look for another primary, which is `primary` if that is not null. The caller
+// then closes the channel.
+void SendNotPrimary(rpc::Channel& channel, const Node* primary = nullptr);
 
 }  // namespace kintsugi::metadata
