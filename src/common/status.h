@@ -50,6 +50,10 @@ Status MakeError(std::string_view code, fmt::format_string<Arguments...> format,
                .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+inline Status MakeLockTimeoutError() {
+  return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
 // A value or a failed Status.
 template <typename T>
 class [[nodiscard]] Result {

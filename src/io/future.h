@@ -159,24 +159,4 @@ Task<> ForwardResult(Task<T> task, Promise<Value> promise) {
   }
 }
 
-// Runs the tasks concurrently, and returns their results in order (Units for Task<void>).
-template <typename T, typename Value = std::conditional_t<std::is_void_v<T>, Unit, T>>
-Task<std::vector<Value>> WhenAll(EventLoop& loop, std::vector<Task<T>> tasks) {
-  TaskScope scope;
-  std::vector<Future<Value>> futures;
-  futures.reserve(tasks.size());
-  for (Task<T>& task : tasks) {
-    Promise<Value> promise(loop);
-    futures.push_back(promise.GetFuture());
-    scope.Spawn(ForwardResult(std::move(task), promise));
-  }
-  std::vector<Value> results;
-  results.reserve(futures.size());
-  for (const Future<Value>& future : futures) {
-    Value result = co_await future;
-    results.push_back(std::move(result));
-  }
-  co_return results;
-}
-
 }  // namespace kintsugi

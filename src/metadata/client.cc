@@ -1,5 +1,6 @@
 #include "metadata/client.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
@@ -20,17 +21,9 @@ constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
 constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
 constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;
 
-Status MakeLockTimeoutError() {
-  return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
-}
-
 Status MakeLockLostError() {
   return MakeError(sqlstate::kSerializationFailure,
                    "this coordinator's session ended while it waited for a lock");
-}
-
-bool Contains(const std::vector<LockId>& ids, LockId id) {
-  return std::find(ids.begin(), ids.end(), id) != ids.end();
 }
 
 Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, SchemaChange& change) {
@@ -92,7 +85,8 @@ void Client::ReportApplied() {
   std::vector<LockId> drained_ids;
   std::vector<LockId> undrained_ids;
   for (const auto& lock : snapshot_->exclusive_locks) {
-    (Contains(acknowledged_lock_ids_, lock->id) ? drained_ids : undrained_ids).push_back(lock->id);
+    (absl::c_linear_search(acknowledged_lock_ids_, lock->id) ? drained_ids : undrained_ids)
+        .push_back(lock->id);
   }
   acknowledged_lock_ids_ = std::move(drained_ids);
   SharedState::LoopState& state = shared_state_.loops[loop_index_];
@@ -109,7 +103,7 @@ void Client::ReportApplied() {
 }
 
 void Client::AcknowledgeLock(LockId lock_id) {
-  if (Contains(acknowledged_lock_ids_, lock_id)) return;
+  if (absl::c_linear_search(acknowledged_lock_ids_, lock_id)) return;
   acknowledged_lock_ids_.push_back(lock_id);
   ReportApplied();
 }
@@ -218,7 +212,8 @@ Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us)
   while (true) {
     const Lock* lock = snapshot_->FindLock(lock_id);
     if (lock == nullptr) co_return MakeLockLostError();
-    if (everywhere_applied_index_ >= lock->grant_index && !Contains(undrained_lock_ids_, lock_id)) {
+    if (everywhere_applied_index_ >= lock->grant_index &&
+        !absl::c_linear_search(undrained_lock_ids_, lock_id)) {
       co_return true;
     }
     const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();

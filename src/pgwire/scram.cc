@@ -3,15 +3,15 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
 #include <unicode/usprep.h>
 #include <unicode/ustring.h>
 
 #include <algorithm>
 #include <vector>
+
+#include "common/crypto.h"
 
 namespace kintsugi::pgwire {
 namespace {
@@ -20,28 +20,6 @@ constexpr int kIterationCount = 4096;
 constexpr size_t kKeyBytes = SHA256_DIGEST_LENGTH;
 constexpr std::string_view kMechanism = "SCRAM-SHA-256";
 constexpr std::string_view kBoundMechanism = "SCRAM-SHA-256-PLUS";
-
-const unsigned char* GetBytes(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-unsigned char* GetMutableBytes(std::string& text) {
-  return reinterpret_cast<unsigned char*>(text.data());
-}
-
-std::string ComputeHmac(std::string_view key, std::string_view data) {
-  std::string digest(kKeyBytes, '\0');
-  const std::string terminated_key(key);
-  KINTSUGI_CHECK(HMAC(EVP_sha256(), terminated_key.c_str(), static_cast<int>(key.size()),
-                      GetBytes(data), data.size(), GetMutableBytes(digest), nullptr) != nullptr);
-  return digest;
-}
-
-std::string ComputeSha256(std::string_view data) {
-  std::string digest(kKeyBytes, '\0');
-  SHA256(GetBytes(data), data.size(), GetMutableBytes(digest));
-  return digest;
-}
 
 std::string EncodeBase64(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
@@ -79,18 +57,27 @@ std::vector<std::string> SplitAttributes(std::string_view message) {
 
 }  // namespace
 
-ScramVerifier ComputeScramVerifier(std::string_view password, std::string_view salt) {
+std::string DeriveSaltedPassword(std::string_view password, std::string_view salt,
+                                 int iteration_count) {
   const std::string normalized = NormalizePassword(password);
   std::string salted(kKeyBytes, '\0');
-  KINTSUGI_CHECK(PKCS5_PBKDF2_HMAC(normalized.data(), normalized.size(), GetBytes(salt),
-                                   salt.size(), kIterationCount, EVP_sha256(), kKeyBytes,
-                                   GetMutableBytes(salted)) == 1);
-  return {kIterationCount, std::string(salt), ComputeSha256(ComputeHmac(salted, "Client Key")),
-          ComputeHmac(salted, "Server Key")};
+  KINTSUGI_CHECK(PKCS5_PBKDF2_HMAC(normalized.data(), normalized.size(),
+                                   reinterpret_cast<const unsigned char*>(salt.data()), salt.size(),
+                                   iteration_count, EVP_sha256(), kKeyBytes,
+                                   reinterpret_cast<unsigned char*>(salted.data())) == 1);
+  return salted;
+}
+
+ScramVerifier ComputeScramVerifier(std::string_view password, std::string_view salt) {
+  const std::string salted = DeriveSaltedPassword(password, salt, kIterationCount);
+  return {kIterationCount, std::string(salt),
+          ComputeSha256(ComputeHmacSha256(salted, "Client Key")),
+          ComputeHmacSha256(salted, "Server Key")};
 }
 
 std::string DeriveScramSalt(std::string_view user_name, std::string_view secret) {
-  return ComputeHmac(secret, fmt::format("SCRAM salt {}", user_name)).substr(0, kScramSaltBytes);
+  return ComputeHmacSha256(secret, fmt::format("SCRAM salt {}", user_name))
+      .substr(0, kScramSaltBytes);
 }
 
 ScramVerifier MakeMockScramVerifier(std::string_view user_name, std::string_view secret) {
@@ -175,13 +162,12 @@ Result<std::string> ScramExchange::HandleClientFinal(std::string_view message) {
   }
   if (attributes[1] != "r=" + nonce_) return MakeMalformedError("The nonce does not match.");
   transcript_.append(message.substr(0, message.size() - attributes.back().size() - 1));
-  const std::string signature = ComputeHmac(verifier_.stored_key, transcript_);
+  const std::string signature = ComputeHmacSha256(verifier_.stored_key, transcript_);
   for (size_t i = 0; i < kKeyBytes; ++i) client_key[i] ^= signature[i];
-  const std::string stored_key = ComputeSha256(client_key);
-  if (CRYPTO_memcmp(stored_key.data(), verifier_.stored_key.data(), kKeyBytes) != 0) {
+  if (!AreSecretsEqual(ComputeSha256(client_key), verifier_.stored_key)) {
     return MakeError(sqlstate::kInvalidPassword, "password authentication failed");
   }
-  return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript_));
+  return "v=" + EncodeBase64(ComputeHmacSha256(verifier_.server_key, transcript_));
 }
 
 }  // namespace kintsugi::pgwire

@@ -20,6 +20,9 @@ struct ScramVerifier {
   std::string server_key;
 };
 
+// Applies SASLprep and PBKDF2.
+std::string DeriveSaltedPassword(std::string_view password, std::string_view salt,
+                                 int iteration_count);
 // Takes about a millisecond. `salt` is kScramSaltBytes random bytes.
 ScramVerifier ComputeScramVerifier(std::string_view password, std::string_view salt);
 // A verifier that no password matches, so that an unknown user looks like a wrong password. Its

@@ -305,8 +305,7 @@ std::optional<Leader::Step> Leader::AcquireLocks(PendingRequest& request,
   const LockWaits::Verdict verdict = lock_waits_.Check(request, transaction);
   needs_wake_ |= transactions_.transactions().size() != transaction_count;
   if (verdict == LockWaits::Verdict::kTimedOut) {
-    return Fail(request,
-                MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout"));
+    return Fail(request, MakeLockTimeoutError());
   }
   if (verdict == LockWaits::Verdict::kGranted) {
     if (transaction != nullptr) transactions_.Lock(*transaction, request.key_hashes());

@@ -28,7 +28,6 @@ enum class TableExpressionKind {
   kDefault,          // No columns. Assigned to `target`.
   kIndexExpression,  // Immutable.
   kIndexPredicate,   // Boolean and immutable.
-  kColumnValue,      // Over the columns, assigned to `target`: ALTER COLUMN ... USING.
 };
 
 struct TableExpressionOptions {

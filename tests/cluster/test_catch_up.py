@@ -11,7 +11,7 @@ import psycopg
 
 from accounts import get_placement_nodes
 from harness import wait_until
-from test_known_faults import Repeater, create_one_shard, wait_for_phase
+from single_shard import Repeater, create_one_shard, wait_for_phase
 
 SHARD_MEGABYTES = int(os.environ.get("KINTSUGI_CATCH_UP_MEGABYTES", 4))
 COPY_SECONDS = int(os.environ.get("KINTSUGI_CATCH_UP_SECONDS", 10))

@@ -8,8 +8,8 @@ import pytest
 
 from accounts import INITIAL_BALANCE, get_placement_nodes
 from harness import wait_until
-from test_known_faults import (Repeater, assert_incremented_once_per_write, create_one_shard,
-                               increment_balance)
+from single_shard import (Repeater, assert_incremented_once_per_write, create_one_shard,
+                          increment_balance)
 
 # Enough for a checkpoint, which writes the shard's file.
 PADDING_ROW_COUNT = 12000

@@ -1,13 +1,5 @@
 #include "simulator/sql_client.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-#include <openssl/evp.h>
-
-#include <map>
-
-#include "common/crypto.h"
-
 namespace kintsugi::simulator {
 namespace {
 
@@ -41,33 +33,6 @@ std::string TakeString(std::string_view& input) {
   std::string text(TakeBytes(input, input.find('\0')));
   input.remove_prefix(1);
   return text;
-}
-
-// Cached, because key derivation is slow by design.
-const std::string& DeriveSaltedPassword(const std::string& salt, int iteration_count) {
-  static std::map<std::pair<std::string, int>, std::string> cache;
-  std::string& key = cache[{salt, iteration_count}];
-  if (key.empty()) {
-    key.resize(32);
-    PKCS5_PBKDF2_HMAC(kAdminPassword.data(), kAdminPassword.size(),
-                      reinterpret_cast<const unsigned char*>(salt.data()), salt.size(),
-                      iteration_count, EVP_sha256(), key.size(),
-                      reinterpret_cast<unsigned char*>(key.data()));
-  }
-  return key;
-}
-
-std::string ComputeScramResponse(const std::string& client_first, const std::string& server_first) {
-  const std::vector<std::string> fields = absl::StrSplit(server_first, ',');
-  std::string salt;
-  KINTSUGI_CHECK(fields.size() == 3 && absl::Base64Unescape(fields[1].substr(2), &salt));
-  const std::string response = "c=biws," + fields[0];
-  std::string proof =
-      ComputeHmacSha256(DeriveSaltedPassword(salt, std::stoi(fields[2].substr(2))), "Client Key");
-  const std::string signature = ComputeHmacSha256(
-      ComputeSha256(proof), fmt::format("{},{},{}", client_first, server_first, response));
-  for (size_t i = 0; i < proof.size(); ++i) proof[i] ^= signature[i];
-  return response + ",p=" + absl::Base64Escape(proof);
 }
 
 }  // namespace
@@ -164,11 +129,13 @@ void SqlClient::HandleMessage(char type, std::string_view body) {
 void SqlClient::HandleAuthentication(std::string_view body) {
   const uint32_t request = TakeInteger(body, 4);
   if (request == kAuthenticationSasl) {
-    client_first_message_ = fmt::format("n=,r={:020}", loop_.GetRandom());
-    const std::string message = "n,," + client_first_message_;
+    scram_.emplace(std::string(kAdminPassword), fmt::format("{:015x}", loop_.GetRandom() >> 4));
+    const std::string message = scram_->GetFirstMessage();
     SendMessage('p', "SCRAM-SHA-256\0"s + EncodeInteger(message.size(), 4) + message);
   } else if (request == kAuthenticationSaslContinue) {
-    SendMessage('p', ComputeScramResponse(client_first_message_, std::string(body)));
+    const Result<std::string> response = scram_->HandleServerFirst(body);
+    KINTSUGI_CHECK(response.ok());
+    SendMessage('p', *response);
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "io/event_loop.h"
 #include "io/future.h"
+#include "pgwire/scram_client.h"
 
 namespace kintsugi::simulator {
 
@@ -50,7 +51,7 @@ class SqlClient {
 
   EventLoop& loop_;
   std::unique_ptr<Connection> connection_;
-  std::string client_first_message_;
+  std::optional<pgwire::ScramClient> scram_;
   QueryResult result_;
   // Set to true by ReadyForQuery, and to false by a closed connection.
   std::optional<Promise<bool>> is_ready_;

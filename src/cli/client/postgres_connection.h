@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "cli/client/scram_client.h"
 #include "cli/client/url.h"
 #include "io/event_loop.h"
+#include "pgwire/scram_client.h"
 
 namespace kintsugi::cli {
 
@@ -69,7 +69,7 @@ class PostgresConnection {
   EventLoop& loop_;
   DatabaseUrl url_;
   std::unique_ptr<Connection> connection_;
-  std::optional<ScramClient> scram_;
+  std::optional<pgwire::ScramClient> scram_;
   bool is_awaiting_tls_reply_ = false;
   bool is_ready_ = false;
   std::string queued_output_;

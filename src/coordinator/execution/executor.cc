@@ -254,10 +254,6 @@ Task<Status> Executor::RollbackToSavepoint(size_t index) {
 
 bool Executor::is_in_transaction() const { return implementation_->session.is_in_transaction; }
 
-bool Executor::has_shard_writes() const {
-  return implementation_->session.shard_transaction != nullptr;
-}
-
 int64_t Executor::transaction_timestamp() const {
   return types::ConvertUnixToTimestamp(implementation_->session.transaction_start_time_us);
 }
@@ -265,12 +261,6 @@ int64_t Executor::transaction_timestamp() const {
 void Executor::Cancel(Status reason) { implementation_->control.Cancel(std::move(reason)); }
 
 Cancellation& Executor::cancellation() { return implementation_->session.cancellation; }
-
-Task<Result<int64_t>> Executor::DrawSequenceValue(catalog::ObjectId sequence_id) {
-  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> values,
-                      co_await implementation_->session.DrawSequenceValues(sequence_id, 1));
-  co_return values[0];
-}
 
 Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id) const {
   const auto& values = implementation_->session.current_sequence_values;

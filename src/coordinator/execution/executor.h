@@ -92,8 +92,6 @@ class Executor {
   // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
   Task<Status> RollbackToSavepoint(size_t index);
   bool is_in_transaction() const;
-  // Whether the open transaction has written or locked a shard.
-  bool has_shard_writes() const;
   // The value of now() in the open transaction or running statement, as a timestamptz.
   int64_t transaction_timestamp() const;
 
@@ -104,8 +102,7 @@ class Executor {
   // For the host's own waits inside a statement. Reset at the start of each statement.
   Cancellation& cancellation();
 
-  // nextval, currval, lastval and setval. The caller checks privileges.
-  Task<Result<int64_t>> DrawSequenceValue(catalog::ObjectId sequence_id);
+  // currval, lastval and setval. The caller checks privileges.
   Result<int64_t> GetCurrentSequenceValue(catalog::ObjectId sequence_id) const;
   Result<int64_t> GetLastSequenceValue() const;
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);

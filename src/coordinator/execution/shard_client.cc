@@ -212,8 +212,7 @@ bool ShardClient::ExpireCall(ShardCall& call) {
                                   call.request_.shard_id(), elapsed_us / 1000));
   } else if (lock_timeout_us > 0 && call.request_.operation() == rpc::WRITE &&
              elapsed_us >= lock_timeout_us + kCancellationGraceUs) {
-    InterruptCall(
-        call, MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout"));
+    InterruptCall(call, MakeLockTimeoutError());
   }
   return call.state_ == ShardCall::State::kIdle;
 }

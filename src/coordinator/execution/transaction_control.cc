@@ -220,7 +220,7 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
     if (TryLockTables(plan)) co_return Status();
     KINTSUGI_PROBE("coordinator.table_lock_wait");
     if (timeout_us > 0 && loop.GetMonotonicTimeUs() - start_us >= timeout_us) {
-      co_return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+      co_return MakeLockTimeoutError();
     }
     CO_RETURN_IF_ERROR(co_await session_.context.WaitForMetadataChange(&session_.cancellation));
   }

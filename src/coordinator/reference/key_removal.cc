@@ -21,7 +21,7 @@ RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemov
   const ddl::ColumnIdSpan new_positions = ddl::ColumnIdSpan(positions).last(column_count);
 
   const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
-  const std::string keys = ddl::RenderRowSet(-1, positions.size());
+  const std::string keys = sql::RenderRowSet(-1, positions.size());
   const ddl::Key child_key = ddl::RenderColumns(foreign_key.child_column_ids(), child + ".");
   // A comparison in IN takes its collation from the left operand, which is the column.
   const std::string is_referencing =

@@ -198,7 +198,7 @@ Status ReferenceWorkspace::SynchronizeTable(const catalog::Table& table,
                   "ON r.rowid = k.c1",
                   name, ddl::Join(ddl::RenderColumns(column_ids)),
                   ddl::Join(ddl::RenderColumns(column_ids, "r.")),
-                  ddl::RenderRowSet(table.id(), table.last_column_id())));
+                  sql::RenderRowSet(table.id(), table.last_column_id())));
   *insert.add_inputs() = collect_differences(references, *content_);
   return database_->Execute(insert, {.reference_snapshot = &references}).status;
 }

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "common/probe.h"
-#include "coordinator/reference/reference_commit.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/reference/workspace.h"
+#include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"
 #include "sql/ddl/change_plan.h"

@@ -10,10 +10,6 @@ namespace {
 // Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
 constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
-Status MakeLockTimeoutError() {
-  return MakeError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
-}
-
 }  // namespace
 
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/reference/reference_commit.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/private_state.h"
+#include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_locks.h"
 #include "coordinator/schema/schema_service.h"

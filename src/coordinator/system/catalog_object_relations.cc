@@ -4,6 +4,7 @@
 
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/relation.h"
+#include "sql/tree/table_layout.h"
 #include "types/array.h"
 #include "types/io.h"
 
@@ -114,7 +115,7 @@ void AddIndexAttributes(const Table& table, const catalog::Index& index, RowBuil
   int number = 0;
   const auto add_column = [&](catalog::ColumnId id) {
     const catalog::Column& column = *catalog::FindColumn(table, id);
-    AddAttribute(index.id(), column.name(), GetColumnType(column), ++number, nullptr, rows);
+    AddAttribute(index.id(), column.name(), sql::GetColumnType(column), ++number, nullptr, rows);
   };
   for (const catalog::IndexKey& key : index.keys()) {
     if (key.column_id() != 0) {
@@ -135,7 +136,8 @@ void ReadAttributes(const SystemContext& context, RowBuilder& rows) {
   }
   for (const Table& table : context.catalog.data().tables()) {
     for (const catalog::Column& column : table.columns()) {
-      AddAttribute(table.id(), column.name(), GetColumnType(column), column.id(), &column, rows);
+      AddAttribute(table.id(), column.name(), sql::GetColumnType(column), column.id(), &column,
+                   rows);
     }
     for (const catalog::Index& index : table.indexes()) AddIndexAttributes(table, index, rows);
   }

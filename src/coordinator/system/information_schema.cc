@@ -5,6 +5,7 @@
 
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/relation.h"
+#include "sql/tree/table_layout.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -79,7 +80,7 @@ void ReadColumns(const SystemContext& context, RowBuilder& rows) {
   const std::string& database = context.config.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const catalog::Column& column : table->columns()) {
-      const types::Type type = GetColumnType(column);
+      const types::Type type = sql::GetColumnType(column);
       const types::TypeInfo& info = types::GetTypeInfo(type.oid);
       const NumericTraits numeric = GetNumericTraits(type);
       const bool has_length = info.category == types::Category::kString && type.typmod >= 0;

@@ -49,10 +49,6 @@ std::string FormatForeignKey(const catalog::Catalog& catalog, const catalog::Tab
 
 }  // namespace
 
-types::Type GetColumnType(const catalog::Column& column) {
-  return {column.type_oid(), column.type_modifier()};
-}
-
 types::Oid GetCollationOid(types::Oid type) {
   const types::TypeInfo& info = types::GetTypeInfo(type);
   if (info.element_type != types::oid::kInvalid) return GetCollationOid(info.element_type);

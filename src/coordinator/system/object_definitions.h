@@ -12,7 +12,6 @@ namespace kintsugi::coordinator {
 inline constexpr types::Oid kDefaultCollationOid = 100;
 inline constexpr types::Oid kCCollationOid = 950;
 
-types::Type GetColumnType(const catalog::Column& column);
 // The OID in pg_collation, or 0 for a type that is not collatable.
 types::Oid GetCollationOid(types::Oid type);
 // pg_type.typstorage.

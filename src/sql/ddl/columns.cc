@@ -122,9 +122,7 @@ TableExpressionOptions MakeDefaultOptions(Editor& editor, const catalog::Table& 
                                           const catalog::Column& column) {
   TableExpressionOptions options =
       editor.MakeExpressionOptions(table, TableExpressionKind::kDefault);
-  options.target = {.id = column.id(),
-                    .name = column.name(),
-                    .type = {column.type_oid(), column.type_modifier()}};
+  options.target = {.id = column.id(), .name = column.name(), .type = GetColumnType(column)};
   return options;
 }
 
@@ -322,7 +320,7 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
                      "column \"{}\" cannot be cast automatically to type {}", column->name(),
                      types::FormatType(type.oid));
   }
-  if (!IsWidening({column->type_oid(), column->type_modifier()}, type)) {
+  if (!IsWidening(GetColumnType(*column), type)) {
     return MakeUnsupportedError("a change of column type that rewrites or checks stored values");
   }
   if (type.oid != column->type_oid() && (column->id() == table->distribution_column_id() ||

@@ -217,9 +217,8 @@ TableExpressionOptions Editor::MakeExpressionOptions(const catalog::Table& table
   options.table_name = table.name();
   options.context = context_.evaluation;
   for (const catalog::Column& column : table.columns()) {
-    options.columns.push_back({.id = column.id(),
-                               .name = column.name(),
-                               .type = {column.type_oid(), column.type_modifier()}});
+    options.columns.push_back(
+        {.id = column.id(), .name = column.name(), .type = GetColumnType(column)});
   }
   return options;
 }

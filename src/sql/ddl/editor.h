@@ -10,6 +10,8 @@
 #include "sql/ddl/draft.h"
 #include "sql/parser.h"
 #include "sql/table_expression.h"
+#include "sql/tree/expression.h"
+#include "sql/tree/table_layout.h"
 #include "types/type.h"
 
 namespace kintsugi::sql::ddl {
@@ -104,10 +106,6 @@ std::string DescribeObjectType(pg_query::ObjectType type);
 // Fails with 42809 unless the relation is of kind `type`.
 Status CheckRelationKind(const Relation& relation, const std::string& name,
                          pg_query::ObjectType type);
-
-inline bool IsIntegerType(types::Oid type) {
-  return type == types::oid::kInt2 || type == types::oid::kInt4 || type == types::oid::kInt8;
-}
 
 // Fails with 42703.
 Result<catalog::Column*> ResolveColumn(catalog::Table* table, const std::string& name);

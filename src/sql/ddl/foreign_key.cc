@@ -74,10 +74,10 @@ std::string ForeignKey::RenderAssignments(const Key& new_key) const {
     const catalog::Column& source = *catalog::FindColumn(parent, parent_column_ids()[i]);
     assignments.push_back(fmt::format(
         "{} = {}", catalog::GetPhysicalColumnName(target.id()),
-        new_key.empty() ? "NULL"
-                        : types::RenderCast(new_key[i], {source.type_oid(), source.type_modifier()},
-                                            {target.type_oid(), target.type_modifier()},
-                                            types::CoercionContext::kAssignment)));
+        new_key.empty()
+            ? "NULL"
+            : types::RenderCast(new_key[i], GetColumnType(source), GetColumnType(target),
+                                types::CoercionContext::kAssignment)));
   }
   return Join(assignments);
 }

@@ -9,8 +9,6 @@
 namespace kintsugi::sql::ddl {
 namespace {
 
-constexpr size_t kNarrowRowSetColumnCount = 64;
-
 std::string CompareKeys(const catalog::Table& table, ColumnIdSpan column_ids, const Key& left,
                         std::string_view comparison, const Key& right,
                         std::string_view conjunction) {
@@ -74,11 +72,6 @@ Key RenderParameters(size_t count, size_t first) {
   Key key;
   for (size_t i = 0; i < count; ++i) key.push_back(fmt::format("?{}", first + i));
   return key;
-}
-
-std::string RenderRowSet(int64_t number, size_t column_count) {
-  return fmt::format("kintsugi_{}rows({})", column_count > kNarrowRowSetColumnCount ? "wide_" : "",
-                     number);
 }
 
 std::string RenderAllNotNull(const Key& key) {

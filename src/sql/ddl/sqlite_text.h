@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "sql/tree/table_layout.h"
 #include "types/value.h"
 
 // Fragments of SQLite text that shard schemas and validation queries share. A "key" is a list of
@@ -34,8 +35,6 @@ std::vector<catalog::ColumnId> GetPrimaryKeyColumnIds(const catalog::Table& tabl
 Key RenderColumns(ColumnIdSpan column_ids, std::string_view prefix = "");
 // ?<first>, ?<first + 1>, ...
 Key RenderParameters(size_t count, size_t first = 1);
-// kintsugi_rows(number), or the wide form if `column_count` needs it.
-std::string RenderRowSet(int64_t number, size_t column_count);
 
 // Conditions. `table` and `column_ids` give the key's types.
 std::string RenderAllNotNull(const Key& key);

@@ -11,7 +11,6 @@ namespace {
 
 using Kind = Relation::Kind;
 
-constexpr size_t kMaxNarrowColumnCount = 64;
 constexpr size_t kMaxRepeatedTextBytes = 200;
 // SQLite merges subqueries by copying expressions, which can grow them exponentially.
 constexpr uint64_t kMaxMergedWeight = 10'000;
@@ -20,11 +19,6 @@ constexpr size_t kMaxOperatorCount = 20'000;
 constexpr size_t kMaxCompoundTermCount = 500;
 // Keeps the sum of LIMIT and OFFSET within 64 bits.
 constexpr int64_t kMaxRowCount = int64_t{1} << 61;
-
-std::string RenderRowSet(int64_t number, size_t column_count) {
-  return fmt::format("kintsugi_{}rows({})", column_count > kMaxNarrowColumnCount ? "wide_" : "",
-                     number);
-}
 
 std::string_view GetSetOperator(const Relation& operation) {
   if (operation.kind == Kind::kIntersect) return " INTERSECT ";

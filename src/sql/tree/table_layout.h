@@ -27,6 +27,13 @@ inline std::string GetPhysicalName(const catalog::Table& table, size_t index) {
   return catalog::GetPhysicalColumnName(table.columns(static_cast<int>(index)).id());
 }
 
+// kintsugi_rows(number), or the wide form if `column_count` needs it. See storage/database.h.
+inline std::string RenderRowSet(int64_t number, size_t column_count) {
+  constexpr size_t kMaxNarrowColumnCount = 64;
+  return fmt::format("kintsugi_{}rows({})", column_count > kMaxNarrowColumnCount ? "wide_" : "",
+                     number);
+}
+
 // The positions whose values identify a row across all shards.
 inline std::vector<size_t> GetIdentityIndexes(const catalog::Table& table) {
   std::vector<size_t> indexes;

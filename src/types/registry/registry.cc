@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "types/builtins/builtins.h"
 #include "types/values/text.h"
 
 namespace kintsugi::types {
@@ -22,18 +21,6 @@ bool IsPolymorphic(Oid type) {
 const Registry& Registry::Get() {
   static const auto* const registry = new Registry;
   return *registry;
-}
-
-Registry::Registry() {
-  for (const auto register_group :
-       {RegisterAggregates, RegisterArrayFunctions, RegisterCasts, RegisterComparisons,
-        RegisterDateTimeFields, RegisterDateTimeFormatting, RegisterDateTimeFunctions,
-        RegisterEncodingFunctions, RegisterFloatFunctions, RegisterIntegerFunctions,
-        RegisterInternalFunctions, RegisterJsonConstructors, RegisterJsonFunctions,
-        RegisterNumberFormatting, RegisterNumericFunctions, RegisterOrderedSetAggregates,
-        RegisterPatternFunctions, RegisterStatisticalAggregates, RegisterStringFunctions}) {
-    register_group(*this);
-  }
 }
 
 Entry& Registry::Declare(std::string_view name, Parameters parameters, Oid result_type,

@@ -24,11 +24,6 @@ class EventLoopTest : public testing::Test {
 
 Task<int> ReturnValue(int value) { co_return value; }
 
-Task<int> ReturnAfterDelay(EventLoop& loop, int delay_us) {
-  co_await Sleep(loop, delay_us);
-  co_return delay_us;
-}
-
 template <typename T>
 Task<> StoreResult(Task<T> task, T& result) {
   result = co_await task;
@@ -94,17 +89,6 @@ TEST_F(EventLoopTest, AwaitingManySynchronousTasksKeepsTheStackFlat) {
   int sum = 0;
   scope_.Spawn(StoreResult(sum_values(), sum));
   EXPECT_EQ(sum, 1000000);
-}
-
-TEST_F(EventLoopTest, WhenAllKeepsTheOrderOfItsTasks) {
-  std::vector<Task<int>> tasks;
-  tasks.push_back(ReturnAfterDelay(*loop_, 3000));
-  tasks.push_back(ReturnValue(7));
-  tasks.push_back(ReturnAfterDelay(*loop_, 0));
-  std::vector<int> results;
-  scope_.Spawn(StoreResult(WhenAll(*loop_, std::move(tasks)), results));
-  ASSERT_TRUE(RunTasks());
-  EXPECT_EQ(results, (std::vector<int>{3000, 7, 0}));
 }
 
 TEST_F(EventLoopTest, FutureCanBeAwaitedAgainAfterATimeout) {

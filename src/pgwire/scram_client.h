@@ -5,7 +5,7 @@
 
 #include "common/status.h"
 
-namespace kintsugi::cli {
+namespace kintsugi::pgwire {
 
 // The client's side of one SCRAM-SHA-256 exchange (RFC 7677), without channel binding.
 class ScramClient {
@@ -24,4 +24,4 @@ class ScramClient {
   std::string expected_server_final_;
 };
 
-}  // namespace kintsugi::cli
+}  // namespace kintsugi::pgwire

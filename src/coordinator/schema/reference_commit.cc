@@ -1,4 +1,4 @@
-#include "coordinator/reference/reference_commit.h"
+#include "coordinator/schema/reference_commit.h"
 
 #include <algorithm>
 #include <map>

@@ -1,26 +1,23 @@
-#include "cli/client/scram_client.h"
+#include "pgwire/scram_client.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
 #include <re2/re2.h>
 
 #include <tuple>
 
 #include "common/crypto.h"
+#include "pgwire/scram.h"
 
-namespace kintsugi::cli {
+namespace kintsugi::pgwire {
 namespace {
 
 // The derivation takes milliseconds, and all connections of a load generator repeat the same one.
-std::string DeriveSaltedPassword(const std::string& password, const std::string& salt,
-                                 int iteration_count) {
+std::string GetSaltedPassword(const std::string& password, const std::string& salt,
+                              int iteration_count) {
   thread_local std::tuple<std::string, std::string, int> cached_input;
-  thread_local std::string cached_output(32, '\0');
+  thread_local std::string cached_output;
   if (cached_input != std::tie(password, salt, iteration_count)) {
-    PKCS5_PBKDF2_HMAC(password.data(), password.size(),
-                      reinterpret_cast<const unsigned char*>(salt.data()), salt.size(),
-                      iteration_count, EVP_sha256(), cached_output.size(),
-                      reinterpret_cast<unsigned char*>(cached_output.data()));
+    cached_output = DeriveSaltedPassword(password, salt, iteration_count);
     cached_input = {password, salt, iteration_count};
   }
   return cached_output;
@@ -41,7 +38,7 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
       !nonce.starts_with(nonce_) || !absl::Base64Unescape(encoded_salt, &salt)) {
     return MakeError(sqlstate::kProtocolViolation, "malformed SCRAM server-first-message");
   }
-  const std::string salted_password = DeriveSaltedPassword(password_, salt, iteration_count);
+  const std::string salted_password = GetSaltedPassword(password_, salt, iteration_count);
   const std::string without_proof = "c=biws,r=" + nonce;
   const std::string transcript =
       fmt::format("{},{},{}", first_message_bare_, message, without_proof);
@@ -58,4 +55,4 @@ Status ScramClient::HandleServerFinal(std::string_view message) const {
   return MakeError(sqlstate::kInvalidAuthorization, "the server's SCRAM signature is wrong");
 }
 
-}  // namespace kintsugi::cli
+}  // namespace kintsugi::pgwire

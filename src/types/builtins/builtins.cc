@@ -1,0 +1,17 @@
+#include "types/builtins/builtins.h"
+
+namespace kintsugi::types {
+
+Registry::Registry() {
+  for (const auto register_group :
+       {RegisterAggregates, RegisterArrayFunctions, RegisterCasts, RegisterComparisons,
+        RegisterDateTimeFields, RegisterDateTimeFormatting, RegisterDateTimeFunctions,
+        RegisterEncodingFunctions, RegisterFloatFunctions, RegisterIntegerFunctions,
+        RegisterInternalFunctions, RegisterJsonConstructors, RegisterJsonFunctions,
+        RegisterNumberFormatting, RegisterNumericFunctions, RegisterOrderedSetAggregates,
+        RegisterPatternFunctions, RegisterStatisticalAggregates, RegisterStringFunctions}) {
+    register_group(*this);
+  }
+}
+
+}  // namespace kintsugi::types
