@@ -77,14 +77,17 @@ void ImageReceiver::Advance() {
 
 void ImageReceiver::StartSync() {
   is_syncing_ = true;
-  unsynced_bytes_ = 0;
   auto status = std::make_shared<Status>();
-  loop_.RunInBackground(
-      Lane::kBulk, [image = image_, status] { *status = (*image)->Sync(); },
-      lifetime_.Guard([this, status] {
-        is_syncing_ = false;
-        status->ok() ? Advance() : Reply(*status);
-      }));
+  const uint64_t size_bytes = std::exchange(unsynced_bytes_, 0);
+  auto sync = [image = image_, status, offset = (*image_)->size_bytes() - size_bytes, size_bytes,
+               should_cache = request_.should_cache()] {
+    *status = (*image)->Sync();
+    if (!should_cache) (*image)->DropFromCache(offset, size_bytes);
+  };
+  loop_.RunInBackground(Lane::kBulk, sync, lifetime_.Guard([this, status] {
+    is_syncing_ = false;
+    status->ok() ? Advance() : Reply(*status);
+  }));
 }
 
 void ImageReceiver::Finish() {

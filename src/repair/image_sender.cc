@@ -6,6 +6,8 @@ namespace kintsugi::repair {
 namespace {
 
 constexpr uint64_t kMaxUnacknowledgedChunkCount = 24;
+// Caching this much of an image costs about as much as replaying one entry on uncached pages.
+constexpr uint64_t kCachedBytesPerEntry = 2 << 20;
 
 }  // namespace
 
@@ -61,6 +63,7 @@ void ImageSender::SendChunk(uint64_t size_bytes) {
   request.set_offset(progress_.sent_bytes);
   request.set_size_bytes(size_bytes);
   request.set_is_compressed(options_.compresses);
+  request.set_should_cache(progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);
   Send(rpc::CopyRequest::CHUNK, std::move(request), *chunk);
   is_chunk_scheduled_ = false;
   progress_.sent_bytes += size_bytes;

@@ -17,11 +17,12 @@ namespace kintsugi::repair {
 class ImageSender {
  public:
   using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
-  // Read by the main loop.
+  // Shared with the main loop.
   struct Progress {
     std::atomic<uint64_t> sent_bytes = 0;
     std::atomic<uint64_t> request_count = 0;
     std::atomic<uint64_t> reply_count = 0;
+    std::atomic<uint64_t> new_entry_count = 0;  // Logged after the image. Set by the main loop.
   };
   struct Options {
     RepairId repair_id = 0;

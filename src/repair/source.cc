@@ -132,6 +132,7 @@ bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
 
 void Source::UpdateProgress() {
   report_.set_bytes_copied(progress_->sent_bytes);
+  if (stage_ == Stage::kCopying) progress_->new_entry_count = store_.last_lsn() - start_lsn_;
   const uint64_t reply_count = progress_->reply_count;
   if (std::exchange(reply_count_, reply_count) != reply_count ||
       reply_count == progress_->request_count) {

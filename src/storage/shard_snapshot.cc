@@ -111,6 +111,10 @@ Status ImageWriter::Append(std::string_view pages) {
 
 Status ImageWriter::Sync() { return file_->Sync(); }
 
+void ImageWriter::DropFromCache(uint64_t offset, uint64_t size_bytes) {
+  file_->Advise(offset, size_bytes, CacheAdvice::kDontNeed);
+}
+
 Status ImageWriter::Finish() {
   if (size_bytes_ == 0 || size_bytes_ != expected_size_bytes_) {
     return MakeError(sqlstate::kDataCorrupted, "{} has {} bytes, expected {}", path_, size_bytes_,

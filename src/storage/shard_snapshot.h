@@ -54,11 +54,12 @@ class ImageWriter {
   ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file);
   ~ImageWriter();
 
-  // Appends whole pages after verifying their checksums (XX001). They stay in the operating
-  // system's cache, because the catch-up reads them next.
+  // Appends whole pages after verifying their checksums (XX001).
   Status Append(std::string_view pages);
   // May run beside Append() on another thread. After a failure the image must not be installed.
   Status Sync();
+  // Drops a synced range from the operating system's cache. May run beside Append() too.
+  void DropFromCache(uint64_t offset, uint64_t size_bytes);
   uint64_t size_bytes() const { return size_bytes_; }
 
  private:
