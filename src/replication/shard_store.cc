@@ -9,9 +9,10 @@
 namespace kintsugi::replication {
 namespace {
 
-// A commit copies every changed page, so the fewer the cheaper; it runs on the event loop and a
-// revert replays what it has not covered, so the smaller the smoother.
-constexpr uint64_t kCommitSizeBytes = 2 << 20;
+// A commit copies every changed page, so the fewer the cheaper; it pauses the shard and a revert
+// replays what it has not covered, so the smaller the smoother.
+constexpr uint64_t kCommitSizeBytes = 8 << 20;
+constexpr uint64_t kMaxForegroundCommitBytes = 1 << 20;
 constexpr uint64_t kCommitEntryCount = 2048;
 constexpr int64_t kCommitIntervalUs = kMicrosecondsPerSecond;
 
@@ -194,7 +195,7 @@ void ShardStore::Commit() {
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  if (core_->file.GetUncommittedBytes() > 4 * kCommitSizeBytes ||
+  if (core_->file.GetUncommittedBytes() > kMaxForegroundCommitBytes ||
       HasLongPreparedTransaction(core_->state)) {
     RunJob(work, finish);
   } else {

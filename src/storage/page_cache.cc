@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 #include <vector>
@@ -76,7 +77,10 @@ class PageCache {
   }
 
   sqlite3_pcache_page* Fetch(unsigned page_number, int create_mode) {
-    if (const Frame* likely_frame = GetBucket(page_number)) PrefetchFrame(likely_frame);
+    unsigned& recent_number = recent_page_numbers_[page_number % recent_page_numbers_.size()];
+    if (std::exchange(recent_number, page_number) != page_number) {
+      if (const Frame* likely_frame = GetBucket(page_number)) PrefetchFrame(likely_frame);
+    }
     Frame* frame = FindSlot(page_number);
     if (frame == nullptr) return create_mode == 0 ? nullptr : Create(page_number, create_mode);
     frame->is_pinned = frame->was_reused = true;
@@ -200,6 +204,8 @@ class PageCache {
   size_t capacity_ = SIZE_MAX;
   size_t frame_count_ = 0;
   unsigned max_page_number_ = 0;
+  // Pages that are probably still in the CPU's cache.
+  std::array<unsigned, 64> recent_page_numbers_{};
   // The size is a power of two. Owns the frames.
   std::vector<Frame*> buckets_ = std::vector<Frame*>(kMinBucketCount);
   // All unpinned frames, and the pinned ones that TakeVictim has not reached.

@@ -139,7 +139,7 @@ Status ShardFile::Commit(std::string state) {
   rpc::Statement update;
   update.set_sql("UPDATE kintsugi_state SET state = ?1");
   types::AppendValue(types::ValueView::Blob(state), update.mutable_parameters());
-  RETURN_IF_ERROR(database_->Execute(update).status);
+  RETURN_IF_ERROR(database_->Execute(update, {.may_skip_triggers = true}).status);
 
   SqliteConnection& connection = database_->connection();
   const SqliteConnection::Use use(connection);
