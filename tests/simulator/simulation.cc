@@ -106,6 +106,8 @@ void Simulation::RunEpisode(std::string_view scenario_name) {
     InjectSingleDiskLoss();
   } else if (percentile <= 12) {
     InjectCoordinatorDeath();
+  } else if (percentile <= 27 && cluster_.workers().size() > 2) {
+    InjectFaultsDuringDrain();
   } else {
     InjectOverlappingFaults();
   }
@@ -138,6 +140,24 @@ void Simulation::InjectOverlappingFaults() {
     const Fault& fault = DrawFault(*victim);
     if (!trigger.empty()) ++counters_[fmt::format("trigger/{}/{}", trigger, fault.name)];
     InjectFault(fault, *victim, random_.DrawLogarithmic(kSecondUs / 20, 8 * kSecondUs));
+  }
+}
+
+// Faults meet moves and handovers, in which a shard has a follower and a target at once.
+void Simulation::InjectFaultsDuringDrain() {
+  const std::string& name = random_.DrawElement(cluster_.workers())->name();
+  RequireSuccess(fmt::format("SELECT kintsugi.drain_worker('{}', wait => false)", name));
+  ++counters_["run/drains"];
+  InjectOverlappingFaults();
+  RunUntil([this] { return active_fault_count_ == 0; }, kRecoveryTimeoutUs);
+  RequireSuccess(fmt::format("SELECT kintsugi.undrain_worker('{}')", name));
+}
+
+void Simulation::RequireSuccess(const std::string& sql) {
+  const int64_t deadline_us = scheduler_.now_us() + kRecoveryTimeoutUs;
+  while (!is_ended() && !operator_session_.QueryBlocking(sql).ok()) {
+    if (scheduler_.now_us() > deadline_us) verdict_.ReportViolation("no progress: " + sql);
+    RunFor(kSecondUs / 2);
   }
 }
 

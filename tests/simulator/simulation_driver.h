@@ -42,6 +42,7 @@ class Simulation {
   bool SetUp();
   void RunEpisode(std::string_view scenario_name);
   void InjectOverlappingFaults();
+  void InjectFaultsDuringDrain();
   void InjectSingleDiskLoss();
   void InjectCoordinatorDeath();
   void RequestRepair();
@@ -81,6 +82,8 @@ class Simulation {
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
 
+  // Repeats `sql` until it succeeds.
+  void RequireSuccess(const std::string& sql);
   void RequireHealth();
   // Returns what is wrong with the cluster, or "".
   std::string DiagnoseCluster();
