@@ -182,12 +182,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     request.mutable_statement()->mutable_context()->set_random_seed(client_.loop().GetRandom());
   }
   if (includes_statement && statement_.partitioned_input != nullptr) {
-    const uint64_t max_size_bytes =
-        statement_.splits_input ? kInputBatchSizeBytes : kMaxShardInputBytes;
-    CO_ASSIGN_OR_RETURN(
-        RowBatch batch,
-        co_await statement_.partitioned_input->ReadBatches(
-            target.partition, &input_positions_[index].next_batch_index, max_size_bytes));
+    CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadInput(index));
     if (!statement_.splits_input && HasMoreInput(index)) {
       co_return MakeError(sqlstate::kProgramLimitExceeded,
                           "the statement's intermediate result for shard {} exceeds {} bytes",
@@ -205,6 +200,37 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   ShardCall& call = group.Acquire();
   call.request().Swap(&request);
   call.Start(statement_.call_options);
+  co_return Status();
+}
+
+Task<Result<RowBatch>> FanOut::ReadInput(size_t index) {
+  const RowSpool& input = *statement_.partitioned_input;
+  const size_t partition = statement_.targets[index].partition;
+  size_t& batch_index = input_positions_[index].next_batch_index;
+  if (input.is_spilled() && prefetched_inputs_.empty()) {
+    CO_RETURN_IF_ERROR(co_await PrefetchInputs(index));
+  }
+  if (auto prefetched = prefetched_inputs_.extract(index)) {
+    batch_index = input.GetBatchCount(partition);
+    co_return std::move(prefetched.mapped());
+  }
+  const uint64_t max_size_bytes =
+      statement_.splits_input ? kInputBatchSizeBytes : kMaxShardInputBytes;
+  co_return co_await input.ReadBatches(partition, &batch_index, max_size_bytes);
+}
+
+Task<Status> FanOut::PrefetchInputs(size_t first_index) {
+  const RowSpool& input = *statement_.partitioned_input;
+  std::vector<RowSpool::BatchRange> ranges;
+  uint64_t size_bytes = 0;
+  for (size_t index = first_index; index < statement_.targets.size(); ++index) {
+    const size_t partition = statement_.targets[index].partition;
+    size_bytes += input.GetSizeBytes(partition);
+    if (size_bytes > kInputBatchSizeBytes) break;
+    ranges.push_back({partition, 0, input.GetBatchCount(partition)});
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<RowBatch> batches, co_await input.ReadRanges(std::move(ranges)));
+  for (RowBatch& batch : batches) prefetched_inputs_[first_index++] = std::move(batch);
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -83,6 +84,11 @@ class FanOut {
 
   Task<Status> StartCall(CallGroup& group, size_t index, rpc::Operation operation,
                          bool includes_statement, uint32_t lock_timeout_ms);
+  // Returns the target's next rows of the partitioned input.
+  Task<Result<RowBatch>> ReadInput(size_t index);
+  // Reads as many whole partitions as fit in one batch, so that thousands of small ones do not each
+  // wait for a background thread.
+  Task<Status> PrefetchInputs(size_t first_index);
   Status DeliverResponse(const rpc::Response& response);
   // Returns the call's status, and records a failure.
   Status CheckCall(ShardCall& call);
@@ -98,6 +104,7 @@ class FanOut {
   // By target: the position in its partition, and the response of LockTargets(true).
   std::vector<InputPosition> input_positions_;
   std::vector<rpc::Response> held_responses_;
+  std::map<size_t, RowBatch> prefetched_inputs_;  // By target.
   uint64_t changed_row_count_ = 0;
   std::optional<FailedWrite> failed_write_;
 };

@@ -109,33 +109,47 @@ Task<Result<RowBatch>> RowSpool::ReadBatches(size_t partition, size_t* index,
                                              uint64_t max_size_bytes) const {
   const std::vector<Batch>& batches = partitions_[partition].batches;
   const size_t begin = *index;
-  size_t end = begin;
-  uint64_t total_size_bytes = 0;
-  RowBatch result{.column_count = column_count_};
-  std::vector<SpillFile::Extent> extents;
-  while (end < batches.size() &&
-         (end == begin || total_size_bytes + batches[end].GetSizeBytes() <= max_size_bytes)) {
-    total_size_bytes += batches[end].GetSizeBytes();
-    result.row_count += batches[end].row_count;
-    if (batches[end].is_spilled()) extents.push_back(batches[end].extent);
-    ++end;
+  for (uint64_t size_bytes = 0; *index < batches.size(); ++*index) {
+    size_bytes += batches[*index].GetSizeBytes();
+    if (*index > begin && size_bytes > max_size_bytes) break;
   }
-  *index = end;
-  if (extents.empty()) {
-    result.rows.reserve(total_size_bytes);
-  } else {
+  std::vector<BatchRange> ranges(1, BatchRange{partition, begin, *index});
+  CO_ASSIGN_OR_RETURN(std::vector<RowBatch> results, co_await ReadRanges(std::move(ranges)));
+  co_return std::move(results.front());
+}
+
+Task<Result<std::vector<RowBatch>>> RowSpool::ReadRanges(std::vector<BatchRange> ranges) const {
+  std::vector<RowBatch> results(ranges.size(), RowBatch{.column_count = column_count_});
+  std::vector<std::pair<size_t, SpillFile::Extent>> extents;  // By index of the result.
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    uint64_t size_bytes = 0;
+    for (const Batch& batch : GetBatches(ranges[index])) {
+      size_bytes += batch.GetSizeBytes();
+      results[index].row_count += batch.row_count;
+      if (batch.is_spilled()) extents.emplace_back(index, batch.extent);
+    }
+    results[index].rows.reserve(size_bytes);
+  }
+  if (!extents.empty()) {
     auto read = [file = file_, extents = std::move(extents),
-                 total_size_bytes]() -> Result<std::string> {
-      std::string rows;
-      rows.reserve(total_size_bytes);
-      for (const SpillFile::Extent& extent : extents) RETURN_IF_ERROR(file->Read(extent, &rows));
-      return rows;
+                 outputs = std::exchange(results, {})]() mutable -> Result<std::vector<RowBatch>> {
+      for (const auto& [index, extent] : extents) {
+        RETURN_IF_ERROR(file->Read(extent, &outputs[index].rows));
+      }
+      return std::move(outputs);
     };
     const auto future = RunInBackground(context_.loop(), Lane::kGeneral, std::move(read));
-    CO_ASSIGN_OR_RETURN(result.rows, co_await future);
+    CO_ASSIGN_OR_RETURN(results, co_await future);
   }
-  for (size_t i = begin; i < end; ++i) result.rows.append(batches[i].rows);
-  co_return result;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    for (const Batch& batch : GetBatches(ranges[index])) results[index].rows.append(batch.rows);
+  }
+  co_return results;
+}
+
+std::span<const RowSpool::Batch> RowSpool::GetBatches(const BatchRange& range) const {
+  return std::span(partitions_[range.partition].batches)
+      .subspan(range.begin, range.end - range.begin);
 }
 
 Task<Result<std::shared_ptr<const storage::InputBatches>>> RowSpool::ShareBatches() {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,12 @@ class LoopContext;
 // of batches. It suits a suspended portal too.
 class RowSpool final : public RowSink {
  public:
+  struct BatchRange {
+    size_t partition = 0;
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   explicit RowSpool(LoopContext& context);
   RowSpool(const RowSpool&) = delete;
   RowSpool& operator=(const RowSpool&) = delete;
@@ -46,6 +53,8 @@ class RowSpool final : public RowSink {
   // `max_size_bytes`, and advances `*index` past them.
   Task<Result<RowBatch>> ReadBatches(size_t partition, size_t* index,
                                      uint64_t max_size_bytes) const;
+  // Returns the concatenated batches of each range, with one background job for all of them.
+  Task<Result<std::vector<RowBatch>>> ReadRanges(std::vector<BatchRange> ranges) const;
   // Sends partition 0 to `sink`.
   Task<Status> SendTo(RowSink& sink, Cancellation* cancellation) const;
 
@@ -53,6 +62,7 @@ class RowSpool final : public RowSink {
   // spool.
   Task<Result<std::shared_ptr<const storage::InputBatches>>> ShareBatches();
 
+  bool is_spilled() const { return spilled_size_bytes_ != 0; }
   uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
   uint64_t GetSizeBytes(size_t partition) const { return partitions_[partition].size_bytes; }
@@ -71,6 +81,8 @@ class RowSpool final : public RowSink {
     size_t spilled_batch_count = 0;
     uint64_t size_bytes = 0;
   };
+
+  std::span<const Batch> GetBatches(const BatchRange& range) const;
 
   LoopContext& context_;
   std::vector<Partition> partitions_;

@@ -5,8 +5,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -118,6 +120,11 @@ class ShardClient {
   absl::btree_map<uint64_t, ShardCall*> parked_calls_;
   // Transactional WRITEs in flight, as (transaction's sequence, request's sequence).
   absl::btree_set<std::pair<uint64_t, uint64_t>> transactional_writes_;
+  // (initiator's origin, initiator's sequence, target's sequence) of each deadlock probe that was
+  // relayed to many shards, and the tick at which it may be relayed again.
+  using ProbeKey = std::tuple<uint32_t, uint64_t, uint64_t>;
+  std::map<ProbeKey, uint64_t> suppressed_probes_;
+  uint64_t tick_count_ = 0;
   // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
   absl::btree_set<uint64_t> exactly_once_sequences_;
   std::vector<ShardCall*> ready_calls_;  // Null for a call that was abandoned.

@@ -17,6 +17,10 @@ constexpr int kSuspicionIntervalTickCount = 10;
 // A new connection replaces one whose retransmissions are backing off after a partition.
 constexpr int kReconnectTickCount = 500;
 
+// Each shard on which a transaction waits sends the same probe, which goes to each shard on which
+// the other one writes. Relaying all of them would take quadratic time and memory.
+constexpr size_t kRelayedProbesPerTick = 32;
+
 constexpr size_t kMaxRetainedBatchBytes = 128 << 10;
 
 }  // namespace
@@ -140,7 +144,14 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     return calls;
   };
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
-    for (const ShardCall* call : list_writes(probe.target())) {
+    const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
+                       probe.target().sequence());
+    if (suppressed_probes_.contains(key)) continue;
+    const std::vector<ShardCall*> calls = list_writes(probe.target());
+    if (calls.size() >= kRelayedProbesPerTick) {
+      suppressed_probes_[key] = tick_count_ + calls.size() / kRelayedProbesPerTick;
+    }
+    for (const ShardCall* call : calls) {
       rpc::DeadlockProbe& relayed = *GetControlFields(*call->connection_).add_deadlock_probes();
       relayed = probe;
       relayed.set_shard_id(call->request_.shard_id());
@@ -195,6 +206,9 @@ void ShardClient::Tick() {
     WorkerConnection* connection = connections_[node_id].get();
     if (connection != nullptr && connection->request_count > 0) CheckSilence(*connection);
   }
+  ++tick_count_;
+  std::erase_if(suppressed_probes_,
+                [this](const auto& entry) { return entry.second <= tick_count_; });
   ExpireConfirmations();
   DispatchParkedCalls();
   is_ticking_ = false;

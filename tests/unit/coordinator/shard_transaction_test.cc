@@ -151,6 +151,25 @@ TEST_F(ShardTransactionTest, RelaysProbesAndAbortsAVictim) {
   TakeRequest(worker2_, rpc::ABORT);
 }
 
+TEST_F(ShardTransactionTest, LimitsTheRateOfProbesToManyShards) {
+  constexpr int kShardCount = 256;
+  std::vector<ShardId> shard_ids;
+  for (ShardId shard_id = 10; shard_id < 10 + kShardCount; ++shard_id) {
+    shards_[shard_id] = shards_[2];
+    shard_ids.push_back(shard_id);
+  }
+  StartTask(Write(shard_ids));
+  const rpc::TransactionId id = TakeRequest(worker2_, rpc::WRITE).transaction();
+  rpc::ResponseBatch probes;
+  for (int index = 0; index < kShardCount; ++index)
+    *probes.add_deadlock_probes()->mutable_target() = id;
+  for (const int expected_count : {kShardCount, 2 * kShardCount}) {
+    worker2_.Send(probes);
+    RunForMs(100);
+    EXPECT_EQ(worker2_.control_fields.deadlock_probes_size(), expected_count);
+  }
+}
+
 TEST_F(ShardTransactionTest, SendsKeepAlivesOnlyWhileBusy) {
   StartTask(Write({1}));
   AnswerRequest(worker1_, rpc::WRITE);
