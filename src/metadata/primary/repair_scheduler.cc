@@ -74,7 +74,8 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   context_.index.loads()[task.target_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
   if (task.is_started) {
     --running_count_;
-    --workers_[task.source_id].source_count;
+    std::multiset<NodeId>& target_ids = workers_[task.source_id].running_target_ids;
+    target_ids.erase(target_ids.find(task.target_id));
     WorkerState& target = workers_[task.target_id];
     --target.target_count;
     startable_source_ids_.insert(task.source_id);
@@ -90,11 +91,16 @@ void RepairScheduler::StartTasks(NodeId source_id) {
   const uint64_t concurrency = context_.GetRepairConcurrency();
   const bool is_paused = context_.state().repair_settings.is_paused();
   WorkerState& source = workers_[source_id];
-  while (source.source_count < concurrency) {
+  while (source.running_target_ids.size() < concurrency) {
+    // Copies between two workers share one network path, so a source spreads over its targets.
     const QueueKey* best = nullptr;
+    std::tuple<Priority, size_t, RepairId> best_rank;
     for (const auto& [target_id, queue] : source.queues) {
-      if (workers_[target_id].target_count < concurrency && (!best || *queue.begin() < *best)) {
-        best = &*queue.begin();
+      const QueueKey& key = *queue.begin();
+      const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
+      if (workers_[target_id].target_count < concurrency && (!best || rank < best_rank)) {
+        best = &key;
+        best_rank = rank;
       }
     }
     if (best == nullptr || (is_paused && best->first != Priority::kManual)) return;
@@ -103,7 +109,7 @@ void RepairScheduler::StartTasks(NodeId source_id) {
     Dequeue(id, task);
     task.is_started = true;
     ++running_count_;
-    ++source.source_count;
+    source.running_target_ids.insert(task.target_id);
     ++workers_[task.target_id].target_count;
     Command command;
     command.set_started_repair_id(id);

@@ -41,7 +41,7 @@ class RepairScheduler {
   struct WorkerState {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
     std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
-    uint64_t source_count = 0;
+    std::multiset<NodeId> running_target_ids;  // One for each copy that this worker sends.
     uint64_t target_count = 0;
   };
 
