@@ -6,7 +6,7 @@ from machine import Machine, Report
 
 LOADED_EVENTS_PER_PARCEL = 10
 FILL_ROWS_PER_SHARD_AND_STATEMENT = 1000
-SCANS_PER_NOTE = 10
+DIGESTS_PER_NOTE = 3
 MAX_ATTEMPT_COUNT = 10
 
 
@@ -18,21 +18,20 @@ def load_parcels(machine: Machine, **options: str) -> None:
 
 
 def fill_shards(machine: Machine, events: str) -> Report | None:
-    """Adds `events` events to each parcel, generated on the workers. Each has a note of 780 bytes
-    that consists of ten notes like the loader's, with as many random digits."""
+    """Adds `events` events to each parcel, generated on the workers. Each has a note of 740 bytes,
+    about half random digits and half repeated words, like the loader's short notes."""
     if not machine.is_client:
         return None
     parcel_count = int(machine.query_rows("SELECT count(*) FROM parcels")[0][0])
     shard_count = int(machine.query_rows("SELECT count(*) FROM kintsugi.shards")[0][0])
-    note_parts = ", ".join(
-        f"'belt {index} scanner route container ', "
-        f"md5(((parcel_id * 10000 + event_id) * {SCANS_PER_NOTE} + {index})::text), "
-        "' label read ok; '" for index in range(SCANS_PER_NOTE))
+    digests = " || ".join(f"sha512(convert_to(concat(parcel_id, '-{index}-', event_id), 'UTF8'))"
+                          for index in range(DIGESTS_PER_NOTE))
+    note = f"replace(encode({digests}, 'hex'), 'f', ' label read ok; ')"
     batch_size = FILL_ROWS_PER_SHARD_AND_STATEMENT * shard_count // int(events)
     for first_id in range(1, parcel_count + 1, batch_size):
         sql = f"""
             INSERT INTO parcel_events
-            SELECT parcel_id, event_id, depot_id, 'scanned', now(), concat({note_parts})
+            SELECT parcel_id, event_id, depot_id, 'scanned', now(), {note}
             FROM parcels, generate_series({LOADED_EVENTS_PER_PARCEL + 1},
                                           {LOADED_EVENTS_PER_PARCEL + int(events)}) event_id
             WHERE parcel_id >= {first_id} AND parcel_id < {first_id + batch_size}

@@ -1,5 +1,6 @@
 """Steps that start, stop and rebalance the cluster."""
 
+import itertools
 import signal
 
 from local_nodes import LocalNode, erase_nodes, find_nodes, stop_nodes
@@ -11,31 +12,39 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
                   workers_per_machine: str = "1", **settings: str) -> None:
     """Starts the nodes that are not running. The first `machines` hosts of --workers are assigned
     to `racks` racks in turn, and run `workers_per_machine` workers. Other options are settings."""
+    hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
+    local_count = int(workers_per_machine)
+    worker_ports = [machine.port + WORKER_PORT_OFFSET + index for index in range(local_count)]
+    machine.network.start_multiplexers(
+        machine.binary.with_name("multiplexer"), machine.directory, machine.host,
+        [*machine.sql_endpoints, *itertools.product(machine.worker_hosts, worker_ports)])
+    machine.barrier.gather_values()
     coordinator_port = machine.port + COORDINATOR_PORT_OFFSET
     coordinators = [f"coordinator-{index + 1}={host}:{coordinator_port + index}"
                     for index, host in enumerate(machine.coordinator_hosts)]
 
     def start_node(name: str, port: int, **role_settings: str) -> None:
-        LocalNode(machine.directory / name).start_process(machine.binary, {
+        node = LocalNode(machine.directory / name)
+        command = [str(machine.binary), node.role, f"--config={node.config_file}",
+                   *(f"--set={key}={value}" for key, value in settings.items())]
+        node.start_process(command, {
+            "name": name, "data_directory": str(node.directory / "data"),
             "coordinators": coordinators, "cluster_secret": machine.secret,
             "listen_address": f"0.0.0.0:{port}",
             "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
-        }, settings)
+        })
 
     for index, host in enumerate(machine.coordinator_hosts):
         if host == machine.host:
             start_node(f"coordinator-{index + 1}", coordinator_port + index,
                        admin_password=machine.secret,
                        sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
-    hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
-    local_count = int(workers_per_machine)
     if machine.host in hosts:
         host_index = hosts.index(machine.host)
-        for index in range(local_count):
-            port = machine.port + WORKER_PORT_OFFSET + index
+        for index, port in enumerate(worker_ports):
             start_node(f"worker-{host_index * local_count + index + 1}", port,
                        rack=f"rack-{host_index % int(racks) + 1}",
-                       advertise_address=f"{machine.host}:{port}")
+                       advertise_address=machine.network.list_addresses(machine.host, port)[0])
     if machine.is_client:
         machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
                            "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)

@@ -1,4 +1,4 @@
-"""The coordinators and workers that run on this machine. They outlive the script."""
+"""The coordinators, workers and multiplexers of this machine. They outlive the script."""
 
 import contextlib
 import json
@@ -34,23 +34,20 @@ class LocalNode:
         """Returns None if the node is not running."""
         with contextlib.suppress(OSError):
             pid = int((self.directory / "pid").read_text())
-            if str(self.config_file) in Path(f"/proc/{pid}/cmdline").read_text():
+            if Path(f"/proc/{pid}/cwd").readlink() == self.directory:
                 return pid
         return None
 
-    def start_process(self, binary: Path, settings: dict[str, object],
-                      overrides: dict[str, str]) -> None:
+    def start_process(self, command: list[str], settings: dict[str, object]) -> None:
+        """Runs `command` in the node's directory, unless the node is running."""
         if self.get_pid() is not None:
             return
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        settings = {"name": self.name, "data_directory": str(self.directory / "data"), **settings}
         self.config_file.write_text(
             "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
         with (self.directory / "log").open("a") as log:
-            process = subprocess.Popen(
-                [binary, self.role, "--config", self.config_file,
-                 *(f"--set={key}={value}" for key, value in overrides.items())],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            process = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.DEVNULL,
+                                       stdout=log, stderr=log, start_new_session=True)
         (self.directory / "pid").write_text(str(process.pid))
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from barrier import Barrier
+from network import Network
 
 # Offsets from --port. Coordinators and workers add their index.
 NETWORK_PROBE_PORT_OFFSET = 1
@@ -26,6 +27,7 @@ class Machine:
     coordinator_hosts: list[str]
     worker_hosts: list[str]
     port: int
+    multiplex_interval_us: int
     secret: str
     binary: Path
     directory: Path
@@ -37,9 +39,12 @@ class Machine:
             raise SystemExit(f"--host {self.host} is not in --client, --coordinators or --workers")
         self.barrier = Barrier(self.host, self.client_host, self.port, len(hosts))
         self.is_client = self.host == self.client_host
-        self.urls = [
-            f"postgresql://kintsugi:{self.secret}@{host}:{self.port + SQL_PORT_OFFSET + index}"
-            "/kintsugi" for index, host in enumerate(self.coordinator_hosts)]
+        self.network = Network(sorted(hosts), self.port, self.multiplex_interval_us)
+        self.sql_endpoints = [(host, self.port + SQL_PORT_OFFSET + index)
+                              for index, host in enumerate(self.coordinator_hosts)]
+        addresses = [self.network.list_addresses(*endpoint) for endpoint in self.sql_endpoints]
+        self.urls = [f"postgresql://kintsugi:{self.secret}@{address}/kintsugi"
+                     for group in zip(*addresses) for address in group]
 
     def build_bench_command(self, options: dict[str, str]) -> list[str]:
         return [str(self.binary), "bench", *(f"--url={url}" for url in self.urls),

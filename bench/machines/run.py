@@ -49,7 +49,10 @@ def parse_arguments() -> argparse.Namespace:
     for role in ["coordinator", "worker"]:
         parser.add_argument(f"--{role}s", dest=f"{role}_hosts", required=True, metavar="HOST,...",
                             type=lambda text: text.split(","))
-    parser.add_argument("--port", type=int, default=7400, help="the first of 300 ports")
+    parser.add_argument("--port", type=int, default=7400, help="the first of 500 ports")
+    parser.add_argument("--multiplex-interval-us", type=int, default=0,
+                        help="joins the connections between two machines, and sends at this "
+                        "interval; needs `multiplexer` beside --binary")
     parser.add_argument("--binary", type=resolve_path, default=Path("build/kintsugi"))
     parser.add_argument("--directory", type=resolve_path, required=True,
                         help="for the data and logs of this machine's nodes")

@@ -71,7 +71,7 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", **options: st
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
     is `kill` or `pause`: nodes, racks or `primary`, joined by +. Paused nodes are killed after the
     run. Reports the mean and maximum usage of the machines in each role."""
-    nodes = find_nodes(machine.directory)
+    nodes = [node for node in find_nodes(machine.directory) if node.role != "multiplexer"]
     victims = find_nodes(machine.directory, resolve_names(machine, kill or pause))
     start_time = time.time()
     report_file = machine.output_directory / time.strftime("traffic-%Y%m%d-%H%M%S.json")

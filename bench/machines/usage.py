@@ -18,6 +18,16 @@ def read_cpu_seconds(task_directory: Path) -> float:
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
 
 
+def read_network_counter(name: str) -> int:
+    """Returns the counter of the busiest interface, because a tunnel's traffic passes several."""
+    return max(int((path / "statistics" / name).read_text())
+               for path in Path("/sys/class/net").glob("*/") if path.name != "lo")
+
+
+def subtract_counters(later: Counters, earlier: Counters) -> Counters:
+    return {key: value - earlier.get(key, 0) for key, value in later.items()}
+
+
 class UsageSample:
     def __init__(self, nodes: list[LocalNode]):
         self.time = time.monotonic()
@@ -31,21 +41,27 @@ class UsageSample:
             "read_mb_per_second": sum(int(disk[2]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
             "write_mb_per_second": sum(int(disk[6]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
             "disk_operations_per_second": sum(int(disk[0]) + int(disk[4]) for disk in disks),
-            "sent_mb_per_second": sum(
-                int((path.parent / "statistics/tx_bytes").read_text())
-                for path in Path("/sys/class/net").glob("*/device")) / 1e6,
+            "sent_mb_per_second": read_network_counter("tx_bytes") / 1e6,
+            "sent_packets_per_second": read_network_counter("tx_packets"),
+            "received_packets_per_second": read_network_counter("rx_packets"),
         }
         self.thread_seconds: Counters = {}
-        for node in nodes:
-            with contextlib.suppress(OSError):  # The node is not running.
-                for task in Path(f"/proc/{node.get_pid()}/task").iterdir():
+        self.other_process_seconds: Counters = {}  # Such as those of a virtual network.
+        node_pids = {str(node.get_pid()) for node in nodes}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):  # The process has exited.
+                if process.name not in node_pids:
+                    self.other_process_seconds[process.name] = read_cpu_seconds(process)
+                    continue
+                for task in (process / "task").iterdir():
                     self.thread_seconds[task.name] = read_cpu_seconds(task)
 
     def compute_rates(self, earlier: "UsageSample") -> Counters:
-        threads = [seconds - earlier.thread_seconds.get(thread_id, 0)
-                   for thread_id, seconds in self.thread_seconds.items()]
-        differences = {key: value - earlier.counters[key] for key, value in self.counters.items()}
-        differences.update(node_cores=sum(threads), busiest_thread_cores=max(threads, default=0))
+        threads = subtract_counters(self.thread_seconds, earlier.thread_seconds).values()
+        others = subtract_counters(self.other_process_seconds, earlier.other_process_seconds)
+        differences = subtract_counters(self.counters, earlier.counters)
+        differences.update(node_cores=sum(threads), busiest_thread_cores=max(threads, default=0),
+                           other_busiest_process_cores=max(others.values()))
         return {key: value / (self.time - earlier.time) for key, value in differences.items()}
 
 

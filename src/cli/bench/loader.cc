@@ -18,7 +18,7 @@ namespace {
 constexpr int64_t kStreamCount = 8;
 constexpr int64_t kMinParcelsPerCopy = 10000;
 // Each shard that a COPY writes takes part in its two-phase commit.
-constexpr int64_t kMinParcelsPerShardAndCopy = 2;
+constexpr int64_t kMinParcelsPerShardAndCopy = 16;
 constexpr int64_t kTimeoutUs = 600 * kMicrosecondsPerSecond;
 constexpr int kMaxCopyAttemptCount = 10;
 constexpr std::string_view kUndefinedFunction = "42883";
