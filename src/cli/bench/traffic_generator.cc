@@ -163,12 +163,11 @@ TrafficGenerator::Flow& TrafficGenerator::GetFlow(const Request& request) {
 }
 
 void TrafficGenerator::Dispatch(int64_t now_us) {
-  DispatchQueue(ready_, /*may_pipeline=*/true, now_us);
-  DispatchQueue(backlog_, /*may_pipeline=*/false, now_us);
+  DispatchQueue(ready_, now_us);
+  DispatchQueue(backlog_, now_us);
 }
 
-void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, bool may_pipeline,
-                                     int64_t now_us) {
+void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, int64_t now_us) {
   for (; !queue.empty(); queue.pop_front()) {
     const Request& request = queue.front();
     Flow& flow = GetFlow(request);
@@ -180,7 +179,7 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, bool may_pipeli
     } else if (shard_map_.is_kintsugi() && flow.in_flight_count > 0 &&
                now_us - flow.last_progress_time_us > stall_threshold_us) {
       flow.held.push_back(request);
-    } else if (Slot* slot = FindSlot(may_pipeline, now_us)) {
+    } else if (Slot* slot = FindSlot(now_us)) {
       Send(*slot, request, now_us);
     } else {
       return;
@@ -188,14 +187,14 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, bool may_pipeli
   }
 }
 
-TrafficGenerator::Slot* TrafficGenerator::FindSlot(bool may_pipeline, int64_t now_us) {
+TrafficGenerator::Slot* TrafficGenerator::FindSlot(int64_t now_us) {
   while (!idle_slots_.empty()) {
     Slot* slot = idle_slots_.front();
     idle_slots_.pop_front();
     slot->is_listed_idle = false;
     if (slot->IsUsable() && slot->in_flight.empty()) return slot;
   }
-  for (size_t i = 0; may_pipeline && i < kMaxSlotProbeCount; ++i) {
+  for (size_t i = 0; i < kMaxSlotProbeCount; ++i) {
     Slot& slot = slots_[next_slot_index_++ % slots_.size()];
     if (slot.IsUsable() && slot.in_flight.size() < options_.pipeline_depth &&
         now_us - slot.last_progress_time_us < kPipelineProgressUs) {

@@ -82,8 +82,8 @@ class TrafficGenerator {
   void ScheduleArrivals();
   Request CreateRequest(int64_t scheduled_time_us);
   void Dispatch(int64_t now_us);
-  void DispatchQueue(std::deque<Request>& queue, bool may_pipeline, int64_t now_us);
-  Slot* FindSlot(bool may_pipeline, int64_t now_us);
+  void DispatchQueue(std::deque<Request>& queue, int64_t now_us);
+  Slot* FindSlot(int64_t now_us);
   void FillPipeline(Slot& slot, int64_t now_us);
   void Send(Slot& slot, Request request, int64_t now_us);
   void HandleResponse(Slot& slot, const Response& response);
