@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxUnacknowledgedChunkCount = 24;
 // Caching this much of an image costs about as much as replaying one entry on uncached pages.
-constexpr uint64_t kCachedBytesPerEntry = 2 << 20;
+constexpr uint64_t kCachedBytesPerEntry = 512 << 10;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void ImageSender::ScheduleChunk() {
   is_chunk_scheduled_ = true;
   const uint64_t size_bytes =
       std::min(image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes());
-  pacer_.Acquire(Pacer::Direction::kSend, size_bytes,
+  pacer_.Acquire(Direction::kSend, size_bytes,
                  lifetime_.Guard([this, size_bytes] { SendChunk(size_bytes); }));
 }
 

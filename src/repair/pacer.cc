@@ -46,7 +46,7 @@ void Pacer::Release(Queue& queue) {
     // A late timer must not lower the rate, but an idle period earns no burst.
     queue.last_time_us = std::max(due_us, now_us - kMaxLatenessUs);
     queue.last_size_bytes = size_bytes;
-    controller_.RecordTransfer(size_bytes);
+    controller_.RecordTransfer(queue.direction, size_bytes);
     proceed();
   }
 }

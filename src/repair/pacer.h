@@ -12,10 +12,11 @@ namespace kintsugi::repair {
 // Spaces the chunks of all copies of a worker evenly, at the rate of a RateController.
 class Pacer {
  public:
-  enum class Direction { kSend, kReceive };
-
   Pacer(EventLoop& loop, RateController& controller)
-      : loop_(loop), controller_(controller), send_(loop), receive_(loop) {}
+      : loop_(loop),
+        controller_(controller),
+        send_(loop, Direction::kSend),
+        receive_(loop, Direction::kReceive) {}
 
   // Returns a chunk size at which the current rate is smooth: a multiple of the page size.
   uint64_t GetChunkSizeBytes() const;
@@ -24,8 +25,9 @@ class Pacer {
 
  private:
   struct Queue {
-    explicit Queue(EventLoop& loop) : timer(loop) {}
+    Queue(EventLoop& loop, Direction direction) : direction(direction), timer(loop) {}
 
+    const Direction direction;
     std::deque<std::pair<uint64_t, Callback>> waiters;
     uint64_t last_size_bytes = 0;
     int64_t last_time_us = 0;

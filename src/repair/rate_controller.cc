@@ -8,12 +8,18 @@ namespace kintsugi::repair {
 namespace {
 
 constexpr int64_t kWindowUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kIdleTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 // Lost redundancy is a risk too, so traffic never slows a worker's copies below this.
 constexpr double kMinAdaptiveRate = 48 << 20;
-constexpr double kMaxAdaptiveRate = 4e9;
-// A queue's latency triples when other work takes two thirds of its spare capacity.
-constexpr double kToleratedLatencyFactor = 3;
-constexpr double kToleratedLatencyUs = 2000;
+constexpr double kInitialAdaptiveRate = 200 << 20;
+constexpr double kDecreaseFactor = 0.85;
+constexpr double kIncreaseFactor = 1.1;
+// A rate that is far above the achieved one would allow a burst when the bottleneck goes away.
+constexpr double kMaxHeadroomFactor = 1.5;
+// A queue's latency doubles when other work takes half of its spare capacity.
+constexpr double kToleratedLatencyFactor = 2;
+constexpr double kToleratedLatencyUs = 1500;
+constexpr double kBaselineWeight = 0.05;
 
 }  // namespace
 
@@ -24,14 +30,15 @@ void RateController::SetLimit(uint64_t bytes_per_second) {
 
 void RateController::RecordLatency(int64_t now_us, int64_t latency_us) {
   const std::lock_guard lock(mutex_);
-  latency_sum_us_ += latency_us;
-  ++latency_count_;
+  window_.latency_sum_us += latency_us;
+  ++window_.latency_count;
+  last_latency_time_us_ = now_us;
   AdjustRate(now_us);
 }
 
-void RateController::RecordTransfer(uint64_t size_bytes) {
+void RateController::RecordTransfer(Direction direction, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  moved_bytes_ += size_bytes;
+  window_.moved_bytes[static_cast<size_t>(direction)] += size_bytes;
 }
 
 double RateController::GetRate(int64_t now_us) {
@@ -42,27 +49,29 @@ double RateController::GetRate(int64_t now_us) {
 }
 
 void RateController::AdjustRate(int64_t now_us) {
-  const int64_t elapsed_us = now_us - window_start_us_;
+  const int64_t elapsed_us = now_us - window_.start_time_us;
   if (elapsed_us < kWindowUs) return;
-  const double latency_us =
-      latency_count_ == 0 ? 0 : static_cast<double>(latency_sum_us_) / latency_count_;
-  const double moved_rate = moved_bytes_ * 1e6 / elapsed_us;
-  const bool is_slow = baseline_latency_us_ != 0 &&
-                       latency_us > baseline_latency_us_ * kToleratedLatencyFactor &&
-                       latency_us > baseline_latency_us_ + kToleratedLatencyUs;
-  if (moved_bytes_ == 0 && latency_us != 0) {
+  const Window window = std::exchange(window_, {.start_time_us = now_us});
+  const double moved_rate = std::ranges::max(window.moved_bytes) * 1e6 / elapsed_us;
+  // One sync may take longer than a window, so an empty window does not mean that traffic has
+  // ended.
+  const bool is_idle = now_us - last_latency_time_us_ >= kIdleTimeoutUs;
+  if (is_idle) adaptive_rate_ = 0;
+  if (is_idle || window.latency_count == 0) return;
+  const double latency_us = static_cast<double>(window.latency_sum_us) / window.latency_count;
+  if (adaptive_rate_ == 0) adaptive_rate_ = std::max(kInitialAdaptiveRate, moved_rate);
+  if (moved_rate != 0) {
+    last_transfer_time_us_ = now_us;
+    const bool is_slow = latency_us > std::max(baseline_latency_us_ * kToleratedLatencyFactor,
+                                               baseline_latency_us_ + kToleratedLatencyUs);
+    const double rate = std::min(adaptive_rate_, moved_rate * (is_slow ? 1 : kMaxHeadroomFactor));
+    adaptive_rate_ =
+        std::max(kMinAdaptiveRate, rate * (is_slow ? kDecreaseFactor : kIncreaseFactor));
+  } else if (now_us - last_transfer_time_us_ >= kIdleTimeoutUs) {
+    adaptive_rate_ = kInitialAdaptiveRate;
     baseline_latency_us_ +=
-        (latency_us - baseline_latency_us_) * (baseline_latency_us_ == 0 ? 1 : 0.05);
+        (latency_us - baseline_latency_us_) * (baseline_latency_us_ == 0 ? 1 : kBaselineWeight);
   }
-  if (moved_bytes_ != 0 && is_slow && yields_to_traffic_) {
-    const double rate = adaptive_rate_ == 0 ? moved_rate : std::min(adaptive_rate_, moved_rate);
-    adaptive_rate_ = std::max(kMinAdaptiveRate, 0.75 * rate);
-  } else {
-    adaptive_rate_ = adaptive_rate_ < kMaxAdaptiveRate ? 1.2 * adaptive_rate_ : 0;
-  }
-  window_start_us_ = now_us;
-  latency_sum_us_ = latency_count_ = 0;
-  moved_bytes_ = 0;
 }
 
 }  // namespace kintsugi::repair

@@ -25,11 +25,11 @@ def summarize_incident(title: str, report: Any) -> Figures:
     return {f"{title}, {label}": value for label, value in figures.items()}
 
 
-def measure_disk_share(title: str, system: Kintsugi) -> Figures:
+def measure_disk_share(title: str, system: Kintsugi, since: str) -> Figures:
     """Compares the finished repairs with one sequential writer on the disk, after the load."""
     copy_rate = float(run_sql(
         system.urls[0], "SELECT sum(bytes_copied) / extract(epoch FROM max(ended_at) - "
-        "min(started_at)) FROM kintsugi.repairs WHERE phase = 'done'"))
+        f"min(started_at)) FROM kintsugi.repairs WHERE phase = 'done' AND started_at > '{since}'"))
     path = system.directory / "disk-test"
     start_time = time.monotonic()
     run_command("dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={DISK_TEST_MEBIBYTES}",
@@ -44,9 +44,10 @@ def measure_disk_share(title: str, system: Kintsugi) -> Figures:
 def measure_fault(run: Run, option: str, name: str) -> Figures:
     if not isinstance(run.system, Kintsugi):
         return {}
+    start_time = run_sql(run.system.urls[0], "SELECT now()")
     title = f"{option} {name}"
     figures = summarize_incident(title, run.run_open_loop(option, f"--{option}", name))
-    return figures | measure_disk_share(title, run.system)
+    return figures | measure_disk_share(title, run.system, start_time)
 
 
 def measure_primary_loss(run: Run) -> Figures:

@@ -21,6 +21,7 @@ def measure_returning_rack(run: Run) -> Figures:
     run_sql(url, f"SELECT kintsugi.set_repair_concurrency({REPAIR_CONCURRENCY})")
     run_sql(url, "SELECT kintsugi.set_repair_bandwidth("
             f"{size_bytes * REPAIR_CONCURRENCY // COPY_SECONDS})")
+    start_time = run_sql(url, "SELECT now()")
     pids = [str(node["pid"]) for node in system.read_nodes() if node.get("rack") == "rack-1"]
     restart = shlex.join(["taskset", "--cpu-list", system.cores, str(system.binary),
                           "cluster", "start", "--dir", str(system.directory)])
@@ -33,7 +34,8 @@ def measure_returning_rack(run: Run) -> Figures:
             "placements copied": "count(*) FILTER (WHERE bytes_copied > 0)",
             "copied by finished repairs, MB": "sum(bytes_copied) / 1e6"}.items():
         figures[label] = float(run_sql(
-            url, f"SELECT {expression} FROM kintsugi.repairs WHERE phase = 'done'"))
+            url, f"SELECT {expression} FROM kintsugi.repairs WHERE phase = 'done' "
+            f"AND started_at > '{start_time}'"))
     return summarize_incident("return rack-1", report) | {
         f"return rack-1, {label}": value for label, value in figures.items()}
 
