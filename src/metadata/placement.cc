@@ -156,7 +156,7 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
                                      const TargetQuery& query) const {
   const uint64_t size_bytes = snapshot.GetShardSize(query.shard.id);
   NodeId best_id = 0;
-  std::tuple<bool, bool, int64_t> best_rank;
+  std::tuple<bool, bool, int64_t, int64_t> best_rank;
   auto consider = [&](const std::vector<NodeId>& ids) {
     for (size_t k = 0; k < ids.size(); ++k) {
       NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
@@ -167,7 +167,8 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
       }
       bool is_in_same_rack = AreInSameRack(snapshot, id, query.source_id);
       if (is_in_same_rack && query.requires_other_rack) continue;
-      std::tuple rank{id == query.excluded_id, is_in_same_rack, loads[id].placement_count};
+      std::tuple rank{id == query.excluded_id, is_in_same_rack, loads[id].placement_count,
+                      loads[id].incoming_bytes};
       if (best_id == 0 || rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);
     }
   };

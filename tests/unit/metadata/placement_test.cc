@@ -74,6 +74,20 @@ TEST_F(PlacementTest, TargetNeedsDiskSpaceAndSharesRackOnlyAsLastResort) {
   EXPECT_EQ(choose(true), 0);
 }
 
+TEST_F(PlacementTest, TargetWithFewerIncomingBytesWinsATie) {
+  AddWorkers(6, 2);
+  CreateParcelSchema(1);
+  const Shard& shard = GetShard(2);
+  const PlacementPolicy policy(state(), config_);
+  WorkerLoads loads = PlacementPolicy::ComputeLoads(state());
+  auto choose = [&] {
+    return policy.ChooseTarget(state(), loads, {.shard = shard, .source_id = shard.leader.node_id});
+  };
+  const NodeId first_id = choose();
+  loads[first_id].incoming_bytes = 1;
+  EXPECT_NE(choose(), first_id);
+}
+
 TEST_F(PlacementTest, PlacementsShareAMachineOnlyIfThereIsNoOther) {
   const NodeId first_id = RegisterWorker("m1/a", "r1");
   const NodeId second_id = RegisterWorker("m1/b", "r2");
