@@ -208,6 +208,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   RaiseDescriptorLimit();
+  ReserveDescriptorTable();
 
   CLI::App app("A sharded SQL database that repairs lost shard copies online", "kintsugi");
   app.option_defaults()->always_capture_default();

@@ -71,7 +71,6 @@ Result<uint64_t> PagePool::AllocateSlot() {
   const std::lock_guard lock(mutex_);
   if (!spill_file_) {
     ASSIGN_OR_RETURN(auto file, file_system_->Open(spill_path_, OpenMode::kTruncate));
-    RETURN_IF_ERROR(file_system_->Remove(spill_path_));
     spill_file_ = std::move(file);
   }
   if (free_slots_.empty()) return slot_count_++;
@@ -85,6 +84,9 @@ void PagePool::FreeSlot(uint64_t slot) {
   const std::lock_guard lock(mutex_);
   free_slots_.push_back(slot);
   if (free_slots_.size() < slot_count_) return;
+  // If it were unlinked earlier, a crashed process would free its blocks before closing its
+  // sockets.
+  std::ignore = file_system_->Remove(spill_path_);
   unused_file = std::move(spill_file_);
   free_slots_ = {};
   slot_count_ = 0;

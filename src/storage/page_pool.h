@@ -45,7 +45,7 @@ using PageHandle = std::shared_ptr<const PooledPage>;
 class PagePool {
  public:
   // Pages beyond `memory_limit_bytes` go to the file `spill_path`, which is created on first use
-  // and unlinked at once. With a null `file_system` all pages stay in memory.
+  // and removed when empty. With a null `file_system` all pages stay in memory.
   PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes);
   ~PagePool();
 

@@ -110,6 +110,11 @@ def test_memory_holder_keeps_no_socket_open_and_exits_with_its_worker(cluster):
     wait_until(lambda: has_exited(holder_pid), description="the memory holder's exit")
 
 
+def test_descriptor_table_is_reserved_at_start(cluster):
+    status = Path(f"/proc/{cluster.get_node('worker-1')['pid']}/status").read_text()
+    assert int(re.search(r"FDSize:\s+(\d+)", status)[1]) >= 1024
+
+
 def test_rack_that_returns_is_reconciled(cluster):
     pids = [node["pid"] for node in cluster.select_nodes("rack-1")]
     report = run_checked_load(cluster, "--parcels=10000", "--rate=1000", "--fault-command",

@@ -95,4 +95,11 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void ReserveDescriptorTable() {
+  constexpr int64_t kReservedCount = 16384;  // Eight bytes of kernel memory each.
+  const int64_t last_descriptor = std::min<int64_t>(sysconf(_SC_OPEN_MAX), kReservedCount) - 1;
+  const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(last_descriptor));
+  if (descriptor >= 0) close(descriptor);
+}
+
 }  // namespace kintsugi::cli

@@ -31,5 +31,8 @@ Result<pid_t> SpawnDetached(const std::vector<std::string>& arguments, const std
 
 // Raises the soft limit on file descriptors to the hard limit.
 void RaiseDescriptorLimit();
+// Call it before the first thread starts. Afterwards, a call that makes the kernel grow the table
+// waits for an RCU grace period, which stalled event loops for up to 200 ms.
+void ReserveDescriptorTable();
 
 }  // namespace kintsugi::cli
