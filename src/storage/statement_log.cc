@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint64_t kMinSegmentBytes = 4 << 10;
 constexpr uint64_t kFirstSegmentBytes = 256 << 10;
+constexpr uint64_t kLargeBatchBytes = 128 << 10;
+constexpr uint64_t kMaxGrowthFactor = 2;
 constexpr uint64_t kMaxPayloadBytes = 1 << 30;
 // Each segment holds a descriptor.
 constexpr size_t kMaxRetainedSegmentCount = 128;
@@ -267,7 +269,12 @@ void SegmentedLog::StartWrite() {
   loop_->RunInBackground(
       Lane::kLogSync, [write = running_write_] { write->Run(); },
       lifetime_.Guard([this] { FinishWrite(); }));
-  if (open_batch_offset_ >= next_spare_offset_) PrepareSpareSegment();
+  // Zeros spare each sync a change of the file's size, but halve the bandwidth for large batches.
+  const bool is_large = running_write_->bytes.size() >= kLargeBatchBytes;
+  const uint64_t growth_bytes = is_large ? kMaxGrowthFactor * options_.segment_bytes : 0;
+  if (open_batch_offset_ - std::min(open_batch_offset_, growth_bytes) >= next_spare_offset_) {
+    PrepareSpareSegment();
+  }
 }
 
 void SegmentedLog::FinishWrite() {
