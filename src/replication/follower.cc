@@ -35,6 +35,9 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   }
   Lsn lsn = append.first_lsn();
   for (const rpc::EntryBytes& entry : append.entries()) {
+    if (entry.entry().size() > storage::kMaxLogPayloadBytes) {
+      return SendResult(rpc::AppendResult::REFUSED);
+    }
     if (lsn++ > store_.last_lsn()) store_.Append(entry.epoch(), entry.entry());
   }
   commit_lsn_ = std::max(commit_lsn_, append.commit_lsn());

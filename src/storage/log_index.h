@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <bit>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -31,7 +32,7 @@ class LogIndex {
   std::optional<LogRange> GetRange(ShardId shard_id) const;
   std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const;
   // Requires that `lsn` is in the shard's range.
-  const Entry& GetEntry(ShardId shard_id, Lsn lsn) const;
+  Entry GetEntry(ShardId shard_id, Lsn lsn) const;
   std::vector<ShardId> ListShards() const;
 
   void SetTrimLsn(ShardId shard_id, Lsn lsn);
@@ -41,20 +42,33 @@ class LogIndex {
   std::vector<ShardId> ListShardsRequiredBefore(LogOffset offset) const;
 
  private:
-  struct Shard {
-    Lsn GetLastLsn() const { return base_lsn + entries.size(); }
-    LogOffset GetFirstRequiredOffset() const;
+  static constexpr int kPayloadSizeBitCount = std::bit_width(kMaxLogPayloadBytes);
+  static constexpr int kOffsetBitCount = 64 - kPayloadSizeBitCount;
 
-    // Of the record before the first entry. The epoch is zero if it is unknown.
-    Lsn base_lsn = 0;
-    Epoch base_epoch = 0;
-    Lsn trim_lsn = 0;
-    std::deque<Entry> entries;
+  // A worker keeps millions of these.
+  struct PackedEntry {
+    uint64_t low_offset_bits : kOffsetBitCount;
+    uint64_t payload_size_bytes : kPayloadSizeBitCount;
   };
 
+  struct Shard {
+    Lsn GetLastLsn() const { return base_lsn + entries.size(); }
+    // Returns zero if the epoch is unknown.
+    Epoch FindEpoch(Lsn lsn) const;
+
+    Lsn base_lsn = 0;  // Of the record before the first entry.
+    Lsn trim_lsn = 0;
+    std::deque<PackedEntry> entries;
+    // The first LSN of each run of equal epochs, in increasing order.
+    std::vector<std::pair<Lsn, Epoch>> epoch_starts;
+  };
+
+  LogOffset UnpackOffset(PackedEntry entry) const;
+  LogOffset GetFirstRequiredOffset(const Shard& shard) const;
   const Shard* FindShard(ShardId shard_id) const;
 
   absl::node_hash_map<ShardId, Shard> shards_;
+  LogOffset last_offset_ = 0;
 };
 
 }  // namespace kintsugi::storage

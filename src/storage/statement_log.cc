@@ -15,7 +15,6 @@ constexpr uint64_t kMinSegmentBytes = 4 << 10;
 constexpr uint64_t kFirstSegmentBytes = 256 << 10;
 constexpr uint64_t kLargeBatchBytes = 128 << 10;
 constexpr uint64_t kMaxGrowthFactor = 2;
-constexpr uint64_t kMaxPayloadBytes = 1 << 30;
 // Each segment holds a descriptor.
 constexpr size_t kMaxRetainedSegmentCount = 128;
 constexpr int kIncarnationShift = 40;
@@ -86,7 +85,7 @@ class SegmentedLog : public StatementLog {
   uint64_t GetSizeBytes() const override;
 
   SyncSequence Append(ShardId shard_id, Lsn lsn, Epoch epoch, std::string_view payload) override {
-    KINTSUGI_CHECK(lsn != 0 && payload.size() < kMaxPayloadBytes);
+    KINTSUGI_CHECK(lsn != 0);
     return AddRecord(RecordType::kAppend, shard_id, lsn, epoch, payload);
   }
   SyncSequence Reset(ShardId shard_id, Lsn lsn, Epoch epoch) override {
@@ -330,7 +329,7 @@ std::function<Result<std::vector<LogRecord>>()> SegmentedLog::PrepareRead(
   uint64_t size_bytes = 0;
   for (Lsn lsn = from_lsn; lsn <= range.last_lsn && (lsn == from_lsn || size_bytes < max_bytes);
        ++lsn) {
-    const LogIndex::Entry& entry = index_.GetEntry(shard_id, lsn);
+    const LogIndex::Entry entry = index_.GetEntry(shard_id, lsn);
     size_bytes += entry.payload_size_bytes;
     LogRecord& record = reads.records.emplace_back(LogRecord{.lsn = lsn, .epoch = entry.epoch});
     RecordReads::Location& location = reads.locations.emplace_back();

@@ -22,6 +22,8 @@ namespace kintsugi::storage {
 // calls.
 using SyncSequence = uint64_t;
 
+inline constexpr size_t kMaxLogPayloadBytes = (4 << 20) - 1;
+
 struct LogRecord {
   Lsn lsn = 0;
   Epoch epoch = 0;
@@ -73,7 +75,7 @@ class StatementLog {
 
   // Each of these changes takes effect in memory at once, and returns the sequence of its sync.
 
-  // Requires lsn == last_lsn + 1 if the shard has a range, and a payload below 1 GiB.
+  // Requires lsn == last_lsn + 1 if the shard has a range, and at most kMaxLogPayloadBytes.
   virtual SyncSequence Append(ShardId shard_id, Lsn lsn, Epoch epoch, std::string_view payload) = 0;
   // Discards all of the shard's records, and sets last_lsn and last_epoch.
   virtual SyncSequence Reset(ShardId shard_id, Lsn lsn, Epoch epoch) = 0;

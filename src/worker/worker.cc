@@ -5,9 +5,16 @@
 namespace kintsugi::worker {
 namespace {
 
-// Three quarters of the cache, and this much more, hold the pages that wait for a checkpoint, and
-// journals and sorts. The excess spills to disk.
-constexpr uint64_t kExtraPoolBytes = 32 << 20;
+constexpr uint64_t kMinPoolBytes = 32 << 20;
+// With the page's handle and its entry in a map.
+constexpr uint64_t kMemoryPerPageBytes = storage::kPageBlockSize + 96;
+
+// Three quarters of the cache hold the pages that wait for a checkpoint, and journals and sorts.
+// The excess spills to disk.
+storage::ShardDirectory::Options DivideCache(uint64_t cache_size_bytes) {
+  const uint64_t page_bytes = cache_size_bytes / kMemoryPerPageBytes * storage::kPageSize;
+  return {.cache_bytes = page_bytes / 4, .pool_bytes = std::max(page_bytes / 4 * 3, kMinPoolBytes)};
+}
 
 }  // namespace
 
@@ -23,12 +30,10 @@ Worker::Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
 Worker::~Worker() = default;
 
 Status Worker::Start() {
-  const auto cache_bytes = static_cast<uint64_t>(config_.cache_size_bytes);
   ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
-  ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
-                                       &file_system_, config_.data_directory + "/shards",
-                                       {.cache_bytes = cache_bytes / 4,
-                                        .pool_bytes = cache_bytes / 4 * 3 + kExtraPoolBytes}));
+  ASSIGN_OR_RETURN(auto directory,
+                   storage::ShardDirectory::Open(&file_system_, config_.data_directory + "/shards",
+                                                 DivideCache(config_.cache_size_bytes)));
   node_ =
       std::make_unique<WorkerNode>(config_, loop_, copy_loop_, file_system_, std::move(credentials),
                                    std::move(directory), std::move(fatal_handler_));

@@ -41,6 +41,8 @@ def measure_long_run(run: Run, name: str, generate_load: Callable[[str], Any]) -
         report = generate_load(name)
     totals = report["windows"]["whole_run"]["all"]
     figures = {"offered operations/s": report["offered_rate"],
+               "saturation, operations/s": report["saturation_rate"] or 0,
+               "server CPU per operation, us": report["server_cpu_us_per_operation"],
                "failed requests": totals["failed_count"],
                "requests over 100 ms": totals["slow_count"],
                "p99, ms": totals["p99_ms"],

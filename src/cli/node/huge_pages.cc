@@ -13,6 +13,10 @@
 // one arena, a thread reuses the memory that another has freed.
 extern "C" {
 const char* malloc_conf = "thp:always,narenas:1";
+// Null in a build without jemalloc.
+// NOLINTNEXTLINE(readability-identifier-naming)
+[[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
+                          size_t new_size);
 }
 
 namespace kintsugi::cli {
@@ -27,6 +31,13 @@ int64_t ReadResidentBytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
+// Without this thread, jemalloc returns free memory only during later allocations.
+void StartPurgingThread() {
+  bool is_enabled = true;
+  if (mallctl != nullptr)
+    mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+}
+
 }  // namespace
 
 void UseHugePagesAbove(int64_t threshold_bytes) {
@@ -35,6 +46,7 @@ void UseHugePagesAbove(int64_t threshold_bytes) {
   std::thread([threshold_bytes] {
     while (ReadResidentBytes() <= threshold_bytes) std::this_thread::sleep_for(kPollInterval);
     prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL);
+    StartPurgingThread();
     storage::PrefaultPageArena();
   }).detach();
 }
