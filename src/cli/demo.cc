@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "cli/cluster/local_cluster.h"
 #include "cli/interrupt.h"
 #include "cli/status.h"
 

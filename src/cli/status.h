@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/location.h"
 
 namespace kintsugi::cli {
 

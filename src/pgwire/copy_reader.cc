@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "pgwire/bytes.h"
+#include "types/values/text.h"
 
 namespace kintsugi::pgwire {
 namespace {
@@ -22,9 +23,7 @@ Status MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... a
 std::string QuoteForContext(std::string_view text) {
   if (!types::ValidateUtf8(text).ok()) return {};
   if (text.size() <= kMaxQuotedBytes) return fmt::format(": \"{}\"", text);
-  size_t size = kMaxQuotedBytes;
-  while ((static_cast<uint8_t>(text[size]) & 0xc0) == 0x80) --size;
-  return fmt::format(": \"{}...\"", text.substr(0, size));
+  return fmt::format(": \"{}...\"", types::TruncateUtf8(text, kMaxQuotedBytes));
 }
 
 // Decodes the escape sequence that follows a backslash at the start of `rest`, and consumes it.

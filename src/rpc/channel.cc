@@ -14,7 +14,8 @@
 namespace kintsugi::rpc {
 namespace {
 
-constexpr uint32_t kWireVersion = 1;
+// Rises, with the minor version of the project, when older nodes cannot serve beside newer ones.
+constexpr uint32_t kWireVersion = 2;
 constexpr size_t kHeaderSizeBytes = 8;
 constexpr size_t kNonceSizeBytes = 32;
 constexpr size_t kMaxHandshakeFrameSizeBytes = 4096;

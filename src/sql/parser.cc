@@ -7,6 +7,7 @@
 #include <cctype>
 
 #include "sql/lexer.h"
+#include "types/values/text.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -218,8 +219,7 @@ Status SetErrorLocation(const Status& status, std::string_view query, int locati
     return status;
   }
   Error error = status.error();
-  const auto is_first_byte = [](char c) { return (c & 0xC0) != 0x80; };
-  error.position = 1 + std::count_if(query.begin(), query.begin() + location, is_first_byte);
+  error.position = 1 + static_cast<int>(types::CountCharacters(query.substr(0, location)));
   return error;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/bench/loader.h"
-#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/location.h"
 
 namespace kintsugi::cli {
 

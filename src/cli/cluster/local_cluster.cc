@@ -9,13 +9,13 @@
 #include <filesystem>
 #include <thread>
 
-#include "cli/client/sql_client.h"
+#include "cli/client/url.h"
 #include "cli/cluster/manifest.h"
 #include "cli/cluster/process.h"
+#include "cli/cluster/readiness.h"
 #include "cli/polling.h"
-#include "io/file_descriptor.h"
 #include "io/file_system.h"
-#include "io/socket_address.h"
+#include "io/system_event_loop.h"
 
 namespace kintsugi::cli {
 namespace {
@@ -29,16 +29,8 @@ int CountAllowedCores() {
 
 constexpr int64_t kLockTimeoutUs = 60 * kMicrosecondsPerSecond;
 constexpr int64_t kExitTimeoutUs = 5 * kMicrosecondsPerSecond;
-constexpr int64_t kProbeTimeoutUs = 2 * kMicrosecondsPerSecond;
-constexpr size_t kLogExcerptSizeBytes = 1500;
 
 enum LoopbackNetwork { kNodeNetwork = 1, kMetricsNetwork = 2 };
-
-template <typename... Arguments>
-Status MakeClusterError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return MakeError(sqlstate::kObjectNotInPrerequisiteState, format,
-                   std::forward<Arguments>(arguments)...);
-}
 
 std::string FormatLoopbackAddress(LoopbackNetwork network, size_t node_index, int port) {
   return fmt::format("127.{}.{}.{}:{}", static_cast<int>(network), node_index / 250,
@@ -49,28 +41,6 @@ std::string GenerateSecret(EventLoop& loop) {
   std::string bytes(24, '\0');
   loop.FillSecureRandom(bytes);
   return absl::BytesToHexString(bytes);
-}
-
-bool IsListening(const std::string& address) {
-  const Result<SocketAddress> resolved = ResolveAddress(address, /*allow_lookup=*/true);
-  if (!resolved.ok()) return false;
-  const FileDescriptor probe(socket(resolved->storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  return connect(probe.get(), resolved->get(), resolved->size) == 0;
-}
-
-Status MakeExitError(const ManifestNode& node) {
-  const Result<std::string> log = GetPosixFileSystem().ReadFile(node.log_file);
-  const std::string text = log.ok() ? *log : "";
-  return MakeClusterError("{} exited. The end of {}:\n{}", node.name, node.log_file,
-                          text.substr(text.size() - std::min(text.size(), kLogExcerptSizeBytes)));
-}
-
-Result<NodeConfig> ReadNodeConfig(const ManifestNode& node) {
-  NodeConfig config;
-  config.role = node.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker;
-  ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(node.config_file));
-  RETURN_IF_ERROR(ApplyConfigToml(config, text, node.config_file));
-  return config;
 }
 
 // The cluster directory, locked against other commands for as long as the object lives.
@@ -208,53 +178,6 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
   return {};
 }
 
-Status WaitUntilListening(const ManifestNode& node, int64_t deadline_us) {
-  ASSIGN_OR_RETURN(const NodeConfig config, ReadNodeConfig(node));
-  const std::string& address =
-      node.is_coordinator() ? config.sql_listen_address : config.listen_address;
-  if (!WaitUntil(deadline_us - GetTimeUs(),
-                 [&] { return !node.IsRunning() || IsListening(address); })) {
-    return MakeClusterError("{} does not listen on {}; see {}", node.name, address, node.log_file);
-  }
-  return node.IsRunning() ? Status() : MakeExitError(node);
-}
-
-// Fails unless the coordinator behind `client` sees all of `nodes` up.
-Status CheckNodesAreUp(SqlClient& client, const Manifest& nodes) {
-  ASSIGN_OR_RETURN(const Response response,
-                   client.Query("SELECT node_name FROM kintsugi.nodes WHERE is_up"));
-  std::vector<std::string_view> names(response.row_count());
-  for (size_t row = 0; row < names.size(); ++row) names[row] = response.GetText(row, 0);
-  std::sort(names.begin(), names.end());
-  for (const ManifestNode& node : nodes) {
-    if (!std::binary_search(names.begin(), names.end(), node.name)) {
-      return MakeClusterError("{} is not up; see {}", node.name, node.log_file);
-    }
-  }
-  return {};
-}
-
-Status WaitUntilServing(const Manifest& nodes, int64_t deadline_us) {
-  for (const ManifestNode& node : nodes) RETURN_IF_ERROR(WaitUntilListening(node, deadline_us));
-  for (const ManifestNode& coordinator : nodes) {
-    if (!coordinator.is_coordinator()) continue;
-    ASSIGN_OR_RETURN(const DatabaseUrl url, ParseDatabaseUrl(coordinator.url));
-    SqlClient client({url}, kProbeTimeoutUs);
-    Status status;
-    auto exited = nodes.end();
-    WaitUntil(deadline_us - GetTimeUs(), [&] {
-      status = CheckNodesAreUp(client, nodes);
-      exited = std::find_if_not(nodes.begin(), nodes.end(), std::mem_fn(&ManifestNode::IsRunning));
-      return status.ok() || exited != nodes.end();
-    });
-    if (exited != nodes.end()) return MakeExitError(*exited);
-    if (!status.ok()) {
-      return MakeClusterError("timed out waiting for {}: {}", coordinator.name, status.ToString());
-    }
-  }
-  return {};
-}
-
 Status StopNodes(const Manifest& nodes, std::string_view role, int signal_number) {
   auto is_stopped = [&](const ManifestNode& node) {
     return node.role != role || !node.IsRunning();
@@ -359,25 +282,6 @@ Status ApplySettings(NodeConfig& config, const std::vector<std::string>& setting
         SetConfigValue(config, setting.substr(0, separator), setting.substr(separator + 1)));
   }
   return {};
-}
-
-Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
-  std::vector<std::string> texts;
-  for (const std::string& url : urls) {
-    for (std::string& text : SplitUrlByHost(url)) texts.push_back(std::move(text));
-  }
-  if (texts.empty() && !directory.empty()) {
-    ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(directory));
-    for (const ManifestNode& node : manifest) {
-      if (node.is_coordinator()) texts.push_back(node.url);
-    }
-  }
-  if (texts.empty()) return MakeClusterError("--dir or --url is required");
-  std::vector<DatabaseUrl> parsed(texts.size());
-  for (size_t i = 0; i < texts.size(); ++i) {
-    ASSIGN_OR_RETURN(parsed[i], ParseDatabaseUrl(texts[i]));
-  }
-  return parsed;
 }
 
 }  // namespace kintsugi::cli

@@ -3,7 +3,6 @@
 #include <string>
 #include <vector>
 
-#include "cli/client/url.h"
 #include "common/config.h"
 
 // A cluster of processes on this machine, described by a directory:
@@ -38,13 +37,5 @@ Status CheckPortsAreFree(const ClusterOptions& options);
 
 // Applies "key=value" pairs.
 Status ApplySettings(NodeConfig& config, const std::vector<std::string>& settings);
-
-// Where a command finds coordinators: in `urls`, or else in the manifest of `directory`.
-struct ClusterLocation {
-  Result<std::vector<DatabaseUrl>> ResolveUrls() const;
-
-  std::string directory;
-  std::vector<std::string> urls;
-};
 
 }  // namespace kintsugi::cli

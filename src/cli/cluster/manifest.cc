@@ -71,4 +71,12 @@ Status WriteManifest(const std::string& cluster_directory, const Manifest& manif
                                                   Json{{"nodes", nodes}}.dump(2) + "\n");
 }
 
+Result<NodeConfig> ReadNodeConfig(const ManifestNode& node) {
+  NodeConfig config;
+  config.role = node.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker;
+  ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(node.config_file));
+  RETURN_IF_ERROR(ApplyConfigToml(config, text, node.config_file));
+  return config;
+}
+
 }  // namespace kintsugi::cli

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/config.h"
 #include "common/status.h"
 
 namespace kintsugi::cli {
@@ -35,5 +36,13 @@ using Manifest = std::vector<ManifestNode>;
 std::string GetManifestPath(const std::string& cluster_directory);
 Result<Manifest> ReadManifest(const std::string& cluster_directory);
 Status WriteManifest(const std::string& cluster_directory, const Manifest& manifest);
+
+Result<NodeConfig> ReadNodeConfig(const ManifestNode& node);
+
+template <typename... Arguments>
+Status MakeClusterError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState, format,
+                   std::forward<Arguments>(arguments)...);
+}
 
 }  // namespace kintsugi::cli

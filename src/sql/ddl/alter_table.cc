@@ -217,12 +217,9 @@ class TableAlteration {
 
 Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement) {
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.relation()));
-  if (statement.missing_ok() && !editor.FindRelation(name).exists()) {
-    editor.AddNotice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
-    return {};
-  }
-  ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-  RETURN_IF_ERROR(editor.CheckOwnership(relation));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.ResolveAlteredRelation(name, statement.missing_ok()));
+  if (!relation.exists()) return {};
   // ALTER TABLE applies to every kind of relation.
   if (statement.objtype() != pg_query::OBJECT_TABLE) {
     RETURN_IF_ERROR(CheckRelationKind(relation, name.name, statement.objtype()));

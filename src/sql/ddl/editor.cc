@@ -7,17 +7,12 @@
 #include <utility>
 
 #include "sql/lexer.h"
+#include "types/values/text.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
 
 constexpr size_t kMaxNameBytes = 63;
-
-std::string_view TruncateUtf8(std::string_view text, size_t size) {
-  if (size >= text.size()) return text;
-  while (size > 0 && (text[size] & 0xC0) == 0x80) --size;
-  return text.substr(0, size);
-}
 
 // PostgreSQL's makeObjectName: shortens the longer part until the name fits.
 std::string MakeObjectName(std::string_view first, std::string_view second,
@@ -28,9 +23,9 @@ std::string MakeObjectName(std::string_view first, std::string_view second,
   while (first_size + second_size > available) {
     --(first_size > second_size ? first_size : second_size);
   }
-  if (second.empty()) return fmt::format("{}_{}", TruncateUtf8(first, first_size), label);
-  return fmt::format("{}_{}_{}", TruncateUtf8(first, first_size), TruncateUtf8(second, second_size),
-                     label);
+  if (second.empty()) return fmt::format("{}_{}", types::TruncateUtf8(first, first_size), label);
+  return fmt::format("{}_{}_{}", types::TruncateUtf8(first, first_size),
+                     types::TruncateUtf8(second, second_size), label);
 }
 
 bool IsPublicSchema(std::string_view schema) {
@@ -51,11 +46,8 @@ Status CheckSchema(const std::string& schema) {
 }
 
 std::string GetIdentifier(const Token& token) {
+  if (token.kind == Token::Kind::kWord) return absl::AsciiStrToLower(std::string(token.text));
   std::string identifier;
-  if (token.kind == Token::Kind::kWord) {
-    for (char c : token.text) identifier += c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c;
-    return identifier;
-  }
   for (size_t i = 1; i + 1 < token.text.size(); ++i) {
     identifier += token.text[i];
     if (token.text[i] == '"') ++i;
@@ -115,6 +107,16 @@ Result<Relation> Editor::ResolveRelation(const QualifiedName& name) {
   if (relation.exists()) return relation;
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", name.schema,
                    name.schema.empty() ? "" : ".", name.name);
+}
+
+Result<Relation> Editor::ResolveAlteredRelation(const QualifiedName& name, bool is_missing_ok) {
+  if (is_missing_ok && !FindRelation(name).exists()) {
+    AddNotice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
+    return Relation();
+  }
+  ASSIGN_OR_RETURN(Relation relation, ResolveRelation(name));
+  RETURN_IF_ERROR(CheckOwnership(relation));
+  return relation;
 }
 
 Result<catalog::Table*> Editor::ResolveTable(const QualifiedName& name) {
@@ -267,7 +269,7 @@ Result<QualifiedName> ParseQualifiedName(std::string_view text) {
   while (true) {
     const Token token = lexer.ReadToken();
     if (token.kind != Token::Kind::kWord && token.kind != Token::Kind::kQuotedIdentifier) break;
-    parts.emplace_back(TruncateUtf8(GetIdentifier(token), kMaxNameBytes));
+    parts.emplace_back(types::TruncateUtf8(GetIdentifier(token), kMaxNameBytes));
     const Token separator = lexer.ReadToken();
     if (separator.kind == Token::Kind::kEnd) return GetQualifiedName(parts);
     if (!separator.IsSymbol('.')) break;

@@ -58,6 +58,9 @@ class Editor {
 
   // These fail if there is no such object.
   Result<Relation> ResolveRelation(const QualifiedName& name);
+  // Also checks ownership. With `is_missing_ok`, a missing relation gives a notice and an empty
+  // result.
+  Result<Relation> ResolveAlteredRelation(const QualifiedName& name, bool is_missing_ok);
   Result<catalog::Table*> ResolveTable(const QualifiedName& name);
   Result<catalog::Table*> ResolveTable(const pg_query::RangeVar& relation);
   Result<catalog::Table*> ResolveOwnedTable(const pg_query::RangeVar& relation);

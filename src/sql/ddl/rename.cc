@@ -63,12 +63,9 @@ Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
     return MakeUnsupportedError("renaming a " + DescribeObjectType(type));
   }
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.relation()));
-  if (statement.missing_ok() && !editor.FindRelation(name).exists()) {
-    editor.AddNotice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
-    return {};
-  }
-  ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-  RETURN_IF_ERROR(editor.CheckOwnership(relation));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.ResolveAlteredRelation(name, statement.missing_ok()));
+  if (!relation.exists()) return {};
   if (!is_table_part) {
     if (type == pg_query::OBJECT_SEQUENCE) {
       RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));

@@ -206,12 +206,9 @@ Status CreateSequence(Editor& editor, const pg_query::CreateSeqStmt& statement) 
 
 Status AlterSequence(Editor& editor, const pg_query::AlterSeqStmt& statement) {
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.sequence()));
-  if (statement.missing_ok() && !editor.FindRelation(name).exists()) {
-    editor.AddNotice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
-    return {};
-  }
-  ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-  RETURN_IF_ERROR(editor.CheckOwnership(relation));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.ResolveAlteredRelation(name, statement.missing_ok()));
+  if (!relation.exists()) return {};
   RETURN_IF_ERROR(CheckRelationKind(relation, name.name, pg_query::OBJECT_SEQUENCE));
   return ApplyStatementOptions(editor, statement.options(), false, relation.sequence);
 }

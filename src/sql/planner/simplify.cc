@@ -12,13 +12,6 @@ namespace oid = types::oid;
 
 bool IsConstant(const ExpressionPtr& expression) { return expression->kind == Kind::kConstant; }
 
-ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, ExpressionList arguments) {
-  if (arguments == expression->arguments) return expression;
-  Expression copy = *expression;
-  copy.arguments = std::move(arguments);
-  return MakeExpression(std::move(copy));
-}
-
 class Simplifier {
  public:
   explicit Simplifier(StatementContext* context) : context_(context) {}

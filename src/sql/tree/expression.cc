@@ -136,14 +136,18 @@ ExpressionPtr MakeAggregateCall(std::string_view name, ExpressionList arguments)
   return MakeExpression(std::move(aggregate));
 }
 
-ExpressionPtr MapArguments(const ExpressionPtr& expression,
-                           const std::function<ExpressionPtr(const ExpressionPtr&)>& map) {
-  ExpressionList arguments;
-  for (const ExpressionPtr& argument : expression->arguments) arguments.push_back(map(argument));
+ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, ExpressionList arguments) {
   if (arguments == expression->arguments) return expression;
   Expression copy = *expression;
   copy.arguments = std::move(arguments);
   return MakeExpression(std::move(copy));
+}
+
+ExpressionPtr MapArguments(const ExpressionPtr& expression,
+                           const std::function<ExpressionPtr(const ExpressionPtr&)>& map) {
+  ExpressionList arguments;
+  for (const ExpressionPtr& argument : expression->arguments) arguments.push_back(map(argument));
+  return ReplaceArguments(expression, std::move(arguments));
 }
 
 bool ContainsNode(const Expression& expression,

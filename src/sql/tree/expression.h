@@ -146,6 +146,8 @@ ExpressionPtr MakeOperatorCall(std::string_view symbol, ExpressionPtr left, Expr
 ExpressionPtr MakeFunctionCall(std::string_view name, ExpressionList arguments);
 ExpressionPtr MakeAggregateCall(std::string_view name, ExpressionList arguments);
 
+// Returns `expression` itself if `arguments` are its own.
+ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, ExpressionList arguments);
 // Returns `expression` with each argument replaced by its image under `map`.
 ExpressionPtr MapArguments(const ExpressionPtr& expression,
                            const std::function<ExpressionPtr(const ExpressionPtr&)>& map);

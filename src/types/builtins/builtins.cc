@@ -3,13 +3,26 @@
 namespace kintsugi::types {
 
 Registry::Registry() {
-  for (const auto register_group :
-       {RegisterAggregates, RegisterArrayFunctions, RegisterCasts, RegisterComparisons,
-        RegisterDateTimeFields, RegisterDateTimeFormatting, RegisterDateTimeFunctions,
-        RegisterEncodingFunctions, RegisterFloatFunctions, RegisterIntegerFunctions,
-        RegisterInternalFunctions, RegisterJsonConstructors, RegisterJsonFunctions,
-        RegisterNumberFormatting, RegisterNumericFunctions, RegisterOrderedSetAggregates,
-        RegisterPatternFunctions, RegisterStatisticalAggregates, RegisterStringFunctions}) {
+  for (const auto register_group : {RegisterAggregates,
+                                    RegisterArrayFunctions,
+                                    RegisterCasts,
+                                    RegisterComparisons,
+                                    RegisterDateTimeFields,
+                                    RegisterDateTimeFormatting,
+                                    RegisterDateTimeFunctions,
+                                    RegisterDateTimeParsing,
+                                    RegisterEncodingFunctions,
+                                    RegisterFloatFunctions,
+                                    RegisterIntegerFunctions,
+                                    RegisterInternalFunctions,
+                                    RegisterJsonConstructors,
+                                    RegisterJsonFunctions,
+                                    RegisterNumberFormatting,
+                                    RegisterNumericFunctions,
+                                    RegisterOrderedSetAggregates,
+                                    RegisterPatternFunctions,
+                                    RegisterStatisticalAggregates,
+                                    RegisterStringFunctions}) {
     register_group(*this);
   }
 }

@@ -12,6 +12,7 @@ void RegisterComparisons(Registry& registry);
 void RegisterDateTimeFields(Registry& registry);
 void RegisterDateTimeFormatting(Registry& registry);
 void RegisterDateTimeFunctions(Registry& registry);
+void RegisterDateTimeParsing(Registry& registry);
 void RegisterEncodingFunctions(Registry& registry);
 void RegisterFloatFunctions(Registry& registry);
 void RegisterIntegerFunctions(Registry& registry);

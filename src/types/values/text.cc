@@ -111,11 +111,15 @@ std::string CapitalizeWords(std::string_view text) {
   });
 }
 
+std::string_view TruncateUtf8(std::string_view text, size_t size_bytes) {
+  if (size_bytes >= text.size()) return text;
+  while (size_bytes > 0 && IsContinuationByte(text[size_bytes])) --size_bytes;
+  return text.substr(0, size_bytes);
+}
+
 std::string_view TruncateName(std::string_view text) {
-  size_t size = 63;
-  if (text.size() <= size) return text;
-  while (size > 0 && IsContinuationByte(text[size])) --size;
-  return text.substr(0, size);
+  constexpr size_t kMaxNameBytes = 63;
+  return TruncateUtf8(text, kMaxNameBytes);
 }
 
 std::string_view FitToLength(std::string_view text, size_t length, bool is_padded, bool is_explicit,

@@ -51,6 +51,8 @@ std::string ConvertToLower(std::string_view text);
 std::string ConvertToUpper(std::string_view text);
 std::string CapitalizeWords(std::string_view text);
 
+// Truncates to at most `size_bytes`, at a character boundary.
+std::string_view TruncateUtf8(std::string_view text, size_t size_bytes);
 // Truncates to the 63 bytes of the name type, at a character boundary.
 std::string_view TruncateName(std::string_view text);
 

@@ -1,0 +1,58 @@
+# A trial as a new operator
+
+The procedures had only run as process tests on one machine, whose nodes get their configuration from
+`kintsugi cluster`. A model that had not read the source followed the docs with the Debian package.
+
+## Setting
+
+- **Package:** a minimal Debian 12 tree booted with systemd 252 in a container. `apt install`, both units,
+  upgrade and purge. `kintsugi demo` passed there as an ordinary user, and `make demo` passed in a clone of
+  a `file://` URL.
+- **Cluster:** 13 one-core VMs with the package: 3 coordinators, 6 workers in 3 racks, 2 spare workers, a
+  spare coordinator and a client. They have no systemd, so the units' `ExecStart` lines ran as the user
+  `kintsugi`. Load was `kintsugi bench --rate 2000` on 100,000 parcels in 48 shards of 3.4 MB. Faults were
+  signals. There was one run for each column.
+
+| step | 4086987 | 78884ce |
+|---|---|---|
+| lose a rack, add two workers, rebalance, use the repair controls, drain and remove a worker, restart each worker | killed rack; 0 of 429,172 requests failed | paused rack; 0 of 205,723 |
+| placements on six workers after `rebalance()` | 16-17 | 16-17 |
+| leaders on them | 0-13, for 5 s more | 8-9 at the next query |
+| placements copied in full after a worker's restart | about 80 of 98 | 0 of 98 |
+| replace a coordinator at a new address, restart nodes | **1,032 of 229,982 failed, after up to 33 s** | 0 of 109,386; at most 131 ms |
+| wrong answers, lost writes | 0 | 0 |
+
+## What was wrong
+
+1. **The documented replacement of a coordinator caused an outage.** The docs said to restart all nodes
+   with the new address. The primary's restart handed its role to the replacement, which no worker could
+   reach yet, so no handover or failover could commit. Options: document the order "workers first", which
+   leaves the outage to any election meanwhile; forbid the replacement to lead, which costs a third of the
+   availability; or redirect. Now a coordinator's "not the primary" reply names the primary and the address
+   of its last session. A worker tries that once for each such reply, and keeps its configured addresses,
+   so a stale redirect costs one attempt. No restart is needed. The new test fails on 4086987.
+2. **A copied `worker.toml` evicted the healthy worker of that name,** and its 12 placements became
+   inactive. The primary now refuses a new address for a name that is up and was heard in this term.
+   `is_up` alone would refuse a moved worker after a restart of the whole cluster.
+3. **A node that reached no coordinator logged nothing,** and one with a wrong secret logged every
+   attempt. Both now warn, and identical warnings are dropped for 10 s.
+4. **`systemctl enable --now` succeeded with an invalid file.** The units now run `--check-config` first.
+   Errors from `data_directory` and the listen addresses did not name their key, and a worker accepted the
+   packaged `127.0.0.1` beside coordinators on other machines.
+5. **Leaders evened out 5 s after a rebalance:** its end changes no shard, so the balancer went idle.
+6. **A restarted worker fell back to its last checkpoint,** which was older than the log of a leader that
+   had itself just been copied. 3c70ec1 had fixed that independently. Two attempts to reproduce it on one
+   machine failed before the list of each shard's repairs showed the condition.
+7. **A new worker under an old coordinator served no load, and reported no mismatch.** The wire version
+   and the package's minor version rose, so that they refuse each other. The old data opened.
+8. `kintsugi status` refused the multi-host URL of `docs/clients.md`, and showed a paused drain as
+   "none running". The docs had no port list, no order of steps and no scrape configuration.
+
+## What needed no change
+
+- `promtool` accepts the metrics of both roles. On synthetic series all six alert rules fire, and only two
+  while repair progresses. No Prometheus server was run.
+- A worker on a full file system exits with `53100`, refuses to start while it is full, and rejoins
+  afterwards. No write was lost.
+- Of 26 spellings of a configuration file, 20 load and 6 are refused with the line or key. Of 68 of a CSV
+  file, none was misread: a space after a separator stays in the value, and each refusal names its line.

@@ -1,0 +1,34 @@
+# Review of the whole tree
+
+## Method
+
+Scripts chose what to read; the 90,000 lines were not all read.
+
+| search | found |
+|---|---|
+| runs of 6 equal or same-shape lines | 143 pairs, almost all declarations and protobuf fields. Of little use. |
+| the same with 4 equal lines | Three copies of the start of an `ALTER`. |
+| functions with one name in several files | Most of the real duplicates: see below. |
+| functions that share 40% of their token 5-grams | `ReplaceArguments`, and short pairs that were left. |
+| include graph | No cycle between libraries. Two between sibling subdirectories. |
+| declarations without a use | `WhenAll`, two methods of `Executor`, six constants. |
+
+## Changes
+
+- SCRAM's key derivation existed three times, and the copies had diverged: the one in the commands
+  lacked SASLprep. `pgwire` now has the only client and server.
+- One copy remains of the lock timeout error, `RenderRowSet` with its limit of 64 columns,
+  `GetColumnType`, `IsIntegerType`, UTF-8 truncation, SHA-256 and HMAC.
+- `coordinator/reference` and `coordinator/schema` included each other, and so did `types/registry` and
+  `types/builtins`. `tests/cluster/test_repository.py` now fails on such a cycle.
+- `date_time_formatting.cc` and `local_cluster.cc` each had three jobs, and were split. Two test modules
+  imported a third for its functions, which are now `single_shard.py`.
+
+## Left as it is
+
+- A library's top directory holds both its base types and its entry points, so it and its subdirectories
+  include each other (`sql`, `types`, `metadata`, `cli`). The unit of layering is the library.
+- The black-box checker has its own protocol client, so that it shares no code with what it checks.
+- A duplicate key error has no `DETAIL` with the key. SQLite reports the index, not the values. A trigger
+  or an `ON CONFLICT` clause could raise them, but would lengthen every successful insert or its log entry.
+  Neither was built or measured.
