@@ -50,6 +50,14 @@ TEST_F(ShardTransactionTest, AcknowledgesOnlyAfterEveryParticipantHasCommitted) 
   EXPECT_TRUE(worker1_.requests.empty());
   worker2_.Respond(commit, {});
   EXPECT_EQ(WaitForResult(), "OK");
+
+  // The decision stays until the participant's commit is durable.
+  const rpc::Request durable_commit = TakeRequest(worker2_, rpc::COMMIT_PREPARED);
+  EXPECT_TRUE(commit.skips_sync());
+  EXPECT_FALSE(durable_commit.skips_sync());
+  RunForMs(10);
+  EXPECT_TRUE(worker1_.requests.empty());
+  worker2_.Respond(durable_commit, {});
   TakeRequest(worker1_, rpc::FORGET);
 }
 
