@@ -192,7 +192,8 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("min_free_disk_bytes", &C::min_free_disk_bytes, 0, kUnlimited,
                     "Disk space that a worker keeps free."),
       DefineInteger("failure_timeout_ms", &C::failure_timeout_ms, 10, kDayMs,
-                    "How long a worker may be silent before failover starts."),
+                    "How long a worker may be silent before failover starts. A machine with over 3 "
+                    "runnable threads per core extends it, up to tenfold."),
       DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease", "parallel_confirmation"},
                    "What proves that a leader may answer reads: confirmation, lease or "
                    "parallel_confirmation."),
@@ -212,7 +213,8 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("repair_concurrency", &C::repair_concurrency, 1, 1024,
                     "The most repairs that one worker takes part in at once."),
       DefineBoolean("repair_yields_to_traffic", &C::repair_yields_to_traffic,
-                    "Slows a worker's copies while they raise the latency of its log syncs."),
+                    "Slows a worker's copies while they raise the latency of its log syncs, and "
+                    "starts fewer repairs while the primary's CPUs are saturated."),
       DefineBoolean(
           "repair_compression", &C::repair_compression,
           "Compresses copies with LZ4. Turn it on where the network is slower than the disks."),

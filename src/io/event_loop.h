@@ -62,6 +62,9 @@ class EventLoop {
   // loop. `work` cannot be cancelled, so it must own, or share ownership of, all that it touches.
   virtual void RunInBackground(Lane lane, Callback work, Callback done) = 0;
 
+  // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
+  virtual double GetRunnableThreadsPerCore() { return 0; }
+
   // Addresses are "host:port".
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptHandler on_accept) = 0;

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <fstream>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -148,6 +149,14 @@ class LinuxEventLoop final : public SystemEventLoop {
                  on_accept = std::move(on_accept)]() mutable {
       on_accept(loop.AdoptSocket(std::move(transport), std::move(peer)));
     });
+  }
+
+  double GetRunnableThreadsPerCore() override {
+    static const auto kCoreCount = static_cast<double>(sysconf(_SC_NPROCESSORS_ONLN));
+    double average = 0;
+    int runnable_count = 0;
+    std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable_count;
+    return runnable_count / kCoreCount;
   }
 
   MetricRegistry& metrics() override { return *metrics_; }

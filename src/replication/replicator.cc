@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "replication/failure_timeout.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -309,7 +310,7 @@ void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
   host_.peers().ProbePeer(replica.node_id);
   const int64_t timeout_us =
       kStallTimeoutFactor * host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond;
-  if (stalled_us < timeout_us) return;
+  if (!HasPeerTimedOut(host_.loop(), stalled_us, timeout_us)) return;
   KINTSUGI_PROBE("leader.replica_stalled");
   replica.failure = fmt::format("it {} for {} ms",
                                 replica.is_established ? "acknowledged nothing" : "did not follow",

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "replication/failure_timeout.h"
 #include "replication/responses.h"
 
 namespace kintsugi::worker {
@@ -63,7 +64,8 @@ bool PeerNetwork::Tick() {
     }
     const int64_t timeout_ms = host_.config().failure_timeout_ms *
                                (link.channel->was_opened() ? 1 : kConnectTimeoutFactor);
-    if (now_us - link.silent_since_us >= timeout_ms * kMicrosecondsPerMillisecond) {
+    if (replication::HasPeerTimedOut(host_.loop(), now_us - link.silent_since_us,
+                                     timeout_ms * kMicrosecondsPerMillisecond)) {
       KINTSUGI_PROBE("peer.silent");
       FailLink(link, fmt::format("its worker was silent for {} ms", timeout_ms));
     }

@@ -148,6 +148,8 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
   config.cluster_secret = GenerateSecret(*loop);
   config.admin_password = GenerateSecret(*loop);
   config.sql_thread_count = std::clamp<int64_t>(CountAllowedCores() / 8, 1, 8);
+  config.background_thread_count = std::clamp<int64_t>(
+      16 * CountAllowedCores() / options.worker_count, 2, config.background_thread_count);
   const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   config.cache_size_bytes = std::clamp<int64_t>(memory_bytes / 4 / options.worker_count,
                                                 int64_t{8} << 20, config.cache_size_bytes);

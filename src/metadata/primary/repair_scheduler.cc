@@ -104,6 +104,10 @@ void RepairScheduler::StartTasks(NodeId source_id) {
       }
     }
     if (best == nullptr || (is_paused && best->first != Priority::kManual)) return;
+    if (context_.config.repair_yields_to_traffic && !start_quota_.TryAcquire()) {
+      startable_source_ids_.insert(source_id);
+      return;
+    }
     const RepairId id = best->second;
     Task& task = tasks_.at(id);
     Dequeue(id, task);
@@ -124,7 +128,13 @@ void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes
       settings.concurrency() != previous.repair_settings.concurrency()) {
     for (const auto& [id, worker] : workers_) startable_source_ids_.insert(id);
   }
-  for (NodeId id : std::exchange(startable_source_ids_, {})) StartTasks(id);
+  StartQueuedTasks();
+}
+
+void RepairScheduler::StartQueuedTasks() {
+  while (!startable_source_ids_.empty() && !start_quota_.is_exhausted()) {
+    StartTasks(startable_source_ids_.extract(startable_source_ids_.begin()).value());
+  }
   context_.metrics.repairs_running.Set(static_cast<int64_t>(running_count_));
   context_.metrics.repairs_queued.Set(static_cast<int64_t>(tasks_.size() - running_count_));
 }
@@ -168,6 +178,14 @@ void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
 }
 
 void RepairScheduler::Tick() {
+  if (tasks_.empty()) {
+    start_quota_ = {};
+  } else if (start_quota_.is_exhausted()) {
+    start_quota_.AdjustLimit(context_.loop.GetRunnableThreadsPerCore() > 1);
+    StartQueuedTasks();
+  } else {
+    start_quota_.ResetUsage();
+  }
   const int64_t now_us = context_.GetTimeUs();
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;
   checked_at_us_ = now_us;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/primary/context.h"
+#include "metadata/primary/start_quota.h"
 
 namespace kintsugi::metadata {
 
@@ -41,7 +42,7 @@ class RepairScheduler {
   struct WorkerState {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
     std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
-    std::multiset<NodeId> running_target_ids;  // One for each copy that this worker sends.
+    std::multiset<NodeId> running_target_ids;     // One for each copy that this worker sends.
     uint64_t target_count = 0;
   };
 
@@ -49,6 +50,7 @@ class RepairScheduler {
   void FinishTask(RepairId id, const Repair* repair);
   void Enqueue(RepairId id, const Task& task);
   void Dequeue(RepairId id, const Task& task);
+  void StartQueuedTasks();
   void StartTasks(NodeId source_id);
   void Abandon(RepairId id, Task& task, const std::string& reason);
 
@@ -58,6 +60,7 @@ class RepairScheduler {
   std::set<NodeId> startable_source_ids_;
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;
+  StartQuota start_quota_;
   int64_t checked_at_us_ = 0;
 };
 
