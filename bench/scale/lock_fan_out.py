@@ -6,8 +6,7 @@ import argparse
 import json
 import shlex
 
-from measurement import (Report, create_cluster, harness, load_parcels, run_checked_load,
-                         write_references)
+from measurement import Report, create_cluster, harness, load_parcels, run_checked_load
 
 
 def measure_fan_out(mode: str, arguments: argparse.Namespace) -> Report:
@@ -15,8 +14,8 @@ def measure_fan_out(mode: str, arguments: argparse.Namespace) -> Report:
     with create_cluster(repair_mode=mode, repair_grace_ms=0) as cluster:
         cluster.start()
         load_parcels(cluster, arguments.shards, arguments.parcels)
-        # The first statement on a shard creates its file.
-        assert cluster.query_value("SELECT count(*) FROM parcels") == arguments.parcels
+        # The first write to a shard creates its file, even if it changes no row.
+        cluster.query("DELETE FROM parcels WHERE weight_kg < 0")
         cluster.query("SELECT kintsugi.pause_repairs(), kintsugi.set_repair_bandwidth(%s)",
                       [arguments.bandwidth])
         cluster.query("SELECT kintsugi.deactivate_placement(shard_id, node_name) "
@@ -26,11 +25,11 @@ def measure_fan_out(mode: str, arguments: argparse.Namespace) -> Report:
             "SELECT count(*) FROM kintsugi.repairs WHERE phase = 'queued'") == arguments.repairs)
         resume_command = shlex.join(
             ["psql", "--no-psqlrc", "--command=SELECT kintsugi.resume_repairs()", cluster.url])
-        with write_references(cluster, report):
-            load = run_checked_load(cluster, f"--rate={arguments.rate}", "--duration=5",
-                                    "--fault-at=2", "--request-timeout=120",
-                                    f"--fault-command={resume_command}")
-    for key in ["restore_seconds", "disruption_seconds", "errors", "repairs"]:
+        load = run_checked_load(cluster, f"--rate={arguments.rate}", "--duration=5", "--fault-at=2",
+                                "--request-timeout=120", f"--fault-command={resume_command}",
+                                f"--schema-change-interval={arguments.schema_change_interval}")
+    for key in ["restore_seconds", "disruption_seconds", "errors", "repairs",
+                "periodic_statements"]:
         report[key] = load[key]
     report["incident"] = load["windows"]["incident"]
     return report
@@ -43,6 +42,7 @@ def main() -> None:
     parser.add_argument("--repairs", type=int, default=200)
     parser.add_argument("--bandwidth", type=int, default=300000, help="bytes/s for each worker")
     parser.add_argument("--rate", type=int, default=2000, help="operations/s")
+    parser.add_argument("--schema-change-interval", type=int, default=8, help="seconds")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for _ in range(arguments.repeats):

@@ -3,17 +3,17 @@
 import contextlib
 import os
 import sys
-import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
 import harness as harness  # noqa: E402
 
-REFERENCE_WRITE_INTERVAL = 0.1
+ROLES = ["coordinator", "worker"]
+SETTLE_SECONDS = 3  # Followers replay and commit after the last request.
+IDLE_SECONDS = 5
 Node = dict[str, Any]  # An entry of cluster.json.
 Report = dict[str, Any]
 
@@ -50,45 +50,53 @@ def count_descriptors(node: Node) -> int:
     return len(os.listdir(f"/proc/{node['pid']}/fd"))
 
 
+def count_sockets(node: Node) -> int:
+    return sum(path.is_socket() for path in Path(f"/proc/{node['pid']}/fd").iterdir())
+
+
 def load_parcels(cluster: harness.Cluster, shard_count: int, parcel_count: int) -> None:
     harness.run_kintsugi("bench", "--dir", cluster.directory, "--load", "--duration=0",
                          f"--shards={shard_count}", f"--parcels={parcel_count}")
 
 
+def list_nodes(cluster: harness.Cluster, role: str | None = None) -> list[Node]:
+    """Returns the running nodes, or those of one role."""
+    return [node for node in cluster.nodes
+            if role in (None, node["role"]) and not harness.has_exited(node["pid"])]
+
+
+def measure_idle_cores(cluster: harness.Cluster) -> Report:
+    time.sleep(SETTLE_SECONDS)
+    groups = {role: list_nodes(cluster, role) for role in ROLES}
+    before = {role: get_cpu_seconds(nodes) for role, nodes in groups.items()}
+    time.sleep(IDLE_SECONDS)
+    return {f"idle_{role}_cores": round((get_cpu_seconds(nodes) - before[role]) / IDLE_SECONDS, 3)
+            for role, nodes in groups.items()}
+
+
+def measure_resources(cluster: harness.Cluster) -> Report:
+    """Returns the largest figures among the nodes of each role."""
+    return {f"{role}_{name}": max(map(measure, list_nodes(cluster, role)))
+            for role in ROLES
+            for name, measure in [("peak_memory_mb", get_peak_memory_mb),
+                                  ("descriptor_count", count_descriptors),
+                                  ("socket_count", count_sockets)]}
+
+
+def count_deactivations(cluster: harness.Cluster) -> int:
+    """Returns how many placements became inactive since the coordinators started."""
+    return sum(int(cluster.get_metrics(name)["kintsugi_placements_deactivated_total"])
+               for name in cluster.get_node_names("coordinator"))
+
+
 def run_checked_load(cluster: harness.Cluster, *arguments: str) -> Any:
+    """Runs the parcel mix beside ten reference writes per second. A wrong answer raises."""
     with contextlib.redirect_stdout(sys.stderr):
-        return harness.run_bench("--dir", cluster.directory, *arguments, warmup_seconds=2,
-                                 connection_count=192)
+        return harness.run_bench("--dir", cluster.directory, "--reference-writes=10", *arguments,
+                                 warmup_seconds=2, connection_count=768)
 
 
-@contextlib.contextmanager
-def write_references(cluster: harness.Cluster, report: Report) -> Iterator[None]:
-    """Updates a depot ten times a second, and adds the latencies to `report`. They count from the
-    scheduled time. Each write is read back through another coordinator."""
-    stop = threading.Event()
-
-    def write_until_stopped() -> list[float]:
-        latencies: list[float] = []
-        start_time = time.monotonic()
-        with cluster.connect(1) as writer, cluster.connect(2) as reader:
-            while True:
-                scheduled_time = start_time + len(latencies) * REFERENCE_WRITE_INTERVAL
-                if stop.wait(max(scheduled_time - time.monotonic(), 0)):
-                    return sorted(latencies)
-                region = f"region-{len(latencies)}"
-                writer.execute("UPDATE depots SET region = %s WHERE depot_id = 1", [region])
-                latencies.append(time.monotonic() - scheduled_time)
-                cursor = reader.execute("SELECT region FROM depots WHERE depot_id = 1")
-                assert cursor.fetchall() == [(region,)]
-
-    with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(write_until_stopped)
-        try:
-            yield
-        finally:
-            stop.set()
-        latencies = result.result()
-    report["reference_write_count"] = len(latencies)
-    for name, fraction in [("p50", 0.5), ("p99", 0.99)]:
-        report[f"reference_write_{name}_ms"] = round(
-            1000 * latencies[int(fraction * len(latencies))], 1)
+def compute_cpu_us_per_operation(seconds: list[Report]) -> int:
+    """`seconds` is a slice of the per-second records of run_checked_load."""
+    return round(float(sum(second["server_cpu_us"] for second in seconds)
+                       / sum(second["completed_count"] for second in seconds)))

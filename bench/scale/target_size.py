@@ -6,11 +6,11 @@ import argparse
 import json
 import time
 
-from measurement import (Report, count_descriptors, create_cluster, get_cpu_seconds,
-                         get_peak_memory_mb, harness, load_parcels, measure_seconds,
-                         run_checked_load, write_references)
+from measurement import (Report, compute_cpu_us_per_operation, count_deactivations, create_cluster,
+                         harness, load_parcels, measure_idle_cores, measure_resources,
+                         measure_seconds, run_checked_load)
 
-IDLE_SECONDS = 5
+FAULT_SECOND = 10
 DEGRADED_POLL_INTERVAL = 0.02
 
 
@@ -21,31 +21,17 @@ def create_schema(cluster: harness.Cluster, shard_count: int) -> None:
                             f"--file={harness.PARCEL_WORKLOAD / name}", cluster.url)
 
 
-def measure_idle_cores(cluster: harness.Cluster) -> Report:
-    groups = {role: [node for node in cluster.nodes if node["role"] == role]
-              for role in ["coordinator", "worker"]}
-    before = {role: get_cpu_seconds(nodes) for role, nodes in groups.items()}
-    time.sleep(IDLE_SECONDS)
-    return {f"idle_{role}_cores": round((get_cpu_seconds(nodes) - before[role]) / IDLE_SECONDS, 2)
-            for role, nodes in groups.items()}
-
-
 def measure_deactivation(cluster: harness.Cluster, rack: str) -> Report:
     """Kills the rack, and times how long its placements take to become inactive."""
     names = [node["name"] for node in cluster.select_nodes(rack)]
     placement_count = cluster.query_value("SELECT count(*) FROM kintsugi.placements "
                                           "WHERE state = 'active' AND node_name = ANY(%s)", [names])
-    primary = cluster.get_primary_name()
-
-    def count_deactivations() -> int:
-        return int(cluster.get_metrics(primary)["kintsugi_placements_deactivated_total"])
-
-    expected_count = count_deactivations() + placement_count
+    expected_count = count_deactivations(cluster) + placement_count
 
     def kill_and_wait() -> None:
         cluster.kill(rack)
         deadline = time.monotonic() + 60
-        while count_deactivations() < expected_count:
+        while count_deactivations(cluster) < expected_count:
             assert time.monotonic() < deadline, f"placements on {rack} stay active"
             time.sleep(DEGRADED_POLL_INTERVAL)
 
@@ -53,42 +39,61 @@ def measure_deactivation(cluster: harness.Cluster, rack: str) -> Report:
             "deactivation_seconds": measure_seconds(kill_and_wait)}
 
 
+def measure_count(cluster: harness.Cluster, expected_count: int) -> float:
+    def count_parcels() -> None:
+        assert cluster.query_value("SELECT count(*) FROM parcels") == expected_count
+
+    return measure_seconds(count_parcels)
+
+
+def measure_statements(cluster: harness.Cluster, parcel_count: int) -> Report:
+    """Times statements that concern every shard."""
+    def measure_query(sql: str) -> float:
+        return measure_seconds(lambda: cluster.query(sql))
+
+    cluster.query("INSERT INTO depots VALUES (0, 'unreferenced', 'none')")
+    return {
+        "count_seconds": measure_count(cluster, parcel_count),
+        "add_column_seconds": measure_query("ALTER TABLE parcels ADD COLUMN priority integer"),
+        "count_after_add_column_seconds": measure_count(cluster, parcel_count),
+        "add_check_seconds": measure_query("ALTER TABLE parcels ADD CHECK (scan_count >= 0)"),
+        "reference_delete_seconds": measure_query("DELETE FROM depots WHERE depot_id = 0")}
+
+
+def measure_rack_loss(cluster: harness.Cluster, rate: int) -> Report:
+    load = run_checked_load(cluster, f"--rate={rate}", f"--duration={FAULT_SECOND + 3}",
+                            f"--fault-at={FAULT_SECOND}", "--kill=rack-1", "--restore-timeout=120",
+                            f"--schema-change-interval={FAULT_SECOND}")
+    report = {key: load[key] for key in [
+        "restore_seconds", "disruption_seconds", "errors", "repairs", "periodic_statements",
+        "wrong_answer_count", "lost_write_count", "inconsistent_shard_count"]}
+    report["windows"] = {name: window["all"] for name, window in load["windows"].items()}
+    report["healthy_cpu_us_per_operation"] = compute_cpu_us_per_operation(
+        load["seconds"][:FAULT_SECOND])
+    return report
+
+
 def measure_target_size(cluster: harness.Cluster, shard_count: int, parcel_count: int, rate: int,
                         report: Report) -> None:
     """Adds figures to `report` as it goes, so that a failed run keeps the earlier ones."""
     report["start_seconds"] = measure_seconds(cluster.start)
     report["schema_seconds"] = measure_seconds(lambda: create_schema(cluster, shard_count))
+    report["empty_count_seconds"] = measure_count(cluster, 0)
     cluster.query("DROP TABLE parcel_events, parcels, depots")
     report["load_seconds"] = measure_seconds(
         lambda: load_parcels(cluster, shard_count, parcel_count))
-
-    def count_parcels() -> None:
-        assert cluster.query_value("SELECT count(*) FROM parcels") == parcel_count
-
-    report["count_seconds"] = measure_seconds(count_parcels)
-    report["add_column_seconds"] = measure_seconds(
-        lambda: cluster.query("ALTER TABLE parcels ADD COLUMN priority integer"))
+    report.update(measure_statements(cluster, parcel_count))
+    report["false_failover_count"] = count_deactivations(cluster)
 
     report["stop_seconds"] = measure_seconds(cluster.stop)
     report["restart_seconds"] = measure_seconds(cluster.start)
-    report["count_after_restart_seconds"] = measure_seconds(count_parcels)
+    report["count_after_restart_seconds"] = measure_count(cluster, parcel_count)
     cluster.wait_for_redundancy()
     report.update(measure_idle_cores(cluster))
+    report["restart_failover_count"] = count_deactivations(cluster)
 
-    with write_references(cluster, report):
-        load = run_checked_load(cluster, f"--rate={rate}", "--duration=8", "--fault-at=5",
-                                "--kill=rack-1", "--restore-timeout=120")
-    for key in ["restore_seconds", "disruption_seconds", "server_cpu_us_per_operation", "errors",
-                "repairs", "wrong_answer_count", "lost_write_count", "inconsistent_shard_count"]:
-        report[key] = load[key]
-    report["windows"] = {name: window["all"] for name, window in load["windows"].items()}
-
-    lost_names = [node["name"] for node in cluster.select_nodes("rack-1")]
-    for role in ["coordinator", "worker"]:
-        nodes = [node for node in cluster.nodes
-                 if node["role"] == role and node["name"] not in lost_names]
-        report[f"{role}_peak_memory_mb"] = max(map(get_peak_memory_mb, nodes))
-        report[f"{role}_descriptor_count"] = max(map(count_descriptors, nodes))
+    report.update(measure_rack_loss(cluster, rate))
+    report.update(measure_resources(cluster))
     report.update(measure_deactivation(cluster, "rack-2"))
 
 
@@ -97,7 +102,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--racks", type=int, default=20)
     parser.add_argument("--shards", type=int, default=64000)
-    parser.add_argument("--parcels", type=int, default=20000)
+    parser.add_argument("--parcels", type=int, default=200000)
     parser.add_argument("--rate", type=int, default=5000, help="operations/s")
     arguments = parser.parse_args()
     report: Report = {}
@@ -106,7 +111,7 @@ def main() -> None:
             measure_target_size(cluster, arguments.shards, arguments.parcels, arguments.rate,
                                 report)
     finally:
-        print(json.dumps(report, indent=2))
+        print(json.dumps(report))
 
 
 if __name__ == "__main__":

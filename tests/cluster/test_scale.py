@@ -61,6 +61,32 @@ def test_reference_table_and_every_shard_take_writes_during_200_repairs(start_cl
     cluster.assert_placements_match()
 
 
+def test_reads_of_unwritten_shards_follow_the_schema_and_create_no_files(start_cluster):
+    cluster = start_cluster()
+    create_counters(cluster, shard_count=2000, counter_count=0)
+    assert cluster.query("SELECT count(*), max(value) FROM counters") == [(0, None)]
+    cluster.query("ALTER TABLE counters ADD COLUMN weight integer DEFAULT 3")
+    assert cluster.query("SELECT count(*), sum(weight) FROM counters") == [(0, None)]
+    cluster.query("INSERT INTO counters VALUES (7, 0, 1)")
+    assert cluster.query("SELECT count(*), sum(weight) FROM counters") == [(1, 3)]
+    assert wait_until(lambda: cluster.query_value(
+        "SELECT count(*) FROM kintsugi.shards WHERE size_bytes > 0")) == 1
+
+
+def test_a_copy_that_spills_to_disk_reaches_thousands_of_shards(start_cluster):
+    cluster = start_cluster()
+    create_counters(cluster, shard_count=2000, counter_count=0)
+    counter_ids = range(1, 40001)
+    with cluster.connect() as connection, connection.cursor().copy(
+            "COPY counters FROM STDIN") as copy:
+        for index in counter_ids:
+            copy.write_row([index, 2 * index, 1, "x" * (1500000 if index % 10000 == 0 else 1000)])
+    assert read_counters(cluster) == {index: 2 * index for index in counter_ids}
+    sample_ids = list(counter_ids[::100])
+    assert cluster.query_value("SELECT count(*) FROM counters WHERE id = ANY(%s)",
+                               [sample_ids]) == len(sample_ids)
+
+
 def test_tenth_of_the_target_size_meets_its_time_limits():
     cluster = Cluster(workers=40, racks=10)
     report = {}
@@ -70,7 +96,8 @@ def test_tenth_of_the_target_size_meets_its_time_limits():
         print(report)
         cluster.destroy()
     assert report["windows"]["whole_run"]["failed_count"] == 0
+    assert [kind["failed_count"] for kind in report["periodic_statements"].values()] == [0, 0]
     limits = {"start_seconds": 30, "schema_seconds": 10, "restart_seconds": 60,
               "coordinator_peak_memory_mb": 500, "deactivation_seconds": 1, "restore_seconds": 60,
-              "add_column_seconds": 5, "count_seconds": 5}
+              "add_column_seconds": 5, "count_seconds": 5, "empty_count_seconds": 5}
     assert {key: report[key] for key, limit in limits.items() if report[key] >= limit} == {}
