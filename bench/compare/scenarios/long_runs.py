@@ -9,7 +9,8 @@ from systems import Kintsugi, run_sql
 from worker_usage import find_maxima, sample_usage
 
 PERIOD_COUNT = 5
-OVERLOAD_ARGUMENTS = ["--saturation-fraction=2", "--connections=4096", "--pipeline=8"]
+# 16 times the requests that saturate the cluster. An open loop would queue them in the client.
+OVERLOAD_ARGUMENTS = ["--connections=8192", "--pipeline=8"]
 Item = TypeVar("Item")
 
 
@@ -40,8 +41,7 @@ def measure_long_run(run: Run, name: str, generate_load: Callable[[str], Any]) -
     with sample_usage(run.system) as samples:
         report = generate_load(name)
     totals = report["windows"]["whole_run"]["all"]
-    figures = {"offered operations/s": report["offered_rate"],
-               "saturation, operations/s": report["saturation_rate"] or 0,
+    figures = {"offered operations/s": report["offered_rate"] or 0,
                "server CPU per operation, us": report["server_cpu_us_per_operation"],
                "failed requests": totals["failed_count"],
                "requests over 100 ms": totals["slow_count"],

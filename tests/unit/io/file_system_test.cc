@@ -50,6 +50,19 @@ TEST_F(FileSystemTest, UncachedReadOfARenamedFileReachesTheDisk) {
   EXPECT_GE(GetDiskReadBytes() - bytes_after_caching, content.size());
 }
 
+TEST_F(FileSystemTest, ReadIfCachedSucceedsAfterARead) {
+  std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
+  ASSERT_TRUE(file->Write(0, "abc").ok() && file->Sync().ok());
+  file->Advise(0, 0, CacheAdvice::kDontNeed);
+  std::string buffer(4, 'x');
+  const Result<size_t> size = file->ReadIfCached(0, buffer);
+  EXPECT_TRUE(size.ok() ? *size == 3 : size.status().HasCode(kNotCachedCode));
+  ASSERT_EQ(*file->Read(0, buffer), 3);
+  buffer = "xxxx";
+  EXPECT_EQ(*file->ReadIfCached(0, buffer), 3);
+  EXPECT_EQ(buffer, "abcx");
+}
+
 TEST_F(FileSystemTest, ReplacesAFileWithoutLeavingATemporaryOne) {
   ASSERT_TRUE(file_system_.CreateDirectories(GetPath("a/b/")).ok());
   ASSERT_TRUE(file_system_.WriteFileAtomically(GetPath("a/b/file"), "old content").ok());
