@@ -15,11 +15,12 @@ def summarize_incident(title: str, report: Any) -> Figures:
                "disruption, s of traffic": report["disruption_seconds"],
                "failed requests": report["windows"]["whole_run"]["all"]["failed_count"],
                "slowest request, ms": incident["all"]["max_ms"],
+               "p99 of the worst second, ms": incident["all"]["worst_second_p99_ms"],
                "restore, s": report["restore_seconds"] or 0,
                "copied, MB": report["repairs"]["bytes_copied"] / 1e6,
                "cutover wait p99, ms": report["repairs"]["cutover_wait_p99_ms"],
                "longest cutover wait, ms": report["repairs"]["cutover_wait_max_ms"]}
-    for group in sorted({"unaffected_reads", "unaffected_writes"} & incident.keys()):
+    for group in (group for group in incident if "affected" in group):
         figures[f"{group} p99 before, ms"] = before[group]["p99_ms"]
         figures[f"{group} p99 during, ms"] = incident[group]["p99_ms"]
     return {f"{title}, {label}": value for label, value in figures.items()}
