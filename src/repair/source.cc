@@ -15,8 +15,10 @@ constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
 // The target's lag at which the cutover may begin.
 constexpr uint64_t kMaxUndurableEntryCount = 256;
 constexpr uint64_t kMaxUnappliedEntryCount = 2048;
-// If the target has not caught up by then, the shard's writers run only half of the time.
-constexpr int64_t kThrottleDelayUs = 10 * kMicrosecondsPerSecond;
+// If the target's lag does not fall to this share within one interval, the shard's writers run only
+// half of the time from then on.
+constexpr double kMaxRemainingLagShare = 0.8;
+constexpr int64_t kLagCheckIntervalUs = 10 * kMicrosecondsPerSecond;
 constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
@@ -28,8 +30,7 @@ Source::Source(replication::Host& host, replication::Placement& placement, CopyS
       store_(placement.store()),
       order_(placement.config().repair()),
       epoch_(placement.config().epoch()),
-      stage_start_time_us_(host.GetRunningTimeUs()),
-      last_reply_time_us_(stage_start_time_us_) {
+      last_reply_time_us_(host.GetRunningTimeUs()) {
   report_.set_repair_id(order_.repair_id());
   report_.set_shard_id(store_.shard_id());
   report_.set_phase(rpc::COPY);
@@ -155,9 +156,13 @@ void Source::CatchUp(replication::Leader& leader, replication::Replica& target) 
   const bool is_near = target.is_established && target.durable_lsn >= start_lsn_ &&
                        last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
                        last_lsn <= target.applied_lsn + kMaxUnappliedEntryCount;
-  const int64_t elapsed_us = host_.GetRunningTimeUs() - stage_start_time_us_;
-  leader.set_throttled(!is_near && elapsed_us > kThrottleDelayUs &&
-                       elapsed_us / kThrottlePeriodUs % 2 == 0);
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (target.is_established && now_us >= next_lag_check_time_us_) {
+    const uint64_t lag = last_lsn - target.applied_lsn;
+    needs_throttling_ |= lag > kMaxRemainingLagShare * std::exchange(checked_lag_, lag);
+    next_lag_check_time_us_ = now_us + kLagCheckIntervalUs;
+  }
+  leader.set_throttled(!is_near && needs_throttling_ && now_us / kThrottlePeriodUs % 2 == 0);
   if (!is_near && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
   if (!report_.is_ready_for_cutover()) {
     KINTSUGI_PROBE("repair.source_ready_for_cutover");
@@ -218,7 +223,6 @@ void Source::ReleaseTarget() {
 
 void Source::SetStage(Stage stage, rpc::RepairPhase phase) {
   stage_ = stage;
-  stage_start_time_us_ = host_.GetRunningTimeUs();
   report_.set_phase(phase);
   has_news_ = true;
 }

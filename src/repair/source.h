@@ -61,12 +61,15 @@ class Source {
   Stage stage_ = Stage::kStarting;
   rpc::RepairReport report_;
   bool has_news_ = false;
-  int64_t stage_start_time_us_;
   int64_t last_reply_time_us_;
   uint64_t reply_count_ = 0;
 
   rpc::CopyReply target_position_;
   Lsn start_lsn_ = 0;
+
+  uint64_t checked_lag_ = UINT64_MAX;
+  int64_t next_lag_check_time_us_ = 0;
+  bool needs_throttling_ = false;
 
   Lsn cutover_lsn_ = 0;
   int64_t cutover_start_time_us_ = 0;
