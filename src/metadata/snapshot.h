@@ -67,6 +67,10 @@ struct Shard {
   Placement follower;  // node_id is 0 if the leader is the only active placement.
   // Former placements, newest first, padded with zeros. Without the repair target.
   std::array<NodeId, 3> former_node_ids{};
+  // A worker that was down when its placement was rebuilt on the substitute. It keeps its file, and
+  // the placement moves back when it returns.
+  NodeId displaced_node_id = 0;
+  NodeId substitute_node_id = 0;
   RepairId repair_id = 0;  // The repair that has not ended, if any.
   NodeId evicted_node_id = 0;
   bool is_swap_requested = false;

@@ -44,6 +44,8 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_leader_incarnation(shard.leader.incarnation);
   output.set_follower_node_id(shard.follower.node_id);
   output.set_follower_incarnation(shard.follower.incarnation);
+  output.set_displaced_node_id(shard.displaced_node_id);
+  output.set_substitute_node_id(shard.substitute_node_id);
   output.set_repair_id(shard.repair_id);
   output.set_evicted_node_id(shard.evicted_node_id);
   output.set_is_swap_requested(shard.is_swap_requested);
@@ -60,6 +62,8 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .leader_epoch = input.leader_epoch(),
               .leader = {input.leader_node_id(), input.leader_incarnation()},
               .follower = {input.follower_node_id(), input.follower_incarnation()},
+              .displaced_node_id = input.displaced_node_id(),
+              .substitute_node_id = input.substitute_node_id(),
               .repair_id = input.repair_id(),
               .evicted_node_id = input.evicted_node_id(),
               .is_swap_requested = input.is_swap_requested(),

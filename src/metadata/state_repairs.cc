@@ -64,7 +64,10 @@ Repair& StateMachine::EndRepair(RepairId id, Stage stage, const std::string& rea
   Repair& repair = SetRepairStage(id, stage);
   repair.ended_at_us = wall_time_us_;
   repair.end_reason = reason;
-  EditShard(repair.shard_id).repair_id = 0;
+  Shard& shard = EditShard(repair.shard_id);
+  shard.repair_id = 0;
+  // A displaced placement gets one attempt, so that a faulty worker causes no endless copies.
+  if (shard.displaced_node_id == repair.target.node_id) shard.displaced_node_id = 0;
   return repair;
 }
 

@@ -19,6 +19,17 @@ void AddFormerNode(Shard& shard, NodeId id) {
   ids.front() = id;
 }
 
+// Call it after a change of the active placements, before the former ones are forgotten.
+void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& shard) {
+  if (shard.IsActiveOn(previous.leader.node_id) && shard.IsActiveOn(previous.follower.node_id))
+    return;
+  const Node* lost = state.FindNode(previous.former_node_ids[0]);
+  const bool is_displaced =
+      shard.GetActiveCount() == 2 && lost != nullptr && !lost->is_up && !shard.IsActiveOn(lost->id);
+  shard.displaced_node_id = is_displaced ? lost->id : 0;
+  shard.substitute_node_id = is_displaced ? shard.follower.node_id : 0;
+}
+
 bool IsActivationValid(const Snapshot& state, const Shard& shard,
                        const rpc::ShardProposal& proposal) {
   const Repair* repair = state.repairs.Find(shard.repair_id);
@@ -84,6 +95,7 @@ void StateMachine::SetPlacements(ShardId id, Placement leader, Placement followe
     AddFormerNode(shard, node_id);
     add_event(node_id, "inactive");
   }
+  UpdateDisplacement(state_, previous, shard);
   if (follower.node_id != 0) {
     shard.former_node_ids = {};
     if (leader.node_id != previous.leader.node_id) add_event(leader.node_id, "leader");
@@ -145,9 +157,16 @@ void StateMachine::ForgetFormerPlacements(NodeId node_id) {
   std::vector<ShardId> shard_ids;
   state_.shards.Visit([&](const Shard& shard) {
     const auto& ids = shard.former_node_ids;
-    if (std::find(ids.begin(), ids.end(), node_id) != ids.end()) shard_ids.push_back(shard.id);
+    if (std::find(ids.begin(), ids.end(), node_id) != ids.end() ||
+        shard.displaced_node_id == node_id) {
+      shard_ids.push_back(shard.id);
+    }
   });
-  for (ShardId id : shard_ids) RemoveFormerNode(EditShard(id), node_id);
+  for (ShardId id : shard_ids) {
+    Shard& shard = EditShard(id);
+    RemoveFormerNode(shard, node_id);
+    if (shard.displaced_node_id == node_id) shard.displaced_node_id = 0;
+  }
 }
 
 Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {

@@ -115,6 +115,22 @@ def test_descriptor_table_is_reserved_at_start(cluster):
     assert int(re.search(r"FDSize:\s+(\d+)", status)[1]) >= 1024
 
 
+def test_rack_that_returns_after_its_repair_gets_its_placements_back_without_a_copy(cluster):
+    cluster.load_parcels(12, PARCEL_COUNT)
+    placements_sql = "SELECT shard_id, node_name, state FROM kintsugi.placements ORDER BY 1, 2"
+    expected = cluster.query(placements_sql)
+    with run_pgbench_on_all_coordinators(cluster):
+        cluster.kill("rack-1")
+        cluster.wait_for_redundancy("rack-1")
+        time.sleep(2)  # Leader balancing makes some of the new placements leaders.
+        cluster.start()
+        wait_until(lambda: cluster.query(placements_sql) == expected, description="the moves")
+    assert cluster.query_value("SELECT max(bytes_copied) FROM kintsugi.repairs "
+                               "JOIN kintsugi.shards USING (shard_id) "
+                               "WHERE replaced_node_name IS NOT NULL AND size_bytes > 65536") == 0
+    cluster.assert_placements_match()
+
+
 def test_rack_that_returns_is_reconciled(cluster):
     pids = [node["pid"] for node in cluster.select_nodes("rack-1")]
     report = run_checked_load(cluster, "--parcels=10000", "--rate=1000", "--fault-command",

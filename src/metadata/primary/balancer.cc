@@ -1,6 +1,7 @@
 #include "metadata/primary/balancer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/log.h"
 
@@ -20,6 +21,7 @@ constexpr int64_t kAnyDifference = -(int64_t{1} << 40);
 void Balancer::OnApplied(const Changes& changes) {
   has_changes_ |=
       !changes.shard_ids.empty() || !changes.node_ids.empty() || context_.state().is_rebalancing;
+  may_have_returned_workers_ |= !changes.node_ids.empty();
   may_share_racks_ |= !changes.node_ids.empty();
 }
 
@@ -109,6 +111,27 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     ++loads_[target_id].placement_count;
   }
   return pending_count > 0;
+}
+
+// The substitute must be the follower. The other placement's log also reaches further back.
+bool Balancer::ReturnDisplacedPlacements() {
+  if (!std::exchange(may_have_returned_workers_, false)) return false;
+  const State& state = context_.state();
+  const uint64_t limit = kQueuedMovesPerSlot * context_.GetRepairConcurrency();
+  std::map<NodeId, uint64_t> pending_counts;
+  state.shards.Visit([&](const Shard& shard) {
+    const NodeId node_id = shard.displaced_node_id;
+    if (node_id == 0 || !state.FindNode(node_id)->is_up) return;
+    may_have_returned_workers_ = true;
+    if (shard.repair_id != 0 || shard.is_swap_requested) ++pending_counts[node_id];
+    if (!IsSettled(shard) || !context_.GetPolicy().CanReceive(state, node_id, 0) ||
+        ++pending_counts[node_id] > limit) {
+      return;
+    }
+    shard.leader.node_id == shard.substitute_node_id ? RequestSwap(shard)
+                                                     : RequestMove(shard, node_id);
+  });
+  return !pending_counts.empty();
 }
 
 bool Balancer::SeparateRacks() {
@@ -201,7 +224,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     });
   }
   has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
-  if (has_changes_ || SeparateRacks()) return;
+  if (has_changes_ || ReturnDisplacedPlacements() || SeparateRacks()) return;
   if (!state.is_rebalancing) {
     if (context_.config.balance_leaders) EvenOutLeaders();
   } else if (!EvenOutPlacements(are_moves_pending)) {

@@ -8,9 +8,9 @@
 namespace kintsugi::metadata {
 
 // Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
-// separates placements that share a rack or a machine, evens out placement counts while an
-// operator's rebalance lasts, and evens out leader counts. All but draining wait until repairs have
-// finished.
+// gives returned workers their displaced placements back, separates placements that share a rack or
+// a machine, evens out placement counts while an operator's rebalance lasts, and evens out leader
+// counts. All but draining wait until repairs have finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
@@ -20,6 +20,7 @@ class Balancer {
 
  private:
   // These return whether they have work in progress.
+  bool ReturnDisplacedPlacements();
   bool SeparateRacks();
   bool EvenOutPlacements(bool are_moves_pending);
   void EvenOutLeaders();
@@ -38,6 +39,7 @@ class Balancer {
   std::set<ShardId> decided_shard_ids_;  // In this round.
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
+  bool may_have_returned_workers_ = true;
   bool may_share_racks_ = true;
   int64_t ran_at_us_ = 0;
   int64_t repairing_at_us_ = 0;

@@ -11,6 +11,9 @@ InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
     if (id != 0) ids.push_back(id);
   }
   for (NodeId id : snapshot.ListInactiveNodeIds(*shard)) ids.push_back(id);
+  if (shard->displaced_node_id != 0 && !absl::c_linear_search(ids, shard->displaced_node_id)) {
+    ids.push_back(shard->displaced_node_id);
+  }
   return ids;
 }
 

@@ -11,7 +11,8 @@
 
 namespace kintsugi::metadata {
 
-// The workers that know a shard: its active and former placements and its running repair's target.
+// The workers that know a shard: its active, former and displaced placements, and a repair's
+// target.
 using InvolvedNodes = absl::InlinedVector<NodeId, 6>;
 // `shard` may be null.
 InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard);
