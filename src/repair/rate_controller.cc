@@ -9,6 +9,8 @@ namespace {
 
 constexpr int64_t kWindowUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kIdleTimeoutUs = 500 * kMicrosecondsPerMillisecond;
+// A repair syncs the log a few times itself, which is not traffic.
+constexpr int64_t kMinTrafficSyncCount = 20;
 // Lost redundancy is a risk too, so traffic never slows a worker's copies below this.
 constexpr double kMinAdaptiveRate = 48 << 20;
 constexpr double kInitialAdaptiveRate = 200 << 20;
@@ -32,7 +34,8 @@ void RateController::RecordLatency(int64_t now_us, int64_t latency_us) {
   const std::lock_guard lock(mutex_);
   window_.latency_sum_us += latency_us;
   ++window_.latency_count;
-  last_latency_time_us_ = now_us;
+  if (now_us - std::exchange(last_latency_time_us_, now_us) >= kIdleTimeoutUs) sync_count_ = 0;
+  ++sync_count_;
   AdjustRate(now_us);
 }
 
@@ -55,7 +58,8 @@ void RateController::AdjustRate(int64_t now_us) {
   const double moved_rate = std::ranges::max(window.moved_bytes) * 1e6 / elapsed_us;
   // One sync may take longer than a window, so an empty window does not mean that traffic has
   // ended.
-  const bool is_idle = now_us - last_latency_time_us_ >= kIdleTimeoutUs;
+  const bool is_idle =
+      sync_count_ < kMinTrafficSyncCount || now_us - last_latency_time_us_ >= kIdleTimeoutUs;
   if (is_idle) adaptive_rate_ = 0;
   if (is_idle || window.latency_count == 0) return;
   const double latency_us = static_cast<double>(window.latency_sum_us) / window.latency_count;

@@ -38,6 +38,7 @@ class RateController {
   double adaptive_rate_ = 0;  // Zero while there is no traffic.
   double baseline_latency_us_ = 0;
   int64_t last_latency_time_us_ = 0;
+  int64_t sync_count_ = 0;  // Since the log was last idle.
   int64_t last_transfer_time_us_ = 0;
   Window window_;
 };

@@ -83,6 +83,7 @@ void Source::Stop() {
 void Source::SendOpen() {
   if (!store_.is_state_current()) return;
   stage_ = Stage::kOpening;
+  open_lsn_ = store_.last_lsn();
   last_reply_time_us_ = host_.GetRunningTimeUs();
   sender_->Post(
       [history = store_.state().GetHistory()](ImageSender& sender) { sender.SendOpen(history); });
@@ -108,7 +109,7 @@ void Source::ChooseMethod(replication::Leader& leader) {
     KINTSUGI_PROBE("repair.skips_copy");
     return StartCatchUp(target_position_.last_lsn());
   }
-  std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(start_lsn_);
+  std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(open_lsn_, start_lsn_);
   if (!image) return;
   KINTSUGI_PROBE("repair.copies");
   KINTSUGI_PROBE("repair.phase.copy");

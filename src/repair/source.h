@@ -65,6 +65,7 @@ class Source {
   uint64_t reply_count_ = 0;
 
   rpc::CopyReply target_position_;
+  Lsn open_lsn_ = 0;
   Lsn start_lsn_ = 0;
 
   uint64_t checked_lag_ = UINT64_MAX;

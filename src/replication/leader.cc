@@ -197,11 +197,12 @@ NextPoll Leader::Poll() {
   return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
 }
 
-std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn& lsn) {
+std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn& lsn) {
   // The log must reach back to the image, which it does unless a fragmented entry is half written.
   if (writer_.is_busy() || !store_.is_state_current()) return nullptr;
-  // An uncommitted tail is left to catch-up, unless the file is still empty.
-  if (store_.file_lsn() == 0 && store_.has_uncommitted_rows() && !scheduler_.CommitFile()) {
+  // Later entries are left to catch-up, because continuous writes always leave some uncommitted.
+  if (store_.file_lsn() < std::max<Lsn>(min_lsn, 1) && store_.has_uncommitted_rows() &&
+      !scheduler_.CommitFile()) {
     return nullptr;
   }
   lsn = store_.file_lsn();

@@ -56,9 +56,9 @@ class Leader {
   // Makes all possible progress.
   NextPoll Poll();
 
-  // Returns the file as of a commit that needs no further entry to be valid, and its LSN. Returns
-  // null if the caller must try again after the next poll.
-  std::shared_ptr<const storage::ShardSnapshot> TakeImage(Lsn& lsn);
+  // Returns the file as of a commit that has the rows of entries up to `min_lsn`, and its LSN.
+  // Returns null if the caller must try again after the next poll.
+  std::shared_ptr<const storage::ShardSnapshot> TakeImage(Lsn min_lsn, Lsn& lsn);
   bool UsesConnection() const { return scheduler_.has_resident() || writer_.is_busy(); }
 
  private:

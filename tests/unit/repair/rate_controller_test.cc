@@ -40,6 +40,7 @@ TEST_F(RateControllerTest, KeepsAMinimumRateOnASlowDisk) { EXPECT_GT(RunCopies(6
 
 TEST_F(RateControllerTest, AppliesOnlyTheOperatorLimitWithoutTraffic) {
   RunCopies(200e6);
+  controller_.RecordLatency(now_us_ + 1'000'000, kIdleLatencyUs);  // A repair's own sync.
   EXPECT_EQ(controller_.GetRate(now_us_ + 1'000'000), 0);
   controller_.SetLimit(1000);
   EXPECT_EQ(controller_.GetRate(now_us_ + 1'000'000), 1000);
