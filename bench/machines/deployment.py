@@ -15,13 +15,15 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
     hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
     local_count = int(workers_per_machine)
     worker_ports = [machine.port + WORKER_PORT_OFFSET + index for index in range(local_count)]
+    coordinator_endpoints = [(host, machine.port + COORDINATOR_PORT_OFFSET + index)
+                             for index, host in enumerate(machine.coordinator_hosts)]
     machine.network.start_multiplexers(
         machine.binary.with_name("multiplexer"), machine.directory, machine.host,
-        [*machine.sql_endpoints, *itertools.product(machine.worker_hosts, worker_ports)])
+        [*machine.sql_endpoints, *coordinator_endpoints,
+         *itertools.product(machine.worker_hosts, worker_ports)])
     machine.barrier.gather_values()
-    coordinator_port = machine.port + COORDINATOR_PORT_OFFSET
-    coordinators = [f"coordinator-{index + 1}={host}:{coordinator_port + index}"
-                    for index, host in enumerate(machine.coordinator_hosts)]
+    coordinators = [f"coordinator-{index + 1}={machine.network.list_addresses(*endpoint)[0]}"
+                    for index, endpoint in enumerate(coordinator_endpoints)]
 
     def start_node(name: str, port: int, **role_settings: str) -> None:
         node = LocalNode(machine.directory / name)
@@ -34,9 +36,9 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
             "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
         })
 
-    for index, host in enumerate(machine.coordinator_hosts):
+    for index, (host, port) in enumerate(coordinator_endpoints):
         if host == machine.host:
-            start_node(f"coordinator-{index + 1}", coordinator_port + index,
+            start_node(f"coordinator-{index + 1}", port,
                        admin_password=machine.secret,
                        sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
     if machine.host in hosts:
@@ -53,7 +55,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
 
 def stop_cluster(machine: Machine) -> None:
     """Stops the coordinators and then the workers, and keeps their data."""
-    for role in ["coordinator", "worker"]:
+    for role in ["coordinator", "worker", "multiplexer"]:
         nodes = [node for node in find_nodes(machine.directory) if node.role == role]
         stop_nodes(nodes, signal.SIGTERM)
         machine.barrier.gather_values()
