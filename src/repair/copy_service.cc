@@ -23,7 +23,8 @@ LoopBound<ImageSender> CopyService::CreateSender(const rpc::NodeState& target,
                                  rpc::Service::kCopy, std::move(handlers));
   };
   return {copy_loop_, [this, connect, options = std::move(options)]() mutable {
-            return std::make_unique<ImageSender>(pacer_, sent_bytes_, connect, std::move(options));
+            return std::make_unique<ImageSender>(copy_loop_, pacer_, sent_bytes_, connect,
+                                                 std::move(options));
           }};
 }
 

@@ -5,14 +5,15 @@
 namespace kintsugi::repair {
 namespace {
 
-constexpr uint64_t kMaxUnacknowledgedChunkCount = 24;
 // Caching this much of an image costs about as much as replaying one entry on uncached pages.
 constexpr uint64_t kCachedBytesPerEntry = 512 << 10;
 
 }  // namespace
 
-ImageSender::ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Options options)
-    : pacer_(pacer),
+ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, Metric& sent_bytes, Connector connect,
+                         Options options)
+    : loop_(loop),
+      pacer_(pacer),
       sent_bytes_(sent_bytes),
       options_(std::move(options)),
       progress_(*options_.progress) {
@@ -40,17 +41,19 @@ void ImageSender::HandleReply(std::string_view message) {
   }
   if (!reply.error().empty()) return options_.on_failure("the target failed: " + reply.error());
   ++progress_.reply_count;
-  reply.kind() == rpc::CopyRequest::CHUNK ? ScheduleChunk() : options_.on_reply(std::move(reply));
+  if (reply.kind() != rpc::CopyRequest::CHUNK) return options_.on_reply(std::move(reply));
+  window_.RecordAcknowledgment(loop_.GetMonotonicTimeUs());
+  ScheduleChunk();
 }
 
 void ImageSender::ScheduleChunk() {
-  if (!image_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 ||
-      progress_.request_count - progress_.reply_count >= kMaxUnacknowledgedChunkCount) {
+  if (!image_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 || window_.IsFull()) {
     return;
   }
   is_chunk_scheduled_ = true;
   const uint64_t size_bytes =
-      std::min(image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes());
+      std::min({image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes(),
+                window_.GetMaxChunkSizeBytes()});
   pacer_.Acquire(Direction::kSend, size_bytes,
                  lifetime_.Guard([this, size_bytes] { SendChunk(size_bytes); }));
 }
@@ -65,6 +68,7 @@ void ImageSender::SendChunk(uint64_t size_bytes) {
   request.set_is_compressed(options_.compresses);
   request.set_should_cache(progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);
   Send(rpc::CopyRequest::CHUNK, std::move(request), *chunk);
+  window_.RecordSend(loop_.GetMonotonicTimeUs(), size_bytes);
   is_chunk_scheduled_ = false;
   progress_.sent_bytes += size_bytes;
   sent_bytes_.Add(static_cast<int64_t>(size_bytes));

@@ -6,6 +6,7 @@
 
 #include "common/ids.h"
 #include "repair/pacer.h"
+#include "repair/send_window.h"
 #include "replication/shard_state.h"
 #include "rpc/channel.h"
 #include "rpc/peer.pb.h"
@@ -34,7 +35,8 @@ class ImageSender {
     Function<void(Status)> on_damage;  // The image could not be read.
   };
 
-  ImageSender(Pacer& pacer, Metric& sent_bytes, Connector connect, Options options);
+  ImageSender(EventLoop& loop, Pacer& pacer, Metric& sent_bytes, Connector connect,
+              Options options);
 
   void SendOpen(const replication::EpochHistory& history);
   // Streams `image`, which is null for an empty shard, and then sends INSTALL.
@@ -47,12 +49,14 @@ class ImageSender {
   void SendInstall();
   void Send(rpc::CopyRequest::Kind kind, rpc::CopyRequest request, std::string_view payload = {});
 
+  EventLoop& loop_;
   Pacer& pacer_;
   Metric& sent_bytes_;
   Options options_;
   Progress& progress_;
   std::unique_ptr<rpc::Channel> channel_;
   std::shared_ptr<const storage::ShardSnapshot> image_;  // Null unless chunks remain to be sent.
+  SendWindow window_;
   bool is_chunk_scheduled_ = false;
   Lifetime lifetime_;
 };
