@@ -215,9 +215,9 @@ const std::vector<Setting>& GetSettings() {
       DefineBoolean("repair_yields_to_traffic", &C::repair_yields_to_traffic,
                     "Slows a worker's copies while they raise the latency of its log syncs, and "
                     "starts fewer repairs while the primary's CPUs are saturated."),
-      DefineBoolean(
-          "repair_compression", &C::repair_compression,
-          "Compresses copies with LZ4. Turn it on where the network is slower than the disks."),
+      DefineChoice("repair_compression", &C::repair_compression, {"false", "true", "auto"},
+                   "Compresses copies with LZ4: true, false, or auto for all but those to a "
+                   "loopback address."),
       DefineInteger("repair_grace_ms", &C::repair_grace_ms, 0, kDayMs,
                     "How long a lost placement may take to return before it is rebuilt elsewhere."),
       DefineInteger("copyset_width", &C::copyset_width, 1, 100000,
@@ -367,6 +367,14 @@ std::string FormatConfigToml(const NodeConfig& config) {
     if (value != setting.format(NodeConfig())) toml += fmt::format("{} = {}\n", setting.key, value);
   }
   return toml;
+}
+
+bool ShouldCompressCopy(const NodeConfig& config, std::string_view target_address) {
+  if (config.repair_compression != RepairCompression::kAuto) {
+    return config.repair_compression == RepairCompression::kOn;
+  }
+  const Result<HostAndPort> target = ParseAddress(target_address);
+  return target.ok() && !IsLoopbackHost(target->host);
 }
 
 std::vector<SettingDescription> DescribeSettings() {

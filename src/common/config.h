@@ -11,6 +11,7 @@ namespace kintsugi {
 
 enum class NodeRole { kCoordinator, kWorker };
 enum class RepairMode { kOnline, kBlockWrites };
+enum class RepairCompression { kOff, kOn, kAuto };
 enum class ReadProof { kConfirmation, kLease, kParallelConfirmation };
 enum class IoBackend { kEpoll, kIoUring };
 
@@ -80,9 +81,9 @@ struct NodeConfig {
   int64_t repair_bytes_per_second = 0;  // Per node; 0 is unlimited.
   int64_t repair_concurrency = 4;       // Per worker, as source and as target.
   bool repair_yields_to_traffic = true;
-  // Off because it gains nothing on a fast network. Turn it on where the network is slower than the
-  // disks. See journal/trade-offs.md.
-  bool repair_compression = false;
+  // kOff saves LZ4's CPU time, but doubles the bytes sent, which delays traffic on a slow network.
+  // Use it where the network is faster than one core compresses. See journal/trade-offs.md.
+  RepairCompression repair_compression = RepairCompression::kAuto;
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;
   bool balance_leaders = true;
@@ -100,6 +101,8 @@ Status ValidateConfig(NodeConfig& config);
 Status AttributeToSetting(std::string_view key, const Status& status);
 // Returns a TOML document of the keys that differ from their defaults.
 std::string FormatConfigToml(const NodeConfig& config);
+// Resolves config.repair_compression for a copy to `target_address`.
+bool ShouldCompressCopy(const NodeConfig& config, std::string_view target_address);
 
 struct SettingDescription {
   std::string key;

@@ -43,7 +43,7 @@ Source::Source(replication::Host& host, replication::Placement& placement, CopyS
   sender_ = copies.CreateSender(target,
                                 {.repair_id = repair_id(),
                                  .shard_id = store_.shard_id(),
-                                 .compresses = host.config().repair_compression,
+                                 .compresses = ShouldCompressCopy(host.config(), target.address()),
                                  .progress = progress_,
                                  .on_reply = BindToLoop(host.loop(), lifetime_.Guard(on_reply)),
                                  .on_failure = BindToLoop(host.loop(), lifetime_.Guard(on_failure)),

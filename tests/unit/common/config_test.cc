@@ -56,5 +56,16 @@ TEST(ConfigTest, ErrorsNameTheKey) {
   }
 }
 
+TEST(ConfigTest, CompressesCopiesOverANetworkUnlessOverridden) {
+  NodeConfig config;
+  EXPECT_TRUE(ShouldCompressCopy(config, "db2:7441"));
+  EXPECT_FALSE(ShouldCompressCopy(config, "127.1.0.4:7441"));
+  EXPECT_FALSE(ShouldCompressCopy(config, "[::1]:7441"));
+  ASSERT_TRUE(ApplyConfigToml(config, "repair_compression = false", "worker.toml").ok());
+  EXPECT_FALSE(ShouldCompressCopy(config, "db2:7441"));
+  ASSERT_TRUE(ApplyConfigToml(config, "repair_compression = true", "worker.toml").ok());
+  EXPECT_TRUE(ShouldCompressCopy(config, "127.1.0.4:7441"));
+}
+
 }  // namespace
 }  // namespace kintsugi
