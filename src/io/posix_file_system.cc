@@ -72,9 +72,12 @@ class PosixFile final : public File {
   Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) override {
     const iovec range{buffer.data(), buffer.size()};
     const ssize_t size = preadv2(descriptor_.get(), &range, 1, offset, RWF_NOWAIT);
-    if (size == std::ssize(buffer)) return buffer.size();
-    if (size < 0 && errno == EAGAIN) return MakeError(kNotCachedCode, "not cached");
-    return Read(offset, buffer);
+    if (size < 0)
+      return errno == EAGAIN ? MakeError(kNotCachedCode, "not cached") : Read(offset, buffer);
+    if (size == 0 || size == std::ssize(buffer)) return static_cast<size_t>(size);
+    ASSIGN_OR_RETURN(const size_t remaining_size,
+                     ReadIfCached(offset + size, buffer.subspan(size)));
+    return size + remaining_size;
   }
 
   Status Write(uint64_t offset, std::string_view data) override {

@@ -13,6 +13,8 @@ constexpr size_t kRedoEntrySize = sizeof(uint64_t) + kPageSize;
 constexpr size_t kMaxWriteSize = 256 << 10;
 // One more request costs a disk about as much as this many more bytes.
 constexpr size_t kMaxGapSize = 32 << 10;
+// Filling a gap from the disk costs more than it saves. Even the attempt starts a read.
+constexpr int kGaplessRunCountAfterMiss = 256;
 constexpr size_t kMaxUnsyncedSize = 2 << 20;
 
 void AppendNumber(uint64_t number, std::string* output) {
@@ -53,19 +55,26 @@ class PacedWriter {
 Status WritePages(File& file, PageMap::const_iterator begin, PageMap::const_iterator end) {
   PacedWriter writer(file);
   std::string run;
+  int gapless_run_count = 0;
   while (begin != end) {
+    const size_t max_gap_size = gapless_run_count-- > 0 ? 0 : kMaxGapSize;
     const uint64_t run_offset = GetPageOffset(begin->first);
     uint64_t end_offset = run_offset;
     bool has_gaps = false;
     auto run_end = begin;
     for (; run_end != end && end_offset - run_offset < kMaxWriteSize; ++run_end) {
       const uint64_t offset = GetPageOffset(run_end->first);
-      if (offset > end_offset + kMaxGapSize) break;
+      if (offset > end_offset + max_gap_size) break;
       has_gaps |= offset != end_offset;
       end_offset = offset + kPageSize;
     }
     run.resize(end_offset - run_offset);
-    if (has_gaps) RETURN_IF_ERROR(file.Read(run_offset, run).status());
+    const Status status = has_gaps ? file.ReadIfCached(run_offset, run).status() : Status();
+    if (status.HasCode(kNotCachedCode)) {
+      gapless_run_count = kGaplessRunCountAfterMiss;
+      continue;
+    }
+    RETURN_IF_ERROR(status);
     for (; begin != run_end; ++begin) {
       RETURN_IF_ERROR(begin->second->Read(&run[GetPageOffset(begin->first) - run_offset]));
     }
@@ -136,10 +145,8 @@ Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
 
 Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
                            ReadMode mode) const {
-  auto read = &File::Read;
-  if (mode == ReadMode::kUncached) read = &File::ReadUncached;
-  if (mode == ReadMode::kOnlyCached) read = &File::ReadIfCached;
-  ASSIGN_OR_RETURN(size_t size, (*file_.*read)(GetPageOffset(first_page_number), output));
+  ASSIGN_OR_RETURN(size_t size,
+                   ReadWithMode(*file_, GetPageOffset(first_page_number), output, mode));
   std::memset(output.data() + size, 0, output.size() - size);
   return {};
 }

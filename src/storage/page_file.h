@@ -15,12 +15,6 @@ namespace kintsugi::storage {
 
 using PageMap = absl::btree_map<PageNumber, PageHandle>;
 
-enum class ReadMode : uint8_t {
-  kCached,
-  kUncached,    // Bypasses the operating system's page cache, which can hide damage on the disk.
-  kOnlyCached,  // May fail with kNotCachedCode instead of waiting for the disk.
-};
-
 // The file names of one shard.
 struct ShardPaths {
   explicit ShardPaths(std::string path_prefix) : prefix(std::move(path_prefix)) {}

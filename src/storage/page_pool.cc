@@ -23,12 +23,13 @@ PooledPage::~PooledPage() {
   }
 }
 
-Status PooledPage::Read(char* output) const {
+Status PooledPage::Read(char* output, ReadMode mode) const {
   if (bytes_) {
     std::memcpy(output, bytes_.get(), kPageSize);
     return {};
   }
-  ASSIGN_OR_RETURN(size_t size, pool_->spill_file_->Read(slot_ * kPageSize, {output, kPageSize}));
+  ASSIGN_OR_RETURN(size_t size,
+                   ReadWithMode(*pool_->spill_file_, slot_ * kPageSize, {output, kPageSize}, mode));
   if (ComputeChecksum({output, size}, slot_) != checksum_) {
     return MakeError(sqlstate::kDataCorrupted, "checksum mismatch in slot {} of {}", slot_,
                      pool_->spill_path_);

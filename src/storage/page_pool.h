@@ -9,11 +9,7 @@
 
 #include "common/status.h"
 #include "storage/page_arena.h"
-
-namespace kintsugi {
-class File;
-class FileSystem;
-}  // namespace kintsugi
+#include "storage/read_mode.h"
 
 namespace kintsugi::storage {
 
@@ -29,7 +25,7 @@ class PooledPage {
   ~PooledPage();
 
   // Copies kPageSize bytes to `output`.
-  Status Read(char* output) const;
+  Status Read(char* output, ReadMode mode = ReadMode::kCached) const;
 
  private:
   PagePool* pool_;

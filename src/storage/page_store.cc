@@ -54,7 +54,7 @@ Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) 
   const PageHandle page = FindPage(page_number);
   const PageFile* file = file_.get();
   lock.unlock();
-  if (page) return page->Read(output);
+  if (page) return page->Read(output, mode);
   // No checkpoint can write this page meanwhile, because the writer would have to commit it first.
   RETURN_IF_ERROR(file->ReadPages(page_number, {output, kPageSize}, mode));
   return VerifyPageChecksum(page_number, output, path_);
@@ -127,7 +127,8 @@ Status PageStore::WriteCheckpointingPages() {
 
 void PageStore::PrefetchPage(PageNumber page_number) const {
   char page[kPageSize];
-  if (const PageFile* file = GetFile()) std::ignore = file->ReadPages(page_number, page);
+  // Beside the writer, the read may see a torn page.
+  if (page_number <= GetPageCount()) std::ignore = ReadPage(page_number, page, ReadMode::kCached);
 }
 
 PageNumber PageStore::GetPageCount() const {

@@ -87,6 +87,11 @@ struct VfsCallbacks {
     OpenFile& file = GetOpenFile(handle);
     if (file.content != nullptr) {
       file.content->Truncate(size_bytes);
+      // The transaction has ended. In exclusive mode SQLite would keep its statement journal.
+      if (file.content == file.vfs->journal_ && file.vfs->writer_ != nullptr &&
+          file.vfs->statement_journal_ != nullptr) {
+        file.vfs->statement_journal_->Truncate(0);
+      }
     } else {
       file.vfs->writer_->Truncate(size_bytes / kPageSize);
     }
@@ -96,6 +101,7 @@ struct VfsCallbacks {
   static int Close(sqlite3_file* handle) {
     OpenFile& file = GetOpenFile(handle);
     if (file.vfs->journal_ == file.content) file.vfs->journal_ = nullptr;
+    if (file.vfs->statement_journal_ == file.content) file.vfs->statement_journal_ = nullptr;
     delete file.content;
     return SQLITE_OK;
   }
@@ -138,6 +144,7 @@ struct VfsCallbacks {
     file.vfs = static_cast<Vfs*>(base->pAppData);
     file.content = CreateContent(*file.vfs, flags);
     if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) file.vfs->journal_ = file.content;
+    if ((flags & SQLITE_OPEN_SUBJOURNAL) != 0) file.vfs->statement_journal_ = file.content;
     if (output_flags != nullptr) *output_flags = flags;
     return SQLITE_OK;
   }

@@ -48,6 +48,7 @@ class Vfs {
   std::string name_;
   sqlite3_vfs vfs_;
   const VolatileFile* journal_ = nullptr;
+  VolatileFile* statement_journal_ = nullptr;
   std::function<ReadMode()> page_read_observer_;
   Status fault_;
   PageNumber missing_page_number_ = 0;

@@ -112,6 +112,7 @@ TEST_F(ShardFileTest, RollbackAndSavepointsUndoChangesLargerThanTheCache) {
   ASSERT_OK(database.RollBackSavepoint());
   ASSERT_OK(shard_.Commit("0"));
   ASSERT_OK(shard_.Checkpoint());
+  EXPECT_EQ(node_.directory->GetPoolUsedBytes(), 0);
   EXPECT_TRUE(HoldsRound(database, 0));
   ShardFile copy(node_.directory, 2);
   ASSERT_OK(copy.Install(CopyImage(*shard_.CreateSnapshot(), *node_.directory)));

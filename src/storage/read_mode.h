@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "common/status.h"
+#include "io/file_system.h"
+
+namespace kintsugi::storage {
+
+enum class ReadMode : uint8_t {
+  kCached,
+  kUncached,    // Bypasses the operating system's page cache, which can hide damage on the disk.
+  kOnlyCached,  // May fail with kNotCachedCode instead of waiting for the disk.
+};
+
+inline Result<size_t> ReadWithMode(File& file, uint64_t offset, std::span<char> buffer,
+                                   ReadMode mode) {
+  if (mode == ReadMode::kUncached) return file.ReadUncached(offset, buffer);
+  if (mode == ReadMode::kOnlyCached) return file.ReadIfCached(offset, buffer);
+  return file.Read(offset, buffer);
+}
+
+}  // namespace kintsugi::storage
