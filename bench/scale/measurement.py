@@ -85,8 +85,8 @@ def measure_resources(cluster: harness.Cluster) -> Report:
 
 def count_deactivations(cluster: harness.Cluster) -> int:
     """Returns how many placements became inactive since the coordinators started."""
-    return sum(int(cluster.get_metrics(name)["kintsugi_placements_deactivated_total"])
-               for name in cluster.get_node_names("coordinator"))
+    return int(sum(cluster.get_metrics(name)["kintsugi_placements_deactivated_total"]
+                   for name in cluster.get_node_names("coordinator")))
 
 
 def run_checked_load(cluster: harness.Cluster, *arguments: str) -> Any:

@@ -2,12 +2,11 @@
 #include <algorithm>
 
 #include "metadata/client.h"
+#include "metadata/schema_history.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
 namespace {
-
-using SchemaHistory = std::vector<std::shared_ptr<const rpc::SchemaChange>>;
 
 const GroupPlacement* FindPlacement(const SchemaChange& change, ColocationId id) {
   for (const GroupPlacement& placement : change.placements()) {
@@ -72,12 +71,13 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
   for (const GroupChange& group_change : change.group_changes()) {
     if (state_.FindGroup(group_change.colocation_id()) == nullptr) continue;
     Group& group = state_.groups.Edit(group_change.colocation_id());
-    auto step = std::make_shared<rpc::SchemaChange>();
-    step->set_colocation_id(group.id);
-    step->set_version(++group.schema_version);
-    *step->mutable_statements() = group_change.statements();
+    rpc::SchemaChange step;
+    step.set_colocation_id(group.id);
+    step.set_version(++group.schema_version);
+    *step.mutable_statements() = group_change.statements();
+    if (group_change.has_deferrable()) *step.mutable_deferrable() = group_change.deferrable();
     auto history = std::make_shared<SchemaHistory>(*group.schema_history);
-    history->push_back(std::move(step));
+    AppendToHistory(std::move(step), *history);
     group.schema_history = std::move(history);
     changes_.group_ids.push_back(group.id);
   }

@@ -25,9 +25,9 @@ storage::Database* EmptyShardCache::GetDatabase(ColocationId colocation_id,
   }
   Entry& entry = entries_[colocation_id];
   if (entry.schema_version < schema_version) {
-    const std::optional<std::string> script =
+    const std::optional<MigrationScript> script =
         BuildMigrationScript(cluster_, colocation_id, 0, schema_version);
-    if (script) entry = {schema_version, CreateDatabase(*script)};
+    if (script) entry = {script->final_version, CreateDatabase(script->sql)};
   }
   return entry.schema_version == schema_version ? entry.database.get() : nullptr;
 }

@@ -111,6 +111,10 @@ class Host {
   // Notes that the shard's file was opened, so that the least recently used one can be closed.
   virtual void NoteFileOpened(ShardId shard_id) = 0;
 
+  // Returns whether a migration that no request needs may start now. They are spread over time,
+  // because all shards together would take the worker's CPU for a second.
+  virtual bool AdmitDeferredMigration() = 0;
+
   // Sends `proposal` until the shard's epoch changes, in place of the shard's earlier one.
   virtual void Propose(rpc::ShardProposal proposal) = 0;
   // Sends one request to the leader of another shard. `done` gets WRONG_LEADER if there is no

@@ -103,9 +103,10 @@ class Leader {
   void AddWrite(Transaction& transaction, rpc::LoggedStatement logged);
   // These return a Step if the request cannot go on.
   std::optional<Step> AnswerRepeatedRequest(const PendingRequest& request);
-  std::optional<Step> CheckVersions(const PendingRequest& request);
+  std::optional<Step> CheckVersions(PendingRequest& request);
   std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
   Step UpgradeSchema(uint64_t version);
+  bool CanRunOnOldSchema(const PendingRequest& request) const;
 
   // leader_transactions.cc
   Step RunCommit(const PendingRequest& request);

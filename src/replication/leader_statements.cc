@@ -172,6 +172,13 @@ Leader::Step Leader::Execute(const RequestPointer& request,
     options.avoids_disk_reads = !transaction;
     storage::ExecuteResult result = database->Execute(request->request.statement(), options);
     if (NeedsPage(result)) return WaitForPage(request, result);
+    if (result.outcome == storage::ExecuteOutcome::kUserError &&
+        request->request.schema_version() > store_.state().schema_version()) {
+      scheduler_.HandleFailure(result);
+      request->needs_migration = true;
+      host_.SchedulePoll(store_.shard_id());
+      return Step::kStalled;
+    }
     if (result.outcome != storage::ExecuteOutcome::kBudgetExceeded) {
       return FinishStatement(*request, transaction.get(), std::move(result));
     }
@@ -288,15 +295,32 @@ std::optional<Leader::Step> Leader::AnswerRepeatedRequest(const PendingRequest& 
                                  "the result of request {} is no longer stored", sequence));
 }
 
-std::optional<Leader::Step> Leader::CheckVersions(const PendingRequest& request) {
+std::optional<Leader::Step> Leader::CheckVersions(PendingRequest& request) {
   const rpc::Request& message = request.request;
   const uint64_t schema_version = store_.state().schema_version();
   if (message.schema_version() < schema_version) {
     return Answer(request, MakeResponse(message.sequence(), rpc::STALE_SCHEMA));
   }
   if (message.reference_version() > host_.cluster().reference_version) return Step::kBlocked;
-  if (message.schema_version() > schema_version) return UpgradeSchema(message.schema_version());
-  return std::nullopt;
+  if (message.schema_version() == schema_version) return std::nullopt;
+  if (CanRunOnOldSchema(request) && !host_.AdmitDeferredMigration()) {
+    KINTSUGI_PROBE("leader.migration_deferred");
+    return std::nullopt;
+  }
+  request.needs_migration = true;
+  return UpgradeSchema(message.schema_version());
+}
+
+bool Leader::CanRunOnOldSchema(const PendingRequest& request) const {
+  const rpc::Request& message = request.request;
+  // A migration would change the effect digests of a transaction's earlier writes.
+  if (request.needs_migration || message.has_transaction() || message.statement().sql().empty())
+    return false;
+  // Only a write on the event loop is repeated after a failure.
+  if (message.operation() == rpc::WRITE && (request.is_long || HasLargeInput(message.statement())))
+    return false;
+  return CanDeferMigration(host_.cluster(), colocation_id_, store_.state().schema_version(),
+                           message.schema_version(), message.statement().sql());
 }
 
 std::optional<Leader::Step> Leader::AcquireLocks(PendingRequest& request,
@@ -326,14 +350,14 @@ Leader::Step Leader::UpgradeSchema(uint64_t version) {
   // A prepared transaction must be able to commit as it was prepared.
   if (!store_.state().prepared().empty()) return Step::kBlocked;
   if (!MayLog() || store_.is_busy()) return Step::kStalled;
-  std::optional<std::string> script = BuildMigrationScript(
+  std::optional<MigrationScript> script = BuildMigrationScript(
       host_.cluster(), colocation_id_, store_.state().schema_version(), version);
   if (!script) return Step::kBlocked;
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;
   auto entry = std::make_shared<rpc::LogEntry>();
   entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
-  entry->set_schema_version(version);
-  entry->add_statements()->mutable_statement()->set_sql(*std::move(script));
+  entry->set_schema_version(script->final_version);
+  entry->add_statements()->mutable_statement()->set_sql(std::move(script->sql));
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) { *status = ReplaySchemaChange(connection, *entry); },

@@ -1,9 +1,12 @@
 #include "replication/migration_script.h"
 
+#include <algorithm>
 #include <map>
 
 namespace kintsugi::replication {
 namespace {
+
+constexpr uint64_t kMaxDeferredVersionCount = 16;
 
 // Returns the word after `prefix`, or an empty string if `statement` starts differently.
 std::string_view ParseObjectName(std::string_view statement, std::string_view prefix) {
@@ -31,16 +34,31 @@ std::string JoinMigrations(std::vector<std::string_view> statements) {
   return script;
 }
 
-std::optional<std::string> BuildMigrationScript(const ClusterView& cluster,
-                                                ColocationId colocation_id, uint64_t old_version,
-                                                uint64_t new_version) {
+std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
+                                                    ColocationId colocation_id,
+                                                    uint64_t old_version, uint64_t new_version) {
   std::vector<std::string_view> statements;
   for (uint64_t version = old_version + 1; version <= new_version; ++version) {
     const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
     if (change == nullptr) return std::nullopt;
     statements.insert(statements.end(), change->statements().begin(), change->statements().end());
+    new_version = std::max(new_version, change->min_final_version());
   }
-  return JoinMigrations(std::move(statements));
+  return MigrationScript{JoinMigrations(std::move(statements)), new_version};
+}
+
+bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
+                       uint64_t new_version, std::string_view sql) {
+  if (new_version - old_version > kMaxDeferredVersionCount) return false;
+  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
+    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
+    if (change == nullptr || !change->has_deferrable()) return false;
+    for (const std::string& name : change->deferrable().added_column_names()) {
+      // A match in another name or in a literal only causes an early migration.
+      if (sql.find(name) != std::string_view::npos) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace kintsugi::replication

@@ -13,10 +13,20 @@ namespace kintsugi::replication {
 // that they both create and drop, which is most of a long schema history.
 std::string JoinMigrations(std::vector<std::string_view> statements);
 
-// Returns the script that takes a shard from `old_version` to `new_version`, or nothing if a
-// version has not arrived.
-std::optional<std::string> BuildMigrationScript(const ClusterView& cluster,
-                                                ColocationId colocation_id, uint64_t old_version,
-                                                uint64_t new_version);
+struct MigrationScript {
+  std::string sql;
+  uint64_t final_version = 0;
+};
+
+// Returns the script that takes a shard from `old_version` to `new_version`, or to a later one if
+// the history is compacted there. Returns nothing if a version has not arrived.
+std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
+                                                    ColocationId colocation_id,
+                                                    uint64_t old_version, uint64_t new_version);
+
+// Whether `sql`, compiled for `new_version`, may run on a shard at `old_version`. If it then fails,
+// it must run again after the migration.
+bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
+                       uint64_t new_version, std::string_view sql);
 
 }  // namespace kintsugi::replication

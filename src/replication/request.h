@@ -28,7 +28,8 @@ struct PendingRequest {
   uint32_t origin = 0;
   uint64_t sequence_floor = 0;
 
-  bool is_long = false;  // It exceeded the event loop's work budget.
+  bool is_long = false;          // It exceeded the event loop's work budget.
+  bool needs_migration = false;  // It may not run on an older schema.
   bool is_waiting_for_page = false;
   int page_wait_count = 0;
   std::atomic<bool> is_cancelled = false;

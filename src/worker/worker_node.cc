@@ -7,6 +7,7 @@ namespace kintsugi::worker {
 namespace {
 
 constexpr int64_t kHeartbeatIntervalUs = 450 * kMicrosecondsPerMillisecond;
+constexpr int64_t kDeferredMigrationIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
 
 }  // namespace
@@ -85,6 +86,12 @@ void WorkerNode::Shutdown(Callback done) {
   SendHeartbeat();
   WaitForHandover(loop_.GetMonotonicTimeUs() +
                   config_.shutdown_timeout_ms * kMicrosecondsPerMillisecond);
+}
+
+bool WorkerNode::AdmitDeferredMigration() {
+  if (GetRunningTimeUs() < next_migration_time_us_) return false;
+  next_migration_time_us_ = GetRunningTimeUs() + kDeferredMigrationIntervalUs;
+  return true;
 }
 
 Status WorkerNode::OpenLog() {

@@ -50,6 +50,7 @@ class WorkerNode : public replication::Host {
     checkpoints_.NoteCommit(shard_id);
   }
   void NoteFileOpened(ShardId shard_id) override { placements_.NoteFileOpened(shard_id); }
+  bool AdmitDeferredMigration() override;
   void Propose(rpc::ShardProposal proposal) override { control_.Propose(std::move(proposal)); }
   void SendShardRequest(rpc::Request request, Function<void(const rpc::Response&)> done) override {
     shard_client_.Send(std::move(request), std::move(done));
@@ -73,6 +74,7 @@ class WorkerNode : public replication::Host {
   Function<void(Status)> fatal_handler_;
   bool has_failed_ = false;
   uint64_t cluster_id_ = 0;
+  int64_t next_migration_time_us_ = 0;
 
   Metric& placement_count_;
   Metric& log_size_bytes_;

@@ -176,6 +176,19 @@ std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
   return table_ids;
 }
 
+// Serializes `table` without the nullable columns that `other` lacks.
+std::string SerializeCommonDefinition(const catalog::Table& table, const catalog::Table& other) {
+  catalog::Table common = table;
+  common.clear_last_column_id();
+  common.clear_columns();
+  for (const catalog::Column& column : table.columns()) {
+    if (column.is_not_null() || catalog::FindColumn(other, column.id()) != nullptr) {
+      *common.add_columns() = column;
+    }
+  }
+  return common.SerializeAsString();
+}
+
 // Statements that change no row, but make SQLite compile the table's triggers and indexes.
 std::vector<std::string> GenerateEmptyWrites(const catalog::Table& table) {
   const std::string name = catalog::GetPhysicalTableName(table.id());
@@ -266,6 +279,31 @@ std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
     if (!statements.empty()) migrations[group.id()] = std::move(statements);
   }
   return migrations;
+}
+
+std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Catalog& old_catalog,
+                                                              const catalog::Catalog& new_catalog,
+                                                              const MigrationOptions& options) {
+  if (!options.truncated_table_ids.empty() || !old_catalog.data().pending_operations().empty() ||
+      !new_catalog.data().pending_operations().empty()) {
+    return std::nullopt;
+  }
+  std::vector<std::string> names;
+  for (TableId id : FindChangedTables(old_catalog, new_catalog)) {
+    const catalog::Table* old_table = old_catalog.FindTable(id);
+    const catalog::Table* new_table = new_catalog.FindTable(id);
+    if (old_table == nullptr || new_table == nullptr ||
+        old_table->kind() == catalog::TABLE_REFERENCE ||
+        SerializeCommonDefinition(*old_table, *new_table) !=
+            SerializeCommonDefinition(*new_table, *old_table)) {
+      return std::nullopt;
+    }
+    for (const catalog::Column& column : new_table->columns()) {
+      if (column.id() <= old_table->last_column_id()) continue;
+      names.push_back(catalog::GetPhysicalColumnName(column.id()));
+    }
+  }
+  return names;
 }
 
 std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,

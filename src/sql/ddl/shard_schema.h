@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -37,6 +38,12 @@ struct MigrationOptions {
 std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
     const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
     const MigrationOptions& options = {});
+
+// If the catalogs' tables differ only by added and dropped nullable columns, returns the physical
+// names of the added ones. A shard may put off such a migration: see rpc::DeferrableChange.
+std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Catalog& old_catalog,
+                                                              const catalog::Catalog& new_catalog,
+                                                              const MigrationOptions& options);
 
 // Returns scripts that each rebuild part of the old schema in an empty database, migrate it and
 // compile its writes. A migration that fails on a shard disables the shard, so whatever SQLite
