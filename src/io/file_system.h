@@ -23,6 +23,10 @@ enum class CacheAdvice {
   kDontNeed,        // Drop the range's clean pages from the page cache.
 };
 
+struct alignas(kDirectIoAlignment) AlignedBlock {
+  char bytes[kDirectIoAlignment];
+};
+
 class File {
  public:
   virtual ~File() = default;
@@ -36,6 +40,11 @@ class File {
   virtual Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) = 0;
   // Writes all of `data`. After an error, any part of it may have been written.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
+  // Like Write(), but bypasses the page cache if the file system can, and if `offset` and the
+  // address and size of `data` are multiples of kDirectIoAlignment.
+  virtual Status WriteUncached(uint64_t offset, std::string_view data) {
+    return Write(offset, data);
+  }
   // Makes the content and size durable, but not the directory entry.
   virtual Status Sync() = 0;
   virtual Result<uint64_t> GetSize() = 0;

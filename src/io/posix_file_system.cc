@@ -30,10 +30,6 @@ Result<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   return descriptor;
 }
 
-struct alignas(kDirectIoAlignment) AlignedBlock {
-  char bytes[kDirectIoAlignment];
-};
-
 class PosixFile final : public File {
  public:
   PosixFile(std::string path, FileDescriptor descriptor)
@@ -89,6 +85,16 @@ class PosixFile final : public File {
       offset += size;
     }
     return {};
+  }
+
+  Status WriteUncached(uint64_t offset, std::string_view data) override {
+    if (const FileDescriptor direct = Reopen(O_WRONLY | O_DIRECT); direct.is_open()) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pwrite(direct.get(), data.data(), data.size(), offset));
+      if (size >= 0) return Write(offset + size, data.substr(size));
+      if (errno != EINVAL) return MakeFileError("write", path_);
+    }
+    return Write(offset, data);
   }
 
   Status Sync() override {

@@ -5,8 +5,7 @@
 namespace kintsugi::repair {
 namespace {
 
-// Bounds the dirty data that a sync of the statement log may have to wait for.
-constexpr uint64_t kSyncIntervalBytes = 4 << 20;
+constexpr uint64_t kWriteSizeBytes = 1 << 20;
 
 }  // namespace
 
@@ -37,36 +36,40 @@ void ImageReceiver::HandleMessage(std::string_view message, std::string_view pay
   if (!rpc::ParseMessage(message, request_)) return Finish();
   channel_->PauseReading();
   if (request_.kind() == rpc::CopyRequest::CHUNK) {
-    if (const Status status = AppendChunk(payload); !status.ok()) return Reply(status);
+    if (const Status status = BufferChunk(payload); !status.ok()) return Reply(status);
   }
   is_request_waiting_ = true;
   Advance();
 }
 
-Status ImageReceiver::AppendChunk(std::string_view payload) {
+Status ImageReceiver::BufferChunk(std::string_view payload) {
   if (request_.repair_id() != opened_repair_id_) {
     return MakeError(sqlstate::kProtocolViolation, "a chunk of repair {} precedes its OPEN request",
                      request_.repair_id());
   }
-  std::unique_ptr<storage::ImageWriter>& image = *image_;
-  if (!image) {
-    ASSIGN_OR_RETURN(image, directory_->CreateImageWriter());
+  std::string decompressed;
+  if (request_.is_compressed()) {
+    ASSIGN_OR_RETURN(decompressed, DecompressChunk(payload, request_.size_bytes()));
+    payload = decompressed;
   }
-  if (request_.offset() != image->size_bytes()) {
-    return MakeError(sqlstate::kProtocolViolation, "a chunk has offset {}, expected {}",
-                     request_.offset(), image->size_bytes());
+  if (request_.offset() != received_bytes_ || payload.size() % sizeof(AlignedBlock) != 0) {
+    return MakeError(sqlstate::kProtocolViolation,
+                     "a chunk has {} bytes at offset {}, expected whole pages at offset {}",
+                     payload.size(), request_.offset(), received_bytes_);
   }
-  unsynced_bytes_ += request_.size_bytes();
-  if (!request_.is_compressed()) return image->Append(payload);
-  ASSIGN_OR_RETURN(const std::string pages, DecompressChunk(payload, request_.size_bytes()));
-  return image->Append(pages);
+  Buffer& buffer = *filling_buffer_;
+  buffer.resize(std::max(buffer.size(), (buffered_bytes_ + payload.size()) / sizeof(AlignedBlock)));
+  payload.copy(reinterpret_cast<char*>(buffer.data()) + buffered_bytes_, payload.size());
+  buffered_bytes_ += payload.size();
+  received_bytes_ += payload.size();
+  should_cache_ = request_.should_cache();
+  return {};
 }
 
 void ImageReceiver::Advance() {
-  if (!is_syncing_ && unsynced_bytes_ >= kSyncIntervalBytes) StartSync();
   const bool is_chunk = request_.kind() == rpc::CopyRequest::CHUNK;
-  // A failed sync is reported only once, so an installation must know the result of each.
-  const bool must_wait = is_chunk ? unsynced_bytes_ >= kSyncIntervalBytes : is_syncing_;
+  if (!is_writing_ && buffered_bytes_ >= (is_chunk ? kWriteSizeBytes : 1)) StartWrite();
+  const bool must_wait = is_chunk ? buffered_bytes_ >= kWriteSizeBytes : is_writing_;
   if (must_wait || !std::exchange(is_request_waiting_, false)) return;
   if (is_chunk) {
     return pacer_.Acquire(Direction::kReceive, request_.size_bytes(),
@@ -75,19 +78,24 @@ void ImageReceiver::Advance() {
   handlers_.on_request(request_, std::move(*image_));
 }
 
-void ImageReceiver::StartSync() {
-  is_syncing_ = true;
-  auto status = std::make_shared<Status>();
-  const uint64_t size_bytes = std::exchange(unsynced_bytes_, 0);
-  auto sync = [image = image_, status, offset = (*image_)->size_bytes() - size_bytes, size_bytes,
-               should_cache = request_.should_cache()] {
-    *status = (*image)->Sync();
-    if (!should_cache) (*image)->DropFromCache(offset, size_bytes);
+void ImageReceiver::StartWrite() {
+  is_writing_ = true;
+  filling_buffer_.swap(writing_buffer_);
+  auto write = [directory = directory_, image = image_, buffer = writing_buffer_,
+                size_bytes = std::exchange(buffered_bytes_, 0),
+                should_cache = should_cache_]() -> Status {
+    if (!*image) {
+      ASSIGN_OR_RETURN(*image, directory->CreateImageWriter());
+    }
+    return (*image)->Append({reinterpret_cast<const char*>(buffer->data()), size_bytes},
+                            should_cache);
   };
-  loop_.RunInBackground(Lane::kBulk, sync, lifetime_.Guard([this, status] {
-    is_syncing_ = false;
-    status->ok() ? Advance() : Reply(*status);
-  }));
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      Lane::kBulk, [write, status] { *status = write(); }, lifetime_.Guard([this, status] {
+        is_writing_ = false;
+        status->ok() ? Advance() : Reply(*status);
+      }));
 }
 
 void ImageReceiver::Finish() {

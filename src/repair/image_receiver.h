@@ -2,7 +2,9 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "io/file_system.h"
 #include "repair/pacer.h"
 #include "rpc/channel.h"
 #include "rpc/peer.pb.h"
@@ -27,14 +29,15 @@ class ImageReceiver {
   void Reply(const Status& status, rpc::CopyReply reply = {});
 
  private:
-  // Shared with the background job that syncs it.
+  // Shared with the background job that writes it.
   using Image = std::shared_ptr<std::unique_ptr<storage::ImageWriter>>;
+  using Buffer = std::vector<AlignedBlock>;
 
   void HandleMessage(std::string_view message, std::string_view payload);
-  Status AppendChunk(std::string_view payload);
-  // Starts a sync if one is due, and continues the current request if it no longer waits for one.
+  Status BufferChunk(std::string_view payload);
+  // Starts a write if one is due, and continues the current request if it no longer waits for one.
   void Advance();
-  void StartSync();
+  void StartWrite();
   void Finish();
 
   EventLoop& loop_;
@@ -47,8 +50,13 @@ class ImageReceiver {
   bool is_request_waiting_ = false;
   std::optional<RepairId> opened_repair_id_;
   Image image_ = std::make_shared<std::unique_ptr<storage::ImageWriter>>();
-  uint64_t unsynced_bytes_ = 0;  // Written since the last sync started.
-  bool is_syncing_ = false;
+  uint64_t received_bytes_ = 0;
+  // One buffer fills while the other is written.
+  std::shared_ptr<Buffer> filling_buffer_ = std::make_shared<Buffer>();
+  std::shared_ptr<Buffer> writing_buffer_ = std::make_shared<Buffer>();
+  uint64_t buffered_bytes_ = 0;
+  bool should_cache_ = false;
+  bool is_writing_ = false;
   Lifetime lifetime_;
 };
 

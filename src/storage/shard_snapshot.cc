@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kReaderCacheBytes = 8 << 20;
 constexpr uint64_t kFetchBytes = 256 << 10;
+// Bounds the dirty data that a sync of the statement log may have to wait for.
+constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
 
 // Returns the sum of the hashes of the rows of `sql`.
 Result<uint64_t> HashRows(Database& database, const std::string& sql,
@@ -93,7 +95,7 @@ ImageWriter::ImageWriter(FileSystem* file_system, std::string path, std::unique_
 // ShardDirectory::Open removes the file if this fails.
 ImageWriter::~ImageWriter() { std::ignore = file_system_->Remove(path_); }
 
-Status ImageWriter::Append(std::string_view pages) {
+Status ImageWriter::Append(std::string_view pages, bool should_cache) {
   if (pages.size() % kPageSize != 0) {
     return MakeError(sqlstate::kDataCorrupted, "{} bytes for {} are not whole pages", pages.size(),
                      path_);
@@ -103,16 +105,16 @@ Status ImageWriter::Append(std::string_view pages) {
     RETURN_IF_ERROR(VerifyPageChecksum(page_number, &pages[offset], path_));
     if (page_number == 1) expected_size_bytes_ = uint64_t{ParsePageCount(pages.data())} * kPageSize;
   }
-  RETURN_IF_ERROR(file_->Write(size_bytes_, pages));
-  file_->Advise(size_bytes_, pages.size(), CacheAdvice::kStartWriteback);
+  if (should_cache) {
+    RETURN_IF_ERROR(file_->Write(size_bytes_, pages));
+    file_->Advise(size_bytes_, pages.size(), CacheAdvice::kStartWriteback);
+  } else {
+    RETURN_IF_ERROR(file_->WriteUncached(size_bytes_, pages));
+  }
   size_bytes_ += pages.size();
-  return {};
-}
-
-Status ImageWriter::Sync() { return file_->Sync(); }
-
-void ImageWriter::DropFromCache(uint64_t offset, uint64_t size_bytes) {
-  file_->Advise(offset, size_bytes, CacheAdvice::kDontNeed);
+  if (size_bytes_ - synced_bytes_ < kImageSyncIntervalBytes) return {};
+  synced_bytes_ = size_bytes_;
+  return file_->Sync();
 }
 
 Status ImageWriter::Finish() {

@@ -54,12 +54,9 @@ class ImageWriter {
   ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file);
   ~ImageWriter();
 
-  // Appends whole pages after verifying their checksums (XX001).
-  Status Append(std::string_view pages);
-  // May run beside Append() on another thread. After a failure the image must not be installed.
-  Status Sync();
-  // Drops a synced range from the operating system's cache. May run beside Append() too.
-  void DropFromCache(uint64_t offset, uint64_t size_bytes);
+  // Appends whole pages after verifying their checksums (XX001), and syncs every few MiB.
+  // `should_cache` keeps them in the operating system's cache.
+  Status Append(std::string_view pages, bool should_cache = false);
   uint64_t size_bytes() const { return size_bytes_; }
 
  private:
@@ -72,6 +69,7 @@ class ImageWriter {
   std::string path_;
   std::unique_ptr<File> file_;
   uint64_t size_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;
   uint64_t expected_size_bytes_ = 0;
 };
 
