@@ -32,6 +32,16 @@ TEST_F(FileSystemTest, ReadsZerosInHolesAndStopsAtTheEnd) {
   EXPECT_EQ(buffer, std::string("\0\0abc\0xxxx", 10));
 }
 
+TEST_F(FileSystemTest, UncachedWriteAcceptsAlignedAndUnalignedData) {
+  std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
+  const AlignedBlock block{"aligned"};
+  const std::string_view aligned(block.bytes, sizeof(block));
+  ASSERT_TRUE(file->Write(0, "cached").ok());
+  ASSERT_TRUE(file->WriteUncached(0, aligned).ok());
+  ASSERT_TRUE(file->WriteUncached(aligned.size(), "tail").ok());
+  EXPECT_EQ(*file_system_.ReadFile(GetPath("file")), std::string(aligned) + "tail");
+}
+
 TEST_F(FileSystemTest, UncachedReadOfARenamedFileReachesTheDisk) {
   std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
   const std::string content(4 * kDirectIoAlignment, 'a');
