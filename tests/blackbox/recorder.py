@@ -51,6 +51,7 @@ def plan_sessions(coordinator_count, rate):
                   rate * 0.06 / coordinator_count, SHORT_TIMEOUT)
                  for index in range(coordinator_count)]
     sessions.append((row_workloads.run_scan, 0.5, LONG_TIMEOUT))
+    sessions.append((row_workloads.run_column_change, 0.3, LONG_TIMEOUT))
     sessions.append((workloads.run_default_change, 0.3, LONG_TIMEOUT))
     sessions.append((partial(monitor.run_repair_poll, known_repairs=set()), 1, SHORT_TIMEOUT))
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))

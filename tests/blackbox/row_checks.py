@@ -23,7 +23,7 @@ def check_event_inserts(inserts, row_counts, id_limit=math.inf):
             yield "atomicity", f"events has {row_count} rows of {insert}"
 
 
-def check_event_counts(reads):
+def check_expected_values(reads):
     for read in reads:
         if read.outcome == ACKNOWLEDGED and read.data["values"] != [str(read.data["expected"])]:
             yield "wrong_result", str(read)

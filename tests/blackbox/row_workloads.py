@@ -1,13 +1,19 @@
 """Workloads whose rows have a single writer, so that each result has few legal values."""
 
 import random
+import time
 
 from .client import QueryError
 from .history import ACKNOWLEDGED, UNKNOWN
 from .schema import COUNTERS_PER_SESSION, select_intact_keys
 
+EVENT_KEY_COUNT = 1_000_000
 SCAN_ROW_COUNT = 2000
 INSERT_EVENT = "INSERT INTO events (key, write_id, depot_key) VALUES ($1, $2, $3)"
+UPSERTS_BY_TABLE = {
+    "lists": "INSERT INTO lists VALUES ($1, '') ON CONFLICT (key) DO UPDATE SET items = ''",
+    "counters": "INSERT INTO counters VALUES ($1, 0) ON CONFLICT (key) DO UPDATE SET value = 0",
+}
 
 
 def format_insert(rows):
@@ -51,7 +57,7 @@ INSERT_METHODS = [(insert_prepared, 1)] * 12 + [
 
 def generate_event_rows(write_id, row_count):
     """The keys are negative, because co-located tables share key locks."""
-    return [(key, write_id, 0) for key in random.sample(range(-1_000_000, 0), row_count)]
+    return [(key, write_id, 0) for key in random.sample(range(-EVENT_KEY_COUNT, 0), row_count)]
 
 
 def run_event_insert(session):
@@ -99,6 +105,35 @@ def run_counter(session, first_key):
         "UPDATE counters SET value = value + 1, updated_at = now() WHERE key = $1", key)
     session.perform_statement("read_counter", {"key": key},
                               "SELECT value FROM counters WHERE key = $1", key)
+
+
+def use_new_column(session, table, column, value):
+    """Alternates statements that name the column with ones that do not, until one fails."""
+    key = -EVENT_KEY_COUNT - random.randint(1, 100)
+    upsert = UPSERTS_BY_TABLE[table]
+    for kind, sql in [
+            ("write_column", upsert),
+            ("read_column", f"SELECT count(*) FROM {table} WHERE key = $1 AND {column} IS NULL"),
+            ("write_column", f"UPDATE {table} SET {column} = {value} WHERE key = $1"),
+            ("write_column", upsert),
+            ("read_column", f"SELECT count({column}) FROM {table} WHERE key <= $1")]:
+        if session.perform_statement(kind, {"expected": 1}, sql, key).outcome != ACKNOWLEDGED:
+            return
+
+
+def run_column_change(session):
+    """Adds a column to a busy table, uses it and drops it."""
+    table, value = random.choice(list(UPSERTS_BY_TABLE)), session.generate_id()
+    column = f"column_{value}"
+    add = session.perform_statement("add_column", {}, f"ALTER TABLE {table} ADD {column} bigint")
+    if add.outcome != ACKNOWLEDGED:
+        return
+    time.sleep(random.choice([0, 0, 1]))
+    use_new_column(session, table, column, value)
+    drop = session.perform_statement("drop_column", {}, f"ALTER TABLE {table} DROP {column}")
+    if drop.outcome == ACKNOWLEDGED:
+        session.perform_statement("read_dropped_column", {"expected": "an error"},
+                                  f"SELECT {column} FROM {table} WHERE key = 0")
 
 
 def run_sequence(session):

@@ -201,6 +201,8 @@ def make_state(**changes):
     ([make_operation("insert_events", {"id": 7, "row_count": 1})], {}, {"lost_write"}),
     ([make_operation("violate_constraint", {"id": 7})], {}, {"constraint_ignored"}),
     ([make_operation("count_events", {"expected": 2, "values": ["1"]})], {}, {"wrong_result"}),
+    ([make_operation("read_dropped_column", {"expected": "an error", "values": []})], {},
+     {"wrong_result"}),
     ([make_operation("next_value", {"values": ["1"]})] * 2, {}, {"duplicate_sequence_value"}),
     ([make_operation("scan", {"first_key": 0, "row_count": 2, "intact_count": 2})], {}, set()),
     ([make_operation("scan", {"first_key": 0, "row_count": 3, "intact_count": 2})], {},
