@@ -48,7 +48,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--racks", type=int, default=4)
-    parser.add_argument("--shards", type=int, nargs="+", default=[24, 240, 1920, 4800])
+    parser.add_argument("--shards", type=int, nargs="+", default=[24, 240, 1920, 4800, 19200])
     parser.add_argument("--rate", type=int, default=3600, help="operations/s")
     arguments = parser.parse_args()
     for shard_count in arguments.shards:

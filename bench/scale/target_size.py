@@ -51,11 +51,15 @@ def measure_statements(cluster: harness.Cluster, parcel_count: int) -> Report:
     def measure_query(sql: str) -> float:
         return measure_seconds(lambda: cluster.query(sql))
 
+    def count_priorities() -> None:
+        assert cluster.query_value("SELECT count(priority) FROM parcels") == 0
+
     cluster.query("INSERT INTO depots VALUES (0, 'unreferenced', 'none')")
     return {
         "count_seconds": measure_count(cluster, parcel_count),
         "add_column_seconds": measure_query("ALTER TABLE parcels ADD COLUMN priority integer"),
         "count_after_add_column_seconds": measure_count(cluster, parcel_count),
+        "migrate_all_shards_seconds": measure_seconds(count_priorities),
         "add_check_seconds": measure_query("ALTER TABLE parcels ADD CHECK (scan_count >= 0)"),
         "reference_delete_seconds": measure_query("DELETE FROM depots WHERE depot_id = 0")}
 

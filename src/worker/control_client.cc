@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "replication/failure_timeout.h"
 
 namespace kintsugi::worker {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr int64_t kSilenceTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
 // The primary may be registering hundreds of workers at once.
 constexpr int64_t kRegistrationTimeoutUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kOverdueCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReconnectStepUs = 3 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 
@@ -153,11 +155,14 @@ void ControlClient::Reconnect() {
 
 void ControlClient::WatchSilence() {
   const bool is_registering = channel_->was_opened() && host_.cluster().own_incarnation == 0;
-  const int64_t deadline_us = std::max(connect_time_us_, channel_->last_receive_time_us()) +
-                              (is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs);
-  const int64_t remaining_us = deadline_us - host_.loop().GetMonotonicTimeUs();
-  if (remaining_us <= 0) return HandleFailure("timeout");
-  timer_.Start(std::min(remaining_us, kSilenceTimeoutUs), [this] { WatchSilence(); });
+  const int64_t timeout_us = is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs;
+  const int64_t silence_us = host_.loop().GetMonotonicTimeUs() -
+                             std::max(connect_time_us_, channel_->last_receive_time_us());
+  if (replication::HasPeerTimedOut(host_.loop(), silence_us, timeout_us))
+    return HandleFailure("timeout");
+  const int64_t delay_us =
+      silence_us < timeout_us ? timeout_us - silence_us : kOverdueCheckIntervalUs;
+  timer_.Start(std::min(delay_us, kSilenceTimeoutUs), [this] { WatchSilence(); });
 }
 
 }  // namespace kintsugi::worker

@@ -27,6 +27,9 @@ int CountAllowedCores() {
   return static_cast<int>(std::thread::hardware_concurrency());
 }
 
+// Among more busy nodes, an equal share of the CPUs is too little for a coordinator to keep its
+// lease.
+constexpr size_t kMaxEqualPriorityNodeCount = 100;
 constexpr int64_t kLockTimeoutUs = 60 * kMicrosecondsPerSecond;
 constexpr int64_t kExitTimeoutUs = 5 * kMicrosecondsPerSecond;
 
@@ -95,6 +98,8 @@ class LockedCluster {
       status = pid.status();
       if (!pid.ok()) break;
       node.pid = *pid;
+      if (node.role == "worker" && nodes.size() > kMaxEqualPriorityNodeCount)
+        LowerProcessPriority(*pid);
       node.process_start_time =
           ReadProcessStatistics(*pid).value_or(ProcessStatistics()).start_time;
     }

@@ -88,6 +88,14 @@ Result<pid_t> SpawnDetached(const std::vector<std::string>& arguments,
   return pid;
 }
 
+void LowerProcessPriority(pid_t pid) {
+  constexpr int kNiceValue = 15;
+  setpriority(PRIO_PROCESS, pid, kNiceValue);
+  // A kernel that schedules each session as a group uses this value instead. It lets users other
+  // than root set only ten per second, and the remaining processes keep their share.
+  std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << kNiceValue;
+}
+
 void RaiseDescriptorLimit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

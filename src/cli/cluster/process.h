@@ -29,6 +29,9 @@ std::vector<pid_t> ListProcesses();
 // Starts this program with `arguments` in a new session, with its output appended to `log_file`.
 Result<pid_t> SpawnDetached(const std::vector<std::string>& arguments, const std::string& log_file);
 
+// Gives a process that SpawnDetached has just started a smaller share of busy CPUs.
+void LowerProcessPriority(pid_t pid);
+
 // Raises the soft limit on file descriptors to the hard limit.
 void RaiseDescriptorLimit();
 // Call it before the first thread starts. Afterwards, a call that makes the kernel grow the table
