@@ -14,6 +14,8 @@ constexpr int64_t kQuietPeriodUs = kMicrosecondsPerSecond;
 constexpr uint64_t kQueuedMovesPerSlot = 8;
 constexpr int kMaxSwapsPerWorker = 16;
 constexpr uint64_t kMaxRackMoves = 1024;
+// Each catch-up takes a core, and these are not urgent, so large shards return one at a time.
+constexpr uint64_t kMaxReturningBytes = 32 << 20;
 constexpr int64_t kAnyDifference = -(int64_t{1} << 40);
 
 }  // namespace
@@ -118,20 +120,37 @@ bool Balancer::ReturnDisplacedPlacements() {
   if (!std::exchange(may_have_returned_workers_, false)) return false;
   const State& state = context_.state();
   const uint64_t limit = kQueuedMovesPerSlot * context_.GetRepairConcurrency();
-  std::map<NodeId, uint64_t> pending_counts;
+  struct Pending {
+    uint64_t count = 0;
+    uint64_t size_bytes = 0;
+  };
+  std::map<NodeId, Pending> pending_by_worker;
+  auto add_pending = [&](const Shard& shard) {
+    Pending& pending = pending_by_worker[shard.displaced_node_id];
+    ++pending.count;
+    pending.size_bytes += state.GetShardSize(shard.id);
+  };
+  std::vector<const Shard*> movable_shards;
   state.shards.Visit([&](const Shard& shard) {
     const NodeId node_id = shard.displaced_node_id;
     if (node_id == 0 || !state.FindNode(node_id)->is_up) return;
     may_have_returned_workers_ = true;
-    if (shard.repair_id != 0 || shard.is_swap_requested) ++pending_counts[node_id];
-    if (!IsSettled(shard) || !context_.GetPolicy().CanReceive(state, node_id, 0) ||
-        ++pending_counts[node_id] > limit) {
-      return;
+    if (shard.repair_id != 0 || shard.is_swap_requested) add_pending(shard);
+    if (IsSettled(shard) && context_.GetPolicy().CanReceive(state, node_id, 0)) {
+      movable_shards.push_back(&shard);
     }
-    shard.leader.node_id == shard.substitute_node_id ? RequestSwap(shard)
-                                                     : RequestMove(shard, node_id);
   });
-  return !pending_counts.empty();
+  for (const Shard* shard : movable_shards) {
+    const Pending& pending = pending_by_worker[shard->displaced_node_id];
+    if (pending.count >= limit || pending.size_bytes >= kMaxReturningBytes) continue;
+    add_pending(*shard);
+    if (shard->leader.node_id == shard->substitute_node_id) {
+      RequestSwap(*shard);
+    } else {
+      RequestMove(*shard, shard->displaced_node_id);
+    }
+  }
+  return !pending_by_worker.empty();
 }
 
 bool Balancer::SeparateRacks() {
