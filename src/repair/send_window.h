@@ -10,7 +10,7 @@ namespace kintsugi::repair {
 // longer than the shortest one seen, and grows otherwise. See journal/separate-machines.md.
 class SendWindow {
  public:
-  static constexpr uint64_t kMinSizeBytes = 128 << 10;
+  static constexpr uint64_t kMinSizeBytes = 256 << 10;
 
   bool IsFull() const;
   // A multiple of the page size, of which the window holds at least two.
