@@ -176,8 +176,10 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, int64_t now_us)
     if (now_us - request.scheduled_time_us > options_.request_timeout_us) {
       RecordError(MakeError("57014", "the request timed out in the client's queue"));
       Finish(request, /*is_failed=*/true, now_us);
+      if (flow.in_flight_count == 0) ReleaseHeldRequests(flow);
     } else if (shard_map_.is_kintsugi() && flow.in_flight_count > 0 &&
-               now_us - flow.last_progress_time_us > stall_threshold_us) {
+               (now_us - flow.last_progress_time_us > stall_threshold_us ||
+                flow.in_flight_count > GetMaxFlowRequestCount())) {
       flow.held.push_back(request);
     } else if (Slot* slot = FindSlot(now_us)) {
       Send(*slot, request, now_us);
@@ -226,6 +228,19 @@ void TrafficGenerator::Send(Slot& slot, Request request, int64_t now_us) {
                            [this, &slot](Response& response) { HandleResponse(slot, response); });
 }
 
+// One slow shard must not occupy every connection.
+int64_t TrafficGenerator::GetMaxFlowRequestCount() const {
+  const size_t fair_share = slots_.size() * options_.pipeline_depth / flows_.size();
+  return std::max(slots_.size() / 8, 16 * fair_share);
+}
+
+void TrafficGenerator::ReleaseHeldRequests(Flow& flow) {
+  int64_t count = std::max<int64_t>(1, GetMaxFlowRequestCount() - flow.in_flight_count);
+  for (; count > 0 && !flow.held.empty(); --count, flow.held.pop_front()) {
+    backlog_.push_back(flow.held.front());
+  }
+}
+
 void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   const int64_t now_us = GetTimeUs();
   const Request request = slot.in_flight.front();
@@ -234,10 +249,7 @@ void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   Flow& flow = GetFlow(request);
   --flow.in_flight_count;
   flow.last_progress_time_us = now_us;
-  if (!flow.held.empty()) {
-    backlog_.insert(backlog_.end(), flow.held.begin(), flow.held.end());
-    flow.held = std::vector<Request>();
-  }
+  ReleaseHeldRequests(flow);
 
   if (!response.status.ok()) {
     HandleError(request, response.status, now_us);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -70,7 +71,7 @@ class TrafficGenerator {
   struct Flow {
     int64_t in_flight_count = 0;
     int64_t last_progress_time_us = 0;
-    std::vector<Request> held;
+    std::list<Request> held;
   };
 
   Flow& GetFlow(const Request& request);
@@ -86,6 +87,8 @@ class TrafficGenerator {
   Slot* FindSlot(int64_t now_us);
   void FillPipeline(Slot& slot, int64_t now_us);
   void Send(Slot& slot, Request request, int64_t now_us);
+  int64_t GetMaxFlowRequestCount() const;
+  void ReleaseHeldRequests(Flow& flow);
   void HandleResponse(Slot& slot, const Response& response);
   void HandleError(Request request, const Status& status, int64_t now_us);
   void RecordError(const Status& status);
