@@ -66,3 +66,6 @@ What went badly:
   at 1,000). The likely cause, not profiled: the concurrency limit is per worker, so up to 1,520 and
   3,800 repairs ran at once on 32 shared cores. A cluster-wide limit would help one machine and harm
   separate ones, so none was added. `repair_concurrency = 1` was not tried.
+
+All three were profiled later: see [cost-per-shard.md](cost-per-shard.md) and
+[false-failovers.md](false-failovers.md).

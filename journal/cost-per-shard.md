@@ -1,0 +1,87 @@
+# What a shard costs, when there are 64,000
+
+## Problem
+
+The first run with 400 workers and 64,000 shards (4086987, on a busy machine) took 264 s to load 2.2 million rows and 14.9 s to
+count them. It spent 2.3 ms of CPU per operation, against 68 us with 24 shards, and reference writes took 4.9 s at p99.
+
+The guess was that opening connections, and checkpoints and syncs of tiny files, cost that. It was wrong: a worker's 320
+placements all stay open, and no checkpoint had run yet. The 68 us was also the wrong comparison. It is measured at saturation,
+where one wake-up and one sync serve dozens of requests. At the target's 300 operations/s per worker nothing is batched, and **24
+shards cost 680-770 us per operation too**.
+
+Unless a section says otherwise, figures are from a quarter of the size (100 workers, 16,000 shards, 550,000 rows) on an idle
+8-core VM, one run each.
+
+## Ticks
+
+A placement with an uncommitted file or an open transaction was polled every 10 ms. A cold shard is committed a second after its
+write, so each write cost 200 polls of cold memory. The top user-space entry of the profile was `GetUncommittedBytes`. Such work
+now waits for the 450 ms heartbeat, and only a placement for which a request or a repair waits is ticked.
+
+| us per operation, 12 workers, 3,600 operations/s | 24 shards | 1,920 shards (320 placements each) |
+|---|---|---|
+| 4086987 | 678 | 894 |
+| c7fde2a, which also has other changes to storage | 767 | 739 |
+
+## COPY
+
+| bottleneck | how it showed | change | gain |
+|---|---|---|---|
+| 256 requests in flight | By reading: fewer than one per worker, in each of four phases. | 4,096 for requests without rows. The lock phase starts at 256 and grows with each grant. | Not timed alone. |
+| Deadlock probes | A coordinator peaked at 0.7-3.8 GB while the workers idled. Each shard on which one COPY waited sent a probe every 20 ms, and each probe went to every request of the other COPY. The wider window made that much worse. | The same probe is relayed to at most 32 shards per tick, on average. | 0.1 GB. Together with the next row, 57 s became 19 and 17 s (2 background threads, small pages). |
+| One background job for each shard's spilled rows, one after another | By reading. | One job reads 1 MiB of consecutive shards. | Not timed alone. |
+| False failovers, which abort the COPY | [false-failovers.md](false-failovers.md) | | 25 and 26 s became 14.6 and 14.5 s. |
+
+What is left is the creation of the files. A COPY still needs several rows per shard to pay for its two-phase commit.
+
+## Creating and migrating a shard
+
+Half of the time to create a placement was SQLite's parser, mostly on triggers, and a quarter was page faults. The NOT NULL and
+CHECK triggers held a VALUES list of all messages. They now hold that statement as one string, compiled only for a violation. A
+new shard also skips the triggers that a later version drops. CPU per shard, both placements, on a busy 32-core VM:
+
+| | before | after both |
+|---|---|---|
+| create | 3.5 ms | 3.1 ms |
+| first insert into two tables | 1.55 ms | 1.31 ms |
+| `ADD COLUMN` | 2.3 ms | 1.5 ms |
+| memory of a worker with 320 new placements | 131 MB | 114 MB |
+
+I had expected a factor of two. The rest is flat: of about 240 KB per placement, the parsed schema is 40% and pages are 40%.
+SQLite cannot share a schema between connections. So two changes avoid the work instead:
+
+- **Reads of unwritten shards** run on one empty database per group. A count over new shards costs 0.05 ms per shard, not 3.1.
+- **Column changes are spread over time.** Every shard used to migrate at its next request, and then prepare its statements again:
+  about 190 CPU-seconds within two seconds at full traffic. On 20 machines the median latency rose from 25 to over 400 ms. A
+  statement that does not name the new column now runs on the old schema, and each worker migrates five shards per second. Only an
+  error's detail can tell the difference, so a failed write migrates and runs again. A transaction migrates at once, because a
+  later migration would change the digests of its writes. Matching SQLite's "no such column" error instead of the text was
+  rejected: an unqualified name could resolve to another table's column. From c7fde2a to 3f169b9, the count after `ADD COLUMN`
+  fell from 5.2 to 0.4 s, and the median latency in the second of the change from 2.6 to 0.8 ms (before it: 0.96 and 0.61 ms).
+
+Delaying the follower's replay would have shortened the first count too. It only moves the work behind the timer, and was not built.
+
+## Thousands of tiny repairs
+
+A repair costs 4-8 ms of CPU however small the shard: a connection, a file, several syncs and five Raft commands, with no entry in
+the profile above a sixth. The rate controller counts bytes, so it did not slow them, and 1,600 repairs saturated the machine for
+two seconds. The primary now starts a quota per tick, which halves while its machine has more runnable threads than cores.
+
+| | restore | disruption | p99 during it | p99 of reference writes |
+|---|---|---|---|---|
+| no quota (bf09baf) | 4.0 s | 0.022 s | 77 ms | 717 ms |
+| quota, and 2 background threads per worker (c7fde2a) | 5.9 s | 0 | 12 ms | 25 ms |
+
+The minimum, 320 starts per second, bounds the delay at 20 s for a rack, and the quota grows where the primary has its own machine.
+
+## Schema history
+
+Each `ADD COLUMN` added the table's row triggers, about 4 KB, to the metadata for good. Dropping old versions would need every
+shard's version, and a shard can be idle for years. Instead the definition of a trigger is removed 16 versions after it was
+dropped, and its step is marked so that no migration stops between the two. Table and index statements stay.
+
+## Checkpoints
+
+Shards that are loaded together would all have reached the checkpoint age of five minutes together, with three or four syncs
+each. A worker now starts about two of those per second. This was found by reading, and not measured.
