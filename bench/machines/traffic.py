@@ -67,12 +67,16 @@ def describe_repairs(machine: Machine, start_time: float) -> Report:
     return report
 
 
-def run_traffic(machine: Machine, kill: str = "", pause: str = "", **options: str) -> Report | None:
+def run_traffic(machine: Machine, kill: str = "", pause: str = "", external: str = "",
+                **options: str) -> Report | None:
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
     is `kill` or `pause`: nodes, racks or `primary`, joined by +. Paused nodes are killed after the
+    run. The script exits on the machines of `external`, so that you can destroy them during the
     run. Reports the mean and maximum usage of the machines in each role."""
     nodes = [node for node in find_nodes(machine.directory) if node.role != "multiplexer"]
     victims = find_nodes(machine.directory, resolve_names(machine, kill or pause))
+    if find_nodes(machine.directory, external.split("+")):
+        raise SystemExit()
     start_time = time.time()
     report_file = machine.output_directory / time.strftime("traffic-%Y%m%d-%H%M%S.json")
     options = {**DEFAULT_OPTIONS, **options, "json": str(report_file)}
