@@ -1,2 +1,2 @@
 add_executable(multiplexer multiplexer.cc)
-target_link_libraries(multiplexer PRIVATE kintsugi_io)
+target_link_libraries(multiplexer PRIVATE kintsugi_cli)

@@ -22,7 +22,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         [*machine.sql_endpoints, *coordinator_endpoints,
          *itertools.product(machine.worker_hosts, worker_ports)])
     machine.barrier.gather_values()
-    coordinators = [f"coordinator-{index + 1}={machine.network.list_addresses(*endpoint)[0]}"
+    coordinators = [f"coordinator-{index + 1}={machine.network.get_address(*endpoint)}"
                     for index, endpoint in enumerate(coordinator_endpoints)]
 
     def start_node(name: str, port: int, **role_settings: str) -> None:
@@ -46,7 +46,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         for index, port in enumerate(worker_ports):
             start_node(f"worker-{host_index * local_count + index + 1}", port,
                        rack=f"rack-{host_index % int(racks) + 1}",
-                       advertise_address=machine.network.list_addresses(machine.host, port)[0])
+                       advertise_address=machine.network.get_address(machine.host, port))
     if machine.is_client:
         machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
                            "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)

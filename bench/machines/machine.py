@@ -42,12 +42,12 @@ class Machine:
         self.network = Network(sorted(hosts), self.port, self.multiplex_interval_us)
         self.sql_endpoints = [(host, self.port + SQL_PORT_OFFSET + index)
                               for index, host in enumerate(self.coordinator_hosts)]
-        addresses = [self.network.list_addresses(*endpoint) for endpoint in self.sql_endpoints]
-        self.urls = [f"postgresql://kintsugi:{self.secret}@{address}/kintsugi"
-                     for group in zip(*addresses) for address in group]
+        self.urls = [f"postgresql://kintsugi:{self.secret}@{host}:{port}/kintsugi"
+                     for host, port in self.sql_endpoints]
 
     def build_bench_command(self, options: dict[str, str]) -> list[str]:
         return [str(self.binary), "bench", *(f"--url={url}" for url in self.urls),
+                *(f"--trunk-ports={port}" for port in self.network.list_trunk_ports()),
                 *(f"--{key.replace('_', '-')}={value}" for key, value in options.items())]
 
     def query_rows(self, sql: str) -> list[list[str]]:

@@ -17,13 +17,16 @@ class Network:
     base_port: int
     multiplex_interval_us: int  # 0 means direct connections.
 
-    def list_addresses(self, host: str, port: int) -> list[str]:
-        """Returns the addresses that reach `port` of `host`, from any machine."""
+    def get_address(self, host: str, port: int) -> str:
+        """Returns the address at which a node on any machine reaches `port` of `host`."""
         if not self.multiplex_interval_us:
-            return [f"{host}:{port}"]
+            return f"{host}:{port}"
         high, low = divmod(self.hosts.index(host), 250)
-        return [f"127.{64 + index}.{high}.{low + 1}:{port + LOCAL_PORT_OFFSET}"
-                for index in range(PROCESS_COUNT)]
+        return f"127.64.{high}.{low + 1}:{port + LOCAL_PORT_OFFSET}"
+
+    def list_trunk_ports(self) -> list[str]:
+        return [str(self.base_port + TRUNK_PORT_OFFSET + index)
+                for index in range(PROCESS_COUNT if self.multiplex_interval_us else 0)]
 
     def start_multiplexers(self, binary: Path, directory: Path, own_host: str,
                            endpoints: list[tuple[str, int]]) -> None:
@@ -35,10 +38,8 @@ class Network:
         routes = [[f"=={port}" for host, port in endpoints if host == own_host]
                   for _ in range(PROCESS_COUNT)]
         for host, port in endpoints:
-            first_index = self.hosts.index(host) + self.hosts.index(own_host)
-            for index, address in enumerate(self.list_addresses(host, port), first_index):
-                routes[index % PROCESS_COUNT].append(f"{address}={host}={port}")
-        for index in range(PROCESS_COUNT):
+            index = (self.hosts.index(host) + self.hosts.index(own_host)) % PROCESS_COUNT
+            routes[index].append(f"{self.get_address(host, port)}={host}={port}")
+        for index, trunk_port in enumerate(self.list_trunk_ports()):
             LocalNode(directory / f"multiplexer-{index}").start_process(
-                [str(binary), str(self.base_port + TRUNK_PORT_OFFSET + index),
-                 str(self.multiplex_interval_us), *routes[index]], {})
+                [str(binary), trunk_port, str(self.multiplex_interval_us), *routes[index]], {})

@@ -11,7 +11,7 @@ from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
 from usage import Counters, UsageSample, summarize_rates
 
-DEFAULT_OPTIONS = {"reference_writes": "10", "schema_change_interval": "10"}
+DEFAULT_OPTIONS = {"reference_writes": "4", "schema_change_interval": "10"}
 # Prefixes of the lines of `kintsugi bench` at which a window begins or ends.
 FIRST_SECOND_LINE = "     0 "
 FAULT_LINE = "--- "

@@ -25,7 +25,7 @@ def read_network_counter(name: str) -> int:
 
 
 def subtract_counters(later: Counters, earlier: Counters) -> Counters:
-    return {key: value - earlier.get(key, 0) for key, value in later.items()}
+    return {key: value - earlier.get(key, value) for key, value in later.items()}
 
 
 class UsageSample:

@@ -172,6 +172,11 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
   add_number("--server-timeout-ms", options->server_timeout_ms, 0,
              "Leaves a URL that is silent for this long while another answers");
+  command
+      ->add_option("--trunk-ports", options->trunk_ports,
+                   "Sends the mix through multiplexers on these ports of each URL's host")
+      ->delimiter(',')
+      ->default_str("");
 
   CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
   CLI::Option* pause =

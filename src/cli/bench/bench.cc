@@ -45,6 +45,9 @@ Result<Generators> ConnectGenerators(const BenchOptions& options,
         .pipeline_depth = static_cast<size_t>(options.pipeline_depth),
         .request_timeout_us = options.request_timeout_seconds * kMicrosecondsPerSecond,
         .server_timeout_us = options.server_timeout_ms * kMicrosecondsPerMillisecond,
+        .trunk_port = options.trunk_ports.empty()
+                          ? uint16_t{0}
+                          : options.trunk_ports[i % options.trunk_ports.size()],
         .drift_period_us = options.drift_period_seconds * kMicrosecondsPerSecond};
     generators.push_back(std::make_unique<TrafficGenerator>(traffic, checker, shard_map));
     RETURN_IF_ERROR(generators.back()->Connect());

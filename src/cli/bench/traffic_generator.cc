@@ -3,19 +3,24 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cli/bench/connection_pair.h"
 #include "cli/polling.h"
+#include "common/config.h"
 
 namespace kintsugi::cli {
 namespace {
 
-// A flow with requests in flight and no answer for this long is stalled.
-constexpr int64_t kStallThresholdUs = 10000;
-// The threshold while fewer than half of the connections are idle.
-constexpr int64_t kBusyStallThresholdUs = 1000;
+// A flow with requests in flight and no answer for this long, and for twice the median response
+// time, is stalled.
+constexpr int64_t kMinStallThresholdUs = 10000;
+// Divides the threshold while fewer than half of the connections are idle.
+constexpr int64_t kBusyStallDivisor = 10;
 // A request is pipelined only on a connection that has made progress within this time.
 constexpr int64_t kPipelineProgressUs = 2000;
 constexpr size_t kMaxSlotProbeCount = 8;
 constexpr int64_t kMaintenanceIntervalUs = 20000;
+// The least time between two sends on a trunk.
+constexpr int64_t kTrunkIntervalUs = 1000;
 constexpr int64_t kMaxRetryDelayUs = 32000;
 // Requests beyond this fail at once, which bounds memory when the server falls behind.
 constexpr int64_t kMaxUnfinishedCount = 2000000;
@@ -58,9 +63,17 @@ Status TrafficGenerator::Connect() {
                    connect_error_.ok() ? "timed out" : connect_error_.ToString());
 }
 
+std::unique_ptr<Connection> TrafficGenerator::OpenStream(const std::string& address) {
+  const Result<HostAndPort> endpoint = ParseAddress(address);
+  if (options_.trunk_port == 0 || !endpoint.ok()) return loop_->Connect(address);
+  auto [own_end, trunk_end] = CreateConnectionPair(*loop_);
+  trunks_.OpenStream(std::move(trunk_end), endpoint->host, endpoint->port);
+  return std::move(own_end);
+}
+
 void TrafficGenerator::OpenConnection(Slot& slot) {
-  slot.connection = std::make_unique<PostgresConnection>(
-      *loop_, options_.urls[slot.url_index % options_.urls.size()]);
+  const DatabaseUrl& url = options_.urls[slot.url_index % options_.urls.size()];
+  slot.connection = std::make_unique<PostgresConnection>(*loop_, url, OpenStream(url.address));
   slot.is_prepared = false;
   slot.last_progress_time_us = GetTimeUs();
   for (const PreparedStatement& statement : kParcelStatements) {
@@ -120,7 +133,15 @@ void TrafficGenerator::Run(double requests_per_second, int64_t time_origin_us,
   is_generating_ = true;
   if (requests_per_second > 0) ScheduleArrivals();
   Maintain();
-  loop_->RunUntil([&] { return should_stop.load(); }, INT64_MAX);
+  loop_->RunUntil(
+      [&, next_time_us = int64_t{0}]() mutable {
+        if (options_.trunk_port != 0) {
+          SleepForUs(next_time_us - GetTimeUs());
+          next_time_us = GetTimeUs() + kTrunkIntervalUs;
+        }
+        return should_stop.load();
+      },
+      INT64_MAX);
   is_generating_ = false;
   arrival_timer_.Cancel();
   loop_->RunUntil([this] { return unfinished_count_ == 0; }, INT64_MAX);
@@ -172,7 +193,8 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, int64_t now_us)
     const Request& request = queue.front();
     Flow& flow = GetFlow(request);
     const int64_t stall_threshold_us =
-        idle_slots_.size() * 2 < slots_.size() ? kBusyStallThresholdUs : kStallThresholdUs;
+        std::max(kMinStallThresholdUs, 2 * median_response_time_us_) /
+        (idle_slots_.size() * 2 < slots_.size() ? kBusyStallDivisor : 1);
     if (now_us - request.scheduled_time_us > options_.request_timeout_us) {
       RecordError(MakeError("57014", "the request timed out in the client's queue"));
       Finish(request, /*is_failed=*/true, now_us);
@@ -245,6 +267,8 @@ void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   const int64_t now_us = GetTimeUs();
   const Request request = slot.in_flight.front();
   slot.in_flight.pop_front();
+  median_response_time_us_ +=
+      now_us - slot.last_progress_time_us > median_response_time_us_ ? 1 : -1;
   slot.last_progress_time_us = now_us;
   Flow& flow = GetFlow(request);
   --flow.in_flight_count;

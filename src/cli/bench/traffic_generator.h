@@ -10,6 +10,7 @@
 #include "cli/bench/checker.h"
 #include "cli/bench/sample.h"
 #include "cli/bench/shard_map.h"
+#include "cli/bench/trunk.h"
 
 namespace kintsugi::cli {
 
@@ -22,6 +23,7 @@ struct TrafficOptions {
   // The connections to a URL are closed if none of them answers for this long while another URL
   // does, as a load balancer would. 0 leaves them open until request_timeout_us.
   int64_t server_timeout_us = 0;
+  uint16_t trunk_port = 0;  // Unless 0, all connections to a host share a Trunk to this port.
   int64_t drift_period_us = 0;
 };
 
@@ -75,6 +77,7 @@ class TrafficGenerator {
   };
 
   Flow& GetFlow(const Request& request);
+  std::unique_ptr<Connection> OpenStream(const std::string& address);
   void OpenConnection(Slot& slot);
   void HandlePrepared(Slot& slot, const Status& status);
   void MarkIdle(Slot& slot);
@@ -99,6 +102,7 @@ class TrafficGenerator {
   const ShardMap& shard_map_;
   const RequestChooser chooser_;
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
+  TrunkPool trunks_{*loop_, options_.trunk_port};
   Timer arrival_timer_{*loop_};
   Timer maintenance_timer_{*loop_};
 
@@ -109,7 +113,8 @@ class TrafficGenerator {
   Status connect_error_;
   std::vector<Flow> flows_;
   std::deque<Request> ready_;
-  std::deque<Request> backlog_;  // Released by a flow. It yields to ready_.
+  std::deque<Request> backlog_;          // Released by a flow. It yields to ready_.
+  int64_t median_response_time_us_ = 0;  // An estimate that each response moves by 1 us.
   int64_t unfinished_count_ = 0;
 
   bool is_generating_ = false;

@@ -41,7 +41,9 @@ class PostgresConnection {
  public:
   using Handler = Function<void(Response&)>;
 
-  PostgresConnection(EventLoop& loop, DatabaseUrl url);
+  // Connects to the URL's address unless `stream` is given.
+  PostgresConnection(EventLoop& loop, DatabaseUrl url,
+                     std::unique_ptr<Connection> stream = nullptr);
 
   // All requests require !is_closed().
   void Query(std::string_view sql, Handler handler);
