@@ -23,7 +23,7 @@ def occupy_memory(size_bytes: int) -> mmap.mmap:
 
 def measure_limited_memory(run: Run) -> Figures:
     with occupy_memory(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE - MEMORY_LIMIT_BYTES):
-        peak = run.run_bench("limited-memory-peak", "--no-verify-placements", "--warmup=10")
+        peak = run.run_bench("limited-memory-peak", "--no-verify-placements", "--warmup=40")
         open_loop = run.run_open_loop("limited-memory", "--no-verify-placements")
     figures = {"peak operations/s": peak["throughput"],
                "server CPU per operation, us": peak["server_cpu_us_per_operation"] or 0,
