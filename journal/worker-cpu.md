@@ -38,6 +38,8 @@ steadier figure. Compare only within one row.
 | A heap that never returns memory | 44.5 / 42.4 / 46.2 | 44.7 / 45.4 / 35.4 | 1.41 / 1.41 / 1.43 | 1.43 / 1.44 / 1.40 | No. |
 | Replay without check triggers (replay threads' user time only) | 5.0 / 5.2 | 4.5 / 4.3 | | | Yes. |
 | Commits of 8 MiB in the background instead of 2 MiB on the loop | 30.9 / 32.1 | 28.4 / 41.8 | 1.26 / 1.25 | 1.23 / 1.22 | Yes. The second run was disturbed by builds. |
+| The values of a reference table in one buffer | 28.8 / 26.1 | 29.1 / 30.1 | 1.36 / 1.35 | 1.39 / 1.43 | No. |
+| Followers replay 512 entries at once instead of 128 (6 workers) | 39.8 / 35.4 / 34.6 | 36.6 / 36.6 / 36.1 | 1.71 / 1.70 / 1.66 | 1.70 / 1.73 / 1.65 | No. |
 
 ## What each change does
 
@@ -80,8 +82,8 @@ that can search several keys at once, so that their memory misses overlap. SQLit
 
 A trace of a load showed each row executed once on each placement, at 5.5 us: the eight streams interleave their keys, so
 both B-trees take random inserts. Each `COPY` locks all shards, so the eight run in turn, each with a CPU-bound phase and
-then 0.2 s in which the cores wait for the log. The first third of the time goes to generating rows in the client and to
-the parcels.
+then 0.2 s in which the cores wait for the log. The first third of the time goes to parsing, at 0.9 us per row on the
+one coordinator's two SQL threads. I first blamed the client for it.
 
 16 cores for servers and clients together, 6 workers, 24 shards, 5.5 million rows, in rows/s:
 
@@ -90,3 +92,4 @@ the parcels.
 | All changes above (workers' CPU: 94 s, then 72 / 56 s) | 559,171 | 602,549 / 762,962 | Yes. |
 | Large batches grow their log segment, instead of waiting behind the zeros of the next one | 670,504 / 750,153 / 755,402 | 830,750 / 775,219 / 786,534 | Yes. |
 | Followers replay bulk entries at a low priority, to fill the idle phase | 830,750 / 775,219 / 786,534 | 796,315 / 809,416 / 753,385 | No. |
+| Fragments of large entries are compressed (Zstandard, level 1) | 764,934 / 836,087 / 824,320 | 936,813 / 862,046 / 953,802 | Yes. |

@@ -1,1 +1,1 @@
-kintsugi_library(replication kintsugi_storage)
+kintsugi_library(replication kintsugi_storage third_party::zstd)

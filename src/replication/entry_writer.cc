@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "replication/entry_fragments.h"
 #include "replication/responses.h"
 
 namespace kintsugi::replication {
 namespace {
 
-constexpr size_t kFragmentSizeBytes = 256 << 10;
 constexpr int kFragmentsPerPoll = 4;
 // Other shards' entries share the log's syncs, so fragments must not make those slow.
 constexpr uint64_t kMaxUnsyncedBytes = 2 << 20;
@@ -20,7 +20,7 @@ struct EntryWriter::LargeEntry {
   Reply reply;
   WriteResult result;
   bool is_serialized = false;
-  std::string bytes;
+  std::vector<std::string> fragments;
   uint32_t fragment_index = 0;
 };
 
@@ -49,7 +49,8 @@ void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request, Writ
   large_entry_->reply = reply;
   large_entry_->result = std::move(result);
   host_.loop().RunInBackground(
-      Lane::kGeneral, [large = large_entry_] { large->entry.SerializeToString(&large->bytes); },
+      Lane::kGeneral,
+      [large = large_entry_] { large->fragments = SplitIntoFragments(large->entry); },
       lifetime_.Guard([this] {
         large_entry_->is_serialized = true;
         host_.SchedulePoll(store_.shard_id());
@@ -90,20 +91,11 @@ void EntryWriter::Finish(rpc::LogEntry entry, Reply reply, WriteResult result) {
 
 void EntryWriter::WriteFragments() {
   LargeEntry& large = *large_entry_;
-  const auto fragment_count =
-      static_cast<uint32_t>((large.bytes.size() + kFragmentSizeBytes - 1) / kFragmentSizeBytes);
-  rpc::LogEntry fragment;
-  fragment.set_kind(rpc::LogEntry::FRAGMENT);
-  fragment.set_epoch(large.entry.epoch());
-  fragment.set_fragment_count(fragment_count);
-  for (int count = 0; large.fragment_index < fragment_count; ++count) {
+  for (int count = 0; large.fragment_index < large.fragments.size(); ++count) {
     if (count == kFragmentsPerPoll || host_.log().GetUnsyncedBytes() > kMaxUnsyncedBytes) {
       return host_.SchedulePollAfterSync(store_.shard_id());
     }
-    fragment.set_fragment_index(large.fragment_index);
-    fragment.mutable_fragment()->assign(large.bytes, large.fragment_index * kFragmentSizeBytes,
-                                        kFragmentSizeBytes);
-    store_.Append(fragment.epoch(), fragment.SerializeAsString());
+    store_.Append(large.entry.epoch(), large.fragments[large.fragment_index]);
     ++large.fragment_index;
   }
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/entry_fragments.h"
+
 namespace kintsugi::replication {
 namespace {
 
@@ -84,6 +86,7 @@ Result<rpc::LogEntry::Kind> ReplayEntry(storage::Database& database, ShardState&
   RETURN_IF_ERROR(ParseEntry(bytes, lsn, entry));
   if (entry.kind() == rpc::LogEntry::FRAGMENT) {
     const Epoch epoch = entry.epoch();
+    RETURN_IF_ERROR(DecompressFragment(entry));
     const std::optional<std::string> whole_entry = state.RecordFragment(lsn, entry);
     if (!whole_entry) return rpc::LogEntry::FRAGMENT;
     RETURN_IF_ERROR(ParseEntry(*whole_entry, lsn, entry));
