@@ -181,7 +181,8 @@ const std::vector<Setting>& GetSettings() {
           "huge_page_threshold_bytes", &C::huge_page_threshold_bytes, 0, int64_t{1} << 50,
           "The resident size above which a worker's heap uses huge pages. 0 means never."),
       DefineInteger("max_open_shard_count", &C::max_open_shard_count, 1, 1000000,
-                    "The most shard files that a worker keeps open."),
+                    "The most shards that a worker keeps open. About as many closed ones may hold "
+                    "a descriptor until their checkpoint."),
       DefineInteger("log_retention_bytes", &C::log_retention_bytes, 0, kUnlimited,
                     "Statement log that a worker keeps so that a returning placement can catch up "
                     "without a copy."),

@@ -217,7 +217,7 @@ void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
 
 ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
   return {file_lsn_ - checkpointed_lsn_, core_->file.GetUncheckpointedBytes(),
-          first_uncheckpointed_time_us_, last_commit_time_us_};
+          first_uncheckpointed_time_us_, last_commit_time_us_, !is_open_ && checkpointed_lsn_ != 0};
 }
 
 void ShardStore::Checkpoint(Callback done) {

@@ -92,6 +92,7 @@ class ShardStore {
     uint64_t size_bytes;
     int64_t first_commit_time_us;
     int64_t last_commit_time_us;
+    bool holds_descriptor;  // The connection is closed, but the file stays open for these commits.
   };
   Backlog GetCheckpointBacklog() const;
   // Makes them durable in the background, and lets the log drop their entries.

@@ -35,6 +35,7 @@ void CheckpointScheduler::Poll() {
   QueueLargestShards();
   const int64_t now_us = host_.GetRunningTimeUs();
   size_t aged_quota = 1 + dirty_shard_ids_.size() / kAgedShardDivisor;
+  int64_t descriptor_quota = host_.config().max_open_shard_count;
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
@@ -42,7 +43,8 @@ void CheckpointScheduler::Poll() {
     if (backlog.entry_count == 0) return true;
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
                           now_us - backlog.last_commit_time_us >= kQuietDurationUs;
-    if (is_quiet || backlog.entry_count >= kMaxEntryCount) {
+    const bool exceeds_descriptors = backlog.holds_descriptor && --descriptor_quota < 0;
+    if (is_quiet || exceeds_descriptors || backlog.entry_count >= kMaxEntryCount) {
       due_shard_ids_.push_back(shard_id);
     } else if (now_us - backlog.first_commit_time_us >= kMaxAgeUs && aged_quota > 0) {
       --aged_quota;

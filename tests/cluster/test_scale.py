@@ -7,6 +7,7 @@ from counter_load import create_counters, read_counters
 from harness import REPOSITORY, Cluster, wait_until
 
 sys.path.insert(0, str(REPOSITORY / "bench" / "scale"))
+from measurement import count_descriptors  # noqa: E402
 from target_size import measure_target_size  # noqa: E402
 
 SHARD_COUNT = 20000
@@ -85,6 +86,20 @@ def test_a_copy_that_spills_to_disk_reaches_thousands_of_shards(start_cluster):
     sample_ids = list(counter_ids[::100])
     assert cluster.query_value("SELECT count(*) FROM counters WHERE id = ANY(%s)",
                                [sample_ids]) == len(sample_ids)
+
+
+def test_closed_shards_with_changes_release_their_descriptors(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, max_open_shard_count=16,
+                            log_retention_bytes=64 << 10)
+    create_counters(cluster, shard_count=400, counter_count=0)
+    cluster.query("INSERT INTO counters SELECT g, 0, 1 FROM generate_series(1, 3000) g")
+    wait_until(lambda: len(list(cluster.directory.glob("worker-1/shards/*.db"))) > 200)
+    cluster.stop()
+    cluster.start(log_retention_bytes=1 << 30)
+    cluster.wait_for_redundancy()
+    cluster.query("UPDATE counters SET value = 1")
+    wait_until(lambda: count_descriptors(cluster.get_node("worker-1")) < 90)
+    assert read_counters(cluster) == dict.fromkeys(range(1, 3001), 1)
 
 
 def test_tenth_of_the_target_size_meets_its_time_limits():
