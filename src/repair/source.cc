@@ -168,7 +168,7 @@ void Source::CatchUp(replication::Leader& leader, replication::Replica& target) 
   if (!report_.is_ready_for_cutover()) {
     KINTSUGI_PROBE("repair.source_ready_for_cutover");
     report_.set_is_ready_for_cutover(true);
-    has_news_ = true;
+    has_report_update_ = true;
   }
   if (!placement_.config().repair().is_cutover_granted()) return;
   KINTSUGI_PROBE("repair.source_cutover_granted");
@@ -225,7 +225,7 @@ void Source::ReleaseTarget() {
 void Source::SetStage(Stage stage, rpc::RepairPhase phase) {
   stage_ = stage;
   report_.set_phase(phase);
-  has_news_ = true;
+  has_report_update_ = true;
 }
 
 }  // namespace kintsugi::repair

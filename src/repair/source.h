@@ -27,7 +27,7 @@ class Source {
   const rpc::RepairReport& report() const { return report_; }
   // Returns whether the report has changed in a way that the primary waits for, since the last
   // call.
-  bool TakeNews() { return std::exchange(has_news_, false); }
+  bool TakeReportUpdate() { return std::exchange(has_report_update_, false); }
 
   // Call it after every poll of the placement, and on every tick.
   void Poll();
@@ -60,7 +60,7 @@ class Source {
 
   Stage stage_ = Stage::kStarting;
   rpc::RepairReport report_;
-  bool has_news_ = false;
+  bool has_report_update_ = false;
   int64_t last_reply_time_us_;
   uint64_t reply_count_ = 0;
 

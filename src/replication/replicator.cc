@@ -289,10 +289,10 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
       host_.SchedulePoll(store_.shard_id());
     }
   }
-  // A target is asked for its position even when there is no news, to learn when it has caught up.
-  const bool has_news =
+  // A target is asked for its position even when nothing changed, to learn when it has caught up.
+  const bool has_update =
       replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
-  if (has_news && replica.is_established &&
+  if (has_update && replica.is_established &&
       now_us - replica.last_send_time_us >= kAnnounceIntervalUs) {
     StartAppend(replica);
   }
@@ -301,7 +301,7 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
     host_.peers().RequestConfirmation(replica.node_id, store_.shard_id());
   }
   if (!is_idle || needs_proof || replica.repair_id != 0) return NextPoll::kOnTick;
-  return has_news ? NextPoll::kOnHeartbeat : NextPoll::kNever;
+  return has_update ? NextPoll::kOnHeartbeat : NextPoll::kNever;
 }
 
 void Replicator::CheckProgress(Replica& replica, int64_t now_us) {

@@ -1,8 +1,6 @@
 #include "storage/rollback_journal.h"
 
-#include <endian.h>
-
-#include <cstring>
+#include <absl/base/internal/endian.h>
 
 namespace kintsugi::storage {
 namespace {
@@ -11,17 +9,6 @@ constexpr size_t kNumberSize = sizeof(uint32_t);
 constexpr size_t kRecordSize = kNumberSize + kPageSize + kNumberSize;
 constexpr size_t kNonceOffset = 12;
 constexpr size_t kChecksumStride = 200;
-
-uint32_t LoadNumber(const char* bytes) {
-  uint32_t big_endian_number = 0;
-  std::memcpy(&big_endian_number, bytes, kNumberSize);
-  return be32toh(big_endian_number);
-}
-
-void StoreNumber(char* bytes, uint32_t number) {
-  const uint32_t big_endian_number = htobe32(number);
-  std::memcpy(bytes, &big_endian_number, kNumberSize);
-}
 
 uint32_t ComputeRecordChecksum(uint32_t nonce, const char* page) {
   uint32_t checksum = nonce;
@@ -58,7 +45,7 @@ Status RollbackJournal::Write(uint64_t offset, std::string_view bytes) {
     bytes.copy(header_.data(), kSectorSize);
   } else if ((offset - kSectorSize) % kRecordSize == 0) {
     KINTSUGI_CHECK(bytes.size() == kNumberSize);
-    page_numbers_.push_back(LoadNumber(bytes.data()));
+    page_numbers_.push_back(absl::big_endian::Load32(bytes.data()));
   }
   return {};
 }
@@ -75,10 +62,10 @@ Status RollbackJournal::LoadRecord(size_t index) {
   if (!record_.empty() && record_index_ == index) return {};
   std::vector<char> record(kRecordSize);
   char* page = record.data() + kNumberSize;
-  StoreNumber(record.data(), page_numbers_[index]);
+  absl::big_endian::Store32(record.data(), page_numbers_[index]);
   RETURN_IF_ERROR(store_.ReadPage(page_numbers_[index], page, ReadMode::kCached));
-  const uint32_t nonce = LoadNumber(&header_[kNonceOffset]);
-  StoreNumber(page + kPageSize, ComputeRecordChecksum(nonce, page));
+  const uint32_t nonce = absl::big_endian::Load32(&header_[kNonceOffset]);
+  absl::big_endian::Store32(page + kPageSize, ComputeRecordChecksum(nonce, page));
   record_ = std::move(record);
   record_index_ = index;
   return {};

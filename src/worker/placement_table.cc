@@ -207,7 +207,7 @@ void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
   }
   if (!slot.source) return;
   slot.source->Poll();
-  if (slot.source->TakeNews()) handlers_.on_repair_news(slot.source->report());
+  if (slot.source->TakeReportUpdate()) handlers_.on_repair_report(slot.source->report());
 }
 
 bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {

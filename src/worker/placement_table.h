@@ -20,7 +20,7 @@ class PlacementTable {
  public:
   struct Handlers {
     Function<std::unique_ptr<repair::Source>(replication::Placement&)> create_source;
-    Function<void(const rpc::RepairReport&)> on_repair_news;
+    Function<void(const rpc::RepairReport&)> on_repair_report;
   };
 
   PlacementTable(replication::Host& host, Scheduler& scheduler,

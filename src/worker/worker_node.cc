@@ -38,7 +38,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
               [this](ShardId shard_id) { return placements_.Find(shard_id); }),
       placements_(*this, scheduler_, directory_,
                   {.create_source = [this](auto& placement) { return CreateSource(placement); },
-                   .on_repair_news =
+                   .on_repair_report =
                        [this](const rpc::RepairReport& report) {
                          *control_.GetMessage().add_repair_reports() = report;
                        }}),

@@ -193,7 +193,7 @@ def test_drained_worker_is_removed_without_losing_redundancy(cluster):
     cluster.assert_placements_match()
 
 
-def test_drain_and_rebalance_can_be_called_off(cluster):
+def test_drain_and_rebalance_can_be_cancelled(cluster):
     create_counters(cluster, shard_count=24)
     cluster.query("SELECT kintsugi.pause_repairs()")
     cluster.query("SELECT kintsugi.drain_worker('worker-2', wait => false)")

@@ -183,7 +183,7 @@ bool Balancer::SeparateRacks() {
   return pending_count > 0;
 }
 
-bool Balancer::EvenOutPlacements(bool are_moves_pending) {
+bool Balancer::BalancePlacements(bool are_moves_pending) {
   std::vector<NodeId> ids = ListUsableWorkers();
   if (ids.empty()) return false;
   int64_t total_count = 0;
@@ -206,7 +206,7 @@ bool Balancer::EvenOutPlacements(bool are_moves_pending) {
   return move_excess(false) || are_moves_pending || move_excess(true);
 }
 
-void Balancer::EvenOutLeaders() {
+void Balancer::BalanceLeaders() {
   const State& state = context_.state();
   std::vector<NodeId> ids = ListUsableWorkers();
   int64_t min_count = INT64_MAX;
@@ -245,11 +245,11 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
   if (has_changes_ || ReturnDisplacedPlacements() || SeparateRacks()) return;
   if (!state.is_rebalancing) {
-    if (context_.config.balance_leaders) EvenOutLeaders();
-  } else if (!EvenOutPlacements(are_moves_pending)) {
+    if (context_.config.balance_leaders) BalanceLeaders();
+  } else if (!BalancePlacements(are_moves_pending)) {
     LOG_INFO("rebalance finished");
     // The targets of moves are all followers.
-    if (context_.config.balance_leaders) EvenOutLeaders();
+    if (context_.config.balance_leaders) BalanceLeaders();
     Command command;
     command.set_is_rebalancing(false);
     ticket_ = context_.Propose(std::move(command));

@@ -22,8 +22,8 @@ class Balancer {
   // These return whether they have work in progress.
   bool ReturnDisplacedPlacements();
   bool SeparateRacks();
-  bool EvenOutPlacements(bool are_moves_pending);
-  void EvenOutLeaders();
+  bool BalancePlacements(bool are_moves_pending);
+  void BalanceLeaders();
   // Moves placements off a worker, to targets with at least `min_difference` fewer.
   bool MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leaders);
 

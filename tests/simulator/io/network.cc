@@ -131,9 +131,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
         peer->unread_sent_bytes_ -= received_.size();
         if (!peer->output_.empty()) peer->ScheduleFlush();
       }
-      const bool has_news = !received_.empty() || std::exchange(was_resumed_, false);
+      const bool has_update = !received_.empty() || std::exchange(was_resumed_, false);
       input_ += std::exchange(received_, {});
-      if (has_news && !input_.empty()) input_.erase(0, handlers->on_data(input_));
+      if (has_update && !input_.empty()) input_.erase(0, handlers->on_data(input_));
     }
     if (loop_ == nullptr || !is_peer_closed_) return;
     handlers_.reset();
