@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -39,13 +40,21 @@ class Run:
         load = f"--rate={self.rate}" if self.rate else "--saturation-fraction=0.65"
         return self.run_bench(name, load, *arguments)
 
-    def run_pgbench(self, script: Path, *arguments: object) -> float:
+    def run_pgbench(self, script: Path, *arguments: object, url_index: int = 0) -> float:
         """Returns transactions per second."""
         output = run_command(
             "pgbench", "--no-vacuum", f"--define=parcel_count={self.parcel_count}",
             f"--file={script}", f"--time={max(self.seconds // 5, 2)}", "--protocol=prepared",
-            "--max-tries=10", *arguments, self.system.urls[0], cores=self.client_cores)
+            "--max-tries=10", *arguments, self.system.urls[url_index % len(self.system.urls)],
+            cores=self.client_cores)
         return float(re.findall(r"tps = ([0-9.]+)", output)[0])
+
+    def run_pgbench_processes(self, process_count: int, script: Path, *arguments: object) -> float:
+        """Returns the total rate of concurrent run_pgbench() calls, spread over the URLs."""
+        with ThreadPoolExecutor(process_count) as executor:
+            futures = [executor.submit(self.run_pgbench, script, *arguments, url_index=index)
+                       for index in range(process_count)]
+        return sum(future.result() for future in futures)
 
     def time_psql(self, sql: str) -> float:
         """Returns the seconds that `sql` takes, without the start of psql and its login."""

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,8 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[2]
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
 DROP_PARCEL_TABLES = "DROP TABLE IF EXISTS parcel_events, parcels, depots"
+POSTGRES_USER = "postgres" if os.geteuid() == 0 else None
+RESTART_TIMEOUT_SECONDS = 120
 # One PostgreSQL server has no shards, so the workload's distribution calls do nothing there.
 DISTRIBUTION_FUNCTIONS = """
 CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE sql AS '';
@@ -68,6 +71,10 @@ class System:
         """Returns the CPU time of the server's local processes so far."""
         return sum(map(read_process_tree_cpu_seconds, self.pids))
 
+    def restart(self, settings: list[str]) -> None:
+        """Restarts the server with its data, and with more KEY=VALUE settings."""
+        print(f"Not restarting an external server, which must already have {settings}")
+
     def destroy(self) -> None:
         run_sql(self.urls[0], DROP_PARCEL_TABLES)
 
@@ -80,30 +87,42 @@ class Postgres(System):
 
     def __init__(self, options: list[str], port: int, cores: str) -> None:
         self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
-        self._user = "postgres" if os.geteuid() == 0 else None
-        if self._user:
-            shutil.chown(self._directory, self._user)
+        if POSTGRES_USER:
+            shutil.chown(self._directory, POSTGRES_USER)
         password = os.urandom(12).hex()
         (self._directory / "password").write_text(password)
         self._data = f"--pgdata={self._directory}/data"
         run_command(POSTGRES_BINARIES / "initdb", self._data, "--locale=C.UTF-8", "--no-sync",
                     "--username=postgres", "--auth=scram-sha-256",
-                    f"--pwfile={self._directory}/password", user=self._user)
+                    f"--pwfile={self._directory}/password", user=POSTGRES_USER)
+        self.cores = cores
+        self._server_options = (f"-p {port} -k '' -h 127.0.0.1 -c max_connections=600 "
+                                "-c shared_buffers=8GB -c max_wal_size=8GB -c timezone=UTC")
         settings = [option for option in options if not option.startswith("--")]
         options = [option for option in options if option not in settings]
-        run_command(POSTGRES_BINARIES / "pg_ctl", "start", self._data,
-                    f"--log={self._directory}/log", "--options",
-                    f"-p {port} -k '' -h 127.0.0.1 -c max_connections=600 -c shared_buffers=8GB "
-                    "-c max_wal_size=8GB -c timezone=UTC" + "".join(f" -c {s}" for s in settings),
-                    cores=cores, user=self._user)
+        self._run_server("start", settings)
         url = f"postgresql://postgres:{password}@127.0.0.1:{port}/postgres"
         run_sql(url, DISTRIBUTION_FUNCTIONS)
-        pid = (self._directory / "data/postmaster.pid").read_text().split()[0]
-        super().__init__([url], [f"--server-pid={pid}", *options])
+        super().__init__([url], [f"--server-pid={self._read_pid()}", *options])
+
+    def _run_server(self, action: str, settings: list[str]) -> None:
+        self._server_options += "".join(f" -c {setting}" for setting in settings)
+        run_command(POSTGRES_BINARIES / "pg_ctl", action, self._data,
+                    f"--log={self._directory}/log", "--options", self._server_options,
+                    cores=self.cores, user=POSTGRES_USER)
+
+    def restart(self, settings: list[str]) -> None:
+        self._run_server("restart", settings)
+        self.bench_arguments.remove(f"--server-pid={self.pids[0]}")
+        self.pids[0] = self._read_pid()
+        self.bench_arguments.append(f"--server-pid={self.pids[0]}")
+
+    def _read_pid(self) -> int:
+        return int((self._directory / "data/postmaster.pid").read_text().split()[0])
 
     def destroy(self) -> None:
         run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._data, "--mode=immediate",
-                    user=self._user)
+                    user=POSTGRES_USER)
         shutil.rmtree(self._directory)
 
 
@@ -114,15 +133,28 @@ class Kintsugi(System):
         self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         self.binary = binary
         self.cores = cores
-        run_command(binary, "cluster", "start", "--dir", self.directory, "--base-port", port,
-                    *[s if s.startswith("--") else f"--set={s}" for s in settings], cores=cores)
+        self._start_nodes([f"--base-port={port}", *settings])
         nodes = self.read_nodes()
         super().__init__([node["url"] for node in nodes if "url" in node])
         self.pids = [int(node["pid"]) for node in nodes]
         self.bench_arguments = [f"--dir={self.directory}"]
 
+    def _start_nodes(self, settings: list[str]) -> None:
+        run_command(self.binary, "cluster", "start", "--dir", self.directory,
+                    *[s if s.startswith("--") else f"--set={s}" for s in settings],
+                    cores=self.cores)
+
     def read_nodes(self) -> Any:
         return json.loads((self.directory / "cluster.json").read_text())["nodes"]
+
+    def restart(self, settings: list[str]) -> None:
+        run_command(self.binary, "cluster", "stop", "--dir", self.directory)
+        self.pids = [int(node["pid"]) for node in self._start_nodes(settings)]
+        deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
+        while run_sql(self.urls[0], "SELECT 1 FROM kintsugi.placements WHERE state <> 'active'"):
+            if time.monotonic() > deadline:
+                raise RuntimeError("some placements stayed inactive after the restart")
+            time.sleep(0.2)
 
     def destroy(self) -> None:
         for pid in [node["pid"] for node in self.read_nodes()]:

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from scenarios.connections import measure_connection_rate
 from system_run import WORKLOAD, Figures, Run, Scenarios
 
 SCRIPTS = Path(__file__).resolve().parents[1] / "scripts"
@@ -13,7 +14,7 @@ def measure_corners(run: Run) -> Figures:
     figures = {
         "simple protocol reads/s": run.run_pgbench(read, *clients, "--protocol=simple"),
         "unnamed statement reads/s": run.run_pgbench(read, *clients, "--protocol=extended"),
-        "connections/s": run.run_pgbench(read, "--client=8", "--jobs=8", "--connect"),
+        "connections/s": measure_connection_rate(run),
     }
     for script in sorted(SCRIPTS.glob("*.sql")):
         figures[f"{script.stem}, transactions/s"] = run.run_pgbench(script, *clients)
