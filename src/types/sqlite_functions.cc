@@ -3,6 +3,7 @@
 #include "types/registry/descriptor.h"
 #include "types/registry/dispatchers.h"
 #include "types/registry/registry.h"
+#include "types/values/numeric_text.h"
 
 namespace kintsugi::types {
 namespace {
@@ -52,9 +53,10 @@ void RaiseError(sqlite3_context* call, int count, sqlite3_value** values) {
 template <Oid kType>
 int Collate(void* /*user_data*/, int left_size, const void* left, int right_size,
             const void* right) {
-  return CompareValues(
-      kType, ValueView::Text({static_cast<const char*>(left), static_cast<size_t>(left_size)}),
-      ValueView::Text({static_cast<const char*>(right), static_cast<size_t>(right_size)}));
+  const std::string_view left_text(static_cast<const char*>(left), left_size);
+  const std::string_view right_text(static_cast<const char*>(right), right_size);
+  if constexpr (kType == oid::kNumeric) return CompareNumericText(left_text, right_text);
+  return CompareValues(kType, ValueView::Text(left_text), ValueView::Text(right_text));
 }
 
 template <Oid kType>

@@ -107,7 +107,20 @@ int GetRank(std::string_view stored) {
   return stored[0] == 'I' ? 3 : 4;
 }
 
-size_t FindPoint(std::string_view stored) { return std::min(stored.find('.'), stored.size()); }
+size_t FindPoint(std::string_view stored) {
+  return std::find(stored.begin(), stored.end(), '.') - stored.begin();
+}
+
+// Compares magnitudes whose integer parts have the same length.
+int CompareAlignedDigits(std::string_view left, std::string_view right) {
+  const auto [left_rest, right_rest] =
+      std::mismatch(left.begin(), left.end(), right.begin(), right.end());
+  if (left_rest != left.end() && right_rest != right.end())
+    return *left_rest < *right_rest ? -1 : 1;
+  const auto is_nonzero_digit = [](char character) { return character > '0'; };
+  if (std::any_of(left_rest, left.end(), is_nonzero_digit)) return 1;
+  return std::any_of(right_rest, right.end(), is_nonzero_digit) ? -1 : 0;
+}
 
 }  // namespace
 
@@ -202,8 +215,7 @@ int CompareNumericText(std::string_view left, std::string_view right) {
   const int rank = GetRank(left);
   if (rank != GetRank(right)) return CompareThreeWay(rank, GetRank(right));
   int order = CompareThreeWay(FindPoint(left), FindPoint(right));
-  if (order == 0)
-    order = CompareThreeWay(TrimNumericScale(left).compare(TrimNumericScale(right)), 0);
+  if (order == 0) order = CompareAlignedDigits(left, right);
   return rank == 1 ? -order : order;
 }
 
