@@ -11,7 +11,7 @@ namespace kintsugi::sql {
 namespace {
 
 constexpr size_t kMaxTemplateQueryBytes = 1 << 20;
-constexpr size_t kMaxLiteralCount = 4096;
+constexpr size_t kMaxLiteralCount = 32000;
 
 // Returns the literal's class, or 0 if it must stay in the key. The key marks a class with a zero
 // byte, which no query contains.

@@ -184,13 +184,34 @@ def test_flush_delivers_results_before_sync(module_cluster):
         assert client.exchange(SYNC) == [("Z", b"I")]
 
 
-def test_statements_that_differ_in_literals_are_compiled_once(module_cluster):
-    def get_compilation_count():
-        return module_cluster.get_metrics("coordinator-1")["kintsugi_sql_compilations_total"]
+def get_compilation_count(cluster):
+    return cluster.get_metrics("coordinator-1")["kintsugi_sql_compilations_total"]
 
+
+def test_statements_that_differ_in_literals_are_compiled_once(module_cluster):
     with module_cluster.connect(prepare_threshold=None) as connection:
-        initial_count = get_compilation_count()
+        initial_count = get_compilation_count(module_cluster)
         for number in range(50):
             assert connection.execute(f"SELECT {number} + 1").fetchone() == (number + 1,)
             assert connection.execute("SELECT %s::text", [str(number)]).fetchone() == (str(number),)
-        assert get_compilation_count() - initial_count == 2
+        assert get_compilation_count(module_cluster) - initial_count == 2
+
+
+@pytest.mark.parametrize("row_count", [2, 2000])
+def test_inserts_of_many_rows_share_one_plan(module_cluster, row_count):
+    table = f"batch_of_{row_count}"
+    module_cluster.query(f"CREATE TABLE {table} (id bigint PRIMARY KEY, label text)")
+    with module_cluster.connect(prepare_threshold=None) as connection:
+        initial_count = get_compilation_count(module_cluster)
+        for first_id in range(0, 5 * row_count, row_count):
+            connection.execute(f"INSERT INTO {table} VALUES " + ", ".join(
+                f"({first_id} + {offset}, 'n{first_id + offset}')" for offset in range(row_count)))
+        assert get_compilation_count(module_cluster) - initial_count <= 2
+        assert connection.execute(f"SELECT * FROM {table} ORDER BY id").fetchall() == [
+            (row_id, f"n{row_id}") for row_id in range(5 * row_count)]
+
+
+def test_statement_with_more_literals_than_a_template_binds(module_cluster):
+    numbers = ", ".join(map(str, range(0, 20000, 2)))
+    assert module_cluster.query(
+        f"SELECT count(*) FROM generate_series(1, 10) n WHERE n IN ({numbers})") == [(5,)]

@@ -1,11 +1,18 @@
 #include "coordinator/session/plan_cache.h"
 
+#include <algorithm>
+
+#include "io/future.h"
 #include "pgwire/bytes.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
 constexpr size_t kMaxQueryBytes = size_t{16} << 10;
+// Binding the literals of this much text takes a few milliseconds.
+constexpr size_t kMaxTemplateQueryBytes = size_t{256} << 10;
+// SQLite takes quadratic time in the number of parameters to prepare a statement.
+constexpr size_t kMaxStepParameterCount = 4096;
 constexpr size_t kMaxGenerationEntryCount = 1024;
 // A syntax tree and a plan take some tens of times the size of their text.
 constexpr size_t kMaxGenerationKeyBytes = size_t{512} << 10;
@@ -15,6 +22,21 @@ bool IsWorthCaching(const CompiledStatement& statement) {
   if (statement.kind != CompiledStatement::Kind::kUtility) return true;
   return statement.parsed.node->has_transaction_stmt() ||
          statement.parsed.node->has_variable_set_stmt();
+}
+
+// Returns null if `query`, which `scan` points into, is invalid.
+CompiledStatementPtr ParseAndCompileTemplate(std::string_view query, const sql::LiteralScan& scan,
+                                             const catalog::Catalog& catalog) {
+  const auto parsed = sql::ParseQuery(query);
+  if (!parsed.ok() || parsed->size() != 1) return nullptr;
+  Result<CompiledStatementPtr> compiled = CompileLiteralTemplate(parsed->front(), scan, catalog);
+  return compiled.ok() ? *std::move(compiled) : nullptr;
+}
+
+bool HasTooManyParameters(const sql::Plan& plan) {
+  return std::any_of(plan.steps.begin(), plan.steps.end(), [](const sql::Step& step) {
+    return step.parameters.size() > kMaxStepParameterCount;
+  });
 }
 
 }  // namespace
@@ -78,19 +100,37 @@ CompiledStatementPtr PlanCache::FindTemplate(std::string_view query,
                                              const catalog::Catalog& catalog,
                                              const types::EvaluationContext& context,
                                              std::vector<types::Value>& parameters) {
-  if (query.size() > kMaxQueryBytes || !sql::ScanLiterals(query, &scan_)) return nullptr;
+  if (query.size() > kMaxTemplateQueryBytes || !sql::ScanLiterals(query, &scan_)) return nullptr;
   CompiledStatementPtr statement = FindEntry(scan_.key, catalog);
   if (statement == nullptr) {
-    const auto parsed = sql::ParseQuery(query);
-    if (!parsed.ok() || parsed->size() != 1) return nullptr;
+    if (IsLongTemplate(query)) return nullptr;
+    statement = ParseAndCompileTemplate(query, scan_, catalog);
+    if (statement == nullptr) return nullptr;
     compilation_count_.Add();
-    Result<CompiledStatementPtr> compiled = CompileLiteralTemplate(parsed->front(), scan_, catalog);
-    if (!compiled.ok()) return nullptr;
-    statement = *std::move(compiled);
     AddEntry(scan_.key, statement);
   }
+  if (HasTooManyParameters(statement->plan())) return nullptr;
   if (!sql::BindLiterals(statement->body, scan_, context, &parameters)) return nullptr;
   return statement;
+}
+
+bool PlanCache::IsLongTemplate(std::string_view query) {
+  return query.size() > kMaxQueryBytes && query.size() <= kMaxTemplateQueryBytes;
+}
+
+Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::CatalogPtr catalog) {
+  if (!sql::ScanLiterals(query, &scan_) || FindEntry(scan_.key, *catalog) != nullptr) co_return;
+  const std::string key = scan_.key;
+  auto compile = [query = std::move(query), catalog = std::move(catalog)] {
+    sql::LiteralScan scan;
+    sql::ScanLiterals(query, &scan);
+    return ParseAndCompileTemplate(query, scan, *catalog);
+  };
+  const auto result = RunInBackground(loop, Lane::kGeneral, std::move(compile));
+  CompiledStatementPtr statement = co_await result;
+  if (statement == nullptr) co_return;
+  compilation_count_.Add();
+  AddEntry(key, std::move(statement));
 }
 
 }  // namespace kintsugi::coordinator

@@ -9,6 +9,8 @@
 #include "catalog/catalog.h"
 #include "common/metrics.h"
 #include "coordinator/session/compiled_statement.h"
+#include "io/event_loop.h"
+#include "io/task.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -31,6 +33,10 @@ class PlanCache {
   CompiledStatementPtr FindTemplate(std::string_view query, const catalog::Catalog& catalog,
                                     const types::EvaluationContext& context,
                                     std::vector<types::Value>& parameters);
+  // Whether FindTemplate() leaves the compilation of `query` to AddLongTemplate().
+  static bool IsLongTemplate(std::string_view query);
+  // Compiles the template of `query` on a background thread, unless it is cached.
+  Task<> AddLongTemplate(EventLoop& loop, std::string query, catalog::CatalogPtr catalog);
 
  private:
   using Generation = std::unordered_map<std::string, CompiledStatementPtr>;

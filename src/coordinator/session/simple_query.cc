@@ -15,6 +15,15 @@ Task<Status> Session::HandleQuery(std::string_view payload) {
   if (state_.transaction.state() != TransactionBlock::State::kFailed) {
     statement =
         state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
+    if (statement == nullptr && PlanCache::IsLongTemplate(query)) {
+      Task<> compilation = state_.plan_cache.AddLongTemplate(state_.context.loop(),
+                                                             std::string(query), state_.catalog);
+      co_await compilation;
+      CO_RETURN_IF_ERROR(cancel_reason_);
+      state_.PrepareForStatement();
+      statement =
+          state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
+    }
   }
   if (statement == nullptr) {
     literals_.clear();

@@ -189,7 +189,8 @@ class Simplifier {
       ExpressionPtr cast;
       const auto is_uniform = [&](const ExpressionList& row) {
         const Expression& value = *row[i];
-        if (value.kind != Kind::kCast) return IsConstant(row[i]) && IsNullConstant(row[i]);
+        // Testing a value that is not NULL would tie the template to its literals.
+        if (value.kind != Kind::kCast) return value.value.is_null() && IsNullConstant(row[i]);
         if (cast == nullptr) cast = row[i];
         return value.type == cast->type && value.coercion == cast->coercion &&
                value.arguments[0]->type == cast->arguments[0]->type;
