@@ -149,7 +149,8 @@ class Kintsugi(System):
 
     def restart(self, settings: list[str]) -> None:
         run_command(self.binary, "cluster", "stop", "--dir", self.directory)
-        self.pids = [int(node["pid"]) for node in self._start_nodes(settings)]
+        self._start_nodes(settings)
+        self.pids = [int(node["pid"]) for node in self.read_nodes()]
         deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
         while run_sql(self.urls[0], "SELECT 1 FROM kintsugi.placements WHERE state <> 'active'"):
             if time.monotonic() > deadline:

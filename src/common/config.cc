@@ -166,9 +166,13 @@ const std::vector<Setting>& GetSettings() {
                     "most 8."),
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
                     "Threads for long queries and checkpoints, and as many again for repair."),
+      DefineInteger("batch_interval_us", &C::batch_interval_us, 0, 10000,
+                    "The longest time for which an event loop collects input. The time rises with "
+                    "the number of concurrent requests; 0 turns it off."),
       DefineInteger(
-          "batch_interval_us", &C::batch_interval_us, 0, 10000,
-          "Under concurrent load, the least time between wake-ups of an event loop; 0 is none."),
+          "busy_poll_us", &C::busy_poll_us, 0, 10000,
+          "The longest time for which a coordinator with a few busy clients polls before it "
+          "sleeps; 0 turns it off."),
       DefineChoice("io_backend", &C::io_backend, {"epoll", "io_uring"},
                    "The kernel interface for sockets: epoll or io_uring."),
       DefineInteger("max_connections", &C::max_connections, 1, 1000000,

@@ -54,9 +54,8 @@ struct NodeConfig {
   // It is off because a whole cluster used 4-7% more CPU with it, and container runtimes often
   // forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
   IoBackend io_backend = IoBackend::kEpoll;
-  // Off: 500 saved 15-35% of server CPU at moderate load, but added 2 ms to each read. Turn it on
-  // when cores matter more than latency. See journal/wake-coalescing.md.
-  int64_t batch_interval_us = 0;
+  int64_t batch_interval_us = 2000;
+  int64_t busy_poll_us = 200;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
   int64_t cache_size_bytes = int64_t{2} << 30;
@@ -68,10 +67,9 @@ struct NodeConfig {
   int64_t min_free_disk_bytes = int64_t{256} << 20;
 
   int64_t failure_timeout_ms = 300;
-  // kParallelConfirmation halves read latency where the round trip dominates, and cuts it by 18% on
-  // loopback. It is off because only the simulator has checked it under faults. Turn it on between
-  // machines. See journal/parallel-read-confirmation.md and journal/trade-offs.md.
-  ReadProof read_proof = ReadProof::kConfirmation;
+  // kConfirmation moves one message per read from the coordinator to the leader, but adds a round
+  // trip. Use it if coordinators are short of CPU. See journal/parallel-read-confirmation.md.
+  ReadProof read_proof = ReadProof::kParallelConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
   int64_t idle_transaction_timeout_ms = 60000;

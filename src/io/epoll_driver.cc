@@ -76,7 +76,7 @@ class EpollDriver final : public SocketDriver {
     return std::make_shared<EpollSocket>(loop_, *this, std::move(peer_address), poller_,
                                          receive_buffer_);
   }
-  void Wait(int64_t timeout_us) override { poller_.Wait(timeout_us); }
+  bool Wait(int64_t timeout_us) override { return poller_.Wait(timeout_us); }
   void Dispatch() override { poller_.Dispatch(); }
 
  private:

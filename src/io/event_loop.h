@@ -65,6 +65,12 @@ class EventLoop {
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
 
+  // Reports that the current requests tolerate `interval_us` between iterations, which lets the
+  // loop handle them in batches. A suggestion is forgotten after about 10 ms.
+  virtual void SuggestBatchInterval(int64_t /*interval_us*/) {}
+  // The least time between iterations at present; zero under light load.
+  virtual int64_t GetBatchIntervalUs() const { return 0; }
+
   // Addresses are "host:port".
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptHandler on_accept) = 0;

@@ -29,7 +29,7 @@ void Poller::Remove(int descriptor, Handler* handler) {
   }
 }
 
-void Poller::Wait(int64_t timeout_us) {
+bool Poller::Wait(int64_t timeout_us) {
   while (true) {
     if (has_precise_wait_) {
       const timespec timeout{timeout_us / 1000000, timeout_us % 1000000 * 1000};
@@ -40,7 +40,7 @@ void Poller::Wait(int64_t timeout_us) {
       event_count_ = epoll_wait(epoll_.get(), events_.data(), events_.size(),
                                 timeout_us == 0 ? 0 : timeout_ms);
     }
-    if (event_count_ >= 0) return;
+    if (event_count_ >= 0) return event_count_ > 0;
     if (errno != EINTR) {
       KINTSUGI_CHECK(has_precise_wait_);
       has_precise_wait_ = false;

@@ -19,8 +19,8 @@ class SocketDriver {
   virtual ~SocketDriver() = default;
 
   virtual std::shared_ptr<StreamSocket> CreateSocket(std::string peer_address) = 0;
-  // Waits for events, indefinitely if `timeout_us` is negative.
-  virtual void Wait(int64_t timeout_us) = 0;
+  // Waits for events, indefinitely if `timeout_us` is negative. Returns whether there are any.
+  virtual bool Wait(int64_t timeout_us) = 0;
   // Handles the events of the last Wait(), including those of the loop's Poller.
   virtual void Dispatch() = 0;
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "io/background_pool.h"
+#include "io/busy_poll_policy.h"
 #include "io/epoll_driver.h"
 #include "io/tcp_listener.h"
 #include "io/timer_queue.h"
@@ -31,7 +32,8 @@ int64_t ReadClockUs(clockid_t clock) {
 
 class SocketConnection final : public Connection {
  public:
-  explicit SocketConnection(std::shared_ptr<StreamSocket> socket) : socket_(std::move(socket)) {}
+  SocketConnection(std::shared_ptr<StreamSocket> socket, std::shared_ptr<void> loop_token)
+      : socket_(std::move(socket)), loop_token_(std::move(loop_token)) {}
   ~SocketConnection() override { socket_->Abandon(); }
 
   void Start(Handlers handlers) override { socket_->Start(std::move(handlers)); }
@@ -48,6 +50,7 @@ class SocketConnection final : public Connection {
 
  private:
   std::shared_ptr<StreamSocket> socket_;
+  std::shared_ptr<void> loop_token_;
 };
 
 class LinuxEventLoop final : public SystemEventLoop {
@@ -62,6 +65,7 @@ class LinuxEventLoop final : public SystemEventLoop {
         stall_count_(metrics_->AddCounter("kintsugi_event_loop_stalls_total",
                                           "Event loop iterations that took over 50 ms.")),
         coalescer_(options.batch_interval_us),
+        busy_poll_policy_(options.busy_poll_us),
         wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     KINTSUGI_CHECK(wake_event_.is_open());
     // Edge-triggered: every write wakes the loop, and the counter never has to be read.
@@ -118,6 +122,11 @@ class LinuxEventLoop final : public SystemEventLoop {
     });
   }
 
+  void SuggestBatchInterval(int64_t interval_us) override {
+    coalescer_.SuggestInterval(interval_us);
+  }
+  int64_t GetBatchIntervalUs() const override { return coalescer_.interval_us(); }
+
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
     return ListenOnTcp(
@@ -138,7 +147,7 @@ class LinuxEventLoop final : public SystemEventLoop {
           Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
           [=] { socket->Connect(*resolved); });
     }
-    return std::make_unique<SocketConnection>(std::move(socket));
+    return std::make_unique<SocketConnection>(std::move(socket), connection_token_);
   }
 
   void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
@@ -187,13 +196,15 @@ class LinuxEventLoop final : public SystemEventLoop {
   }
 
  private:
+  // With more connections, CPU time limits the throughput, and latency does not.
+  static constexpr int kMaxPolledConnectionCount = 64;
   static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
 
   std::unique_ptr<Connection> AdoptSocket(StreamSocket::Transport transport,
                                           std::string peer_address) {
     std::shared_ptr<StreamSocket> socket = driver_->CreateSocket(std::move(peer_address));
     socket->Adopt(std::move(transport));
-    return std::make_unique<SocketConnection>(std::move(socket));
+    return std::make_unique<SocketConnection>(std::move(socket), connection_token_);
   }
 
   // Returns how long the loop may sleep, or -1 for no limit.
@@ -214,33 +225,67 @@ class LinuxEventLoop final : public SystemEventLoop {
     batch_.clear();
   }
 
-  // Lets input accumulate, unless the loop has work of its own.
-  void SleepToCoalesce() {
-    const int64_t delay_us = coalescer_.GetDelayUs(last_end_time_us_);
-    if (delay_us == 0 || !deferred_.empty() || driver_->has_scheduled_flush()) return;
-    if (const std::lock_guard lock(post_mutex_); !posted_.empty()) return;
-    driver_->Submit();
-    std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
-  }
-
-  void RunIteration() {
-    SleepToCoalesce();
-    driver_->Wait(PrepareToSleep());
-    // Timers run against the time at which input was collected. A timeout that expires during a
-    // slow iteration therefore waits for the input that arrived meanwhile.
-    const int64_t start_us = GetMonotonicTimeUs();
-    {
-      std::lock_guard lock(post_mutex_);
-      is_sleeping_ = false;
-      batch_.swap(posted_);
-    }
-    driver_->Dispatch();
-    RunBatch();
-    timers_.RunDue(start_us);
+  void RunDeferredCallbacks() {
     while (!deferred_.empty()) {
       batch_.swap(deferred_);
       RunBatch();
     }
+  }
+
+  // Moves the posted callbacks to `batch_`.
+  void TakePostedCallbacks() {
+    const std::lock_guard lock(post_mutex_);
+    is_sleeping_ = false;
+    batch_.swap(posted_);
+  }
+
+  bool HasCallbacks() {
+    const std::lock_guard lock(post_mutex_);
+    return !posted_.empty() || !deferred_.empty();
+  }
+
+  // Lets input and output accumulate. Callbacks run meanwhile, so a job that yields loses no time.
+  void WaitForBatchInterval() {
+    if (coalescer_.interval_us() == 0) return;
+    driver_->Submit();
+    while (const int64_t delay_us = coalescer_.GetDelayUs(GetMonotonicTimeUs())) {
+      if (!HasCallbacks()) return std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+      TakePostedCallbacks();
+      RunBatch();
+      RunDeferredCallbacks();
+    }
+  }
+
+  // Returns whether there is work before the polling time ends.
+  bool PollBusily() {
+    const int64_t end_time_us = std::min(last_end_time_us_ + busy_poll_policy_.GetPollDurationUs(),
+                                         timers_.GetNextDeadlineUs().value_or(INT64_MAX));
+    while (GetMonotonicTimeUs() < end_time_us) {
+      if (driver_->Wait(0) || HasCallbacks()) return true;
+      std::this_thread::yield();
+    }
+    return false;
+  }
+
+  void WaitForEvents() {
+    const bool may_poll = connection_token_.use_count() <= kMaxPolledConnectionCount &&
+                          coalescer_.interval_us() == 0 && !HasCallbacks() &&
+                          !driver_->has_scheduled_flush();
+    if (!may_poll || !PollBusily()) driver_->Wait(PrepareToSleep());
+    if (may_poll) busy_poll_policy_.RecordWait(GetMonotonicTimeUs() - last_end_time_us_);
+  }
+
+  void RunIteration() {
+    WaitForBatchInterval();
+    WaitForEvents();
+    // Timers run against the time at which input was collected. A timeout that expires during a
+    // slow iteration therefore waits for the input that arrived meanwhile.
+    const int64_t start_us = GetMonotonicTimeUs();
+    TakePostedCallbacks();
+    driver_->Dispatch();
+    RunBatch();
+    timers_.RunDue(start_us);
+    RunDeferredCallbacks();
     driver_->FlushSockets();
     iteration_count_.Add();
     coalescer_.RecordIteration(start_us, driver_->TakeReceiveCount());
@@ -253,6 +298,9 @@ class LinuxEventLoop final : public SystemEventLoop {
   Metric& iteration_count_;
   Metric& stall_count_;
   WakeCoalescer coalescer_;
+  BusyPollPolicy busy_poll_policy_;
+  // Each connection holds a reference, which counts them.
+  std::shared_ptr<void> connection_token_ = std::make_shared<char>();
   Poller poller_;
   FileDescriptor wake_event_;
   TimerQueue timers_;

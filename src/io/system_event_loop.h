@@ -18,6 +18,7 @@ class SystemEventLoop : public EventLoop {
     std::shared_ptr<BackgroundPool> background_pool;
     std::shared_ptr<MetricRegistry> metrics;
     int64_t batch_interval_us = 0;  // See WakeCoalescer.
+    int64_t busy_poll_us = 0;       // See BusyPollPolicy.
   };
 
   // Creates an epoll loop, and aborts if that fails.

@@ -30,7 +30,7 @@ class UringDriver final : public SocketDriver {
 
   Status Initialize();
   std::shared_ptr<StreamSocket> CreateSocket(std::string peer_address) override;
-  void Wait(int64_t timeout_us) override;
+  bool Wait(int64_t timeout_us) override;
   void Dispatch() override;
 
   io_uring_sqe* AddRequest();
@@ -204,7 +204,7 @@ io_uring_sqe* UringDriver::AddRequest() {
   return request;
 }
 
-void UringDriver::Wait(int64_t timeout_us) {
+bool UringDriver::Wait(int64_t timeout_us) {
   if (!std::exchange(is_polling_epoll_, true)) {
     io_uring_sqe* request = AddRequest();
     io_uring_prep_poll_add(request, poller_.descriptor(), POLLIN);
@@ -217,6 +217,7 @@ void UringDriver::Wait(int64_t timeout_us) {
                                        nullptr) == -EINTR) {
     io_uring_submit_and_get_events(&ring_);
   }
+  return io_uring_cq_ready(&ring_) > 0;
 }
 
 void UringDriver::Dispatch() {

@@ -6,26 +6,29 @@
 namespace kintsugi {
 
 // Decides when an event loop sleeps without listening, so that one wake-up and one message to each
-// peer serve several events. It does so only while events are both frequent and concurrent: a lone
-// client, whose next event waits for the last, is never delayed. See journal/wake-coalescing.md.
+// peer serve several requests. The interval between iterations is the mean of the recent
+// suggestions, as long as input is frequent enough to fill it. See journal/wake-coalescing.md.
 class WakeCoalescer {
  public:
-  // Iterations start at least `interval_us` apart under such load. Zero disables that.
-  explicit WakeCoalescer(int64_t interval_us) : interval_us_(interval_us) {}
+  explicit WakeCoalescer(int64_t max_interval_us) : max_interval_us_(max_interval_us) {}
 
+  void SuggestInterval(int64_t interval_us);
   void RecordIteration(int64_t start_time_us, size_t event_count);
+  // Zero while wake-ups are not coalesced.
+  int64_t interval_us() const { return interval_us_; }
   // Returns how long to sleep before waiting for events.
   int64_t GetDelayUs(int64_t now_us) const;
 
  private:
-  const int64_t interval_us_;
-  bool is_coalescing_ = false;
+  const int64_t max_interval_us_;
+  int64_t interval_us_ = 0;
   int64_t last_start_time_us_ = 0;
 
-  // Counts of the current window, without the iterations that had no event.
+  // Of the current window.
   int64_t window_start_time_us_ = 0;
   int64_t event_count_ = 0;
-  int64_t iteration_count_ = 0;
+  int64_t suggestion_count_ = 0;
+  int64_t suggestion_sum_us_ = 0;
 };
 
 }  // namespace kintsugi

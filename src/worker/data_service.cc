@@ -63,6 +63,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
     return Close(connection_id);
   }
   request_count_.Add(received_batch_.requests_size());
+  host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
     replication::Placement* placement = placements_.FindAndPoll(request.shard_id());
     if (placement == nullptr) {

@@ -15,6 +15,7 @@
 #include "common/function.h"
 #include "common/ids.h"
 #include "common/metrics.h"
+#include "coordinator/execution/batch_interval.h"
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/worker_connection.h"
@@ -113,6 +114,7 @@ class ShardClient {
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;
+  BatchIntervalPolicy batch_interval_policy_;
   rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
 
   // The keys of these two are Request.sequence.

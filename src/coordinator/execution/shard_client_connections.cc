@@ -106,6 +106,10 @@ void ShardClient::ScheduleDeferredWork() {
 }
 
 void ShardClient::SendBatch(WorkerConnection& connection) {
+  const uint32_t interval_us =
+      batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), calls_in_flight_.size());
+  loop_.SuggestBatchInterval(interval_us);
+  connection.control_fields().set_batch_interval_us(interval_us);
   connection.SendBatch(
       origin_, exactly_once_sequences_.empty() ? next_sequence_ : *exactly_once_sequences_.begin());
 }

@@ -1,5 +1,6 @@
 #include "coordinator/session/client_stream.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace kintsugi::coordinator {
@@ -7,6 +8,9 @@ namespace {
 
 constexpr size_t kMaxIncomingBytes = size_t{256} << 10;
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+// A request takes about six batch intervals, so several replies can share a packet.
+constexpr int64_t kReplyDelayIntervalCount = 40;
+constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -21,7 +25,7 @@ void SetSignal(std::optional<Promise<>>& signal) {
 
 ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection,
                            Callback on_close)
-    : loop_(loop), connection_(std::move(connection)) {
+    : loop_(loop), reply_timer_(loop), connection_(std::move(connection)) {
   connection_->Start({
       .on_data = [this](std::string_view data) { return ReceiveData(data); },
       .on_close = [on_close = std::move(on_close)](Status) mutable { on_close(); },
@@ -77,7 +81,26 @@ Task<Result<pgwire::Frame>> ClientStream::ReadFrame(Cancellation* cancellation) 
   }
 }
 
+void ClientStream::FlushReply() {
+  const int64_t delay_us =
+      std::min(loop_.GetBatchIntervalUs() * kReplyDelayIntervalCount, kMaxReplyDelayUs);
+  if (delay_us == 0 || !HasUnreadInput() ||
+      delayed_replies_.size() + output_.size() >= kFlushBytes) {
+    return Flush();
+  }
+  if (delayed_replies_.empty()) reply_timer_.Start(delay_us, [this] { SendDelayedReplies(); });
+  delayed_replies_.append(output_);
+  output_.clear();
+}
+
+void ClientStream::SendDelayedReplies() {
+  reply_timer_.Cancel();
+  connection_->Write(delayed_replies_);
+  delayed_replies_.clear();
+}
+
 void ClientStream::Flush() {
+  if (!delayed_replies_.empty()) SendDelayedReplies();
   if (output_.empty()) return;
   connection_->Write(output_);
   ClearBuffer(output_);

@@ -54,6 +54,9 @@ class ClientStream {
   // packet.
   std::string& output() { return output_; }
   void Flush();
+  // Flush() at the end of a reply. If the loop is batching and the client has pipelined another
+  // request, the reply waits a bounded time for the next one, to share its packet.
+  void FlushReply();
   void FlushIfLarge() {
     if (output_.size() >= kFlushBytes) Flush();
   }
@@ -65,6 +68,7 @@ class ClientStream {
   static constexpr size_t kMaxPendingBytes = size_t{512} << 10;
 
   size_t ReceiveData(std::string_view data);
+  void SendDelayedReplies();
   Status DecodeFrame(pgwire::Frame& frame) const;
 
   EventLoop& loop_;
@@ -75,6 +79,8 @@ class ClientStream {
   std::string incoming_;
   bool is_reading_paused_ = false;
   std::string output_;
+  std::string delayed_replies_;  // They precede `output_`.
+  Timer reply_timer_;
   std::coroutine_handle<> input_waiter_;
   std::optional<Promise<>> input_signal_;
   std::optional<Promise<>> drain_signal_;

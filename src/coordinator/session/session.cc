@@ -178,7 +178,7 @@ void Session::SendReadyForQuery() {
   std::string& output = state_.stream.output();
   state_.settings.AppendChanges(output);
   pgwire::AppendReadyForQuery(state_.transaction.GetStatus(), output);
-  state_.stream.Flush();
+  state_.stream.FlushReply();
   is_idle_ = true;
   cancel_reason_ = Status();
   StartIdleTimer();
