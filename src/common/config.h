@@ -51,8 +51,8 @@ struct NodeConfig {
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
   int64_t background_thread_count = 8;
   // io_uring saved 7-30% of socket CPU with 256 busy connections, and nothing measurable with 16.
-  // It is off because a whole cluster used 4-7% more CPU with it, and container runtimes often
-  // forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
+  // It is off because a whole cluster gained nothing consistently from it, and container runtimes
+  // often forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
   IoBackend io_backend = IoBackend::kEpoll;
   int64_t batch_interval_us = 2000;
   int64_t busy_poll_us = 200;
@@ -69,15 +69,22 @@ struct NodeConfig {
   int64_t failure_timeout_ms = 300;
   // kConfirmation moves one message per read from the coordinator to the leader, but adds a round
   // trip. Use it if coordinators are short of CPU. See journal/parallel-read-confirmation.md.
+  // kLease gave 5-8% more peak throughput, but a clock that runs 10% slow could allow a stale read.
+  // Use it only where clock rates are trusted. See journal/trade-offs.md.
   ReadProof read_proof = ReadProof::kParallelConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
   int64_t idle_transaction_timeout_ms = 60000;
   int64_t shutdown_timeout_ms = 10000;
 
+  // kBlockWrites gains nothing, and stalls all writes behind a reference write. Use it only as a
+  // benchmark's control. See journal/metadata.md.
   RepairMode repair_mode = RepairMode::kOnline;
   int64_t repair_bytes_per_second = 0;  // Per node; 0 is unlimited.
   int64_t repair_concurrency = 4;       // Per worker, as source and as target.
+  // False with repair_bytes_per_second gives a fixed rate, which disturbs traffic less on a slow
+  // network but restores more slowly. Use it where repair has a known bandwidth budget. See
+  // journal/trade-offs.md.
   bool repair_yields_to_traffic = true;
   // kOff saves LZ4's CPU time, but doubles the bytes sent, which delays traffic on a slow network.
   // Use it where the network is faster than one core compresses. See journal/trade-offs.md.

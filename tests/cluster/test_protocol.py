@@ -201,14 +201,16 @@ def test_statements_that_differ_in_literals_are_compiled_once(module_cluster):
 def test_inserts_of_many_rows_share_one_plan(module_cluster, row_count):
     table = f"batch_of_{row_count}"
     module_cluster.query(f"CREATE TABLE {table} (id bigint PRIMARY KEY, label text)")
+    # The first write to a table changes the catalog, which invalidates plans.
+    module_cluster.query(f"INSERT INTO {table} VALUES (-1, 'n-1')")
     with module_cluster.connect(prepare_threshold=None) as connection:
         initial_count = get_compilation_count(module_cluster)
         for first_id in range(0, 5 * row_count, row_count):
             connection.execute(f"INSERT INTO {table} VALUES " + ", ".join(
-                f"({first_id} + {offset}, 'n{first_id + offset}')" for offset in range(row_count)))
-        assert get_compilation_count(module_cluster) - initial_count <= 2
+                f"({first_id} + {index}, 'n{first_id + index}')" for index in range(row_count)))
+        assert get_compilation_count(module_cluster) - initial_count == 1
         assert connection.execute(f"SELECT * FROM {table} ORDER BY id").fetchall() == [
-            (row_id, f"n{row_id}") for row_id in range(5 * row_count)]
+            (row_id, f"n{row_id}") for row_id in range(-1, 5 * row_count)]
 
 
 def test_statement_with_more_literals_than_a_template_binds(module_cluster):

@@ -8,6 +8,17 @@
 #include "coordinator/execution/shard_client.h"
 
 namespace kintsugi::coordinator {
+namespace {
+
+// A busy loop whose calls are spread over many workers would pay a packet for each confirmation, so
+// it leaves the proofs to the leaders.
+bool AreConfirmationsCostly(size_t call_count, size_t worker_count) {
+  constexpr size_t kBusyCallCount = 64;
+  constexpr size_t kCallsPerBatchedWorker = 6;
+  return call_count > kBusyCallCount && call_count < kCallsPerBatchedWorker * worker_count;
+}
+
+}  // namespace
 
 void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& location) {
   rpc::Request& request = call.request_;
@@ -15,7 +26,8 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
   if (call.proof_ == ShardCall::Proof::kFailed) return;
   call.proof_ = ShardCall::Proof::kByLeader;
   if (request.operation() != rpc::READ || request.has_transaction() ||
-      location.follower_node_id == 0) {
+      location.follower_node_id == 0 ||
+      AreConfirmationsCostly(calls_in_flight_.size(), connections_.size())) {
     return;
   }
   WorkerConnection* follower = OpenConnection(location.follower_node_id);
