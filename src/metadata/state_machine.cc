@@ -65,7 +65,7 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kRepairRequest:
       return RequestRepair(command.repair_request(), result);
     case Command::kRepairEnd:
-      return AbandonRepair(command.repair_end().repair_id(), command.repair_end().reason());
+      return ApplyRepairEnd(command.repair_end());
     case Command::kRepairSettings:
       state_.repair_settings.MergeFrom(command.repair_settings());
       return {};

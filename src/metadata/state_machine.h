@@ -115,6 +115,7 @@ class StateMachine {
   Status RequestRepair(const RepairRequest& request, CommandResult& result);
   Status AdvanceRepair(RepairId id, Repair::Stage from, Repair::Stage to);
   Status AbandonRepair(RepairId id, const std::string& reason);
+  Status ApplyRepairEnd(const RepairEnd& end);
   void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
   void AbandonMovesFromNode(NodeId node_id, const std::string& reason);
   Status ChangePrimary(NodeId node_id);

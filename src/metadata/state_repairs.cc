@@ -64,10 +64,7 @@ Repair& StateMachine::EndRepair(RepairId id, Stage stage, const std::string& rea
   Repair& repair = SetRepairStage(id, stage);
   repair.ended_at_us = wall_time_us_;
   repair.end_reason = reason;
-  Shard& shard = EditShard(repair.shard_id);
-  shard.repair_id = 0;
-  // A displaced placement gets one attempt, so that a faulty worker causes no endless copies.
-  if (shard.displaced_node_id == repair.target.node_id) shard.displaced_node_id = 0;
+  EditShard(repair.shard_id).repair_id = 0;
   return repair;
 }
 
@@ -131,6 +128,16 @@ Status StateMachine::AbandonRepair(RepairId id, const std::string& reason) {
     const Shard& shard = *state_.FindShard(shard_id);
     SetPlacements(shard_id, shard.leader, shard.follower, reason);
   }
+  return {};
+}
+
+Status StateMachine::ApplyRepairEnd(const RepairEnd& end) {
+  RETURN_IF_ERROR(AbandonRepair(end.repair_id(), end.reason()));
+  // A failed or cancelled move to a displaced placement is not repeated, so that a faulty worker
+  // causes no endless copies.
+  const Repair& repair = *state_.repairs.Find(end.repair_id());
+  Shard& shard = EditShard(repair.shard_id);
+  if (shard.displaced_node_id == repair.target.node_id) shard.displaced_node_id = 0;
   return {};
 }
 

@@ -1,12 +1,14 @@
 """The parcel mix at 65% of saturation through a fault."""
 
 import time
+from pathlib import Path
 from typing import Any
 
 from system_run import Figures, Run, Scenarios
 from systems import Kintsugi, run_command, run_sql
 
-DISK_TEST_MEBIBYTES = 1024
+DISK_TEST_MEBIBYTES = 512
+IDLE_DISK_SECONDS = 3
 
 
 def summarize_incident(title: str, report: Any) -> Figures:
@@ -26,17 +28,29 @@ def summarize_incident(title: str, report: Any) -> Figures:
     return {f"{title}, {label}": value for label, value in figures.items()}
 
 
+def wait_for_checkpoints(system: Kintsugi) -> None:
+    """Waits until the workers write no more. They checkpoint every shard after the load."""
+    paths = list(system.directory.glob("*/shards/*.db"))
+    while time.time() - max(path.stat().st_mtime for path in paths) < IDLE_DISK_SECONDS:
+        time.sleep(0.2)
+
+
+def measure_write_rate(path: Path) -> float:
+    start_time = time.monotonic()
+    run_command("dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={DISK_TEST_MEBIBYTES}",
+                "oflag=direct", "conv=fsync")
+    seconds = time.monotonic() - start_time
+    path.unlink()
+    return (DISK_TEST_MEBIBYTES << 20) / seconds
+
+
 def measure_disk_share(title: str, system: Kintsugi, since: str) -> Figures:
     """Compares the finished repairs with one sequential writer on the disk, after the load."""
     copy_rate = float(run_sql(
         system.urls[0], "SELECT sum(bytes_copied) / extract(epoch FROM max(ended_at) - "
         f"min(started_at)) FROM kintsugi.repairs WHERE phase = 'done' AND started_at > '{since}'"))
-    path = system.directory / "disk-test"
-    start_time = time.monotonic()
-    run_command("dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={DISK_TEST_MEBIBYTES}",
-                "oflag=direct", "conv=fsync")
-    disk_rate = (DISK_TEST_MEBIBYTES << 20) / (time.monotonic() - start_time)
-    path.unlink()
+    wait_for_checkpoints(system)
+    disk_rate = max(measure_write_rate(system.directory / "disk-test") for _ in range(3))
     return {f"{title}, repair rate, MB/s": copy_rate / 1e6,
             f"{title}, idle disk's write rate, MB/s": disk_rate / 1e6,
             f"{title}, repair's share of that, %": 100 * copy_rate / disk_rate}

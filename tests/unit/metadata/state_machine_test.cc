@@ -44,10 +44,16 @@ class StateMachineTest : public StateFixture {
   RepairId StartRepair(ShardId shard_id, bool blocks_writes = false) {
     const Shard shard = GetShard(shard_id);
     Propose(shard_id, shard.leader.node_id, shard.leader.node_id, 0);
+    return StartCopy(shard_id, shard.follower.node_id, blocks_writes);
+  }
+
+  // Starts a repair, or a move if the shard has a follower.
+  RepairId StartCopy(ShardId shard_id, NodeId target_id, bool blocks_writes = false) {
     Command command;
     command.mutable_repair_request()->set_shard_id(shard_id);
-    command.mutable_repair_request()->set_expected_epoch(shard.epoch + 1);
-    command.mutable_repair_request()->set_target_node_id(shard.follower.node_id);
+    command.mutable_repair_request()->set_expected_epoch(GetShard(shard_id).epoch);
+    command.mutable_repair_request()->set_target_node_id(target_id);
+    command.mutable_repair_request()->set_replaced_node_id(GetShard(shard_id).follower.node_id);
     command.mutable_repair_request()->set_blocks_writes(blocks_writes);
     RepairId id = Run(command).value();
     command.set_started_repair_id(id);
@@ -254,6 +260,29 @@ TEST_F(StateMachineTest, TargetRestartAbandonsRepair) {
   RepairId id = StartRepair(kShardId);
   RegisterWorker(GetName(follower_id_), "r1");
   EXPECT_EQ(GetStage(id), Stage::kAbandoned);
+}
+
+TEST_F(StateMachineTest, DisplacedPlacementOutlivesASourceRestartButNotAFailedMove) {
+  Command command;
+  command.mutable_worker_event()->set_node_id(follower_id_);
+  command.mutable_worker_event()->set_incarnation(1);
+  command.mutable_worker_event()->set_is_up(false);
+  Apply(command);
+  Propose(kShardId, leader_id_, leader_id_, 0);
+  const NodeId substitute_id = RegisterWorker("substitute", "r9");
+  const RepairId id = StartCopy(kShardId, substitute_id);
+  RequestCutover(id);
+  GrantCutover(id);
+  ASSERT_TRUE(Propose(kShardId, leader_id_, leader_id_, substitute_id));
+
+  const RepairId move_id = StartCopy(kShardId, follower_id_);
+  RegisterWorker(GetName(leader_id_), "r0");
+  EXPECT_EQ(GetStage(move_id), Stage::kAbandoned);
+  EXPECT_EQ(GetShard(kShardId).displaced_node_id, follower_id_);
+
+  command.mutable_repair_end()->set_repair_id(StartCopy(kShardId, follower_id_));
+  Apply(command);
+  EXPECT_EQ(GetShard(kShardId).displaced_node_id, 0);
 }
 
 TEST_F(StateMachineTest, OldDiskLosesPlacementAndLastOneAwaitsOperator) {
