@@ -26,8 +26,11 @@ what that costs when batches are small, which they are with thousands of shards:
    is not durable yet; their *replies* wait until it is. The file is committed only at a moment when
    no entry is in flight, so a deposed leader drops its unacknowledged tail by rolling back.
 
-We built option 3 only. It has option 2's cost for every statement, with one code path. Options 1 and
-2 were rejected on the figures above and were not built.
+We chose option 3. It has option 2's cost for every statement, with one code path. Options 1 and 2
+were first rejected on the figures above, and later built in commit 956b542 and
+[measured](trade-offs.md). Option 1 there still reads on the writer's connection, which favours it.
+Option 2 makes each shard log all reference rows at every version, so it suits only tiny reference
+tables, and it has no effect digest and no work budget.
 
 ## What option 3 costs
 

@@ -29,3 +29,5 @@ number of degraded shards. A shard with two placements sends nothing.
 
 The scenario `restart_all_with_old_sole_placement` has a violation in 27 of 32 seeds without the rule `store_sole_position`, and
 in none with it.
+
+100,002 seeds at `e915048` then had no violation.

@@ -84,6 +84,10 @@ One difference was PostgreSQL 15.18's own. With `a` holding one row and `b` none
 and gives 1 if the join is put in a subquery with `OFFSET 0`. `NULL = ANY ('{}')` is false, so 1 is
 right. Kintsugi keeps such rows.
 
+A later million statements on new seeds met that bug again, and nothing else. In seed 501039 a subquery
+on the nullable side of a join selects `(id <= ANY ('{}'))::int`. PostgreSQL gives 0 for an unmatched row,
+and NULL, like Kintsugi, once the subquery has `OFFSET 0`.
+
 ## The long runs
 
 | seeds | statements | differences |
