@@ -48,17 +48,52 @@ can fail.
   that all active placements of the shard are down. Reading the key instead would have excused a lock
   that wrongly blocks reads.
 
-## The hour
+## The first hour (375ca10)
 
-The figures are in `docs/guarantees.md`. Checking 5.55 million operations took 89 s. The run used the
-checker from before the correction above, so its report has that one violation, and the hour was not
-repeated. It ran on 375ca10, and says nothing about later commits.
+3,643 s and 5.55 million operations had no wrong answer or lost write. The run used the checker from
+before the correction above, so its report has that one violation. Its slowest write while only repairs
+ran took 1.954 s, close to the bound, and the record could not say why.
 
-Open points:
+## A second reading of the documents
 
-- The slowest write while only repairs ran took 1.954 s, close to the bound. In another window, with
-  1.848 s, the slow writes were on the busiest keys, beside slow multi-key transactions. The 1.954 s case
-  was not analysed, and a client cannot separate lock waits from cutover waits.
+The first checker missed these promises, and so the code paths behind them: named prepared statements,
+writes without `RETURNING`, pipelines, `COPY`, savepoints, the outcome of a timeout, constraints and
+indexes on a repaired placement, sequences, streamed results, large log entries, column changes, moves,
+and damaged files under load. All have a workload or a fault now. None found a violation.
+
+Two promises need a shard that stays unavailable or two binaries, and were checked apart:
+
+- A sole placement that returns with an old disk after all nodes were killed. The test in
+  `test_worker_disks.py` gets an answer from that placement on 4086987, and a refusal since e915048.
+- Data of 4086987, stopped or killed under the checker's load, opened by e9cf3c5: no violation.
+
+## The second hour (0ef9748)
+
+No violation; the figures are in `docs/guarantees.md`. The only exits were those of two workers on a full
+disk. In 4 of the 9 total power losses, all nodes were first frozen within 50 ms of each other, so
+that none could react to another's loss.
+
+A full disk must last to have an effect. Fills of 35 and 40 s on three workers caused one warning,
+because the log is preallocated. Exits and failed checkpoints came with fills of 100 s and more.
+
+### Why writes took almost 2 s while only repairs ran
+
+Repair was not the cause. The slowest append took 1.756 s. It queued on the second busiest key with
+at least 17 other writes, 8 of them multi-key transactions, while 5 audits overlapped it. An audit is
+`SELECT ... FOR UPDATE` without a key, so it locks all 24 shards in order and holds the early ones while
+it waits for the later ones: its median was 861 ms. Three runs of 40 s on the same cluster, one each,
+separate the two causes:
+
+| single-key appends, ms | median | p90 | p99 | maximum |
+|---|---|---|---|---|
+| audits, no repair | 11.6 | 172 | 545 | 1,343 |
+| 63 repairs, no audit | 10.5 | 84 | 247 | 431 |
+| audits and 66 repairs | 13.1 | 175 | 646 | 1,629 |
+
+Increments of counters that nobody else locks took at most 75 ms on the shard under repair, in 645
+repairs. The 2 s check still applies to appends too, so it is stricter than the promise.
+
+## Open points
+
 - "Other shards see no added delay" is checked only against the 2 s bound.
-- Disks were destroyed only after redundancy was restored, so the loss of a sole placement is not
-  covered here.
+- The checker's client uses the text format only.

@@ -50,6 +50,8 @@ def plan_sessions(coordinator_count, rate):
     sessions += [(partial(row_workloads.run_counter, first_key=index * COUNTERS_PER_SESSION),
                   rate * 0.06 / coordinator_count, SHORT_TIMEOUT)
                  for index in range(coordinator_count)]
+    sessions.append((partial(row_workloads.run_event_insert,
+                             methods=[(row_workloads.insert_large_row, 1)]), 0.3, LONG_TIMEOUT))
     sessions.append((row_workloads.run_scan, 0.5, LONG_TIMEOUT))
     sessions.append((row_workloads.run_column_change, 0.3, LONG_TIMEOUT))
     sessions.append((workloads.run_default_change, 0.3, LONG_TIMEOUT))

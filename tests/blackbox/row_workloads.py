@@ -8,6 +8,7 @@ from .history import ACKNOWLEDGED, UNKNOWN
 from .schema import COUNTERS_PER_SESSION, select_intact_keys
 
 EVENT_KEY_COUNT = 1_000_000
+LARGE_ROW_BYTES = 600_000
 SCAN_ROW_COUNT = 2000
 INSERT_EVENT = "INSERT INTO events (key, write_id, depot_key) VALUES ($1, $2, $3)"
 UPSERTS_BY_TABLE = {
@@ -26,6 +27,12 @@ def insert_prepared(client, rows):
 
 def insert_with_copy(client, rows):
     client.copy_rows("COPY events (key, write_id, depot_key) FROM STDIN", rows)
+
+
+def insert_large_row(client, rows):
+    """The log entry of this statement is split into fragments."""
+    client.execute("INSERT INTO events (key, write_id, depot_key, note) VALUES ($1, $2, $3, $4)",
+                   *rows[0], random.randbytes(LARGE_ROW_BYTES // 2).hex())
 
 
 def insert_with_timeout(client, rows):
@@ -60,13 +67,13 @@ def generate_event_rows(write_id, row_count):
     return [(key, write_id, 0) for key in random.sample(range(-EVENT_KEY_COUNT, 0), row_count)]
 
 
-def run_event_insert(session):
+def run_event_insert(session, methods=INSERT_METHODS):
     """Inserts rows that share an id, counts them, and sometimes tries to violate a constraint.
 
     Data of "insert_events" and "violate_constraint": {"id", "row_count", "method"}.
     Data of "count_events": {"id", "expected", "values"}.
     """
-    method, max_row_count = random.choice(INSERT_METHODS)
+    method, max_row_count = random.choice(methods)
     write_id = session.generate_id()
     rows = generate_event_rows(write_id, random.randint(min(2, max_row_count), max_row_count))
     insert = session.perform(
