@@ -1,5 +1,7 @@
 #include "replication/transaction_resolver.h"
 
+#include <algorithm>
+
 #include "common/probe.h"
 
 namespace kintsugi::replication {
@@ -10,6 +12,8 @@ constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kConnectedTimeoutUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kDisconnectedTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kDeliveryIntervalUs = 3 * kMicrosecondsPerSecond;
+// A decision may have 64,000 participants.
+constexpr int kDeliveryConcurrency = 64;
 
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, const rpc::TransactionId& id) {
   rpc::Request request;
@@ -62,24 +66,33 @@ void TransactionResolver::AskForOutcome(const rpc::PreparedTransaction& prepared
       }));
 }
 
-void TransactionResolver::DeliverDecision(const rpc::CommitDecision& decision,
-                                          const Delivery& delivery) {
-  bool is_delivered = true;
+void TransactionResolver::DeliverDecision(const rpc::CommitDecision& decision, Delivery& delivery) {
+  if (!delivery.unsent_shard_ids.empty()) return;
   for (const ShardId shard_id : decision.participant_shard_ids()) {
-    if (delivery.committed_shard_ids.contains(shard_id)) continue;
-    is_delivered = false;
-    host_.SendShardRequest(
-        MakeRequest(rpc::COMMIT_PREPARED, shard_id, decision.id()),
-        lifetime_.Guard(
-            [this, shard_id, key = MakeTransactionKey(decision.id())](const auto& response) {
-              const auto found = deliveries_.find(key);
-              if (found == deliveries_.end() || response.outcome() != rpc::OK) return;
-              found->second.committed_shard_ids.insert(shard_id);
-            }));
+    if (!delivery.committed_shard_ids.contains(shard_id))
+      delivery.unsent_shard_ids.push_back(shard_id);
   }
-  if (!is_delivered) return;
-  KINTSUGI_PROBE("transaction.decision_delivered");
-  submit_(MakeRequest(rpc::FORGET, store_.shard_id(), decision.id()));
+  if (delivery.unsent_shard_ids.empty()) {
+    KINTSUGI_PROBE("transaction.decision_delivered");
+    return submit_(MakeRequest(rpc::FORGET, store_.shard_id(), decision.id()));
+  }
+  std::reverse(delivery.unsent_shard_ids.begin(), delivery.unsent_shard_ids.end());
+  for (int count = 0; count < kDeliveryConcurrency; ++count)
+    SendNextCommit(decision.id(), delivery);
+}
+
+void TransactionResolver::SendNextCommit(const rpc::TransactionId& id, Delivery& delivery) {
+  if (delivery.unsent_shard_ids.empty()) return;
+  const ShardId shard_id = delivery.unsent_shard_ids.back();
+  delivery.unsent_shard_ids.pop_back();
+  host_.SendShardRequest(MakeRequest(rpc::COMMIT_PREPARED, shard_id, id),
+                         lifetime_.Guard([this, shard_id, id](const rpc::Response& response) {
+                           const auto found = deliveries_.find(MakeTransactionKey(id));
+                           if (found == deliveries_.end()) return;
+                           if (response.outcome() == rpc::OK)
+                             found->second.committed_shard_ids.insert(shard_id);
+                           SendNextCommit(id, found->second);
+                         }));
 }
 
 }  // namespace kintsugi::replication

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "replication/shard_store.h"
 #include "replication/transaction_table.h"
@@ -24,10 +25,12 @@ class TransactionResolver {
   struct Delivery {
     int64_t next_attempt_time_us = 0;
     std::set<ShardId> committed_shard_ids;
+    std::vector<ShardId> unsent_shard_ids;  // Of the current attempt, in reverse order.
   };
 
   void AskForOutcome(const rpc::PreparedTransaction& prepared);
-  void DeliverDecision(const rpc::CommitDecision& decision, const Delivery& delivery);
+  void DeliverDecision(const rpc::CommitDecision& decision, Delivery& delivery);
+  void SendNextCommit(const rpc::TransactionId& id, Delivery& delivery);
 
   Host& host_;
   const ShardStore& store_;

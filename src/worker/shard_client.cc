@@ -15,6 +15,7 @@ void ShardClient::Send(rpc::Request request, ResponseHandler done) {
   const uint64_t sequence = DrawSequence();
   request.set_sequence(sequence);
   control_.GetMessage().add_route_shard_ids(request.shard_id());
+  unrouted_calls_.emplace(request.shard_id(), sequence);
   Call& call =
       calls_.emplace(sequence, Call{std::move(request), std::move(done), 0, Timer(host_.loop())})
           .first->second;
@@ -26,9 +27,12 @@ void ShardClient::Send(rpc::Request request, ResponseHandler done) {
 
 void ShardClient::HandleRoute(const rpc::ShardRoute& route) {
   std::vector<uint64_t> obsolete_sequences;
-  for (auto& [sequence, call] : calls_) {
-    if (call.request.shard_id() != route.shard_id() || call.node_id != 0) continue;
-    route.epoch() == 0 ? obsolete_sequences.push_back(sequence) : SendCall(call, route);
+  auto next = unrouted_calls_.lower_bound({route.shard_id(), 0});
+  for (; next != unrouted_calls_.end() && next->first == route.shard_id();
+       next = unrouted_calls_.erase(next)) {
+    const uint64_t sequence = next->second;
+    route.epoch() == 0 ? obsolete_sequences.push_back(sequence)
+                       : SendCall(calls_.at(sequence), route);
   }
   for (const uint64_t sequence : obsolete_sequences) Finish(replication::MakeResponse(sequence));
 }
@@ -64,6 +68,7 @@ void ShardClient::HandleResponses(std::string_view message) {
 void ShardClient::Finish(const rpc::Response& response) {
   auto call = calls_.extract(response.sequence());
   if (call.empty()) return;
+  unrouted_calls_.erase({call.mapped().request.shard_id(), response.sequence()});
   if (calls_.empty()) connections_.clear();
   call.mapped().done(response);
 }

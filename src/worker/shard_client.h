@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "replication/host.h"
 #include "rpc/channel.h"
@@ -44,6 +45,7 @@ class ShardClient {
   ControlClient& control_;
   uint64_t sequence_count_ = 0;
   std::map<uint64_t, Call> calls_;
+  std::set<std::pair<ShardId, uint64_t>> unrouted_calls_;  // (shard, sequence)
   std::map<NodeId, Connection> connections_;
 };
 

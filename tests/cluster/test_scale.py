@@ -1,13 +1,17 @@
 """Many shards and many workers. bench/scale has the full-size runs."""
 
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
 
 from counter_load import create_counters, read_counters
 from harness import REPOSITORY, Cluster, wait_until
 
 sys.path.insert(0, str(REPOSITORY / "bench" / "scale"))
-from measurement import count_descriptors  # noqa: E402
+from measurement import count_deactivations, count_descriptors  # noqa: E402
 from target_size import measure_target_size  # noqa: E402
 
 SHARD_COUNT = 20000
@@ -100,6 +104,23 @@ def test_closed_shards_with_changes_release_their_descriptors(start_cluster):
     cluster.query("UPDATE counters SET value = 1")
     wait_until(lambda: count_descriptors(cluster.get_node("worker-1")) < 90)
     assert read_counters(cluster) == dict.fromkeys(range(1, 3001), 1)
+
+
+def test_delivering_a_decision_to_20000_shards_stalls_no_worker(start_cluster):
+    cluster = start_cluster(failure_timeout_ms=1000)
+    create_counters(cluster, shard_count=SHARD_COUNT, counter_count=0)
+    cluster.kill("coordinator-3")
+    cluster.start_node("coordinator-3", fault="kill:coordinator.two_phase_commit_decided")
+    with pytest.raises(psycopg.OperationalError):
+        cluster.query("INSERT INTO counters SELECT g, 1, 1 FROM generate_series(1, 100000) g",
+                      coordinator=2)
+    deadline = time.monotonic() + 8  # The delivery starts after 3 s.
+    while time.monotonic() < deadline:
+        cluster.query("SELECT count(*) FROM counters")
+    wait_until(lambda: cluster.query_value("SELECT count(*) FROM counters") == 100000)
+    cluster.start_node("coordinator-3")
+    wait_until(lambda: cluster.query_value("SELECT bool_and(is_up) FROM kintsugi.nodes"))
+    assert count_deactivations(cluster) == 0
 
 
 def test_tenth_of_the_target_size_meets_its_time_limits():
