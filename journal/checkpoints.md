@@ -34,3 +34,23 @@ same rack was restored in 7.2 s (2.1 GB). The four were not measured separately.
 A crash replays up to 250,000 entries for each shard, and a returning placement asks its source for as
 many. The rule "copy unless the backlog is small" had to follow: up to 500,000 entries are always
 replayed, also onto a placement whose file was never written.
+
+## Long runs
+
+Two early runs at 65% of saturation, on 6 cores of a shared VM:
+
+| | before the [page arena](worker-cpu.md), 20 minutes | after it, 17 minutes |
+|---|---|---|
+| worker's memory in each fifth, MB | 1,651 / 1,742 / 1,877 / 1,986 / 2,067 | 1,368 / 1,429 / 1,534 / 1,548 / 1,623 |
+| p99 of the median second in each fifth, ms | 31 / 20 / 16 / 14 / 12 | 63 / 63 / 53 / 56 / 64 |
+| failovers | one, during the bulk load | none |
+
+The second run's latency looked like a regression from the larger commits. But its VM lost 6-17% of its CPU time to the
+host in much of the period that we examined, and the load generator itself lagged by up to 79 ms. At 40,000 operations/s
+on reserved cores, the p99 was 14.7 / 4.6 ms with large commits, 13.6 / 4.1 with small ones, and 10.1 / 12.4 before all
+these changes. Two runs a few minutes earlier had given 53 / 61 ms against the old binary's 13 / 29. They shared their
+disk with other work, which is the likely cause, but that was not established.
+
+The first overload scenario offered twice the saturation rate in an open loop. The servers were nearly idle: the excess
+waits in the client, which spent its time on two million queued requests. The scenario now keeps 65,536 requests
+outstanding on 8,192 connections instead.

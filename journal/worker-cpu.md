@@ -62,6 +62,21 @@ steadier figure. Compare only within one row.
   own `UPDATE` reset the count.
 - **Larger commits** had been tried and reverted for their latency. They now leave the event loop, which limits the peak.
 
+## Fewer log syncs
+
+With 6 workers and 1,024 connections at saturation:
+
+| least time between syncs | workers' CPU, us | operations/s |
+|---|---|---|
+| none, before event loops batched by load | 39.8 / 35.4 / 34.6 | 127,488 / 143,992 / 144,683 |
+| 2 ms | 33.9 / 32.2 / 28.2 | 130,154 / 140,693 / 154,466 |
+| none, with that batching | 25.9 / 26.5 / 25.3 | 138,012 / 150,530 / 163,323 |
+| 3 batch intervals, at most 3 ms | 22.6 / 25.4 / 26.5 | 135,040 / 108,221 / 122,013 |
+| 8 batch intervals, at most 3 ms | 23.4 / 23.9 / 24.2 | 123,871 / 130,087 / 132,519 |
+
+A fixed interval would slow every lone client. An adaptive one saves 8% of the workers' CPU but costs 15% of the
+throughput, so it was not kept.
+
 ## Not built
 
 | idea | why not |
