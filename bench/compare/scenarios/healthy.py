@@ -8,10 +8,10 @@ def measure_one_client(run: Run) -> Figures:
             "one client, insert, ms": 1000 / run.run_pgbench(WORKLOAD / "insert_event.sql")}
 
 
-def measure_peak(run: Run) -> Figures:
-    report = run.run_bench("peak", "--no-verify-placements")
-    return {"peak, operations/s": report["throughput"],
-            "peak, server CPU per operation, us": report["server_cpu_us_per_operation"] or 0}
+def measure_peak(run: Run, name: str, *arguments: str) -> Figures:
+    report = run.run_bench(name, "--no-verify-placements", *arguments)
+    return {f"{name}, operations/s": report["throughput"],
+            f"{name}, server CPU per operation, us": report["server_cpu_us_per_operation"] or 0}
 
 
 def measure_open_loop(run: Run) -> Figures:
@@ -27,6 +27,7 @@ def measure_open_loop(run: Run) -> Figures:
 
 SCENARIOS: Scenarios = {
     "one-client": measure_one_client,
-    "peak": measure_peak,
+    "peak": lambda run: measure_peak(run, "peak"),
+    "unpipelined-peak": lambda run: measure_peak(run, "unpipelined-peak", "--pipeline=1"),
     "open-loop": measure_open_loop,
 }
