@@ -26,9 +26,19 @@ VM. The delay came from a proxy in front of each worker's port.
 At saturation on loopback, server CPU per operation was 80, 79 and 80 us, against 77, 78 and 84 us with
 `confirmation`.
 
+With the modes alternating within one run (method in `wake-coalescing.md`), medians:
+
+| | `confirmation` | `parallel_confirmation` |
+|---|---|---|
+| one client, reads/s | 2,700 | 4,200 |
+| 32 clients, reads/s | 56,100 | 68,800 |
+| 32 clients, server CPU per read, us | 82.5 | 55.7 |
+| parcel mix at 10,000/s, CPU of coordinators + workers, us | 70 + 167 | 88 + 150 |
+
 ## Decision
 
-It matches the lease's latency with no assumption about clocks and no wait at failover. Its cost is a
-message to a second worker for each read, which is free only while batches to that worker exist anyway.
-With 400 workers they rarely do, and that case was not measured, so `confirmation` stays the default.
-The simulator draws this mode in a quarter of its seeds.
+It is the default, since the black-box checker passed with it. It matches the lease's latency with no
+assumption about clocks and no wait at failover. The number of messages is the same, but one pair per
+read moves from the leader to the coordinator. With 400 workers nothing shares a packet and the
+coordinators are the bottleneck. So a loop with more than 64 calls in flight, and fewer than six per
+worker, leaves the proof to the leader. The simulator draws this mode in a quarter of its seeds.

@@ -1,6 +1,6 @@
 # Coordinator CPU per operation, and wake-up coalescing
 
-All runs shared a 32-core VM with compilers and other clusters (load average 40 to 100, CPU pressure
+The first two sections' runs shared a 32-core VM with compilers and other clusters (load average 40 to 100, CPU pressure
 about 50%). CPU times are therefore inflated and noisy. The VM has no hardware counters, so user-space
 work was counted with callgrind.
 
@@ -15,7 +15,7 @@ Encoding the result as text (about three rows per operation) is the largest part
 of the executor reuses one request and one response per session, starts no timer, and touches no
 reference count that threads share; its largest function has 317 instructions.
 
-## Options
+## A fixed interval
 
 **Sleep between wake-ups** (`batch_interval_us`, `io/wake_coalescer.h`). While input is frequent and
 concurrent, a loop sleeps without listening until the interval has passed. `kintsugi bench` at 30,000
@@ -42,11 +42,56 @@ the runs above; four took 66 and 69.
 **Cheaper date and offset formatting.** Two-digit table look-ups took `AppendTime` from 482 to 376
 instructions per operation, and the whole operation from 17,680 to 17,550: under 1%.
 
-## Decision
+A fixed interval stayed off: it traded 2 ms of latency for 15-35% of the CPU.
 
-Coalescing is off by default, because it trades 2 ms of latency for 15-35% of the CPU. It should be
-measured again on a quiet machine, where a wake-up is a larger share of the cost. The roofline of about
-11 us for the coordinator was not reached: under saturation it took 33 to 38 us on this machine.
+## An interval that follows the load
 
-Not tried: caching each portal's RowDescription (about 850 instructions), and encoding rows without
-`std::string` appends.
+At saturation with 1,024 connections, an operation cost 1.3 TCP data segments on a coordinator and 0.6
+on the workers, but only 0.3 context switches in all. `send` was 58% of a SQL loop's time, because on
+loopback it also runs the receiver's TCP input and wakes it. So the quantity to cut is packets. Only the
+slowest worker forms batches by itself; every other loop has spare time, and spends it on small ones.
+
+The event rate cannot tell when a delay is harmless: 32 closed-loop clients produce the same rate as
+1,024. The number of calls in flight can. Three parts follow from that:
+
+1. A SQL loop with more than 64 calls in flight spaces its iterations by a share of their mean latency,
+   which Little's law gives (`execution/batch_interval.cc`). `batch_interval_us` is now the limit.
+2. It sends that interval with each batch, and a worker uses the mean of what it receives.
+3. While the loop is batching, a reply waits up to 30 ms for the reply to a request that the same client
+   has already pipelined. This helps only clients that pipeline, as `kintsugi bench` does at saturation.
+
+**Method.** Consecutive runs of one binary differed by up to 1.7x, even on a private 8-core VM (58.6,
+78.7 and 101.8 us), which hid every effect. So a temporary build read its parameters from shared memory,
+and the variants alternated every 0.6 s within one run. Servers had 6 cores; 200,000 parcels; median
+and range of five slices. That build delayed from 16 calls on, by a sixth of the latency. Segments are
+the whole machine's, the clients' and acknowledgements included.
+
+| each row adds to the one above | operations/s | CPU, us | coordinators | workers | segments |
+|---|---|---|---|---|---|
+| none | 84,400 | 66.4 (62-70) | 28.5 | 37.6 | 2.98 |
+| parallel confirmation | 86,500 | 64.7 (61-68) | 28.4 | 36.3 | 2.86 |
+| 1, with workers polling busily | 86,800 | 65.9 (60-71) | 26.9 | 39.1 | 2.77 |
+| 2 | 91,100 | 61.6 (57-76) | 27.0 | 34.5 | 2.65 |
+| 3, for at most 20 intervals | 101,500 | 53.7 (51-63) | 19.5 | 34.0 | 1.30 |
+| 3, for at most 40 intervals | 109,300 | 49.2 (46-51) | 18.0 | 31.0 | 1.26 |
+
+We expected the internal batches to matter most. They gave 5%, and the client's socket 13-20%.
+
+| not kept | result |
+|---|---|
+| A third of the latency, or up to 4 ms | 49.6 (47-62) and 51.3 (45-56) us against 53.7, with overlapping ranges. A write passes five intervals, so the delay itself would limit the throughput. |
+| Delaying from 16 calls on | 64 reading pgbench clients fell from 138,500 to 121,900/s, and 128 inserting ones from 26,600 (9,000-27,000) to 16,800. The final threshold is 64, with a quarter of the latency beyond it, which gives the same interval at saturation. |
+| Delaying from 4 calls on, for moderate load | At 50,000/s, open loop, segments stayed at 4.6-4.7: too few requests meet in one interval. **Below saturation this work saves no CPU.** |
+| Reno instead of the machine's BBR | 52.1 (45-61) against 53.7 us: noise. |
+| io_uring with batching | 78.4 and 62.5 us in runs beside epoll's 71.7 and 53.4. Entering the kernel is about 1% of a send, so batched submission has little to save. |
+| 1 or 4 SQL threads instead of 2 | 0.43 and 0.76 coordinator segments per operation against 0.55. One thread would halve what a single coordinator can parse and serve. |
+| Huge pages on coordinators | No change in user time: 12.1 and 11.1 us against 11.2 and 10.3. |
+
+Running a client's pipelined reads concurrently was rejected on paper: the second could see an older
+state than the first, which PostgreSQL never shows.
+
+## What remains
+
+A coordinator takes about 18 us against a roofline of 11. Its user time is 8-9 us with 1,024 sessions,
+and 3-5 us for point reads with 32. The profile is flat, which suggests cache misses on each session's
+many heap blocks. One arena per session, prefetched a batch ahead, was not tried.

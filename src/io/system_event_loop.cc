@@ -209,7 +209,7 @@ class LinuxEventLoop final : public SystemEventLoop {
 
   // Returns how long the loop may sleep, or -1 for no limit.
   int64_t PrepareToSleep() {
-    if (!deferred_.empty() || driver_->has_scheduled_flush()) return 0;
+    if (is_stop_requested_ || !deferred_.empty() || driver_->has_scheduled_flush()) return 0;
     int64_t timeout_us = -1;
     if (std::optional<int64_t> deadline_us = timers_.GetNextDeadlineUs()) {
       timeout_us = std::max<int64_t>(*deadline_us - GetMonotonicTimeUs(), 0);

@@ -64,8 +64,8 @@ CASES = [
     Case("transaction of 20 inserts", make_transaction(20)),
     Case("cross-shard sum of 1,000 rows", ["SELECT sum(price) FROM tariffs"]),
     Case("one shard, 36 clients, 3 reads and 1 update", [STOCK_READ] * 3 + [STOCK_UPDATE]),
-    Case("one shard, 510 clients, 3 reads and 1 update", [STOCK_READ] * 3 + [STOCK_UPDATE],
-         client_count=510),
+    Case("one shard, 150 clients, 3 reads and 1 update", [STOCK_READ] * 3 + [STOCK_UPDATE],
+         client_count=150),
 ]
 QUERIES = {
     "COPY of 1,000 rows out": "COPY tariffs TO STDOUT",
@@ -89,8 +89,10 @@ def measure_statement_sizes(run: Run) -> Figures:
     for case in CASES:
         script.write_text(VARIABLES.format(account_count=account_count)
                           + "".join(f"{statement};\n" for statement in case.statements))
+        # pgbench's duration includes the logins, which must stay a small part of it.
+        seconds = max(2, case.client_count // 25)
         figures[f"{case.label}, /s"] = run.run_pgbench_processes(
-            PROCESS_COUNT, script, f"--protocol={case.protocol}",
+            PROCESS_COUNT, script, f"--protocol={case.protocol}", f"--time={seconds}",
             f"--client={case.client_count // PROCESS_COUNT}", "--jobs=3")
     run_sql(url, "DROP TABLE invoices, stock, tariffs")
     return figures

@@ -1,0 +1,34 @@
+# Busy polling
+
+## Problem
+
+One client's read took 0.29 ms, of which SQLite needs about 0.004. It passes six idle threads, and
+waking one costs about 40 us on these VMs. With 32 clients, one coordinator served half of PostgreSQL's
+reads. The guess that simple-protocol and unnamed statements were slow to compile was wrong: prepared
+ones ran at the same rate, with 5 us of user time and 18-35 us of kernel time each.
+
+## Options
+
+A loop polls for up to `busy_poll_us` before it sleeps, if 20 of its last 32 waits were shorter than
+that. These variants polled on coordinators and workers, with parallel confirmation. The method is that
+of `wake-coalescing.md`; medians of three slices.
+
+| | no polling | 100 us | 200 us | 200 us without `sched_yield` |
+|---|---|---|---|---|
+| one client, reads/s | 4,200 | 6,400 | 6,500 | 7,500 |
+| one client, server CPU per read, us | 213 | 228 | 227 | 196 |
+| 32 clients, reads/s | 68,800 | 77,100 | 85,300 | 46,400 |
+| 32 clients, CPU of coordinator + workers, us | 29 + 27 | 26 + 37 | 23 + 47 | 39 + 80 |
+| 1,024 connections at 10,000/s, CPU, us | 242 | | 431 | |
+| 1,024 connections at 50,000/s, CPU, us | 95 | | 112 | |
+
+- Without yielding, polling threads keep the threads that they wait for off the cores.
+- A limit of 1 ms kept the workers awake for one client too: 0.157 ms even with serial confirmation, but
+  it used nearly seven cores.
+- With a large connection pool, polling only burns the gaps between independent requests.
+
+## Decision
+
+Only a coordinator's loop polls, and only with fewer than 64 connections, those to workers included.
+That keeps one client's gain, which came from the coordinator, and costs nothing under pooled load. It
+gives up part of the gain with 32 clients, for which the workers paid 20 us per read.
