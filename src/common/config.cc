@@ -183,7 +183,7 @@ const std::vector<Setting>& GetSettings() {
                     "A worker's page cache, for all its shards together."),
       DefineInteger(
           "huge_page_threshold_bytes", &C::huge_page_threshold_bytes, 0, int64_t{1} << 50,
-          "The resident size above which a worker's heap uses huge pages. 0 means never."),
+          "The resident size above which a worker's cache uses huge pages. 0 means never."),
       DefineInteger("max_open_shard_count", &C::max_open_shard_count, 1, 1000000,
                     "The most shards that a worker keeps open. About as many closed ones may hold "
                     "a descriptor until their checkpoint."),

@@ -1,12 +1,13 @@
 """How latency, throughput, memory and disk use develop under sustained load and overload."""
 
 import statistics
+import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 from system_run import Figures, Run, Scenarios
 from systems import Kintsugi, run_sql
-from worker_usage import find_maxima, sample_usage
+from worker_usage import find_maxima, read_largest_usage, sample_usage
 
 PERIOD_COUNT = 5
 # 16 times the requests that saturate the cluster. An open loop would queue them in the client.
@@ -68,4 +69,15 @@ def measure_overload(run: Run) -> Figures:
         lambda name: run.run_bench(name, "--no-verify-placements", *OVERLOAD_ARGUMENTS))
 
 
-SCENARIOS: Scenarios = {"steady-state": measure_steady_state, "overload": measure_overload}
+def measure_idle_memory(run: Run) -> Figures:
+    if not isinstance(run.system, Kintsugi):
+        return {}
+    time.sleep(run.seconds)
+    return {"idle worker, MB": read_largest_usage(run.system)["memory"]}
+
+
+SCENARIOS: Scenarios = {
+    "steady-state": measure_steady_state,
+    "overload": measure_overload,
+    "idle-memory": measure_idle_memory,
+}

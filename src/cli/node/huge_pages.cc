@@ -9,10 +9,10 @@
 
 #include "storage/page_arena.h"
 
-// jemalloc reads this option string: it marks all its mappings as eligible for huge pages. With
-// one arena, a thread reuses the memory that another has freed.
+// jemalloc reads this option string. With one arena, a thread reuses the memory that another has
+// freed.
 extern "C" {
-const char* malloc_conf = "thp:always,narenas:1";
+const char* malloc_conf = "narenas:1";
 // Null in a build without jemalloc.
 // NOLINTNEXTLINE(readability-identifier-naming)
 [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
