@@ -60,4 +60,5 @@ shards, disruption was 0 / 0.0028 / 0 s, and the unaffected reads' p99 went from
 
 Considered and not built: a second process that shares the address space and outlives the worker, so
 that the sockets close before the memory is freed. It would make the first cause independent of the
-heap's size, but a node would no longer be one process.
+heap's size, but a node would no longer be one process. It was built later, and both stalls were
+diagnosed: see `rack-loss.md`.

@@ -15,7 +15,8 @@ are held while that flow has not answered for 10 ms, and released onto idle conn
 The first version had only that threshold and 256 connections. Arithmetic showed it to be wrong: at
 100,000 operations/s with two thirds of the shards stalled, 10 ms of requests need 667 connections.
 The threshold now drops to 1 ms once half the connections are busy, and the default is 1,024. These
-options were reasoned about, not measured against each other.
+options were reasoned about, not measured against each other. Releasing onto idle connections only
+was wrong too: see `rack-loss.md`.
 
 **Event ids rise per parcel.** With the random ids of the pgbench script, checking "the ten highest"
 needs a sorted set per parcel. With rising ids it is a walk down an array. An insert then goes to

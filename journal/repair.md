@@ -18,7 +18,8 @@ things made that unnecessary:
 
 A placement that returns reports the (epoch, LSN) of its file. If the source's history has the same
 epoch at that LSN and its log reaches back, the copy is skipped. The target first drops its own log
-beyond the file, which removes any unacknowledged tail without searching for the common prefix.
+beyond the file, which removes any unacknowledged tail without searching for the common prefix. It later
+had to keep that prefix: see `rack-loss.md`.
 
 ## The cutover
 
