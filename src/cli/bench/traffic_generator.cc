@@ -19,6 +19,8 @@ constexpr int64_t kBusyStallDivisor = 10;
 constexpr int64_t kPipelineProgressUs = 2000;
 constexpr size_t kMaxSlotProbeCount = 8;
 constexpr int64_t kMaintenanceIntervalUs = 20000;
+// Thousands of logins at once would delay the requests on the remaining connections.
+constexpr size_t kMaxReconnectsPerInterval = 16;
 // The least time between two sends on a trunk.
 constexpr int64_t kTrunkIntervalUs = 1000;
 constexpr int64_t kMaxRetryDelayUs = 32000;
@@ -107,14 +109,18 @@ bool TrafficGenerator::IsServerSilent(const Slot& slot) const {
 // Replaces failed connections, and enforces the request timeout where no response will.
 void TrafficGenerator::Maintain() {
   const int64_t now_us = GetTimeUs();
+  size_t reconnect_count = 0;
   for (Slot& slot : slots_) {
     if (slot.connection->pending_count() > 0 &&
         (now_us - slot.last_progress_time_us > options_.request_timeout_us ||
          IsServerSilent(slot))) {
       slot.connection->Close(MakeError(sqlstate::kConnectionFailure, "the request timed out"));
     }
-    if (slot.connection->is_closed()) {
-      if (!slot.is_prepared) ++slot.url_index;
+    if (slot.connection->is_closed() && reconnect_count++ < kMaxReconnectsPerInterval) {
+      // Connect() tries the URLs in turn. Later, a lost server's connections spread over the
+      // others.
+      if (!slot.is_prepared)
+        slot.url_index = is_generating_ ? loop_->GetRandom() : slot.url_index + 1;
       OpenConnection(slot);
     }
     FillPipeline(slot, now_us);
