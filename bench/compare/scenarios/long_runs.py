@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from system_run import Figures, Run, Scenarios
-from systems import Kintsugi, run_sql
+from systems import Kintsugi, run_command, run_sql
 from worker_usage import find_maxima, read_largest_usage, sample_usage
 
 PERIOD_COUNT = 5
@@ -35,12 +35,15 @@ def summarize_seconds(seconds: list[Any]) -> Figures:
             "p99 of the worst second, ms": max(latencies_ms)}
 
 
-def measure_long_run(run: Run, name: str, generate_load: Callable[[str], Any]) -> Figures:
+def measure_long_run(run: Run, name: str, generate_load: Callable[..., Any],
+                     *arguments: str) -> Figures:
     if not isinstance(run.system, Kintsugi):
         return {}
     initial_epoch_sum = sum_epochs(run)
+    thread_count = int(run_command("nproc", cores=run.client_cores))
     with sample_usage(run.system) as samples:
-        report = generate_load(name)
+        report = generate_load(name, "--no-verify-placements", f"--threads={thread_count}",
+                               *arguments)
     totals = report["windows"]["whole_run"]["all"]
     figures = {"offered operations/s": report["offered_rate"] or 0,
                "server CPU per operation, us": report["server_cpu_us_per_operation"],
@@ -59,14 +62,11 @@ def measure_long_run(run: Run, name: str, generate_load: Callable[[str], Any]) -
 
 
 def measure_steady_state(run: Run) -> Figures:
-    return measure_long_run(
-        run, "steady-state", lambda name: run.run_open_loop(name, "--no-verify-placements"))
+    return measure_long_run(run, "steady-state", run.run_open_loop)
 
 
 def measure_overload(run: Run) -> Figures:
-    return measure_long_run(
-        run, "overload",
-        lambda name: run.run_bench(name, "--no-verify-placements", *OVERLOAD_ARGUMENTS))
+    return measure_long_run(run, "overload", run.run_bench, *OVERLOAD_ARGUMENTS)
 
 
 def measure_idle_memory(run: Run) -> Figures:
