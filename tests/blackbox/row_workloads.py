@@ -10,7 +10,7 @@ from .schema import COUNTERS_PER_SESSION, select_intact_keys
 EVENT_KEY_COUNT = 1_000_000
 LARGE_ROW_BYTES = 600_000
 SCAN_ROW_COUNT = 2000
-INSERT_EVENT = "INSERT INTO events (key, write_id, depot_key) VALUES ($1, $2, $3)"
+INSERT_EVENT = "INSERT INTO events (key, write_id, site_key) VALUES ($1, $2, $3)"
 UPSERTS_BY_TABLE = {
     "lists": "INSERT INTO lists VALUES ($1, '') ON CONFLICT (key) DO UPDATE SET items = ''",
     "counters": "INSERT INTO counters VALUES ($1, 0) ON CONFLICT (key) DO UPDATE SET value = 0",
@@ -18,7 +18,7 @@ UPSERTS_BY_TABLE = {
 
 
 def format_insert(rows):
-    return f"INSERT INTO events (key, write_id, depot_key) VALUES {', '.join(map(str, rows))}"
+    return f"INSERT INTO events (key, write_id, site_key) VALUES {', '.join(map(str, rows))}"
 
 
 def insert_prepared(client, rows):
@@ -26,12 +26,12 @@ def insert_prepared(client, rows):
 
 
 def insert_with_copy(client, rows):
-    client.copy_rows("COPY events (key, write_id, depot_key) FROM STDIN", rows)
+    client.copy_rows("COPY events (key, write_id, site_key) FROM STDIN", rows)
 
 
 def insert_large_row(client, rows):
     """The log entry of this statement is split into fragments."""
-    client.execute("INSERT INTO events (key, write_id, depot_key, note) VALUES ($1, $2, $3, $4)",
+    client.execute("INSERT INTO events (key, write_id, site_key, note) VALUES ($1, $2, $3, $4)",
                    *rows[0], random.randbytes(LARGE_ROW_BYTES // 2).hex())
 
 
@@ -82,7 +82,7 @@ def run_event_insert(session, methods=INSERT_METHODS):
     if insert.outcome == UNKNOWN:
         return
     data = {"id": write_id, "expected": len(rows) if insert.outcome == ACKNOWLEDGED else 0}
-    select = "SELECT count(*) FROM events JOIN depots ON depots.key = depot_key WHERE write_id = $1"
+    select = "SELECT count(*) FROM events JOIN sites ON sites.key = site_key WHERE write_id = $1"
     if len(rows) == 1:
         session.perform_statement("count_events", data, f"{select} AND events.key = $2", write_id,
                                   rows[0][0])

@@ -63,13 +63,13 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
         client.execute("INSERT INTO accounts VALUES ($1, $2)", key, INITIAL_BALANCE)
     create_colocated_table("truncated_rows", "note text")
     create_colocated_table("versions", "version bigint DEFAULT 0")
-    create_reference_table("depots", "name text")
-    client.execute("INSERT INTO depots VALUES (0, 'depot')")
+    create_reference_table("sites", "name text")
+    client.execute("INSERT INTO sites VALUES (0, 'site')")
     client.execute("CREATE TABLE events (key bigint CHECK (key < 0), write_id bigint, "
-                   "depot_key bigint, note text, created_at timestamptz DEFAULT now(), "
+                   "site_key bigint, note text, created_at timestamptz DEFAULT now(), "
                    "PRIMARY KEY (key, write_id))")
     client.execute("SELECT create_distributed_table('events', 'key', colocate_with => 'lists')")
-    client.execute("ALTER TABLE events ADD FOREIGN KEY (depot_key) REFERENCES depots (key)")
+    client.execute("ALTER TABLE events ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
     client.execute("CREATE INDEX events_write_id ON events (write_id)")
     client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
