@@ -46,7 +46,7 @@ Two early runs at 65% of saturation, on 6 cores of a shared VM:
 | failovers | one, during the bulk load | none |
 
 The second run's latency looked like a regression from the larger commits. But its VM lost 6-17% of its CPU time to the
-host in much of the period that we examined, and the load generator itself lagged by up to 79 ms. At 40,000 operations/s
+host in much of the period that we examined, and the load generator's one thread lagged by up to 79 ms. At 40,000 operations/s
 on reserved cores, the p99 was 14.7 / 4.6 ms with large commits, 13.6 / 4.1 with small ones, and 10.1 / 12.4 before all
 these changes. Two runs a few minutes earlier had given 53 / 61 ms against the old binary's 13 / 29. They shared their
 disk with other work, which is the likely cause, but that was not established.
@@ -54,3 +54,5 @@ disk with other work, which is the likely cause, but that was not established.
 The first overload scenario offered twice the saturation rate in an open loop. The servers were nearly idle: the excess
 waits in the client, which spent its time on two million queued requests. The scenario now keeps 65,536 requests
 outstanding on 8,192 connections instead.
+Its first 20 minutes, which followed 20 minutes of ordinary saturation, served
+84,000-103,000 operations/s in each fifth, with no failed request or failover, and with workers of 1,894-1,943 MB.

@@ -21,8 +21,9 @@ before any instruction runs.
 
 ## Method
 
-3 coordinators and 3 workers on 6 cores, 12 shards, 250,000 parcels, 512 connections at saturation, 5 s, variants
-alternating. The VMs share their host, and one binary's CPU time drifted by a factor of two within minutes. The
+3 coordinators and 3 workers on 6 cores (12 from "Replay without check triggers" down), 12 shards, 250,000 parcels,
+512 connections in a closed loop, 5 s, variants alternating.
+The VMs share their host, and one binary's CPU time drifted by a factor of two within minutes. The
 coordinators' code was equal within each comparison, so **workers' CPU divided by coordinators' CPU** is the
 steadier figure. Compare only within one row.
 
@@ -40,6 +41,7 @@ steadier figure. Compare only within one row.
 | Commits of 8 MiB in the background instead of 2 MiB on the loop | 30.9 / 32.1 | 28.4 / 41.8 | 1.26 / 1.25 | 1.23 / 1.22 | Yes. The second run was disturbed by builds. |
 | The values of a reference table in one buffer | 28.8 / 26.1 | 29.1 / 30.1 | 1.36 / 1.35 | 1.39 / 1.43 | No. |
 | Followers replay 512 entries at once instead of 128 (6 workers) | 39.8 / 35.4 / 34.6 | 36.6 / 36.6 / 36.1 | 1.71 / 1.70 / 1.66 | 1.70 / 1.73 / 1.65 | No. |
+| Heap on small pages, once the arena exists (with batching by load) | 15.8 / 19.7 / 22.3 | 19.0 / 22.4 / 22.2 | 1.52 / 1.46 / 1.34 | 1.43 / 1.38 / 1.37 | Yes. An idle worker fell from 34 to 29 MB. |
 
 ## What each change does
 
@@ -89,7 +91,7 @@ throughput, so it was not kept.
 
 ## What is left
 
-A profile before the last two rows of the table: sockets and wake-ups on the loop 20%, log syncs 11%, SQLite 26%, waiting
+A profile before the replay and commit changes: sockets and wake-ups on the loop 20%, log syncs 11%, SQLite 26%, waiting
 for pages in the page cache's lookup 9%, commit copies and checksums 6%, allocator 3.5%. Going much further needs a B-tree
 that can search several keys at once, so that their memory misses overlap. SQLite's cannot.
 
