@@ -35,6 +35,16 @@ now waits for the 450 ms heartbeat, and only a placement for which a request or 
 
 What is left is the creation of the files. A COPY still needs several rows per shard to pay for its two-phase commit.
 
+## A commit with 55,000 participants
+
+With 1,000 workers the load failed twice with `08007` after about two minutes. I first blamed only the
+[starved coordinators](false-failovers.md), and a smaller load passed after that fix, but the full one failed again. If a commit
+takes over 3 s, the deciding worker delivers the decision itself. It sent all requests at once, and searched all of them for each
+route that arrived: about 3 billion steps on its event loop. Its follower would take over, with the same decision to deliver.
+
+Deliveries now have 64 requests in flight, and routes are looked up by shard. Killing a coordinator after it decided a commit of
+20,000 shards made 10,953 placements inactive before, and none after. The load with 1,000 workers then finished, in 116 s.
+
 ## Creating and migrating a shard
 
 Half of the time to create a placement was SQLite's parser, mostly on triggers, and a quarter was page faults. The NOT NULL and
@@ -85,3 +95,12 @@ dropped, and its step is marked so that no migration stops between the two. Tabl
 
 Shards that are loaded together would all have reached the checkpoint age of five minutes together, with three or four syncs
 each. A worker now starts about two of those per second. This was found by reading, and not measured.
+
+A closed shard keeps its descriptor until its checkpoint, so a worker with 3,200 placements held 2,981. Closed shards beyond
+`max_open_shard_count` are now checkpointed at once: 1,994 descriptors, and 1,532 instead of 1,433 us per operation at that size.
+
+## Not solved
+
+- At saturation, 320 placements per worker cost 112 us per operation, and 4 cost 59. Not profiled.
+- A restart replays up to five minutes of log, which for new shards includes creating them. A checkpoint of 128,000 files at
+  shutdown would take several syncs each, and was not tried.

@@ -32,13 +32,15 @@ Below three runnable threads per core, detection is unchanged.
 
 ## The coordinators starve next
 
-With 1,000 workers on 32 cores the load then failed with `08007`. Repeated on 16 cores, it had not ended after 115 s. The primary
+With 1,000 workers on 16 cores, a load of 1.65 million rows had not ended after 115 s. The primary
 had a sixtieth of a core, so sessions expired, the primary changed several times, and workers timed it out 4,420 times, each time
 fetching their whole configuration again. That timeout is now extended in the same way, and a local cluster of over 100 nodes runs
 its workers at nice 15. With both, the same load took 42 s, with no election and no reconnection.
 
 ## Limits
 
+- At the full size, false failovers are rare but not gone: 0, 16 and 0 of 128,000 placements in three runs with 400 workers, and
+  371 and 26 with 1,000. The 371 were followers that answered but acknowledged nothing in time.
 - The run queue is the whole machine's. In that last run the cluster was pinned to half of the cores, so the factor was half of
   what it should be, and 189 placements still failed over. A container's CPU quota is not seen at all.
 - An idle machine still removes a peer on another machine that is starved for 300 ms. That is intended: the peer is not serving.
