@@ -24,10 +24,15 @@ Scripts chose what to read; the 90,000 lines were not all read.
 - `date_time_formatting.cc` and `local_cluster.cc` each had three jobs, and were split. Two test modules
   imported a third for its functions, which are now `single_shard.py`.
 
+The same searches, repeated on the code that was added up to db558dc, found no new cycle, dead code or
+repeated C++ logic. A few everyday names and one hand-written byte order conversion were replaced.
+
 ## Left as it is
 
 - A library's top directory holds both its base types and its entry points, so it and its subdirectories
   include each other (`sql`, `types`, `metadata`, `cli`). The unit of layering is the library.
+- The three benchmark drivers in `bench/` and the test harness each parse `/proc/PID/stat`. `Follower`
+  and `Verifier` both start a background digest, and `ApplyFunction` resembles `ApplyOperator`.
 - The black-box checker has its own protocol client, so that it shares no code with what it checks.
 - A duplicate key error has no `DETAIL` with the key. SQLite reports the index, not the values. A trigger
   or an `ON CONFLICT` clause could raise them, but would lengthen every successful insert or its log entry.
