@@ -22,6 +22,14 @@ The procedures had only run as process tests on one machine, whose nodes get the
 | replace a coordinator at a new address, restart nodes | **1,032 of 229,982 failed, after up to 33 s** | 0 of 109,386; at most 131 ms |
 | wrong answers, lost writes | 0 | 0 |
 
+A third run, of db558dc on new VMs, repeated the second's steps: 0 of 316,445 requests failed, no answer
+was wrong, no write was lost, and the balance and the catch-up were the same. The replacement became the
+primary only after the workers' restarts.
+
+**Not explained:** in that run, three of five worker restarts were followed by requests of 620-804 ms. In the
+second run no restart caused one over 150 ms. The stalls begin as leadership returns to the restarted worker,
+a second after its catch-up. It may still be replaying its log, or the VMs may be slower. Neither was tested.
+
 ## What was wrong
 
 1. **The documented replacement of a coordinator caused an outage.** The docs said to restart all nodes
