@@ -56,3 +56,7 @@ waits in the client, which spent its time on two million queued requests. The sc
 outstanding on 8,192 connections instead.
 Its first 20 minutes, which followed 20 minutes of ordinary saturation, served
 84,000-103,000 operations/s in each fifth, with no failed request or failover, and with workers of 1,894-1,943 MB.
+
+In the final 30-minute run ([performance](../docs/performance.md#steady-state-overload-and-memory)), all shards reached
+the 5-minute age together, so checkpoints came in bursts of about 15 s at 200-600 MB/s. Spreading them over the whole
+period, or limiting their rate, was not tried.

@@ -39,3 +39,7 @@ p99 went from 246 / 231 / 417 to 183 / 194 / 196 ms. `pread` left the loop's fre
 With a cache of 201 MB, a worker held 365 MB after the load. Page headers (10%) were not counted, the pool had 32 MiB on
 top of the cache, and jemalloc kept freed memory until its next allocation. The log's index also took 24 bytes per record,
 which is 85 MB for 1 GiB of parcel writes; it now takes 8.
+
+After those changes, and before statement journals were freed, such a worker took up to 481 MB during a load of 22
+million rows in eight transactions, and 300-339 MB under the traffic that followed. With both fixes, restarted workers
+took 214-228 MB under traffic. The figure after a load was not measured again.
