@@ -83,7 +83,16 @@ each time. An operator has to drain it.
   requests itself. The threshold now follows the median response time.
 - It waited 30 s for a silent coordinator. `--server-timeout-ms` leaves it, as a load balancer would.
 
-Their separate gains were not measured.
+Their separate gains were not measured. One more was: the 5,000 connections of a killed coordinator
+all reconnected at once, and to the same survivor, which then carried nearly all traffic. Pacing and
+spreading them took the run from 90,000 to 120,000 operations/s, and its disruption from 9.9 to 2.5 s.
+
+### An unexplained loss
+
+Between b68e5c4 and db558dc, saturation fell from 162,000 to 152,000 operations/s, and a coordinator's
+CPU time per operation rose from 46 to 56 us. The runs were 20 minutes apart and not alternated, so the
+hosts may be the cause. The other suspect is 97307d0, which took the heap off huge pages for the
+workers' sake. Starting the coordinators with `MALLOC_CONF=thp:always` would tell; that was not run.
 
 ## Restoring 200 MB shards
 
@@ -121,4 +130,8 @@ how they are split among the other racks. This is not fixed.
 
 - A cross-shard read keeps 256 requests in flight, so its time grows with the round trip. A wider
   window needs a bound on the memory of the responses.
-- A reference write waits for the slowest of 400 workers.
+- A reference write waits for the slowest of 400 workers: 110 to 240 ms at the median, at 120,000
+  operations/s.
+- Copysets are per worker. With 10 workers on each machine, 92% of the pairs of machines share a shard.
+- With direct connections at 25,000 operations/s, a killed primary left a backlog for the remaining
+  10 s. The cause was not examined.
