@@ -52,3 +52,8 @@ check as they were at first. The gap was [closed later](sole-placement-position.
 
 Seed 99030 first looked like a real bug: the write was acknowledged 2 ms before the log line that removed the dead follower.
 That line is written by a background job, after the removal has been applied.
+
+100,000 seeds at `db558dc`, now with drains, flagged seed 7463: `deactivate_placement` failed with `42704`. The check was wrong.
+The simulated operator chose an active placement, a move replaced it 3 ms later, and the call then truthfully said that the shard
+has no placement there. The check now looks the placement up after that error, and still reports it unless the lookup succeeds
+and finds none. The lookup runs only where a run used to fail, so no other seed changes.

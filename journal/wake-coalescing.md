@@ -95,3 +95,21 @@ state than the first, which PostgreSQL never shows.
 A coordinator takes about 18 us against a roofline of 11. Its user time is 8-9 us with 1,024 sessions,
 and 3-5 us for point reads with 32. The profile is flat, which suggests cache misses on each session's
 many heap blocks. One arena per session, prefetched a batch ahead, was not tried.
+
+## The cost with 16 server cores
+
+With six workers on 16 cores, the servers are not short of cores, and batching trades peak throughput for CPU. Commit db558dc,
+`--parcels 500000 --seconds 5 peak`, variants alternating, in one series of three runs and one of two:
+
+| | peak, thousand/s | CPU per operation, us |
+|---|---|---|
+| 48c6e97, before batching | 234 / 233 / 201; 217 / 231 | 56 / 55 / 62; 56 / 57 |
+| defaults | 186 / 193 / 201; 200 / 211 | 53 / 52 / 49; 48 / 47 |
+| `batch_interval_us = 500` | 187 / 208 / 205 | 55 / 53 / 53 |
+| `read_proof = "confirmation"` | 181 / 192 / 194 | 54 / 51 / 50 |
+| `busy_poll_us = 0` | 217 / 194 | 46 / 50 |
+| and `batch_interval_us = 0` | 244 / 204 | 53 / 64 |
+
+Both fall by about 14%. With 1,500,000 parcels, two runs gave 176 and 176 against 196 and 194 before batching, but only 178 and 187
+with `batch_interval_us = 0`, so batching may not be the whole cause. It stays on, because CPU per operation is one of the main
+job's three figures and the peak is not.

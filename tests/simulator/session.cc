@@ -8,6 +8,7 @@ namespace kintsugi::simulator {
 namespace {
 
 constexpr int64_t kConnectTimeoutUs = 500 * kMicrosecondsPerMillisecond;
+constexpr std::string_view kDeactivationPrefix = "SELECT kintsugi.deactivate_placement";
 
 // Errors of availability and concurrency, and those that the workload provokes on purpose.
 bool IsExpectedError(const QueryResult& result, std::string_view sql) {
@@ -49,7 +50,15 @@ Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> pa
             fmt::format("{}", fmt::join(parameters, ",")).substr(0, 60), "result",
             result.ok() ? result.command_tag : result.sqlstate + " " + result.message,
             "first_row_end", value.substr(value.size() - std::min<size_t>(value.size(), 40)));
-  if (!result.ok() && !IsExpectedError(result, sql)) {
+  bool is_explained = result.ok() || IsExpectedError(result, sql);
+  // A move may end between the choice of a placement and this call. The error must then be true.
+  if (result.sqlstate == sqlstate::kUndefinedObject && sql.starts_with(kDeactivationPrefix)) {
+    auto lookup = Query("SELECT state FROM kintsugi.placements WHERE (shard_id, node_name) = " +
+                        sql.substr(kDeactivationPrefix.size()));
+    const QueryResult placements = co_await lookup;
+    is_explained = placements.ok() && placements.rows.empty();
+  }
+  if (!is_explained) {
     verdict_->ReportViolation(
         fmt::format("unexpected error: {} {}: {}", result.sqlstate, result.message, sql));
   }
