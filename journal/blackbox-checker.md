@@ -65,7 +65,7 @@ Two promises need a shard that stays unavailable or two binaries, and were check
 
 - A sole placement that returns with an old disk after all nodes were killed. The test in
   `test_worker_disks.py` gets an answer from that placement on 4086987, and a refusal since e915048.
-- Data of 4086987, stopped or killed under the checker's load, opened by e9cf3c5: no violation.
+- Data of 4086987, stopped or killed under the checker's load, opened by db558dc: no violation.
 
 ## The second hour (0ef9748)
 
@@ -92,6 +92,28 @@ separate the two causes:
 
 Increments of counters that nobody else locks took at most 75 ms on the shard under repair, in 645
 repairs. The 2 s check still applies to appends too, so it is stricter than the promise.
+
+## After the speed work
+
+| commit | where | what | violations |
+|---|---|---|---|
+| 4086987 | one machine | 7 rounds of faults with `read_proof = "parallel_confirmation"`, before it became the default | 0 |
+| 3c70ec1, 6620086, 3f169b9, e9cf3c5, e78b211, db558dc | one machine | 2 rounds each, with a new seed | 0 |
+| e9cf3c5 | separate machines | 410 s with `parallel_confirmation`, no machine replaced | 0 |
+| e78b211 | separate machines | 213 s, 150 of them beside a saturating `kintsugi bench` | 0 |
+| db558dc | separate machines | 712 s with every kind of fault: see `docs/guarantees.md` | 0 |
+
+The hour was not repeated on db558dc. Two new paths do not run under the checker's own load: batching
+starts above 64 calls in flight, and a statement is repeated only if its page is not in memory. So the
+last two runs added `kintsugi bench`, and gave two workers a cache of 4 MiB while their shard files were
+evicted from the page cache five times a second. No counter was read to confirm that those paths ran.
+
+One run of e78b211 recorded nothing, because the checker and the load generator both had a table named
+`depots`. An idle worker's VM was lost during it, for an unknown reason.
+
+After a power loss of all nodes, `kintsugi bench` completed nothing for 30 s, although its monitor saw
+redundancy restored within 7 s. The likely cause is that it waits for its timeout on connections that
+were never reset.
 
 ## Open points
 
