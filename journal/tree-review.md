@@ -18,7 +18,8 @@ Scripts chose what to read; the 90,000 lines were not all read.
 - SCRAM's key derivation existed three times, and the copies had diverged: the one in the commands
   lacked SASLprep. `pgwire` now has the only client and server.
 - One copy remains of the lock timeout error, `RenderRowSet` with its limit of 64 columns,
-  `GetColumnType`, `IsIntegerType`, UTF-8 truncation, SHA-256 and HMAC.
+  `GetColumnType`, `IsIntegerType`, UTF-8 truncation, SHA-256, HMAC, and the scripts' parsing of
+  `/proc/PID/stat`.
 - `coordinator/reference` and `coordinator/schema` included each other, and so did `types/registry` and
   `types/builtins`. `tests/cluster/test_repository.py` now fails on such a cycle.
 - `date_time_formatting.cc` and `local_cluster.cc` each had three jobs, and were split. Two test modules
@@ -31,8 +32,8 @@ repeated C++ logic. A few everyday names and one hand-written byte order convers
 
 - A library's top directory holds both its base types and its entry points, so it and its subdirectories
   include each other (`sql`, `types`, `metadata`, `cli`). The unit of layering is the library.
-- The three benchmark drivers in `bench/` and the test harness each parse `/proc/PID/stat`. `Follower`
-  and `Verifier` both start a background digest, and `ApplyFunction` resembles `ApplyOperator`.
+- `Follower` and `Verifier` both start a background digest, and
+  `ApplyFunction` resembles `ApplyOperator`.
 - The black-box checker has its own protocol client, so that it shares no code with what it checks.
 - A duplicate key error has no `DETAIL` with the key. SQLite reports the index, not the values. A trigger
   or an `ON CONFLICT` clause could raise them, but would lengthen every successful insert or its log entry.

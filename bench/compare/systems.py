@@ -7,11 +7,15 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
+from process_status import read_cpu_seconds  # noqa: E402
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
@@ -42,8 +46,7 @@ def run_sql(url: str, sql: str) -> str:
 
 def read_process_tree_cpu_seconds(pid: int) -> float:
     """Returns the CPU time of a process and of its descendants, running or reaped."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
-    seconds = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+    seconds: float = read_cpu_seconds(f"/proc/{pid}", includes_reaped_children=True)
     for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             seconds += read_process_tree_cpu_seconds(int(child_pid))

@@ -6,10 +6,14 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
+import process_status as process_status  # noqa: E402
 
 EXIT_POLL_SECONDS = 0.05
 
@@ -68,11 +72,8 @@ def signal_nodes(nodes: list[LocalNode], signal_number: int) -> list[int]:
 
 def stop_nodes(nodes: list[LocalNode], signal_number: int) -> None:
     for pid in signal_nodes(nodes, signal_number):
-        # The ports are free once the last thread has exited, which leaves no task or a zombie.
-        with contextlib.suppress(OSError):
-            while (len(os.listdir(f"/proc/{pid}/task")) > 1
-                   or ") Z " not in Path(f"/proc/{pid}/stat").read_text()):
-                time.sleep(EXIT_POLL_SECONDS)
+        while not process_status.has_exited(pid):
+            time.sleep(EXIT_POLL_SECONDS)
 
 
 def erase_nodes(nodes: list[LocalNode]) -> None:

@@ -1,21 +1,14 @@
 """What a machine's cores, disk and network did between two points in time."""
 
 import contextlib
-import os
 import time
 from pathlib import Path
 
-from local_nodes import LocalNode
+from local_nodes import LocalNode, process_status
 from machine import Report
 
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 SECTOR_SIZE_BYTES = 512
 Counters = dict[str, float]
-
-
-def read_cpu_seconds(task_directory: Path) -> float:
-    fields = (task_directory / "stat").read_text().rsplit(") ", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
 
 
 def read_network_counter(name: str) -> int:
@@ -32,7 +25,8 @@ class UsageSample:
     def __init__(self, nodes: list[LocalNode]):
         self.time = time.monotonic()
         user, nice, system, _, _, irq, soft_irq, steal = (
-            int(field) / TICKS_PER_SECOND for field in Path("/proc/stat").read_text().split()[1:9])
+            int(field) / process_status.TICKS_PER_SECOND
+            for field in Path("/proc/stat").read_text().split()[1:9])
         disks = [(path.parent / "stat").read_text().split()
                  for path in Path("/sys/block").glob("*/device")]
         self.counters: Counters = {
@@ -51,10 +45,11 @@ class UsageSample:
         for process in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):  # The process has exited.
                 if process.name not in node_pids:
-                    self.other_process_seconds[process.name] = read_cpu_seconds(process)
+                    seconds = process_status.read_cpu_seconds(process)
+                    self.other_process_seconds[process.name] = seconds
                     continue
                 for task in (process / "task").iterdir():
-                    self.thread_seconds[task.name] = read_cpu_seconds(task)
+                    self.thread_seconds[task.name] = process_status.read_cpu_seconds(task)
 
     def compute_rates(self, earlier: "UsageSample") -> Counters:
         threads = subtract_counters(self.thread_seconds, earlier.thread_seconds).values()

@@ -10,6 +10,7 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
 import harness as harness  # noqa: E402
+from process_status import has_exited, read_cpu_seconds  # noqa: E402
 
 ROLES = ["coordinator", "worker"]
 SETTLE_SECONDS = 3  # Followers replay and commit after the last request.
@@ -36,9 +37,7 @@ def measure_seconds(action: Callable[[], object]) -> float:
 
 
 def get_cpu_seconds(nodes: list[Node]) -> float:
-    fields = (Path(f"/proc/{node['pid']}/stat").read_text().rsplit(") ", 1)[1].split()
-              for node in nodes)
-    return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
+    return float(sum(read_cpu_seconds(f"/proc/{node['pid']}") for node in nodes))
 
 
 def get_peak_memory_mb(node: Node) -> int:
@@ -62,7 +61,7 @@ def load_parcels(cluster: harness.Cluster, shard_count: int, parcel_count: int) 
 def list_nodes(cluster: harness.Cluster, role: str | None = None) -> list[Node]:
     """Returns the running nodes, or those of one role."""
     return [node for node in cluster.nodes
-            if role in (None, node["role"]) and not harness.has_exited(node["pid"])]
+            if role in (None, node["role"]) and not has_exited(node["pid"])]
 
 
 def measure_idle_cores(cluster: harness.Cluster) -> Report:

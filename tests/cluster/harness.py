@@ -15,6 +15,8 @@ from pathlib import Path
 
 import psycopg
 
+from process_status import has_exited
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KINTSUGI_BINARY", REPOSITORY / "build" / "kintsugi")).resolve()
 PARCEL_WORKLOAD = REPOSITORY / "workloads" / "parcel"
@@ -45,15 +47,6 @@ def run_command(*arguments, check=True, timeout=500, **options):
 
 def run_kintsugi(*arguments, **options):
     return run_command(BINARY, *arguments, **options)
-
-
-def has_exited(pid):
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
-    except (FileNotFoundError, ProcessLookupError):
-        return True
-    state, thread_count = fields[0], int(fields[17])
-    return state in "ZX" and thread_count <= 1
 
 
 class PortBlock:

@@ -11,7 +11,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PortBlock, has_exited, run_kintsugi, wait_until
+from harness import PortBlock, run_kintsugi, wait_until
+from process_status import has_exited
 
 
 def test_manifest_describes_the_running_cluster(cluster):

@@ -10,7 +10,8 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness import has_exited, run_command, wait_until
+from harness import run_command, wait_until
+from process_status import has_exited
 from wire_client import (SYNC, WireClient, encode_message, encode_query, encode_startup)
 
 

@@ -7,7 +7,6 @@ import resource
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -16,6 +15,7 @@ from accounts import (INITIAL_BALANCE, add_to_balance, create_accounts, get_bala
                       get_placement_nodes)
 from harness import wait_until
 from node_proxy import NodeProxy
+from process_status import read_stat_fields
 from single_shard import (Repeater, SLOW_REPAIR, assert_incremented_once_per_write,
                           create_one_shard, increment_balance, read_from_each_placement,
                           start_repair, wait_for_phase)
@@ -193,7 +193,7 @@ CUTOVER_STEPS = [
 
 def get_process_state(cluster, name):
     try:
-        return Path(f"/proc/{cluster.get_node(name)['pid']}/stat").read_text().rsplit(") ")[1][0]
+        return read_stat_fields(f"/proc/{cluster.get_node(name)['pid']}")[0]
     except FileNotFoundError:
         return "X"
 

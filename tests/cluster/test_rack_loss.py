@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, PARCEL_WORKLOAD, has_exited, run_bench, wait_until
+from harness import BINARY, PARCEL_WORKLOAD, run_bench, wait_until
+from process_status import has_exited
 
 PARCEL_COUNT = int(os.environ.get("KINTSUGI_PARCEL_COUNT", 20000))
 PGBENCH_SECONDS = 10 + PARCEL_COUNT // 50000

@@ -1,0 +1,26 @@
+"""What /proc says about a process or thread. The benchmarks use it too."""
+
+import os
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def read_stat_fields(task_directory):
+    """Returns the fields after the command name; the first is the state."""
+    return (Path(task_directory) / "stat").read_text().rsplit(") ", 1)[1].split()
+
+
+def read_cpu_seconds(task_directory, includes_reaped_children=False):
+    end_index = 15 if includes_reaped_children else 13
+    return sum(map(int, read_stat_fields(task_directory)[11:end_index])) / TICKS_PER_SECOND
+
+
+def has_exited(pid):
+    """Whether the last thread has exited, which leaves no task or a zombie."""
+    try:
+        fields = read_stat_fields(f"/proc/{pid}")
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    state, thread_count = fields[0], int(fields[17])
+    return state in "ZX" and thread_count <= 1
