@@ -112,3 +112,14 @@ running, and 11-14 ms after the restore: four workers carry the load of six, wit
 no pacing can reach the goal with three racks. The worst second is the last, in which up to 16 catch-ups
 replay at once, unpaced. Not tried: pacing those replays, and several event loops per worker, which would
 raise the saturation that defines the load too.
+
+## A stall when the first repairs finish
+
+Single runs with 190-197 MB shards had 0.00009 s of disruption at 0ec49ff (restore 5.6 s) and 0.010 s at
+e78b211, so we believed that the goal was in reach. Three runs at db558dc gave 0 / 1.39 / 1.32 s. In both
+bad runs the p99 rose from under 20 ms to 1 s in the fifth second after the fault, in which the first four
+repairs finished, and stayed above 600 ms for three seconds. Unaffected shards were as slow as affected ones.
+
+It has not been diagnosed. Single runs cannot say whether it is a regression. The untested suspects are
+new placements whose pages are not cached (862351e), the heap's small pages (97307d0), and batching by
+load (c2759e5).

@@ -1,5 +1,6 @@
 """The parcel mix at 65% of saturation through a fault."""
 
+import contextlib
 import time
 from pathlib import Path
 from typing import Any
@@ -28,10 +29,17 @@ def summarize_incident(title: str, report: Any) -> Figures:
     return {f"{title}, {label}": value for label, value in figures.items()}
 
 
+def read_last_write_time(system: Kintsugi) -> float:
+    last_time = 0.0
+    for path in system.directory.glob("*/shards/*.db"):
+        with contextlib.suppress(FileNotFoundError):  # A placement was removed.
+            last_time = max(last_time, path.stat().st_mtime)
+    return last_time
+
+
 def wait_for_checkpoints(system: Kintsugi) -> None:
     """Waits until the workers write no more. They checkpoint every shard after the load."""
-    paths = list(system.directory.glob("*/shards/*.db"))
-    while time.time() - max(path.stat().st_mtime for path in paths) < IDLE_DISK_SECONDS:
+    while time.time() - read_last_write_time(system) < IDLE_DISK_SECONDS:
         time.sleep(0.2)
 
 
