@@ -123,3 +123,7 @@ repairs finished, and stayed above 600 ms for three seconds. Unaffected shards w
 It has not been diagnosed. Single runs cannot say whether it is a regression. The untested suspects are
 new placements whose pages are not cached (862351e), the heap's small pages (97307d0), and batching by
 load (c2759e5).
+
+Two more runs of db558dc, on another VM beside a test suite, did not stall: 0.026 s at 107,000 operations/s
+and 0.002 s at 68,000. `vmstat` showed at most 12 MB/s of disk reads in them, so there the new placements
+were cached.
