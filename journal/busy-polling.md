@@ -31,4 +31,6 @@ of `wake-coalescing.md`; medians of three slices.
 
 Only a coordinator's loop polls, and only with fewer than 64 connections, those to workers included.
 That keeps one client's gain, which came from the coordinator, and costs nothing under pooled load. It
-gives up part of the gain with 32 clients, for which the workers paid 20 us per read.
+gives up the gain with 32 clients, for which the workers paid 20 us per read: simple-protocol reads/s
+were 59,619 / 65,395 / 59,072 without polling, 54,859 / 71,969 / 54,224 with the coordinator polling,
+and 75,260 / 84,274 / 70,479 with the workers polling too.

@@ -5,7 +5,7 @@
 The `corners` scenario had one size of each shape, on the schema that everything was tuned on. The
 `statement-sizes` scenario adds small and large statements on another schema. Its first run found four
 ratios below 0.4 of PostgreSQL. Figures here are single runs on noisy VMs, each beside PostgreSQL on the
-same cores; `docs/performance.md` has the repeated ones.
+same cores. They were not repeated.
 
 | shape | first run | cause | change | after |
 |---|---|---|---|---|
@@ -18,7 +18,10 @@ same cores; `docs/performance.md` has the repeated ones.
 
 - **Reads through one coordinator.** A local cluster gives it two SQL threads, which saturate at about
   33 us per read, 28 of them in the kernel. PostgreSQL uses all the server cores. Spread over three
-  coordinators, the same kind of read ran at 1.16 of PostgreSQL.
+  coordinators, the same kind of read ran at 1.16 of PostgreSQL. On 16 cores, db558dc serves 50,000
+  simple-protocol reads/s against the baseline's 74,000. The likely cause is that the baseline starts
+  four SQL threads there: on 6 cores, four threads gave 75,692 / 81,771 / 79,731 reads/s, and two gave
+  59,383 / 60,925 / 59,368. Two remain, because four send more packets per operation at saturation.
 - **Transactions.** Each statement is a round trip to a worker, and a shard has one SQLite connection.
   When two transactions alternate on it, each switch undoes one and replays the other, so a transaction
   of 20 inserts cost the worker 82 us of user time per statement. A write set per transaction would

@@ -77,6 +77,18 @@ the whole machine's, the clients' and acknowledgements included.
 
 We expected the internal batches to matter most. They gave 5%, and the client's socket 13-20%.
 
+The final parameters (c4b9c32) against `batch_interval_us = 0` with serial confirmation, on 6 cores, as
+the median and range of eight alternating runs. Without pipelining the gain is within the noise.
+
+| | before | after |
+|---|---|---|
+| 4 requests per connection, CPU, us | 76 (65-104) | 60 (49-69) |
+| the same, thousand operations/s | 71 (52-88) | 91 (80-111) |
+| 1 request per connection, CPU, us | 82 (74-85) | 79 (75-81) |
+| the same, thousand operations/s | 67 (62-77) | 71 (68-75) |
+
+On 13 cores the CPU fell too (44-61 to 36-43 us), but the throughput did not clearly change.
+
 | not kept | result |
 |---|---|
 | A third of the latency, or up to 4 ms | 49.6 (47-62) and 51.3 (45-56) us against 53.7, with overlapping ranges. A write passes five intervals, so the delay itself would limit the throughput. |
