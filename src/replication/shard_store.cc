@@ -220,24 +220,32 @@ ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
           first_uncheckpointed_time_us_, last_commit_time_us_, !is_open_ && checkpointed_lsn_ != 0};
 }
 
-void ShardStore::Checkpoint(Callback done) {
+void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done) {
   is_checkpointing_ = true;
-  auto status = std::make_shared<Status>();
-  auto finish = [this, status, lsn = file_lsn_, file = file_lifetime_.GetToken()] {
+  const bool is_first = checkpointing_lsn_ == 0;
+  if (is_first) checkpointing_lsn_ = file_lsn_;
+  auto is_finished = std::make_shared<Result<bool>>(false);
+  auto finish_step = [this, is_finished, file = file_lifetime_.GetToken()] {
     is_checkpointing_ = false;
     host_.SchedulePoll(shard_id_);
-    if (file.expired()) return;
+    if (file.expired()) return true;
+    if (is_finished->ok() && !**is_finished) return false;
     first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
-    if (!status->ok()) return ReportFault(*status);
-    checkpointed_lsn_ = lsn;
-    UpdateTrimLsn();
+    if (is_finished->ok()) {
+      checkpointed_lsn_ = checkpointing_lsn_;
+      UpdateTrimLsn();
+    } else {
+      ReportFault(is_finished->status());
+    }
+    checkpointing_lsn_ = 0;
+    return true;
   };
   host_.loop().RunInBackground(
-      Lane::kBulk, [core = core_, status] { *status = core->file.Checkpoint(); },
-      lifetime_.Guard([finish, done = std::move(done)]() mutable {
-        finish();
-        done();
-      }));
+      Lane::kBulk,
+      [=, core = core_] { *is_finished = core->file.RunCheckpointStep(size_bytes, is_first); },
+      [finish_step, store = lifetime_.GetToken(), done = std::move(done)]() mutable {
+        done(store.expired() || finish_step());
+      });
 }
 
 bool ShardStore::TryClose() {
@@ -297,6 +305,7 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
   file_lifetime_.Reset();
   is_open_ = false;
   checkpointed_lsn_ = file_lsn_;
+  checkpointing_lsn_ = 0;
   RunJob(
       [change = std::move(change)](Core& core) mutable { return core.Reload(std::move(change)); },
       [this, kept_lsn, done = std::move(done)](const Status& status) mutable {

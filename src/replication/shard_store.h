@@ -31,6 +31,7 @@ class ShardStore {
   // False until the first background job has read the file's state.
   bool is_loaded() const { return is_loaded_; }
   bool is_busy() const { return is_busy_; }
+  // Whether a step of a checkpoint is running.
   bool is_checkpointing() const { return is_checkpointing_; }
   // The first storage fault or divergence since ClearFault().
   const Status& fault() const { return fault_; }
@@ -95,8 +96,9 @@ class ShardStore {
     bool holds_descriptor;  // The connection is closed, but the file stays open for these commits.
   };
   Backlog GetCheckpointBacklog() const;
-  // Makes them durable in the background, and lets the log drop their entries.
-  void Checkpoint(Callback done);
+  // Begins or continues to make them durable, by about `size_bytes` in the background. After the
+  // last step the log may drop their entries. `done` also runs if the store is destroyed.
+  void RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done);
   // Closes the connection unless it is in use, or was used since the last call.
   bool TryClose();
 
@@ -158,6 +160,7 @@ class ShardStore {
   Lsn changed_rows_lsn_ = 0;
   Lsn file_lsn_ = 0;
   Lsn checkpointed_lsn_ = 0;
+  Lsn checkpointing_lsn_ = 0;  // What the unfinished checkpoint covers, or zero.
   Lsn pinned_lsn_ = kNoPin;
   Lsn min_catch_up_lsn_ = 0;
   // The last LSN of each sync that is in progress.

@@ -7,80 +7,13 @@
 namespace kintsugi::storage {
 namespace {
 
-constexpr std::string_view kRedoMagic = "KREDO001";
-constexpr size_t kRedoHeaderSize = kRedoMagic.size() + sizeof(uint64_t);
+constexpr size_t kRedoHeaderSize = PageFile::kRedoMagic.size() + sizeof(uint64_t);
 constexpr size_t kRedoEntrySize = sizeof(uint64_t) + kPageSize;
-constexpr size_t kMaxWriteSize = 256 << 10;
-// One more request costs a disk about as much as this many more bytes.
-constexpr size_t kMaxGapSize = 32 << 10;
-// Filling a gap from the disk costs more than it saves. Even the attempt starts a read.
-constexpr int kGaplessRunCountAfterMiss = 256;
-constexpr size_t kMaxUnsyncedSize = 2 << 20;
-
-void AppendNumber(uint64_t number, std::string* output) {
-  output->append(reinterpret_cast<const char*>(&number), sizeof(number));
-}
 
 uint64_t ParseNumber(const char* bytes) {
   uint64_t number = 0;
   std::memcpy(&number, bytes, sizeof(number));
   return number;
-}
-
-Status AppendPage(const PooledPage& page, std::string* output) {
-  output->resize(output->size() + kPageSize);
-  return page.Read(output->data() + output->size() - kPageSize);
-}
-
-// Syncs a large update in steps, so that the log's syncs never queue behind much of it.
-class PacedWriter {
- public:
-  explicit PacedWriter(File& file) : file_(file) {}
-
-  Status Write(uint64_t offset, std::string_view bytes) {
-    RETURN_IF_ERROR(file_.Write(offset, bytes));
-    unsynced_bytes_ += std::max(bytes.size(), kMaxGapSize);
-    if (unsynced_bytes_ < kMaxUnsyncedSize) return {};
-    unsynced_bytes_ = 0;
-    return file_.Sync();
-  }
-
- private:
-  File& file_;
-  size_t unsynced_bytes_ = 0;
-};
-
-// Writes each run of nearby pages with one call. The pages in its gaps are rewritten as they are,
-// which is harmless even if the write is torn.
-Status WritePages(File& file, PageMap::const_iterator begin, PageMap::const_iterator end) {
-  PacedWriter writer(file);
-  std::string run;
-  int gapless_run_count = 0;
-  while (begin != end) {
-    const size_t max_gap_size = gapless_run_count-- > 0 ? 0 : kMaxGapSize;
-    const uint64_t run_offset = GetPageOffset(begin->first);
-    uint64_t end_offset = run_offset;
-    bool has_gaps = false;
-    auto run_end = begin;
-    for (; run_end != end && end_offset - run_offset < kMaxWriteSize; ++run_end) {
-      const uint64_t offset = GetPageOffset(run_end->first);
-      if (offset > end_offset + max_gap_size) break;
-      has_gaps |= offset != end_offset;
-      end_offset = offset + kPageSize;
-    }
-    run.resize(end_offset - run_offset);
-    const Status status = has_gaps ? file.ReadIfCached(run_offset, run).status() : Status();
-    if (status.HasCode(kNotCachedCode)) {
-      gapless_run_count = kGaplessRunCountAfterMiss;
-      continue;
-    }
-    RETURN_IF_ERROR(status);
-    for (; begin != run_end; ++begin) {
-      RETURN_IF_ERROR(begin->second->Read(&run[GetPageOffset(begin->first) - run_offset]));
-    }
-    RETURN_IF_ERROR(writer.Write(run_offset, run));
-  }
-  return {};
 }
 
 }  // namespace
@@ -101,15 +34,10 @@ Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const 
   return page_file;
 }
 
-Result<std::unique_ptr<PageFile>> PageFile::Create(FileSystem* file_system, const ShardPaths& paths,
-                                                   const PageMap& pages) {
+Result<std::unique_ptr<PageFile>> PageFile::Create(FileSystem* file_system,
+                                                   const ShardPaths& paths) {
   ASSIGN_OR_RETURN(auto file, file_system->Open(paths.GetTemporary(), OpenMode::kTruncate));
-  RETURN_IF_ERROR(WritePages(*file, pages.begin(), pages.end()));
-  RETURN_IF_ERROR(file->Sync());
-  RETURN_IF_ERROR(Replace(file_system, paths, paths.GetTemporary()));
-  auto page_file = std::make_unique<PageFile>(file_system, paths, std::move(file));
-  page_file->page_count_ = pages.size();
-  return page_file;
+  return std::make_unique<PageFile>(file_system, paths, std::move(file));
 }
 
 Status PageFile::Remove(FileSystem* file_system, const ShardPaths& paths,
@@ -149,47 +77,6 @@ Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadWithMode(*file_, GetPageOffset(first_page_number), output, mode));
   std::memset(output.data() + size, 0, output.size() - size);
   return {};
-}
-
-Status PageFile::UpdatePages(const PageMap& pages) {
-  RETURN_IF_ERROR(failure_);
-  const auto first_new_page = pages.upper_bound(page_count_);
-  RETURN_IF_ERROR(WritePages(*file_, first_new_page, pages.end()));
-  RETURN_IF_ERROR(WriteRedoFile(pages.begin(), first_new_page));
-  if (first_new_page != pages.end()) RETURN_IF_ERROR(file_->Sync());
-  failure_ = PublishAndOverwrite(pages.begin(), first_new_page);
-  RETURN_IF_ERROR(failure_);
-  page_count_ = std::max(page_count_, pages.rbegin()->first);
-  return {};
-}
-
-Status PageFile::WriteRedoFile(PageMap::const_iterator begin, PageMap::const_iterator end) {
-  ASSIGN_OR_RETURN(auto redo, file_system_->Open(paths_.GetTemporary(), OpenMode::kTruncate));
-  PacedWriter writer(*redo);
-  std::string buffer(kRedoMagic);
-  AppendNumber(std::distance(begin, end), &buffer);
-  uint64_t offset = 0;
-  for (auto entry = begin; entry != end; ++entry) {
-    if (buffer.size() >= kMaxWriteSize) {
-      RETURN_IF_ERROR(writer.Write(offset, buffer));
-      offset += buffer.size();
-      buffer.clear();
-    }
-    AppendNumber(entry->first, &buffer);
-    RETURN_IF_ERROR(AppendPage(*entry->second, &buffer));
-  }
-  RETURN_IF_ERROR(redo->Write(offset, buffer));
-  return redo->Sync();
-}
-
-Status PageFile::PublishAndOverwrite(PageMap::const_iterator begin, PageMap::const_iterator end) {
-  if (KINTSUGI_SAFETY_RULE("redo_before_overwrite")) {
-    RETURN_IF_ERROR(file_system_->Rename(paths_.GetTemporary(), paths_.GetRedo()));
-    RETURN_IF_ERROR(file_system_->SyncDirectory(paths_.GetDirectory()));
-  }
-  RETURN_IF_ERROR(WritePages(*file_, begin, end));
-  RETURN_IF_ERROR(file_->Sync());
-  return file_system_->Remove(paths_.GetRedo());
 }
 
 Status PageFile::ApplyRedoFile() {

@@ -31,20 +31,21 @@ struct ShardPaths {
 // A shard's database file, with crash-atomic updates of many pages. Reads are thread-safe and may
 // run beside one update, but the pages being updated are then undefined.
 //
-// An update writes the pages beyond the old end in place, where nothing refers to them yet, and the
-// others to a redo file. That file gets its name only when it is complete and synced, so recovery
-// either finds none or must be able to read all of it. Then the pages are overwritten, and the redo
-// file is removed. Applying it twice is harmless. Its format, in little-endian:
+// A PageFileUpdate writes the pages beyond the old end in place, where nothing refers to them yet,
+// and the others to a redo file. That file gets its name only when it is complete and synced, so
+// recovery either finds none or must be able to read all of it. Then the pages are overwritten, and
+// the redo file is removed. Applying it twice is harmless. Its format, in little-endian:
 //
 //   header   "KREDO001", entry count (8 bytes)
 //   entry    page number (8 bytes), page (with its checksum, which covers the page number)
 class PageFile {
  public:
+  static constexpr std::string_view kRedoMagic = "KREDO001";
+
   // Finishes an interrupted update. Returns null if the shard has no file.
   static Result<std::unique_ptr<PageFile>> Open(FileSystem* file_system, const ShardPaths& paths);
-  // Creates the file, atomically, from pages 1 to pages.size().
-  static Result<std::unique_ptr<PageFile>> Create(FileSystem* file_system, const ShardPaths& paths,
-                                                  const PageMap& pages);
+  // Creates a file without pages, which gets its name when its first update finishes.
+  static Result<std::unique_ptr<PageFile>> Create(FileSystem* file_system, const ShardPaths& paths);
   // Atomically renames the file to `new_path`, or removes it if that is empty.
   static Status Remove(FileSystem* file_system, const ShardPaths& paths,
                        const std::string& new_path);
@@ -57,17 +58,14 @@ class PageFile {
   // Reads whole pages without verifying them. What lies beyond the end of the file reads as zeros.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached) const;
-  // Durably replaces or adds `pages`. After a failure, the next call must include the same page
-  // numbers. It fails again if the file may have been left half updated.
-  Status UpdatePages(const PageMap& pages);
 
-  // Not safe beside UpdatePages.
+  // Not safe beside an update.
   PageNumber page_count() const { return page_count_; }
 
  private:
+  friend class PageFileUpdate;
+
   Status ApplyRedoFile();
-  Status WriteRedoFile(PageMap::const_iterator begin, PageMap::const_iterator end);
-  Status PublishAndOverwrite(PageMap::const_iterator begin, PageMap::const_iterator end);
 
   FileSystem* const file_system_;
   const ShardPaths paths_;

@@ -96,7 +96,7 @@ std::vector<std::shared_ptr<PageSnapshot>> PageStore::CollectLiveSnapshots() {
   return snapshots;
 }
 
-Status PageStore::Checkpoint() {
+Status PageStore::BeginCheckpoint() {
   PageMap obsolete_pages;
   std::vector<std::shared_ptr<PageSnapshot>> snapshots;
   {
@@ -110,18 +110,22 @@ Status PageStore::Checkpoint() {
   }
   obsolete_pages.clear();
   for (const auto& snapshot : snapshots) snapshot->PreservePages(checkpointing_pages_);
-  snapshots.clear();
-  RETURN_IF_ERROR(WriteCheckpointingPages());
-  const std::lock_guard lock(mutex_);
-  obsolete_pages.swap(checkpointing_pages_);
+  if (!file_) {
+    ASSIGN_OR_RETURN(new_file_, PageFile::Create(file_system_, paths_));
+  }
+  update_ = std::make_unique<PageFileUpdate>(file_ ? *file_ : *new_file_, checkpointing_pages_);
   return {};
 }
 
-Status PageStore::WriteCheckpointingPages() {
-  if (file_) return file_->UpdatePages(checkpointing_pages_);
-  ASSIGN_OR_RETURN(auto file, PageFile::Create(file_system_, paths_, checkpointing_pages_));
+Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
+  Status status = update_->RunStep(size_bytes);
+  if (status.ok() && !update_->is_finished()) return {};
+  update_.reset();
+  RETURN_IF_ERROR(status);
+  PageMap obsolete_pages;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
-  file_ = std::move(file);
+  if (!file_) file_ = std::move(new_file_);
+  obsolete_pages.swap(checkpointing_pages_);
   return {};
 }
 

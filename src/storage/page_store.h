@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "storage/page_file.h"
+#include "storage/page_file_update.h"
 
 namespace kintsugi::storage {
 
@@ -40,7 +40,12 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   void Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint);
 
   std::shared_ptr<PageSnapshot> CreateSnapshot();
-  Status Checkpoint();
+  // Selects all commits so far for a checkpoint, if they need one. Requires !is_checkpointing().
+  Status BeginCheckpoint();
+  // Writes about `size_bytes` of it. A failure ends the checkpoint. Requires is_checkpointing().
+  Status ContinueCheckpoint(int64_t size_bytes);
+  // For the checkpointing thread.
+  bool is_checkpointing() const { return update_ != nullptr; }
   void PrefetchPage(PageNumber page_number) const;
 
   PageNumber GetPageCount() const;
@@ -65,12 +70,16 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   mutable std::mutex mutex_;
   std::unique_ptr<PageFile> file_;  // Null until the first checkpoint of a new shard.
   PageMap committed_pages_;
-  // Changed only by Checkpoint, which therefore reads it without the mutex.
+  // Changed only by a checkpoint, which therefore reads it without the mutex.
   PageMap checkpointing_pages_;
   PageNumber page_count_ = 0;
   bool needs_checkpoint_ = false;
   std::vector<std::weak_ptr<PageSnapshot>> snapshots_;
   std::weak_ptr<PageSnapshot> current_snapshot_;  // Reset by each commit.
+
+  // These belong to the running checkpoint.
+  std::unique_ptr<PageFile> new_file_;
+  std::unique_ptr<PageFileUpdate> update_;
 };
 
 // The pages of one commit: the store, under the old version of each page that was committed since.

@@ -17,6 +17,7 @@ constexpr int kFormatVersion = 1;
 constexpr std::string_view kInitialSchema =
     "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
     "INSERT INTO kintsugi_state VALUES (x'')";
+constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 
 // Returns the one value that `sql` selects.
 Result<types::Value> SelectValue(Database& database, std::string sql) {
@@ -30,6 +31,16 @@ Result<types::Value> SelectValue(Database& database, std::string sql) {
                      values.size());
   }
   return std::move(values[0]);
+}
+
+Status FinishCheckpoint(PageStore& store) {
+  while (store.is_checkpointing()) RETURN_IF_ERROR(store.ContinueCheckpoint(kUnpacedStepSizeBytes));
+  return {};
+}
+
+Status BeginNextCheckpoint(PageStore& store) {
+  RETURN_IF_ERROR(FinishCheckpoint(store));
+  return store.BeginCheckpoint();
 }
 
 }  // namespace
@@ -209,43 +220,57 @@ Status ShardFile::Checkpoint() {
   const std::lock_guard file_lock(file_mutex_);
   const std::shared_ptr<PageStore> store = GetStore();
   if (!store) return {};
-  RETURN_IF_ERROR(store->Checkpoint());
+  RETURN_IF_ERROR(BeginNextCheckpoint(*store));
+  RETURN_IF_ERROR(FinishCheckpoint(*store));
   const std::lock_guard lock(mutex_);
   DropStoreIfUnused();
   return {};
 }
 
-void ShardFile::DropStore() {
-  std::shared_ptr<PageStore> store;  // Freed after the lock is released.
+Result<bool> ShardFile::RunCheckpointStep(int64_t size_bytes, bool is_first) {
+  const std::lock_guard file_lock(file_mutex_);
+  const std::shared_ptr<PageStore> store = GetStore();
+  if (!store) return true;
+  if (is_first) RETURN_IF_ERROR(BeginNextCheckpoint(*store));
+  if (store->is_checkpointing()) RETURN_IF_ERROR(store->ContinueCheckpoint(size_bytes));
+  const std::lock_guard lock(mutex_);
+  DropStoreIfUnused();
+  return !store->is_checkpointing();
+}
+
+Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change) {
+  const std::lock_guard file_lock(file_mutex_);
+  const ShardPaths paths(GetPathPrefix());
+  const std::shared_ptr<PageStore> store = GetStore();  // Freed after mutex_ is released.
+  if (store && store->is_checkpointing()) {
+    std::ignore = directory_->file_system_->Remove(paths.GetTemporary());
+  }
+  Status status = change(directory_->file_system_, paths);
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(!has_connection_);
-  store = std::move(store_);
+  store_.reset();
   idle_store_.reset();
   closed_size_bytes_ = -1;
+  return status;
 }
 
 Status ShardFile::Install(std::unique_ptr<ImageWriter> image) {
   RETURN_IF_ERROR(image->Finish());
-  const std::lock_guard file_lock(file_mutex_);
-  Status status =
-      PageFile::Replace(directory_->file_system_, ShardPaths(GetPathPrefix()), image->path_);
-  DropStore();
-  return status;
+  return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) {
+    return PageFile::Replace(file_system, paths, image->path_);
+  });
 }
 
 Status ShardFile::Delete() {
-  const std::lock_guard file_lock(file_mutex_);
-  Status status = PageFile::Remove(directory_->file_system_, ShardPaths(GetPathPrefix()), "");
-  DropStore();
-  return status;
+  return ChangeFiles([](FileSystem* file_system, const ShardPaths& paths) {
+    return PageFile::Remove(file_system, paths, "");
+  });
 }
 
 Status ShardFile::Quarantine() {
-  const std::lock_guard file_lock(file_mutex_);
-  const ShardPaths paths(GetPathPrefix());
-  Status status = PageFile::Remove(directory_->file_system_, paths, paths.GetQuarantine());
-  DropStore();
-  return status;
+  return ChangeFiles([](FileSystem* file_system, const ShardPaths& paths) {
+    return PageFile::Remove(file_system, paths, paths.GetQuarantine());
+  });
 }
 
 }  // namespace kintsugi::storage

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/function.h"
 #include "common/ids.h"
 #include "common/status.h"
 #include "storage/database.h"
@@ -17,6 +18,7 @@ namespace kintsugi::storage {
 
 class CacheBudget;
 class PageStore;
+struct ShardPaths;
 
 // The directory of a worker's shard files, and the memory that they share. Thread-safe.
 class ShardDirectory {
@@ -109,9 +111,12 @@ class ShardFile {
   // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
   // After a failure the commits stay in memory, and it may be called again.
   Status Checkpoint();
+  // Blocking. The same in steps that write about `size_bytes`. Returns whether the checkpoint has
+  // finished; it covers the commits that preceded the step that `is_first`.
+  Result<bool> RunCheckpointStep(int64_t size_bytes, bool is_first);
 
-  // Blocking. These require !is_open() until they return, wait for a running checkpoint, drop the
-  // commits that are not durable, and are atomic and durable.
+  // Blocking. These require !is_open() until they return, abandon an unfinished checkpoint, drop
+  // the commits that are not durable, and are atomic and durable.
 
   // Replaces the shard's content and state.
   Status Install(std::unique_ptr<ImageWriter> image);
@@ -124,7 +129,8 @@ class ShardFile {
   std::string GetPathPrefix() const;
   Status OpenConnection(const std::shared_ptr<PageStore>& store);
   std::shared_ptr<PageStore> GetStore() const;
-  void DropStore();
+  // Runs `change` on the shard's files, and drops the store.
+  Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change);
   // Requires mutex_.
   void DropStoreIfUnused();
 

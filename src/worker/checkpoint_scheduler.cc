@@ -6,35 +6,46 @@
 namespace kintsugi::worker {
 namespace {
 
-constexpr int kMaxRunningCount = 2;
-// These bound the replay after a crash to a few seconds for each shard.
-constexpr uint64_t kMaxEntryCount = 250'000;
-constexpr int64_t kMaxAgeUs = 300 * kMicrosecondsPerSecond;
+// A checkpoint is due at these values, and runs at full speed at kOverdueFactor times them. That
+// bounds the replay after a crash to a few seconds for each shard.
+constexpr double kDueEntryCount = 250'000;
+constexpr double kDueAgeUs = 300 * kMicrosecondsPerSecond;
+constexpr double kOverdueFactor = 1.5;
+// The same for the log's size, as a multiple of log_retention_bytes.
+constexpr double kOverdueLogFactor = 1.1;
 // Shards that were loaded together reach that age together. One poll takes one in this many
 // changed shards for their age, so that hundreds of syncs do not compete with the log's.
 constexpr size_t kAgedShardDivisor = 512;
 // A shard that has gone quiet after large changes gains nothing by waiting.
 constexpr int64_t kQuietDurationUs = 2 * kMicrosecondsPerSecond;
 constexpr uint64_t kMinQuietSizeBytes = 4 << 20;
-// Shares of the page pool: checkpoints start at the first, and aim for the second.
-constexpr double kHighPoolShare = 0.7;
-constexpr double kLowPoolShare = 0.6;
+// Shares of the page pool: checkpoints aim for the first, start at the second, and run at full
+// speed at the third.
+constexpr double kLowPoolShare = 0.55;
+constexpr double kHighPoolShare = 0.6;
+constexpr double kOverduePoolShare = 0.8;
 
 }  // namespace
 
 void CheckpointScheduler::NoteCommit(ShardId shard_id) {
   dirty_shard_ids_.insert(shard_id);
-  if (running_count_ != 0) return;
+  if (running_step_count_ != 0 || pause_timer_.is_pending()) return;
   QueueLargestShards();
-  StartCheckpoints();
+  StartSteps();
 }
 
 void CheckpointScheduler::Poll() {
   const std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   QueueLargestShards();
+  backlog_pace_ = {};
+  if (!pinning_shard_ids.empty()) {
+    backlog_pace_.RaiseUrgency(
+        static_cast<double>(host_.log().GetSizeBytes()) / host_.config().log_retention_bytes, 1,
+        kOverdueLogFactor);
+  }
   const int64_t now_us = host_.GetRunningTimeUs();
-  size_t aged_quota = 1 + dirty_shard_ids_.size() / kAgedShardDivisor;
+  std::vector<std::pair<int64_t, ShardId>> aged_shards;
   int64_t descriptor_quota = host_.config().max_open_shard_count;
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
@@ -44,15 +55,21 @@ void CheckpointScheduler::Poll() {
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
                           now_us - backlog.last_commit_time_us >= kQuietDurationUs;
     const bool exceeds_descriptors = backlog.holds_descriptor && --descriptor_quota < 0;
-    if (is_quiet || exceeds_descriptors || backlog.entry_count >= kMaxEntryCount) {
+    const auto age_us = static_cast<double>(now_us - backlog.first_commit_time_us);
+    backlog_pace_.RaiseUrgency(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs),
+                               1, kOverdueFactor);
+    if (exceeds_descriptors) backlog_pace_.SetFullSpeed();
+    if (is_quiet || exceeds_descriptors || backlog.entry_count >= kDueEntryCount) {
       due_shard_ids_.push_back(shard_id);
-    } else if (now_us - backlog.first_commit_time_us >= kMaxAgeUs && aged_quota > 0) {
-      --aged_quota;
-      due_shard_ids_.push_back(shard_id);
+    } else if (age_us >= kDueAgeUs) {
+      aged_shards.emplace_back(backlog.first_commit_time_us, shard_id);
     }
     return false;
   });
-  StartCheckpoints();
+  std::sort(aged_shards.begin(), aged_shards.end());
+  aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shard_ids_.size() / kAgedShardDivisor));
+  for (const auto& [time_us, shard_id] : aged_shards) due_shard_ids_.push_back(shard_id);
+  StartSteps();
 }
 
 void CheckpointScheduler::QueueLargestShards() {
@@ -71,19 +88,45 @@ void CheckpointScheduler::QueueLargestShards() {
   }
 }
 
-void CheckpointScheduler::StartCheckpoints() {
-  for (; running_count_ < kMaxRunningCount && !due_shard_ids_.empty(); due_shard_ids_.pop_front()) {
-    replication::ShardStore* store = find_store_(due_shard_ids_.front());
-    if (store == nullptr || store->is_checkpointing() ||
-        store->GetCheckpointBacklog().entry_count == 0) {
-      continue;
+CheckpointPace CheckpointScheduler::ChoosePace() {
+  CheckpointPace pace = backlog_pace_;
+  pace.RaiseUrgency(
+      static_cast<double>(directory_->GetPoolUsedBytes()) / directory_->GetPoolLimitBytes(),
+      kHighPoolShare, kOverduePoolShare);
+  const int64_t now_us = host_.GetRunningTimeUs();
+  const storage::SyncSequence sequence = host_.log().GetLastSequence();
+  if (std::exchange(last_log_sequence_, sequence) != sequence) last_log_write_time_us_ = now_us;
+  if (now_us - last_log_write_time_us_ >= kQuietDurationUs) pace.SetFullSpeed();
+  return pace;
+}
+
+void CheckpointScheduler::StartSteps() {
+  const CheckpointPace pace = ChoosePace();
+  while (running_step_count_ < pace.GetConcurrency() && !pause_timer_.is_pending()) {
+    auto& shard_ids = unfinished_shard_ids_.empty() ? due_shard_ids_ : unfinished_shard_ids_;
+    if (shard_ids.empty()) return;
+    replication::ShardStore* store = find_store_(shard_ids.front());
+    shard_ids.pop_front();
+    if (store != nullptr && !store->is_checkpointing() &&
+        store->GetCheckpointBacklog().entry_count != 0) {
+      StartStep(*store, pace.GetStepSizeBytes());
     }
-    ++running_count_;
-    store->Checkpoint(lifetime_.Guard([this] {
-      --running_count_;
-      StartCheckpoints();
-    }));
   }
+}
+
+void CheckpointScheduler::StartStep(replication::ShardStore& store, int64_t size_bytes) {
+  ++running_step_count_;
+  const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
+  store.RunCheckpointStep(
+      size_bytes,
+      lifetime_.Guard([this, start_time_us, shard_id = store.shard_id()](bool is_finished) {
+        --running_step_count_;
+        if (!is_finished) unfinished_shard_ids_.push_front(shard_id);
+        const int64_t pause_us =
+            ChoosePace().GetPauseUs(host_.loop().GetMonotonicTimeUs() - start_time_us);
+        if (pause_us == 0) return StartSteps();
+        pause_timer_.Start(pause_us, [this] { StartSteps(); });
+      }));
 }
 
 }  // namespace kintsugi::worker

@@ -322,6 +322,54 @@ TEST_F(ShardFileTest, CheckpointIsRetriedAfterAFullDisk) {
   EXPECT_TRUE(HoldsRound(restarted.shard.database(), 2));
 }
 
+// Leaves round `round` + 1 committed and round `round` in the file, with 5 MB of changed pages.
+void PrepareLargeCheckpoint(ShardFile& shard, int round) {
+  ASSERT_OK(CommitRound(shard, round));
+  ASSERT_OK(shard.Checkpoint());
+  ASSERT_OK(CommitRound(shard, round + 1));
+}
+
+TEST(ShardCrashTest, PowerLossBetweenCheckpointStepsLeavesAWholeCommit) {
+  constexpr int kRound = 1500;
+  bool is_finished = false;
+  int step_count = 1;
+  for (; !is_finished; ++step_count) {
+    simulator::Disk disk;
+    Node node(&disk);
+    ASSERT_OK(node.shard.Open());
+    ASSERT_OK(CommitRound(node.shard, 0));
+    PrepareLargeCheckpoint(node.shard, kRound);
+    for (int index = 0; index < step_count; ++index) {
+      // The last steps are small, so that several of them shrink the redo file.
+      is_finished =
+          Unwrap(node.shard.RunCheckpointStep(index < 3 ? 3 << 20 : 128 << 10, index == 0));
+      if (index == 0) ASSERT_OK(CommitRound(node.shard, kRound + 2));
+    }
+    EXPECT_TRUE(HoldsRound(node.shard.database(), kRound + 2));
+    simulator::Random random(step_count);
+    disk.LosePower(random);
+    Node restarted(&disk);
+    ASSERT_OK(restarted.shard.Open());
+    const int expected_round = step_count == 1 ? kRound : kRound + 1;
+    EXPECT_TRUE(HoldsRound(restarted.shard.database(), expected_round)) << step_count;
+  }
+  EXPECT_GT(step_count, 6);
+}
+
+TEST_F(ShardFileTest, InstallAbandonsAnUnfinishedCheckpoint) {
+  const auto snapshot = shard_.CreateSnapshot();
+  for (const int64_t step_size_bytes : {1 << 20, 7 << 20}) {
+    PrepareLargeCheckpoint(shard_, 1500);
+    ASSERT_FALSE(Unwrap(shard_.RunCheckpointStep(step_size_bytes, /*is_first=*/true)));
+    shard_.Close();
+    ASSERT_OK(shard_.Install(CopyImage(*snapshot, *node_.directory)));
+    EXPECT_EQ(disk_.FindFile("/shards/1.tmp"), nullptr);
+    EXPECT_EQ(disk_.FindFile("/shards/1.redo"), nullptr);
+    ASSERT_OK(shard_.Open());
+    EXPECT_TRUE(HoldsRound(shard_.database(), 0));
+  }
+}
+
 // Crashes at random disk operations of checkpoints, installs and recoveries. Returns false if the
 // shard ever reopens at anything but one whole commit that includes the last checkpoint.
 bool SurvivesCrashes(uint64_t seed) {
