@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <condition_variable>
@@ -25,8 +26,17 @@ constexpr size_t kChunkSize = 2 << 20;
 constexpr size_t kChunkHeaderSize = 2 * kCacheLineSize;
 constexpr size_t kBlocksPerChunk = (kChunkSize - kChunkHeaderSize) / kPageBlockSize;
 constexpr size_t kBitsPerWord = 64;
+// A change of the address space waits for page faults in progress, and later faults wait for it. So
+// addresses are mapped many chunks at a time, and never unmapped.
+constexpr size_t kChunksPerMapping = 128;
+// The prefaulting thread keeps this share of the chunks empty, within the two limits.
+constexpr size_t kPrefaultedChunkDivisor = 8;
 constexpr size_t kMinPrefaultedChunkCount = 4;
-constexpr size_t kMaxPrefaultedChunkCount = 8;
+constexpr size_t kMaxPrefaultedChunkCount = 12;
+// Empty chunks that are left to the priority thread.
+constexpr size_t kReservedChunkCount = 2;
+
+thread_local bool is_priority_thread = false;
 
 // The header of kChunkSize bytes, which are aligned to their size.
 struct Chunk {
@@ -59,24 +69,12 @@ size_t GetOffsetInChunk(const char* address) {
   return reinterpret_cast<uintptr_t>(address) % kChunkSize;
 }
 
-Chunk* MapChunk() {
-  void* mapping =
-      mmap(nullptr, 2 * kChunkSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  KINTSUGI_CHECK(mapping != MAP_FAILED);
-  // The highest aligned range adjoins the previous chunk, so that the kernel merges the mappings.
-  char* const start = static_cast<char*>(mapping);
-  const size_t excess_size = GetOffsetInChunk(start);
-  char* const chunk = start + kChunkSize - excess_size;
-  munmap(start, chunk - start);
-  if (excess_size != 0) munmap(chunk + kChunkSize, excess_size);
-  madvise(chunk, kChunkSize, MADV_HUGEPAGE);
-  return new (chunk) Chunk;
-}
-
 class PageArena {
  public:
   char* Allocate() {
     std::unique_lock lock(mutex_);
+    const bool leaves_reserve = is_prefaulting_ && !is_priority_thread;
+    if (leaves_reserve && empty_chunks_.size() <= kReservedChunkCount) AddEmptyChunk(lock);
     if (available_chunks_.empty()) AddAvailableChunk(TakeEmptyChunk(lock));
     Chunk* chunk = available_chunks_.back();
     char* block = chunk->TakeBlock();
@@ -95,33 +93,58 @@ class PageArena {
     available_chunks_.back()->available_index = chunk->available_index;
     available_chunks_[chunk->available_index] = available_chunks_.back();
     available_chunks_.pop_back();
-    if (empty_chunks_.size() < max_empty_chunk_count_) return empty_chunks_.push_back(chunk);
+    if (empty_chunks_.size() < (is_prefaulting_ ? 2 * GetPrefaultedChunkCount() : 1)) {
+      return empty_chunks_.push_back(chunk);
+    }
+    --resident_chunk_count_;
     lock.unlock();
-    ASAN_UNPOISON_MEMORY_REGION(chunk, kChunkSize);
-    munmap(chunk, kChunkSize);
+    madvise(chunk, kChunkSize, MADV_DONTNEED);
+    lock.lock();
+    unused_addresses_.push_back(chunk);
   }
 
   [[noreturn]] void Prefault() {
     std::unique_lock lock(mutex_);
-    max_empty_chunk_count_ = kMaxPrefaultedChunkCount;
+    is_prefaulting_ = true;
     while (true) {
-      chunk_taken_.wait(lock, [this] { return empty_chunks_.size() < kMinPrefaultedChunkCount; });
-      lock.unlock();
-      Chunk* chunk = MapChunk();
-      lock.lock();
-      empty_chunks_.push_back(chunk);
+      chunk_taken_.wait(lock, [this] { return empty_chunks_.size() < GetPrefaultedChunkCount(); });
+      AddEmptyChunk(lock);
     }
   }
 
  private:
+  size_t GetPrefaultedChunkCount() const {
+    return std::clamp(resident_chunk_count_ / kPrefaultedChunkDivisor, kMinPrefaultedChunkCount,
+                      kMaxPrefaultedChunkCount);
+  }
+
+  void MapAddresses() {
+    void* mapping = mmap(nullptr, (kChunksPerMapping + 1) * kChunkSize, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    KINTSUGI_CHECK(mapping != MAP_FAILED);
+    char* start = static_cast<char*>(mapping);
+    start += kChunkSize - GetOffsetInChunk(start);
+    madvise(start, kChunksPerMapping * kChunkSize, MADV_HUGEPAGE);
+    for (size_t index = 0; index < kChunksPerMapping; ++index) {
+      unused_addresses_.push_back(start + index * kChunkSize);
+    }
+  }
+
+  // Releases `lock` during the page fault.
+  void AddEmptyChunk(std::unique_lock<std::mutex>& lock) {
+    if (unused_addresses_.empty()) MapAddresses();
+    void* address = unused_addresses_.back();
+    unused_addresses_.pop_back();
+    ++resident_chunk_count_;
+    lock.unlock();
+    auto* chunk = new (address) Chunk;
+    lock.lock();
+    empty_chunks_.push_back(chunk);
+  }
+
   Chunk* TakeEmptyChunk(std::unique_lock<std::mutex>& lock) {
     chunk_taken_.notify_one();
-    if (empty_chunks_.empty()) {
-      lock.unlock();
-      Chunk* chunk = MapChunk();
-      lock.lock();
-      return chunk;
-    }
+    if (empty_chunks_.empty()) AddEmptyChunk(lock);
     Chunk* chunk = empty_chunks_.back();
     empty_chunks_.pop_back();
     return chunk;
@@ -137,7 +160,10 @@ class PageArena {
   // The chunks that have both used and free blocks.
   std::vector<Chunk*> available_chunks_;
   std::vector<Chunk*> empty_chunks_;
-  size_t max_empty_chunk_count_ = 1;
+  // Chunks that are mapped, but not resident.
+  std::vector<void*> unused_addresses_;
+  size_t resident_chunk_count_ = 0;
+  bool is_prefaulting_ = false;
 };
 
 // Never destroyed, because the prefaulting thread runs until the process exits.
@@ -153,5 +179,7 @@ void PageBlockDeleter::operator()(char* block) const { GetArena().Free(block); }
 PageBlock AllocatePageBlock() { return PageBlock(GetArena().Allocate()); }
 
 void PrefaultPageArena() { GetArena().Prefault(); }
+
+void ReservePrefaultedPagesForThread() { is_priority_thread = true; }
 
 }  // namespace kintsugi::storage

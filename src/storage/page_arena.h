@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <memory>
 
-// The process's memory for database pages. It is mapped and unmapped in whole huge pages, which
+// The process's memory for database pages. It is taken and returned in whole huge pages, which
 // malloc would split as it returns free ranges (journal/worker-cpu.md). Thread-safe.
 namespace kintsugi::storage {
 
@@ -23,5 +23,7 @@ PageBlock AllocatePageBlock();
 // Keeps a few MiB of the arena resident ahead of their use, so that other threads do not wait
 // milliseconds for the fault of a huge page. Optional; needs a thread of its own.
 [[noreturn]] void PrefaultPageArena();
+// Makes other threads take the faults themselves before they use up what is prefaulted.
+void ReservePrefaultedPagesForThread();
 
 }  // namespace kintsugi::storage

@@ -21,6 +21,7 @@
 #include "io/background_pool.h"
 #include "io/file_system.h"
 #include "io/system_event_loop.h"
+#include "storage/page_arena.h"
 #include "worker/worker.h"
 
 namespace kintsugi::cli {
@@ -95,7 +96,7 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
     std::thread([&loop = *loops[i], i, is_worker = config.role == NodeRole::kWorker] {
       const char* other_name = is_worker ? "copy-loop" : "sql-loop";
       pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : other_name);
-      if (is_worker && i != 0) LowerThreadPriority();
+      if (is_worker) i == 0 ? storage::ReservePrefaultedPagesForThread() : LowerThreadPriority();
       loop.Run();
     }).detach();
   }
