@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kCommitSizeBytes = 8 << 20;
 constexpr uint64_t kMaxForegroundCommitBytes = 1 << 20;
 constexpr uint64_t kCommitEntryCount = 2048;
-constexpr int64_t kCommitIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
 
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
@@ -117,7 +117,7 @@ storage::Database* ShardStore::GetDatabase() {
 }
 
 void ShardStore::Record(rpc::LogEntry entry, WriteResult result) {
-  if (applied_lsn_ == file_lsn_) first_uncommitted_time_us_ = host_.GetRunningTimeUs();
+  if (applied_lsn_ == file_lsn_) StartCommitInterval();
   if (entry.kind() == rpc::LogEntry::WRITE || entry.kind() == rpc::LogEntry::SCHEMA_CHANGE ||
       entry.kind() == rpc::LogEntry::COMMIT_PREPARED) {
     changed_rows_lsn_ = last_lsn_;
@@ -138,7 +138,7 @@ void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callba
 
 void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
   if (GetDatabase() == nullptr || applied_lsn_ >= lsn) return;
-  if (applied_lsn_ == file_lsn_) first_uncommitted_time_us_ = host_.GetRunningTimeUs();
+  if (applied_lsn_ == file_lsn_) StartCommitInterval();
   struct Progress {
     Lsn committed_lsn = 0;
     std::shared_ptr<const storage::ShardSnapshot> verified_snapshot;
@@ -186,7 +186,7 @@ int ShardStore::GetCommitUrgency() const {
   const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
   return static_cast<int>(std::max({core_->file.GetUncommittedBytes() / kCommitSizeBytes,
                                     (applied_lsn_ - file_lsn_) / kCommitEntryCount,
-                                    static_cast<uint64_t>(age_us / kCommitIntervalUs)}));
+                                    static_cast<uint64_t>(age_us / commit_interval_us_)}));
 }
 
 void ShardStore::Commit() {
@@ -377,6 +377,13 @@ void ShardStore::StartRevert() {
            // The file was unreadable when the placement was loaded.
            if (file_lsn_ > last_lsn_) ResetLog();
          });
+}
+
+// With equal intervals, all shards would commit at the same moment, and take every core.
+void ShardStore::StartCommitInterval() {
+  first_uncommitted_time_us_ = host_.GetRunningTimeUs();
+  commit_interval_us_ =
+      kMeanCommitIntervalUs / 2 + host_.loop().GetRandom() % kMeanCommitIntervalUs;
 }
 
 void ShardStore::NoteCommitted() {

@@ -136,6 +136,7 @@ class ShardStore {
   // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
   void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
   void StartRevert();
+  void StartCommitInterval();
   void NoteCommitted();
   void UpdateTrimLsn();
 
@@ -167,6 +168,7 @@ class ShardStore {
   std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;
 
   int64_t first_uncommitted_time_us_ = 0;
+  int64_t commit_interval_us_ = kMicrosecondsPerSecond;
   int64_t first_uncheckpointed_time_us_ = 0;
   int64_t last_commit_time_us_ = 0;
   Lifetime lifetime_;
