@@ -162,17 +162,17 @@ const std::vector<Setting>& GetSettings() {
       DefineBoolean("sql_require_tls", &C::sql_require_tls,
                     "Refuses SQL clients that do not use TLS."),
       DefineInteger("sql_thread_count", &C::sql_thread_count, 0, 256,
-                    "A coordinator's threads for SQL clients. 0 means one for every two cores, at "
-                    "most 8."),
+                    "The most threads that a coordinator uses for SQL clients. 0 means one for "
+                    "every two cores, at most 8."),
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
                     "Threads for long queries and checkpoints, and as many again for repair."),
       DefineInteger("batch_interval_us", &C::batch_interval_us, 0, 10000,
                     "The longest time for which an event loop collects input. The time rises with "
                     "the number of concurrent requests; 0 turns it off."),
-      DefineInteger(
-          "busy_poll_us", &C::busy_poll_us, 0, 10000,
-          "The longest time for which a coordinator with a few busy clients polls before it "
-          "sleeps; 0 turns it off."),
+      DefineInteger("busy_poll_us", &C::busy_poll_us, 0, 10000,
+                    "The longest time for which a node polls before it "
+                    "sleeps, while coordinators have a few busy clients. It trades idle cores for "
+                    "latency; 0 turns it off."),
       DefineChoice("io_backend", &C::io_backend, {"epoll", "io_uring"},
                    "The kernel interface for sockets: epoll or io_uring."),
       DefineInteger("max_connections", &C::max_connections, 1, 1000000,

@@ -55,7 +55,7 @@ struct NodeConfig {
   // often forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
   IoBackend io_backend = IoBackend::kEpoll;
   int64_t batch_interval_us = 2000;
-  int64_t busy_poll_us = 200;
+  int64_t busy_poll_us = 1000;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
   int64_t cache_size_bytes = int64_t{2} << 30;

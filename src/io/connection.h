@@ -42,6 +42,9 @@ class Connection {
   // Bytes that the socket has not taken yet. The owner bounds this, and waits for on_drained.
   virtual size_t GetPendingOutputSize() const = 0;
 
+  // Whether it is open, and buffers neither input nor output.
+  virtual bool IsIdle() const { return false; }
+
   // While paused, on_data does not run and the peer sees backpressure. on_close still runs if the
   // peer resets the connection. Both calls are cheap and idempotent.
   virtual void PauseReading() = 0;

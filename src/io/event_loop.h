@@ -65,11 +65,19 @@ class EventLoop {
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
 
+  // Returns the fraction of the time since the last call in which the loop worked on a core.
+  virtual double MeasureUtilization() { return 0; }
+
   // Reports that the current requests tolerate `interval_us` between iterations, which lets the
   // loop handle them in batches. A suggestion is forgotten after about 10 ms.
   virtual void SuggestBatchInterval(int64_t /*interval_us*/) {}
   // The least time between iterations at present; zero under light load.
   virtual int64_t GetBatchIntervalUs() const { return 0; }
+
+  // Whether the loop serves so few clients that their latency, and not CPU time, limits throughput.
+  virtual bool IsLatencyBound() const { return false; }
+  // Reports IsLatencyBound() of a request's sender, for a loop that serves other nodes.
+  virtual void SuggestBusyPolling(bool /*is_latency_bound*/) {}
 
   // Addresses are "host:port".
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
@@ -78,10 +86,12 @@ class EventLoop {
   // is reported to on_close. There is no connect timeout.
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
   // Moves an accepted connection to `target`, another loop of the same node, where `on_accept` runs
-  // and must call Start(). One that was started loses its handlers, and its peer must send nothing
-  // meanwhile. Call it outside those handlers.
+  // and must call Start(). One that was started must be idle, and loses its handlers. Call it
+  // outside those handlers.
   virtual void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
                                   AcceptHandler on_accept) = 0;
+  // Whether the peer of a started connection may send during TransferConnection().
+  virtual bool CanTransferActiveConnections() const { return false; }
 
   // The node's registry: all loops of a node return the same one.
   virtual MetricRegistry& metrics() = 0;

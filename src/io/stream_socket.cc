@@ -60,7 +60,7 @@ void StreamSocket::Connect(const Result<SocketAddress>& address) {
 
 StreamSocket::Transport StreamSocket::ReleaseTransport() {
   KINTSUGI_CHECK(!is_in_handler_);
-  if (!is_open() || !input_.empty() || GetPendingOutputSize() != 0) return {};
+  if (!IsIdle()) return {};
   Detach();
   state_ = State::kClosed;
   return {std::move(descriptor_), std::move(tls_)};

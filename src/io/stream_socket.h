@@ -68,6 +68,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
     return output_;
   }
   size_t GetPendingOutputSize() const { return output_.size() + GetUnsentBytes().size(); }
+  bool IsIdle() const { return is_open() && input_.empty() && GetPendingOutputSize() == 0; }
   void PauseReading() { is_paused_ = true; }
   void ResumeReading();
   void StartTls(const TlsContext& context, TlsRole role);

@@ -39,6 +39,7 @@ class SocketConnection final : public Connection {
   void Start(Handlers handlers) override { socket_->Start(std::move(handlers)); }
   std::string& GetOutputBuffer() override { return socket_->GetOutputBuffer(); }
   size_t GetPendingOutputSize() const override { return socket_->GetPendingOutputSize(); }
+  bool IsIdle() const override { return socket_->IsIdle(); }
   void PauseReading() override { socket_->PauseReading(); }
   void ResumeReading() override { socket_->ResumeReading(); }
   void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) override {
@@ -66,6 +67,7 @@ class LinuxEventLoop final : public SystemEventLoop {
                                           "Event loop iterations that took over 50 ms.")),
         coalescer_(options.batch_interval_us),
         busy_poll_policy_(options.busy_poll_us),
+        polls_on_suggestion_(options.polls_on_suggestion),
         wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     KINTSUGI_CHECK(wake_event_.is_open());
     // Edge-triggered: every write wakes the loop, and the counter never has to be read.
@@ -89,6 +91,7 @@ class LinuxEventLoop final : public SystemEventLoop {
       ASSIGN_OR_RETURN(driver_, CreateUringDriver(*this, poller_));
     } else {
       driver_ = CreateEpollDriver(*this, poller_);
+      can_transfer_active_connections_ = true;  // io_uring receives ahead of the loop.
     }
     return {};
   }
@@ -127,6 +130,14 @@ class LinuxEventLoop final : public SystemEventLoop {
   }
   int64_t GetBatchIntervalUs() const override { return coalescer_.interval_us(); }
 
+  bool IsLatencyBound() const override {
+    return polls_on_suggestion_ ? polling_suggestions_ == UINT32_MAX
+                                : connection_token_.use_count() <= kMaxPolledConnectionCount;
+  }
+  void SuggestBusyPolling(bool is_latency_bound) override {
+    polling_suggestions_ = polling_suggestions_ << 1 | (is_latency_bound ? 1 : 0);
+  }
+
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
     return ListenOnTcp(
@@ -158,6 +169,19 @@ class LinuxEventLoop final : public SystemEventLoop {
                  on_accept = std::move(on_accept)]() mutable {
       on_accept(loop.AdoptSocket(std::move(transport), std::move(peer)));
     });
+  }
+
+  bool CanTransferActiveConnections() const override { return can_transfer_active_connections_; }
+
+  // The CPU time includes polling, and the time outside waits includes preemption.
+  double MeasureUtilization() override {
+    const int64_t now_us = GetMonotonicTimeUs();
+    const int64_t cpu_time_us = ReadClockUs(CLOCK_THREAD_CPUTIME_ID);
+    const int64_t elapsed_us = now_us - std::exchange(measurement_time_us_, now_us);
+    const int64_t busy_us =
+        std::min(elapsed_us - std::exchange(waited_us_, 0),
+                 cpu_time_us - std::exchange(measured_cpu_time_us_, cpu_time_us));
+    return static_cast<double>(busy_us) / static_cast<double>(std::max<int64_t>(elapsed_us, 1));
   }
 
   double GetRunnableThreadsPerCore() override {
@@ -258,18 +282,20 @@ class LinuxEventLoop final : public SystemEventLoop {
 
   // Returns whether there is work before the polling time ends.
   bool PollBusily() {
-    const int64_t end_time_us = std::min(last_end_time_us_ + busy_poll_policy_.GetPollDurationUs(),
-                                         timers_.GetNextDeadlineUs().value_or(INT64_MAX));
-    while (GetMonotonicTimeUs() < end_time_us) {
+    const int64_t timer_deadline_us = timers_.GetNextDeadlineUs().value_or(INT64_MAX);
+    int64_t now_us = GetMonotonicTimeUs();
+    while (now_us < timer_deadline_us &&
+           now_us < last_end_time_us_ + busy_poll_policy_.GetPollDurationUs(now_us)) {
       if (driver_->Wait(0) || HasCallbacks()) return true;
       std::this_thread::yield();
+      const int64_t start_time_us = std::exchange(now_us, GetMonotonicTimeUs());
+      busy_poll_policy_.RecordYield(start_time_us, now_us);
     }
     return false;
   }
 
   void WaitForEvents() {
-    const bool may_poll = connection_token_.use_count() <= kMaxPolledConnectionCount &&
-                          coalescer_.interval_us() == 0 && !HasCallbacks() &&
+    const bool may_poll = IsLatencyBound() && coalescer_.interval_us() == 0 && !HasCallbacks() &&
                           !driver_->has_scheduled_flush();
     if (!may_poll || !PollBusily()) driver_->Wait(PrepareToSleep());
     if (may_poll) busy_poll_policy_.RecordWait(GetMonotonicTimeUs() - last_end_time_us_);
@@ -281,6 +307,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     // Timers run against the time at which input was collected. A timeout that expires during a
     // slow iteration therefore waits for the input that arrived meanwhile.
     const int64_t start_us = GetMonotonicTimeUs();
+    waited_us_ += start_us - last_end_time_us_;
     TakePostedCallbacks();
     driver_->Dispatch();
     RunBatch();
@@ -299,6 +326,8 @@ class LinuxEventLoop final : public SystemEventLoop {
   Metric& stall_count_;
   WakeCoalescer coalescer_;
   BusyPollPolicy busy_poll_policy_;
+  const bool polls_on_suggestion_;
+  uint32_t polling_suggestions_ = 0;  // One bit for each of the last 32.
   // Each connection holds a reference, which counts them.
   std::shared_ptr<void> connection_token_ = std::make_shared<char>();
   Poller poller_;
@@ -308,6 +337,11 @@ class LinuxEventLoop final : public SystemEventLoop {
   std::vector<Callback> batch_;
   std::mt19937_64 random_;
   int64_t last_end_time_us_ = 0;
+  // As of, and since, the last MeasureUtilization().
+  int64_t measurement_time_us_ = 0;
+  int64_t measured_cpu_time_us_ = 0;
+  int64_t waited_us_ = 0;
+  bool can_transfer_active_connections_ = false;
   bool is_stop_requested_ = false;
   std::atomic<int64_t> running_job_count_ = 0;
 

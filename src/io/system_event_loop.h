@@ -19,6 +19,8 @@ class SystemEventLoop : public EventLoop {
     std::shared_ptr<MetricRegistry> metrics;
     int64_t batch_interval_us = 0;  // See WakeCoalescer.
     int64_t busy_poll_us = 0;       // See BusyPollPolicy.
+    // Whether suggestions, and not the number of its connections, decide if the loop polls.
+    bool polls_on_suggestion = false;
   };
 
   // Creates an epoll loop, and aborts if that fails.

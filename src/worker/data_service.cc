@@ -64,6 +64,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   }
   request_count_.Add(received_batch_.requests_size());
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
+  host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
     replication::Placement* placement = placements_.FindAndPoll(request.shard_id());
     if (placement == nullptr) {

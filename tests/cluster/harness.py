@@ -49,6 +49,14 @@ def run_kintsugi(*arguments, **options):
     return run_command(BINARY, *arguments, **options)
 
 
+def create_certificate(directory):
+    """Returns the paths of a new self-signed certificate for 127.0.0.1 and of its key."""
+    certificate, key = directory / "server.crt", directory / "server.key"
+    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes",
+                "-subj", "/CN=127.0.0.1", "-keyout", key, "-out", certificate)
+    return certificate, key
+
+
 class PortBlock:
     """Reserves PORT_BLOCK_SIZE ports below the ephemeral range by binding the last of them."""
 
@@ -78,7 +86,8 @@ class Cluster:
         self._ports = PortBlock()
         self._topology = ["--coordinators", coordinators, "--workers", workers, "--racks", racks,
                           "--base-port", self._ports.base_port]
-        self._initial_settings = {"sql_thread_count": 2, **settings}
+        # With a third SQL thread, sessions migrate.
+        self._initial_settings = {"sql_thread_count": 3, **settings}
 
     def _run(self, command, *arguments, settings=None, fault=None):
         flags = [f"--set={key}={str(value).lower() if isinstance(value, bool) else value}"

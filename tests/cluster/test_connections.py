@@ -10,7 +10,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness import run_command, wait_until
+from harness import create_certificate, wait_until
 from process_status import has_exited
 from wire_client import (SYNC, WireClient, encode_message, encode_query, encode_startup)
 
@@ -74,9 +74,7 @@ def test_privileges_are_checked_for_each_role_of_a_shared_plan(module_cluster):
 
 
 def test_tls_with_channel_binding_can_be_required(start_cluster, tmp_path):
-    certificate, key = tmp_path / "server.crt", tmp_path / "server.key"
-    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes",
-                "-subj", "/CN=127.0.0.1", "-keyout", key, "-out", certificate)
+    certificate, key = create_certificate(tmp_path)
     cluster = start_cluster(workers=3, tls_certificate_file=certificate, tls_key_file=key,
                             sql_require_tls=True)
     with cluster.connect(sslmode="verify-full", sslrootcert=str(certificate),

@@ -188,13 +188,14 @@ def get_compilation_count(cluster):
     return cluster.get_metrics("coordinator-1")["kintsugi_sql_compilations_total"]
 
 
-def test_statements_that_differ_in_literals_are_compiled_once(module_cluster):
-    with module_cluster.connect(prepare_threshold=None) as connection:
-        initial_count = get_compilation_count(module_cluster)
+def test_statements_that_differ_in_literals_are_compiled_once(start_cluster):
+    cluster = start_cluster(workers=3, sql_thread_count=1)  # Each thread has its own plan cache.
+    with cluster.connect(prepare_threshold=None) as connection:
+        initial_count = get_compilation_count(cluster)
         for number in range(50):
             assert connection.execute(f"SELECT {number} + 1").fetchone() == (number + 1,)
             assert connection.execute("SELECT %s::text", [str(number)]).fetchone() == (str(number),)
-        assert get_compilation_count(module_cluster) - initial_count == 2
+        assert get_compilation_count(cluster) - initial_count == 2
 
 
 @pytest.mark.parametrize("row_count", [2, 2000])

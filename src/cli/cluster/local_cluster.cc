@@ -152,7 +152,7 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
   NodeConfig config;
   config.cluster_secret = GenerateSecret(*loop);
   config.admin_password = GenerateSecret(*loop);
-  config.sql_thread_count = std::clamp<int64_t>(CountAllowedCores() / 8, 1, 8);
+  config.sql_thread_count = std::clamp<int64_t>(CountAllowedCores() / 2, 1, 8);
   config.background_thread_count = std::clamp<int64_t>(
       16 * CountAllowedCores() / options.worker_count, 2, config.background_thread_count);
   const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
@@ -178,6 +178,9 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
   }
   for (int i = 0; i < options.worker_count; ++i) {
     NodeConfig config = shared_config;
+    // A worker that polls on a shared core delays the other nodes (journal/busy-polling.md).
+    if (CountAllowedCores() < 2 * options.worker_count) config.busy_poll_us = 0;
+    RETURN_IF_ERROR(ApplySettings(config, options.settings));
     config.rack = fmt::format("rack-{}", i % options.rack_count + 1);
     config.admin_password.clear();
     RETURN_IF_ERROR(cluster.AddNode(config, fmt::format("worker-{}", i + 1), options.base_port));

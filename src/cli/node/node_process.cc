@@ -75,9 +75,12 @@ sigset_t GetShutdownSignals() {
 
 Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   const SystemEventLoop::Options options{
-      config.io_backend, std::make_shared<BackgroundPool>(config.background_thread_count),
-      std::make_shared<MetricRegistry>(), config.batch_interval_us,
-      config.role == NodeRole::kWorker ? 0 : config.busy_poll_us};
+      config.io_backend,
+      std::make_shared<BackgroundPool>(config.background_thread_count),
+      std::make_shared<MetricRegistry>(),
+      config.batch_interval_us,
+      config.busy_poll_us,
+      /*polls_on_suggestion=*/config.role == NodeRole::kWorker};
   EventLoops loops(config.role == NodeRole::kWorker ? 1 : 1 + config.sql_thread_count);
   for (std::unique_ptr<SystemEventLoop>& loop : loops) {
     ASSIGN_OR_RETURN(loop, SystemEventLoop::Create(options));

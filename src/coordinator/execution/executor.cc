@@ -7,6 +7,7 @@
 
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/row_spool.h"
+#include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/transaction_control.h"
 
@@ -263,7 +264,7 @@ void Executor::Cancel(Status reason) { implementation_->control.Cancel(std::move
 Cancellation& Executor::cancellation() { return implementation_->session.cancellation; }
 
 Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id) const {
-  const auto& values = implementation_->session.current_sequence_values;
+  const auto& values = implementation_->session.sequences.current_values;
   if (const auto entry = values.find(sequence_id); entry != values.end()) return entry->second;
   const catalog::CatalogPtr catalog = GetCatalog();
   const catalog::Sequence* sequence = catalog->FindSequence(sequence_id);
@@ -273,7 +274,7 @@ Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id)
 }
 
 Result<int64_t> Executor::GetLastSequenceValue() const {
-  const catalog::ObjectId sequence_id = implementation_->session.last_sequence_id;
+  const catalog::ObjectId sequence_id = implementation_->session.sequences.last_sequence_id;
   if (GetCatalog()->FindSequence(sequence_id) != nullptr) {
     return GetCurrentSequenceValue(sequence_id);
   }
@@ -286,13 +287,22 @@ Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t v
   SessionState& session = implementation_->session;
   CO_RETURN_IF_ERROR(
       co_await session.context.metadata().SetSequenceValue(sequence_id, value, is_called));
-  if (is_called) session.current_sequence_values[sequence_id] = value;
+  if (is_called) session.sequences.current_values[sequence_id] = value;
   co_return Status();
 }
 
-void Executor::DiscardSequenceValues() {
-  implementation_->session.current_sequence_values.clear();
-  implementation_->session.last_sequence_id = 0;
+void Executor::DiscardSequenceValues() { implementation_->session.sequences = {}; }
+
+const SequenceValues& Executor::sequence_values() const {
+  return implementation_->session.sequences;
+}
+
+void Executor::ImportSequenceValues(SequenceValues values) {
+  SessionState& session = implementation_->session;
+  session.sequences = std::move(values);
+  for (const auto& entry : session.sequences.current_values) {
+    session.context.sequence_cache().DiscardReservedValues(entry.first);
+  }
 }
 
 }  // namespace kintsugi::coordinator

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,6 +31,12 @@ struct ExecutionSettings {
   int extra_float_digits = 1;
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
+};
+
+// The values of currval and lastval.
+struct SequenceValues {
+  std::map<catalog::ObjectId, int64_t> current_values;
+  catalog::ObjectId last_sequence_id = 0;
 };
 
 // Runs one session's plans and transaction, one task at a time. Arguments stay valid until the task
@@ -108,6 +115,9 @@ class Executor {
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
   // DISCARD SEQUENCES.
   void DiscardSequenceValues();
+  const SequenceValues& sequence_values() const;
+  // Continues with the values of a session from another loop. Later values are drawn after them.
+  void ImportSequenceValues(SequenceValues values);
 
  private:
   class Implementation;

@@ -39,6 +39,13 @@ Task<Result<std::vector<int64_t>>> SequenceCache::DrawValues(catalog::ObjectId s
   co_return std::move(demand->values);
 }
 
+void SequenceCache::DiscardReservedValues(catalog::ObjectId sequence_id) {
+  Entry& entry = entries_[sequence_id];
+  // A reservation in flight still serves the demands that precede this one.
+  entry.demands.emplace_back(std::make_shared<Demand>(metadata_.loop(), 0))->discards_block = true;
+  ServeDemands(entry);
+}
+
 void SequenceCache::ServeDemands(Entry& entry) {
   metadata::SequenceBlock& block = entry.block;
   while (!entry.demands.empty()) {
@@ -48,6 +55,7 @@ void SequenceCache::ServeDemands(Entry& entry) {
       demand.values.push_back(block.first_value);
       if (--block.value_count > 0) block.first_value += block.increment;
     }
+    if (demand.discards_block) block.value_count = 0;
     demand.finished.Set();
     entry.demands.pop_front();
   }

@@ -24,12 +24,15 @@ class SequenceCache {
 
   Task<Result<std::vector<int64_t>>> DrawValues(catalog::ObjectId sequence_id, uint64_t value_count,
                                                 Cancellation* cancellation);
+  // Makes later calls of DrawValues() return only values that are reserved from now on.
+  void DiscardReservedValues(catalog::ObjectId sequence_id);
 
  private:
   struct Demand {
     Demand(EventLoop& loop, uint64_t count) : value_count(count), finished(loop) {}
 
     const uint64_t value_count;
+    bool discards_block = false;
     std::vector<int64_t> values;
     Status status;
     Promise<> finished;

@@ -35,8 +35,8 @@ Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::Obj
   Result<std::vector<int64_t>> values =
       co_await context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
   if (values.ok() && !values->empty()) {
-    current_sequence_values[sequence_id] = values->back();
-    last_sequence_id = sequence_id;
+    sequences.current_values[sequence_id] = values->back();
+    sequences.last_sequence_id = sequence_id;
   }
   co_return values;
 }

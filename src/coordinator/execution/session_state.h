@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -45,8 +44,7 @@ struct SessionState {
   // A published catalog under which the running plan is valid.
   catalog::CatalogPtr published_catalog;
 
-  std::map<catalog::ObjectId, int64_t> current_sequence_values;
-  catalog::ObjectId last_sequence_id = 0;
+  SequenceValues sequences;
 
   // For single-shard steps, which thus reuse the buffers of its messages.
   ShardCall call;

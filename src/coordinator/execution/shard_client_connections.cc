@@ -110,6 +110,7 @@ void ShardClient::SendBatch(WorkerConnection& connection) {
       batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), calls_in_flight_.size());
   loop_.SuggestBatchInterval(interval_us);
   connection.control_fields().set_batch_interval_us(interval_us);
+  connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
   connection.SendBatch(
       origin_, exactly_once_sequences_.empty() ? next_sequence_ : *exactly_once_sequences_.begin());
 }

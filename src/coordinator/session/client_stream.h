@@ -40,6 +40,14 @@ class ClientStream {
   void set_phase(Phase phase) { phase_ = phase; }
   Connection& connection() { return *connection_; }
 
+  // A migrating session takes these to a new stream. The old one is unusable afterwards.
+  std::string GetUnreadInput() const { return input_.substr(offset_) + incoming_; }
+  std::unique_ptr<Connection> ReleaseConnection() { return std::move(connection_); }
+  void ResumeSession(std::string unread_input) {
+    phase_ = Phase::kSession;
+    input_ = std::move(unread_input);
+  }
+
   // Returns the next frame without consuming it; its size is 0 if it has not arrived. A frame stays
   // valid until the next PeekFrame() or ReadFrame(). After an error the stream is unusable.
   Status PeekFrame(pgwire::Frame& frame);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -14,7 +15,7 @@
 
 namespace kintsugi::coordinator {
 
-// A statement that is ready to run. The sessions of one event loop share it.
+// A statement that is ready to run. Sessions share it, even across event loops.
 struct CompiledStatement {
   enum class Kind {
     kEmpty,
@@ -41,7 +42,7 @@ struct CompiledStatement {
   std::string_view write_name;
   bool calls_routine = false;
   // The last role that passed CheckPrivileges().
-  mutable catalog::RoleId authorized_role_id = 0;
+  mutable std::atomic<catalog::RoleId> authorized_role_id = 0;
 };
 
 using CompiledStatementPtr = std::shared_ptr<const CompiledStatement>;

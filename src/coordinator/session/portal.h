@@ -59,6 +59,7 @@ class PortalTable {
   Result<std::shared_ptr<Portal>> Find(std::string_view name, std::string_view kind) const;
   void Close(std::string_view name);
   void CloseAll();
+  bool has_named_portals() const { return !named_.empty(); }
 
   void EndTransaction(bool is_committed);
   // For the savepoint with the 0-based `index`.

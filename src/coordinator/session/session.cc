@@ -46,27 +46,29 @@ SessionMetrics::SessionMetrics(MetricRegistry& registry)
       error_count(registry.AddCounter("kintsugi_sql_errors_total", "Errors sent to clients.")) {}
 
 Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
-                 SessionMetrics& metrics, const catalog::Role& role, int32_t process_id,
-                 Function<void(Status)> on_timeout)
-    : state_(context, stream, plan_cache, role, process_id),
+                 SessionMetrics& metrics, PortableSessionState state, int32_t process_id,
+                 Handlers handlers)
+    : state_(context, stream, plan_cache, std::move(state), process_id),
       metrics_(metrics),
-      on_timeout_(std::move(on_timeout)),
+      handlers_(std::move(handlers)),
       idle_timer_(context.loop()) {}
 
-Status Session::ApplyStartupSettings(
-    const std::vector<std::pair<std::string, std::string>>& settings) {
+Status Session::CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
+                                int32_t secret_key) {
   for (const auto& [name, value] : settings) {
     RETURN_IF_ERROR(types::ValidateUtf8(value));
     RETURN_IF_ERROR(state_.settings.Set(name, value, Settings::Scope::kSession, *state_.catalog));
   }
   state_.settings.AdoptAsDefaults();
   state_.settings.AppendChanges(state_.stream.output());
+  pgwire::AppendBackendKeyData(state_.process_id, secret_key, state_.stream.output());
+  SendReadyForQuery();
   return {};
 }
 
 Task<Status> Session::Run() {
   ClientStream& stream = state_.stream;
-  SendReadyForQuery();
+  StartIdleTimer();
   for (int message_count = 0;;) {
     if (!stop_reason_.ok() && IsBetweenTransactions()) co_return stop_reason_;
     if (stream.IsOutputFull()) CO_RETURN_IF_ERROR(co_await stream.WaitUntilWritable(nullptr));
@@ -127,7 +129,27 @@ Task<Status> Session::Run() {
     is_skipping_ = !status.ok() && !ends_request;
     if (ends_request) SendReadyForQuery();
     stream.FlushIfLarge();
+    if (IsBetweenTransactions() && handlers_.should_migrate()) {
+      stream.Flush();
+      co_return Status();
+    }
   }
+}
+
+bool Session::CanMigrate() const {
+  // The rows of a held cursor and the cached values of a sequence belong to the loop.
+  const auto& values = state_.executor.sequence_values().current_values;
+  return state_.context.loop().CanTransferActiveConnections() &&
+         !state_.portals.has_named_portals() &&
+         std::none_of(values.begin(), values.end(), [this](const auto& entry) {
+           const catalog::Sequence* sequence = state_.catalog->FindSequence(entry.first);
+           return sequence != nullptr && sequence->cache_size() > 1;
+         });
+}
+
+PortableSessionState Session::ExportState() {
+  return {std::move(state_.settings), std::move(state_.prepared_statements),
+          state_.executor.sequence_values()};
 }
 
 void Session::Cancel() {
@@ -152,9 +174,10 @@ void Session::StartIdleTimer() {
       is_in_block ? settings.idle_in_transaction_timeout_ms : settings.idle_session_timeout_ms;
   if (timeout_ms == 0) return;
   idle_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this, is_in_block] {
-    on_timeout_(MakeError(is_in_block ? sqlstate::kIdleInTransactionTimeout : kIdleSessionTimeout,
-                          "terminating connection due to idle-{} timeout",
-                          is_in_block ? "in-transaction" : "session"));
+    handlers_.on_timeout(
+        MakeError(is_in_block ? sqlstate::kIdleInTransactionTimeout : kIdleSessionTimeout,
+                  "terminating connection due to idle-{} timeout",
+                  is_in_block ? "in-transaction" : "session"));
   });
 }
 

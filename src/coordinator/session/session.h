@@ -22,15 +22,26 @@ struct SessionMetrics {
 // The simple and extended query protocols of one authenticated client.
 class Session {
  public:
-  // `on_timeout` receives the error that ends an idle session, and may destroy the session.
-  Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
-          SessionMetrics& metrics, const catalog::Role& role, int32_t process_id,
-          Function<void(Status)> on_timeout);
+  struct Handlers {
+    // Receives the error that ends an idle session, and may destroy the session.
+    Function<void(Status)> on_timeout;
+    // Runs after each transaction. If it returns true, Run() returns.
+    Function<bool()> should_migrate;
+  };
 
-  // Applies the run-time parameters of the startup packet, and appends ParameterStatus for all.
-  Status ApplyStartupSettings(const std::vector<std::pair<std::string, std::string>>& settings);
-  // Serves the client until it terminates, or until the returned fatal error.
+  Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
+          SessionMetrics& metrics, PortableSessionState state, int32_t process_id,
+          Handlers handlers);
+
+  // Applies the run-time parameters of the startup packet, and sends the messages that end a login.
+  Status CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
+                         int32_t secret_key);
+  // Serves the client until it terminates or should migrate, or until the returned fatal error.
   Task<Status> Run();
+
+  // These require that the session is between transactions. It is unusable after ExportState().
+  bool CanMigrate() const;
+  PortableSessionState ExportState();
 
   // Whether the session waits for the next request.
   bool is_idle() const { return is_idle_; }
@@ -72,11 +83,11 @@ class Session {
 
   SessionContext state_;
   SessionMetrics& metrics_;
-  Function<void(Status)> on_timeout_;
+  Handlers handlers_;
   Timer idle_timer_;
   Status stop_reason_;
   // Set from ReadyForQuery until the next message.
-  bool is_idle_ = false;
+  bool is_idle_ = true;
   // A cancel request for the current request, in case it arrives between two of its statements.
   Status cancel_reason_;
   // After an error in the extended protocol, messages are skipped until Sync.

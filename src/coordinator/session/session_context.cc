@@ -3,18 +3,20 @@
 namespace kintsugi::coordinator {
 
 SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_stream,
-                               PlanCache& loop_plan_cache, const catalog::Role& role,
+                               PlanCache& loop_plan_cache, PortableSessionState state,
                                int32_t session_process_id)
     : context(loop_context),
       stream(client_stream),
       plan_cache(loop_plan_cache),
       process_id(session_process_id),
-      settings(role, loop_context.config().max_connections),
+      settings(std::move(state.settings)),
+      prepared_statements(std::move(state.prepared_statements)),
       host(*this),
       executor(loop_context, host),
       transaction(executor, settings, portals) {
   evaluation.host_functions = &host;
   catalog = executor.GetCatalog();
+  executor.ImportSequenceValues(std::move(state.sequences));
 }
 
 void SessionContext::PrepareForStatement() {

@@ -24,10 +24,17 @@ struct CommandTag {
   std::optional<uint64_t> row_count;
 };
 
+// The state of a session between transactions. It refers to no event loop.
+struct PortableSessionState {
+  Settings settings;
+  PreparedStatementTable prepared_statements;
+  SequenceValues sequences;
+};
+
 // What the statements of one authenticated session act on.
 struct SessionContext {
   SessionContext(LoopContext& loop_context, ClientStream& client_stream, PlanCache& loop_plan_cache,
-                 const catalog::Role& role, int32_t session_process_id);
+                 PortableSessionState state, int32_t session_process_id);
 
   catalog::RoleId role_id() const { return settings.effective().role_id; }
   // Brings `catalog`, `evaluation` and the executor's settings up to date. Call it before a

@@ -1,6 +1,5 @@
 #include "coordinator/session/session_group.h"
 
-#include <limits>
 #include <optional>
 
 #include "common/log.h"
@@ -11,24 +10,7 @@ namespace {
 
 constexpr int64_t kAuthenticationTimeoutUs = 60 * kMicrosecondsPerSecond;
 
-Status MakeShutdownError() {
-  return MakeError(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
-}
-
 }  // namespace
-
-struct SessionGroup::Client {
-  Client(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close)
-      : stream(loop, std::move(connection), std::move(on_close)), authentication_timer(loop) {}
-
-  int32_t process_id = 0;
-  int32_t secret_key = 0;
-  bool is_counted_as_session = false;
-  ClientStream stream;
-  Timer authentication_timer;
-  std::optional<Session> session;
-  TaskScope task;
-};
 
 SessionGroup::SessionGroup(LoopContext& context, ServerState& server, size_t index)
     : context_(context),
@@ -38,42 +20,60 @@ SessionGroup::SessionGroup(LoopContext& context, ServerState& server, size_t ind
       session_metrics_(context.loop().metrics()),
       client_count_(
           context.loop().metrics().AddGauge("kintsugi_sql_connections", "Connected SQL clients.")),
+      migration_count_(context.loop().metrics().AddCounter(
+          "kintsugi_sql_session_migrations_total", "Sessions that moved to another SQL thread.")),
       shutdown_timer_(context.loop()) {}
 
 SessionGroup::~SessionGroup() = default;
 
-// The remainder of a process id by the number of groups is the group's index.
-int32_t SessionGroup::AllocateProcessId() {
-  const size_t group_count = server_.groups.size();
-  const size_t id_count = std::numeric_limits<int32_t>::max() / group_count - 1;
-  while (true) {
-    const auto id = static_cast<int32_t>((1 + accepted_count_++ % id_count) * group_count + index_);
-    if (!clients_.contains(id)) return id;
-  }
+Status SessionGroup::MakeShutdownError() {
+  return MakeError(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
 }
 
-void SessionGroup::AddClient(std::unique_ptr<Connection> connection) {
+void SessionGroup::AddClient(std::unique_ptr<Connection> connection, uint64_t client_number) {
   if (is_shutting_down_) {
     --server_.socket_count;
     return;
   }
-  const int32_t id = AllocateProcessId();
-  Client& client = *(clients_[id] = std::make_unique<Client>(loop(), std::move(connection),
-                                                             [this, id] { RemoveClient(id, {}); }));
-  client_count_.Add();
-  client.process_id = id;
-  loop().FillSecureRandom({reinterpret_cast<char*>(&client.secret_key), sizeof(client.secret_key)});
-  client.authentication_timer.Start(kAuthenticationTimeoutUs, [this, id] {
+  Identity identity{.number = client_number, .process_id = server_.processes.Add(index_)};
+  loop().FillSecureRandom(
+      {reinterpret_cast<char*>(&identity.secret_key), sizeof(identity.secret_key)});
+  Client& client = InsertClient(std::move(connection), identity);
+  client.authentication_timer.Start(kAuthenticationTimeoutUs, [this, id = identity.process_id] {
     RemoveClient(id,
                  MakeError(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
   });
-  client.task.Spawn(RunClient(client));
+  client.task.Spawn(RunClient(client, ServeClient(client)));
 }
 
-Task<> SessionGroup::RunClient(Client& client) {
-  const Status status = co_await ServeClient(client);
-  loop().Defer(
-      lifetime_.Guard([this, id = client.process_id, status] { RemoveClient(id, status); }));
+SessionGroup::Client& SessionGroup::InsertClient(std::unique_ptr<Connection> connection,
+                                                 Identity identity) {
+  const int32_t id = identity.process_id;
+  Client& client = *(clients_[id] = std::make_unique<Client>(loop(), std::move(connection),
+                                                             [this, id] { RemoveClient(id, {}); }));
+  client.identity = identity;
+  client_count_.Add();
+  return client;
+}
+
+Session& SessionGroup::CreateSession(Client& client, PortableSessionState state) {
+  const int32_t id = client.identity.process_id;
+  Session::Handlers handlers{
+      .on_timeout = [this, id](Status reason) { RemoveClient(id, std::move(reason)); },
+      .should_migrate = [this, &client] { return ShouldMigrate(client); }};
+  return client.session.emplace(context_, client.stream, plan_cache_, session_metrics_,
+                                std::move(state), id, std::move(handlers));
+}
+
+Task<> SessionGroup::RunClient(Client& client, Task<Status> service) {
+  const Status status = co_await service;
+  const int32_t id = client.identity.process_id;
+  if (client.migration_target != nullptr) {
+    // The last reply is flushed before a posted callback runs.
+    loop().Post(lifetime_.Guard([this, id] { MigrateClient(id); }));
+  } else {
+    loop().Defer(lifetime_.Guard([this, id, status] { RemoveClient(id, status); }));
+  }
 }
 
 Task<Status> SessionGroup::ServeClient(Client& client) {
@@ -96,17 +96,15 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
   CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
                                                                server_.tls_context.get()));
   client.authentication_timer.Cancel();
-  Session& session = client.session.emplace(
-      context_, client.stream, plan_cache_, session_metrics_, login.role, client.process_id,
-      [this, id = client.process_id](Status reason) { RemoveClient(id, std::move(reason)); });
-  CO_RETURN_IF_ERROR(session.ApplyStartupSettings(login.settings));
-  pgwire::AppendBackendKeyData(client.process_id, client.secret_key, client.stream.output());
+  Session& session =
+      CreateSession(client, {Settings(login.role, context_.config().max_connections)});
+  CO_RETURN_IF_ERROR(session.CompleteStartup(login.settings, client.identity.secret_key));
   co_return co_await session.Run();
 }
 
 void SessionGroup::ForwardCancelRequest(int32_t process_id, int32_t secret_key,
                                         Promise<> delivery) {
-  SessionGroup* owner = server_.groups[static_cast<uint32_t>(process_id) % server_.groups.size()];
+  SessionGroup* owner = server_.groups[server_.processes.FindLoop(process_id).value_or(index_)];
   owner->loop().Post([this, owner, process_id, secret_key, delivery]() mutable {
     owner->CancelStatement(process_id, secret_key);
     loop().Post([delivery = std::move(delivery)] { delivery.Set(); });
@@ -117,7 +115,7 @@ void SessionGroup::CancelStatement(int32_t process_id, int32_t secret_key) {
   const auto entry = clients_.find(process_id);
   if (entry == clients_.end()) return;
   Client& client = *entry->second;
-  if (client.secret_key == secret_key && client.session) client.session->Cancel();
+  if (client.identity.secret_key == secret_key && client.session) client.session->Cancel();
 }
 
 void SessionGroup::RemoveClient(int32_t process_id, Status reason) {
@@ -134,8 +132,13 @@ void SessionGroup::RemoveClient(int32_t process_id, Status reason) {
   client.stream.Flush();
   server_.session_count -= client.is_counted_as_session ? 1 : 0;
   --server_.socket_count;
+  server_.processes.Remove(process_id);
+  EraseClient(process_id);
+}
+
+void SessionGroup::EraseClient(int32_t process_id) {
   client_count_.Add(-1);
-  clients_.erase(entry);
+  clients_.erase(process_id);
   if (clients_.empty() && on_shutdown_ != nullptr) std::exchange(on_shutdown_, nullptr)();
 }
 
@@ -150,7 +153,7 @@ void SessionGroup::Shutdown(Callback done) {
     while (!clients_.empty()) {
       const Client& client = *clients_.begin()->second;
       const bool is_idle = client.session && client.session->is_idle();
-      RemoveClient(client.process_id, is_idle ? MakeShutdownError() : Status());
+      RemoveClient(client.identity.process_id, is_idle ? MakeShutdownError() : Status());
     }
   });
   std::vector<int32_t> idle_ids;

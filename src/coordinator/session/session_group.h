@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "common/function.h"
 #include "coordinator/execution/loop_context.h"
@@ -20,20 +22,58 @@ class SessionGroup {
 
   EventLoop& loop() { return context_.loop(); }
   // The connection is already counted in ServerState::socket_count.
-  void AddClient(std::unique_ptr<Connection> connection);
+  void AddClient(std::unique_ptr<Connection> connection, uint64_t client_number);
   // Runs `done` once every client is gone.
   void Shutdown(Callback done);
 
  private:
-  struct Client;
+  struct Identity {
+    uint64_t number = 0;  // In the order of connection.
+    int32_t process_id = 0;
+    int32_t secret_key = 0;
+  };
 
-  int32_t AllocateProcessId();
-  Task<> RunClient(Client& client);
+  struct Client {
+    Client(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close)
+        : stream(loop, std::move(connection), std::move(on_close)), authentication_timer(loop) {}
+
+    Identity identity;
+    bool is_counted_as_session = false;
+    uint64_t transaction_count = 0;
+    SessionGroup* migration_target = nullptr;
+    ClientStream stream;
+    Timer authentication_timer;
+    std::optional<Session> session;
+    TaskScope task;
+  };
+
+  struct Migration {
+    Identity identity;
+    PortableSessionState session;
+    std::string unread_input;
+    metadata::LogIndex metadata_index = 0;
+  };
+
+  static Status MakeShutdownError();
+
+  Client& InsertClient(std::unique_ptr<Connection> connection, Identity identity);
+  Session& CreateSession(Client& client, PortableSessionState state);
+  // Removes or migrates the client when `service` ends.
+  Task<> RunClient(Client& client, Task<Status> service);
   Task<Status> ServeClient(Client& client);
   void ForwardCancelRequest(int32_t process_id, int32_t secret_key, Promise<> delivery);
   void CancelStatement(int32_t process_id, int32_t secret_key);
   // Sends `reason` to the client, unless it is OK, and destroys it. Not from the client's own task.
   void RemoveClient(int32_t process_id, Status reason);
+  void EraseClient(int32_t process_id);
+
+  // session_group_migration.cc
+  bool ShouldMigrate(Client& client);
+  void ReportUtilization();
+  void MigrateClient(int32_t process_id);
+  void AdoptClient(std::unique_ptr<Connection> connection, Migration migration);
+  Task<Status> ResumeSession(Client& client, PortableSessionState state,
+                             metadata::LogIndex metadata_index);
 
   LoopContext& context_;
   ServerState& server_;
@@ -41,7 +81,8 @@ class SessionGroup {
   PlanCache plan_cache_;
   SessionMetrics session_metrics_;
   Metric& client_count_;
-  uint32_t accepted_count_ = 0;
+  Metric& migration_count_;
+  int64_t report_time_us_ = 0;
   bool is_shutting_down_ = false;
   Callback on_shutdown_;
   Timer shutdown_timer_;

@@ -12,7 +12,7 @@ constexpr int64_t kSpareSocketCount = 256;
 }  // namespace
 
 SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts)
-    : config_(config), state_(std::make_unique<ServerState>()) {
+    : config_(config), state_(std::make_unique<ServerState>(contexts.size())) {
   for (LoopContext* context : contexts) {
     groups_.push_back(std::make_unique<SessionGroup>(*context, *state_, groups_.size()));
     state_->groups.push_back(groups_.back().get());
@@ -43,12 +43,15 @@ void SqlServer::Accept(std::unique_ptr<Connection> connection) {
     return;
   }
   ++state_->socket_count;
-  SessionGroup* group = groups_[next_group_index_++ % groups_.size()].get();
+  const uint64_t client_number = accepted_count_++;
+  SessionGroup* group = groups_[AssignLoop(client_number, groups_.size())].get();
   EventLoop& listening_loop = groups_.front()->loop();
-  if (&group->loop() == &listening_loop) return group->AddClient(std::move(connection));
-  listening_loop.TransferConnection(
-      std::move(connection), group->loop(),
-      [group](std::unique_ptr<Connection> moved) { group->AddClient(std::move(moved)); });
+  if (&group->loop() == &listening_loop)
+    return group->AddClient(std::move(connection), client_number);
+  listening_loop.TransferConnection(std::move(connection), group->loop(),
+                                    [group, client_number](std::unique_ptr<Connection> moved) {
+                                      group->AddClient(std::move(moved), client_number);
+                                    });
 }
 
 void SqlServer::Shutdown(Callback done) {

@@ -34,7 +34,7 @@ class SqlServer {
   std::unique_ptr<ServerState> state_;
   std::vector<std::unique_ptr<SessionGroup>> groups_;
   std::unique_ptr<Listener> listener_;
-  size_t next_group_index_ = 0;
+  uint64_t accepted_count_ = 0;
   size_t running_group_count_ = 0;
   Callback on_shutdown_;
 };
