@@ -73,7 +73,7 @@ bool ConnectionScheduler::Admit(storage::Database& database,
   if (!CheckStatus(database.PushSavepoint())) return false;
   resident_ = transaction;
   is_resident_stale_ = false;
-  if (transaction->writes.empty()) return true;
+  if (transaction->writes.size() == 0) return true;
 
   auto is_repeated = std::make_shared<bool>(false);
   auto repeat = [transaction, is_repeated, shard_id = store_.shard_id()](auto& connection) {

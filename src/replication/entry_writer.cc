@@ -9,19 +9,34 @@
 namespace kintsugi::replication {
 namespace {
 
-constexpr int kFragmentsPerPoll = 4;
+// All shards of a worker may hold this many at once.
+constexpr size_t kFragmentsPerJob = 2;
 // Other shards' entries share the log's syncs, so fragments must not make those slow.
 constexpr uint64_t kMaxUnsyncedBytes = 2 << 20;
 
 }  // namespace
 
-struct EntryWriter::LargeEntry {
+struct EntryWriter::PendingEntry {
   rpc::LogEntry entry;
   Reply reply;
   WriteResult result;
-  bool is_serialized = false;
+  StatementList statements;  // Their head is in `entry`.
+};
+
+struct EntryWriter::LargeEntry : PendingEntry {
+  Status SplitNextFragments() {
+    if (!splitter) splitter = std::make_unique<EntrySplitter>(entry, statements.tail());
+    while (splitter->has_more() && fragments.size() < kFragmentsPerJob) {
+      ASSIGN_OR_RETURN(fragments.emplace_back(), splitter->TakeFragment());
+    }
+    return {};
+  }
+
+  // A background job owns the other members meanwhile.
+  bool is_splitting = false;
+  std::unique_ptr<EntrySplitter> splitter;
   std::vector<std::string> fragments;
-  uint32_t fragment_index = 0;
+  Status status;
 };
 
 EntryWriter::~EntryWriter() {
@@ -31,30 +46,35 @@ EntryWriter::~EntryWriter() {
 }
 
 void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result) {
+  PendingEntry pending{.entry = std::move(entry), .result = std::move(result)};
+  if (request != nullptr) pending.reply = {request->connection_id, request->request.sequence()};
+  Start(pending);
+}
+
+void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
+                                   StatementList statements) {
+  statements.SwapHead(GetStatements(entry));
+  PendingEntry pending{.entry = std::move(entry),
+                       .reply = {request.connection_id, request.request.sequence()},
+                       .statements = std::move(statements)};
+  Start(pending);
+}
+
+void EntryWriter::Start(PendingEntry& pending) {
   KINTSUGI_CHECK(!is_busy());
+  rpc::LogEntry& entry = pending.entry;
   entry.set_epoch(epoch_);
-  const Reply reply =
-      request ? Reply{request->connection_id, request->request.sequence()} : Reply{};
   const size_t size_bytes = entry.ByteSizeLong();
-  if (size_bytes <= kFragmentSizeBytes) {
+  if (size_bytes <= kFragmentSizeBytes && pending.statements.tail() == nullptr) {
     buffer_.resize(size_bytes);
     entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data()));
     store_.Append(epoch_, buffer_);
     if (buffer_.capacity() > kFragmentSizeBytes / 64) buffer_ = std::string();
-    return Finish(std::move(entry), reply, std::move(result));
+    return Finish(pending);
   }
   KINTSUGI_PROBE("leader.fragmented_entry");
-  large_entry_ = std::make_shared<LargeEntry>();
-  large_entry_->entry = std::move(entry);
-  large_entry_->reply = reply;
-  large_entry_->result = std::move(result);
-  host_.loop().RunInBackground(
-      Lane::kGeneral,
-      [large = large_entry_] { large->fragments = SplitIntoFragments(large->entry); },
-      lifetime_.Guard([this] {
-        large_entry_->is_serialized = true;
-        host_.SchedulePoll(store_.shard_id());
-      }));
+  large_entry_ = std::make_shared<LargeEntry>(LargeEntry{std::move(pending)});
+  PrepareFragments();
 }
 
 void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
@@ -78,29 +98,41 @@ void EntryWriter::Poll() {
       changed_keys_.begin(),
       std::find_if(changed_keys_.begin(), changed_keys_.end(),
                    [this](auto changed) { return changed.first > replicator_.commit_lsn(); }));
-  if (large_entry_ && large_entry_->is_serialized) WriteFragments();
+  if (large_entry_ && !large_entry_->is_splitting) WriteFragments();
 }
 
-void EntryWriter::Finish(rpc::LogEntry entry, Reply reply, WriteResult result) {
-  if (reply.connection_id != 0) {
-    replicator_.Respond(reply.connection_id, MakeResultResponse(reply.sequence, result),
+void EntryWriter::Finish(PendingEntry& pending) {
+  if (const Reply& reply = pending.reply; reply.connection_id != 0) {
+    replicator_.Respond(reply.connection_id, MakeResultResponse(reply.sequence, pending.result),
                         store_.last_lsn(), /*needs_proof=*/false);
   }
-  store_.Record(std::move(entry), std::move(result));
+  pending.statements.SwapHead(GetStatements(pending.entry));
+  store_.Record(std::move(pending.entry), std::move(pending.result), std::move(pending.statements));
+}
+
+void EntryWriter::PrepareFragments() {
+  large_entry_->is_splitting = true;
+  host_.loop().RunInBackground(
+      Lane::kGeneral, [large = large_entry_] { large->status = large->SplitNextFragments(); },
+      lifetime_.Guard([this] {
+        // The fault ends this leadership.
+        if (!large_entry_->status.ok()) return store_.ReportFault(large_entry_->status);
+        large_entry_->is_splitting = false;
+        host_.SchedulePoll(store_.shard_id());
+      }));
 }
 
 void EntryWriter::WriteFragments() {
-  LargeEntry& large = *large_entry_;
-  for (int count = 0; large.fragment_index < large.fragments.size(); ++count) {
-    if (count == kFragmentsPerPoll || host_.log().GetUnsyncedBytes() > kMaxUnsyncedBytes) {
-      return host_.SchedulePollAfterSync(store_.shard_id());
-    }
-    store_.Append(large.entry.epoch(), large.fragments[large.fragment_index]);
-    ++large.fragment_index;
+  if (host_.log().GetUnsyncedBytes() > kMaxUnsyncedBytes) {
+    return host_.SchedulePollAfterSync(store_.shard_id());
   }
+  for (const std::string& fragment : std::exchange(large_entry_->fragments, {})) {
+    store_.Append(large_entry_->entry.epoch(), fragment);
+  }
+  if (large_entry_->splitter->has_more()) return PrepareFragments();
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
   all_keys_lsn_ = store_.last_lsn();
-  Finish(std::move(finished->entry), finished->reply, std::move(finished->result));
+  Finish(*finished);
 }
 
 }  // namespace kintsugi::replication

@@ -26,6 +26,9 @@ class EntryWriter {
 
   // Logs `entry`, and answers `request`, if not null, with `result` once it is committed.
   void Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result = {});
+  // The same for an entry that gets the `statements` of a transaction.
+  void WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
+                        StatementList statements);
   // Notes that the entry just written changes these keys' rows; without keys, any rows.
   void NoteChangedKeys(std::span<const uint64_t> key_hashes);
   // Returns the last LSN that a statement on these keys may reflect; without keys, on any rows.
@@ -38,9 +41,12 @@ class EntryWriter {
     ConnectionId connection_id = 0;
     uint64_t sequence = 0;
   };
+  struct PendingEntry;
   struct LargeEntry;
 
-  void Finish(rpc::LogEntry entry, Reply reply, WriteResult result);
+  void Start(PendingEntry& pending);
+  void Finish(PendingEntry& pending);
+  void PrepareFragments();
   void WriteFragments();
 
   Host& host_;

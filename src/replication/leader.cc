@@ -230,11 +230,12 @@ bool Leader::PrepareState() {
 }
 
 void Leader::LoadPreparedTransactions() {
-  for (const auto& [key, prepared] : store_.state().prepared()) {
+  for (const auto& [key, recovered] : store_.state().prepared()) {
+    const rpc::PreparedTransaction& prepared = recovered.header;
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
     transaction->is_prepared = transaction->is_recovered = true;
-    transaction->is_long = AreStatementsLong(prepared.statements());
+    transaction->is_long = recovered.statements.is_long();
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
                                            prepared.key_hashes().end());

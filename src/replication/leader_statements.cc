@@ -17,9 +17,8 @@ constexpr uint64_t kMaxShortInputRowCount = 256;
 // For results that cannot stream: those of writes, and of reads that see a transaction's writes.
 constexpr uint64_t kMaxResultBytes = 256 << 20;
 constexpr uint64_t kMaxTransactionBytes = 900 << 20;
-constexpr int kMaxShortWriteCount = 64;
 // Repeating more writes than this after each eviction would take quadratic time.
-constexpr int kLockEscalationWriteCount = 512;
+constexpr size_t kLockEscalationWriteCount = 512;
 // Each wait repeats the statement, so one that needs more pages from the disk counts as long.
 constexpr int kMaxPageWaitCount = 24;
 constexpr size_t kMaxSnapshotReadCount = 256;
@@ -245,14 +244,10 @@ Leader::Step Leader::FinishStatement(PendingRequest& request, Transaction* trans
   if (transaction != nullptr && message.operation() == rpc::WRITE) {
     transaction->is_long |= logged.is_long();
     if (transaction->has_ended) return FailLostTransaction(request);
-    transaction->size_bytes += logged.ByteSizeLong();
-    if (transaction->size_bytes > kMaxTransactionBytes) {
+    if (const Status status = AddWrite(*transaction, std::move(logged)); !status.ok()) {
       EndTransaction(*transaction);
-      return Fail(request, MakeError(sqlstate::kProgramLimitExceeded,
-                                     "the transaction exceeds the limit of {} MiB on shard {}",
-                                     kMaxTransactionBytes >> 20, store_.shard_id()));
+      return Fail(request, status);
     }
-    AddWrite(*transaction, std::move(logged));
   }
   // A change that reveals no rows needs no proof, because a deposed leader cannot commit it.
   const bool needs_proof = result.effect_digest == 0 || result.row_count != 0;
@@ -273,13 +268,20 @@ Leader::Step Leader::FailStatement(PendingRequest& request, const storage::Execu
   return Step::kDone;
 }
 
-void Leader::AddWrite(Transaction& transaction, rpc::LoggedStatement logged) {
-  *transaction.writes.Add() = std::move(logged);
-  transaction.is_long |= transaction.writes.size() > kMaxShortWriteCount;
+Status Leader::AddWrite(Transaction& transaction, rpc::LoggedStatement logged) {
+  transaction.size_bytes += logged.ByteSizeLong();
+  if (transaction.size_bytes > kMaxTransactionBytes) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "the transaction exceeds the limit of {} MiB on shard {}",
+                     kMaxTransactionBytes >> 20, store_.shard_id());
+  }
+  RETURN_IF_ERROR(transaction.writes.Add(std::move(logged), store_.pool()));
+  transaction.is_long |= transaction.writes.is_long();
   if (transaction.writes.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
       transactions_.FindBlockers(&transaction, {}).empty()) {
     transactions_.Lock(transaction, {});
   }
+  return {};
 }
 
 std::optional<Leader::Step> Leader::AnswerRepeatedRequest(const PendingRequest& request) {
@@ -360,7 +362,9 @@ Leader::Step Leader::UpgradeSchema(uint64_t version) {
   entry->add_statements()->mutable_statement()->set_sql(std::move(script->sql));
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
-      [entry, status](auto& connection) { *status = ReplaySchemaChange(connection, *entry); },
+      [entry, status](auto& connection) {
+        *status = ReplaySchemaChange(connection, entry->statements(0));
+      },
       lifetime_.Guard([this, entry, status] {
         if (!status->ok()) return store_.ReportFault(*status);
         writer_.Write(std::move(*entry), nullptr);

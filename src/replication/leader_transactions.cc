@@ -37,12 +37,11 @@ Leader::Step Leader::RunCommit(const PendingRequest& request) {
   entry.set_origin(request.origin);
   entry.set_sequence(message.sequence());
   entry.set_sequence_floor(request.sequence_floor);
-  entry.mutable_statements()->Swap(&transaction->writes);
   if (!message.participant_shard_ids().empty()) {
     *entry.mutable_decision()->mutable_id() = transaction->id;
     *entry.mutable_decision()->mutable_participant_shard_ids() = message.participant_shard_ids();
   }
-  writer_.Write(std::move(entry), &request);
+  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
   writer_.NoteChangedKeys(GetLockedKeys(*transaction));
   EndTransaction(*transaction);
   return Step::kDone;
@@ -65,13 +64,12 @@ Leader::Step Leader::RunPrepare(const PendingRequest& request) {
   entry.set_kind(rpc::LogEntry::PREPARE);
   rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
   *prepared.mutable_id() = transaction->id;
-  prepared.mutable_statements()->Swap(&transaction->writes);
   prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
                                      transaction->key_hashes.end());
   prepared.set_locks_shard(transaction->locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   transaction->is_prepared = true;
-  writer_.Write(std::move(entry), &request);
+  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
   return Step::kDone;
 }
 
@@ -86,7 +84,7 @@ Leader::Step Leader::RunCommitPrepared(const RequestPointer& request) {
   storage::Database* database = scheduler_.Acquire(nullptr, transaction->is_long);
   if (database == nullptr) return Step::kStalled;
   // The state keeps these statements until this request logs its entry.
-  auto replay = [statements = &store_.state().prepared().at(transaction->key()).statements(),
+  auto replay = [statements = &store_.state().prepared().at(transaction->key()).statements,
                  shard_id = store_.shard_id()](storage::Database& connection) {
     return ReplayStatements(connection, shard_id, *statements).status();
   };
@@ -158,11 +156,14 @@ Leader::Step Leader::RunRollbackTo(const PendingRequest& request) {
   const std::shared_ptr<Transaction> transaction =
       transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return FailLostTransaction(request);
-  while (static_cast<uint32_t>(transaction->writes.size()) > request.request.write_count()) {
-    const rpc::LoggedStatement& last = *transaction->writes.rbegin();
-    if (last.effect_digest() != 0) scheduler_.Invalidate(*transaction);
-    transaction->size_bytes -= last.ByteSizeLong();
-    transaction->writes.RemoveLast();
+  while (transaction->writes.size() > request.request.write_count()) {
+    const Result<rpc::LoggedStatement> last = transaction->writes.RemoveLast();
+    if (!last.ok()) {
+      EndTransaction(*transaction);
+      return Fail(request, last.status());
+    }
+    if (last->effect_digest() != 0) scheduler_.Invalidate(*transaction);
+    transaction->size_bytes -= last->ByteSizeLong();
   }
   host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
   return Step::kDone;
@@ -189,7 +190,7 @@ Leader::Step Leader::RunVerify(const RequestPointer& request) {
 std::shared_ptr<Transaction> Leader::FindCommittableTransaction(const PendingRequest& request) {
   std::shared_ptr<Transaction> transaction = transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return nullptr;
-  if (static_cast<uint32_t>(transaction->writes.size()) == request.request.write_count()) {
+  if (transaction->writes.size() == request.request.write_count()) {
     return transaction;
   }
   EndTransaction(*transaction);

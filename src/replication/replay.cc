@@ -1,29 +1,21 @@
 #include "replication/replay.h"
 
-#include <algorithm>
-
 #include "replication/entry_fragments.h"
 
 namespace kintsugi::replication {
 namespace {
 
-constexpr int kMaxShortStatementCount = 64;
-
-Status ParseEntry(std::string_view bytes, Lsn lsn, rpc::LogEntry& entry) {
-  if (entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-      rpc::LogEntry::Kind_IsValid(entry.kind())) {
-    return {};
-  }
+Status MakeMalformedEntryError(Lsn lsn) {
   return MakeError(sqlstate::kDataCorrupted, "the log entry at LSN {} is malformed", lsn);
 }
 
 // A failure of the log's replay discards the connection. A serving leader keeps its triggers
 // enabled, because its next statement needs them.
 Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
-                                  const LoggedStatements& statements, bool is_log_replay) {
+                                  const StatementList& statements, bool is_log_replay) {
   WriteResult last_result;
-  for (const rpc::LoggedStatement& logged : statements) {
-    if (logged.effect_digest() == 0) continue;
+  const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
+    if (logged.effect_digest() == 0) return {};
     storage::ExecuteResult result = database.Execute(
         logged.statement(), {.recorded_reference_rows = &logged.reference_rows(),
                              .skips_savepoint = is_log_replay,
@@ -36,29 +28,34 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
                        result.effect_digest, logged.effect_digest());
     }
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
-  }
+    return {};
+  };
+  RETURN_IF_ERROR(statements.VisitAll(run_statement));
   return last_result;
 }
 
 Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState& state,
-                                  ShardId shard_id, const rpc::LogEntry& entry) {
+                                  ShardId shard_id, const rpc::LogEntry& entry,
+                                  const StatementList& statements) {
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE: {
-      ASSIGN_OR_RETURN(WriteResult result, RunStatements(database, shard_id, entry.statements(),
+      ASSIGN_OR_RETURN(WriteResult result, RunStatements(database, shard_id, statements,
                                                          /*is_log_replay=*/true));
       // The answer to COMMIT has no rows.
       if (entry.has_transaction()) return WriteResult();
       return result;
     }
     case rpc::LogEntry::SCHEMA_CHANGE:
-      RETURN_IF_ERROR(ReplaySchemaChange(database, entry));
+      RETURN_IF_ERROR(statements.VisitAll([&](const rpc::LoggedStatement& logged) {
+        return ReplaySchemaChange(database, logged);
+      }));
       return WriteResult();
     case rpc::LogEntry::COMMIT_PREPARED: {
       const auto prepared = state.prepared().find(MakeTransactionKey(entry.transaction()));
       if (prepared == state.prepared().end()) {
         return MakeError(sqlstate::kDataCorrupted, "a committed transaction was not prepared");
       }
-      return RunStatements(database, shard_id, prepared->second.statements(),
+      return RunStatements(database, shard_id, prepared->second.statements,
                            /*is_log_replay=*/true);
     }
     default:
@@ -69,39 +66,35 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
 }  // namespace
 
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
-                                     const LoggedStatements& statements) {
+                                     const StatementList& statements) {
   return RunStatements(database, shard_id, statements, /*is_log_replay=*/false);
 }
 
-Status ReplaySchemaChange(storage::Database& database, const rpc::LogEntry& entry) {
-  for (const rpc::LoggedStatement& logged : entry.statements()) {
-    RETURN_IF_ERROR(database.ExecuteScript(logged.statement().sql()).status);
-  }
-  return {};
+Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged) {
+  return database.ExecuteScript(logged.statement().sql()).status;
 }
 
-Result<rpc::LogEntry::Kind> ReplayEntry(storage::Database& database, ShardState& state,
-                                        ShardId shard_id, Lsn lsn, std::string_view bytes) {
+Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
+                                        std::string_view bytes) {
   rpc::LogEntry entry;
-  RETURN_IF_ERROR(ParseEntry(bytes, lsn, entry));
+  if (!entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return MakeMalformedEntryError(lsn);
+  }
+  StatementList statements(std::exchange(GetStatements(entry), {}));
   if (entry.kind() == rpc::LogEntry::FRAGMENT) {
     const Epoch epoch = entry.epoch();
     RETURN_IF_ERROR(DecompressFragment(entry));
-    const std::optional<std::string> whole_entry = state.RecordFragment(lsn, entry);
+    ASSIGN_OR_RETURN(const auto whole_entry, state.RecordFragment(lsn, entry, file.pool()));
     if (!whole_entry) return rpc::LogEntry::FRAGMENT;
-    RETURN_IF_ERROR(ParseEntry(*whole_entry, lsn, entry));
+    ASSIGN_OR_RETURN(statements, ParseAssembledEntry(std::move(*whole_entry), entry));
     entry.set_epoch(epoch);
   }
-  ASSIGN_OR_RETURN(WriteResult result, ReplayEffects(database, state, shard_id, entry));
   const rpc::LogEntry::Kind kind = entry.kind();
-  state.Record(lsn, std::move(entry), std::move(result));
+  if (!rpc::LogEntry::Kind_IsValid(kind)) return MakeMalformedEntryError(lsn);
+  ASSIGN_OR_RETURN(WriteResult result,
+                   ReplayEffects(file.database(), state, file.shard_id(), entry, statements));
+  state.Record(lsn, std::move(entry), std::move(result), std::move(statements));
   return kind;
-}
-
-bool AreStatementsLong(const LoggedStatements& statements) {
-  return statements.size() > kMaxShortStatementCount ||
-         std::any_of(statements.begin(), statements.end(),
-                     [](const rpc::LoggedStatement& logged) { return logged.is_long(); });
 }
 
 }  // namespace kintsugi::replication

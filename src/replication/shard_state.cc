@@ -35,8 +35,9 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
     }
   }
   for (auto& prepared : *record.mutable_prepared()) {
-    const TransactionKey key = MakeTransactionKey(prepared.id());
-    state.prepared_[key] = std::move(prepared);
+    PreparedTransaction& transaction = state.prepared_[MakeTransactionKey(prepared.id())];
+    transaction.statements = StatementList(std::exchange(*prepared.mutable_statements(), {}));
+    transaction.header = std::move(prepared);
   }
   for (const auto& decision : record.decisions()) {
     state.decisions_[MakeTransactionKey(decision.id())] = decision;
@@ -44,7 +45,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   return state;
 }
 
-std::string ShardState::Serialize() const {
+Result<std::string> ShardState::Serialize() const {
   KINTSUGI_CHECK(!has_fragments());
   rpc::ShardStateRecord record;
   record.set_format_version(kFormatVersion);
@@ -68,17 +69,21 @@ std::string ShardState::Serialize() const {
       response.set_changed_row_count(result.changed_row_count);
     }
   }
-  for (const auto& [key, prepared] : prepared_) *record.add_prepared() = prepared;
+  for (const auto& [key, prepared] : prepared_) {
+    rpc::PreparedTransaction& stored = *record.add_prepared() = prepared.header;
+    RETURN_IF_ERROR(prepared.statements.VisitAll([&](const rpc::LoggedStatement& statement) {
+      *stored.add_statements() = statement;
+      return Status();
+    }));
+  }
   for (const auto& [key, decision] : decisions_) *record.add_decisions() = decision;
   return record.SerializeAsString();
 }
 
-void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result) {
+void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result,
+                        StatementList statements) {
   Advance(lsn, entry.epoch());
-  if (has_fragments()) {
-    next_fragment_index_ = 0;
-    fragments_ = std::string();
-  }
+  fragments_ = nullptr;
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE:
       StoreResult(entry, std::move(result));
@@ -91,7 +96,7 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result) {
       break;
     case rpc::LogEntry::PREPARE: {
       const TransactionKey key = MakeTransactionKey(entry.prepared().id());
-      prepared_[key] = std::move(*entry.mutable_prepared());
+      prepared_[key] = {std::move(*entry.mutable_prepared()), std::move(statements)};
       break;
     }
     case rpc::LogEntry::COMMIT_PREPARED:
@@ -106,14 +111,13 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result) {
   }
 }
 
-std::optional<std::string> ShardState::RecordFragment(Lsn lsn, const rpc::LogEntry& entry) {
+Result<std::unique_ptr<storage::PooledBuffer>> ShardState::RecordFragment(
+    Lsn lsn, const rpc::LogEntry& entry, const std::shared_ptr<storage::PagePool>& pool) {
   Advance(lsn, entry.epoch());
-  if (entry.fragment_index() == 0) fragments_.clear();
-  fragments_.append(entry.fragment());
-  next_fragment_index_ = entry.fragment_index() + 1;
-  if (next_fragment_index_ < entry.fragment_count()) return std::nullopt;
-  next_fragment_index_ = 0;
-  return std::exchange(fragments_, {});
+  if (entry.fragment_index() == 0 || !fragments_)
+    fragments_ = std::make_unique<storage::PooledBuffer>(pool);
+  RETURN_IF_ERROR(fragments_->Append(entry.fragment()));
+  return entry.fragment_index() + 1 < entry.fragment_count() ? nullptr : std::move(fragments_);
 }
 
 std::optional<Epoch> ShardState::GetEpochAt(Lsn lsn) const {

@@ -10,6 +10,7 @@
 
 #include "common/ids.h"
 #include "common/status.h"
+#include "replication/statement_list.h"
 #include "rpc/peer.pb.h"
 
 namespace kintsugi::replication {
@@ -31,6 +32,11 @@ struct WriteResult {
   bool has_lost_rows = false;  // `rows` were too large to store.
 };
 
+struct PreparedTransaction {
+  rpc::PreparedTransaction header;  // Without statements.
+  StatementList statements;
+};
+
 // The replicated state of a shard besides its tables. It is a function of the applied entries, and
 // is committed in the same SQLite transaction as they are.
 class ShardState {
@@ -38,14 +44,16 @@ class ShardState {
   // An empty `bytes` is the state of a new shard.
   static Result<ShardState> Parse(std::string_view bytes);
   // Requires !has_fragments().
-  std::string Serialize() const;
+  Result<std::string> Serialize() const;
 
   // Records that the entry at `lsn` is applied, after its statements have run with `result`.
-  void Record(Lsn lsn, rpc::LogEntry entry, WriteResult result);
+  // The statements of a PREPARE entry are in `statements` instead.
+  void Record(Lsn lsn, rpc::LogEntry entry, WriteResult result, StatementList statements = {});
   // Records a FRAGMENT entry. Returns the whole serialized entry after the last piece, and the
-  // caller then records that entry at the same `lsn`.
-  std::optional<std::string> RecordFragment(Lsn lsn, const rpc::LogEntry& entry);
-  bool has_fragments() const { return next_fragment_index_ != 0; }
+  // caller then records that entry at the same `lsn`. Returns null after the other pieces.
+  Result<std::unique_ptr<storage::PooledBuffer>> RecordFragment(
+      Lsn lsn, const rpc::LogEntry& entry, const std::shared_ptr<storage::PagePool>& pool);
+  bool has_fragments() const { return fragments_ != nullptr; }
 
   Lsn applied_lsn() const { return applied_lsn_; }
   Epoch applied_epoch() const { return epochs_.empty() ? 0 : epochs_.back().epoch; }
@@ -60,7 +68,7 @@ class ShardState {
   // Whether the request is so old that its result, if any, may have been dropped.
   bool IsBelowFloor(uint32_t origin, uint64_t sequence) const;
 
-  const std::map<TransactionKey, rpc::PreparedTransaction>& prepared() const { return prepared_; }
+  const std::map<TransactionKey, PreparedTransaction>& prepared() const { return prepared_; }
   const std::map<TransactionKey, rpc::CommitDecision>& decisions() const { return decisions_; }
 
  private:
@@ -80,10 +88,9 @@ class ShardState {
   uint64_t schema_version_ = 0;
   std::vector<EpochStart> epochs_;
   std::map<uint32_t, OriginResults> origins_;
-  std::map<TransactionKey, rpc::PreparedTransaction> prepared_;
+  std::map<TransactionKey, PreparedTransaction> prepared_;
   std::map<TransactionKey, rpc::CommitDecision> decisions_;
-  std::string fragments_;
-  uint32_t next_fragment_index_ = 0;
+  std::unique_ptr<storage::PooledBuffer> fragments_;
 };
 
 }  // namespace kintsugi::replication

@@ -20,9 +20,8 @@ constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
 // Storing a prepared bulk load in the state record would cost more than the commit saves.
 bool HasLongPreparedTransaction(const ShardState& state) {
-  return std::any_of(state.prepared().begin(), state.prepared().end(), [](const auto& prepared) {
-    return AreStatementsLong(prepared.second.statements());
-  });
+  return std::any_of(state.prepared().begin(), state.prepared().end(),
+                     [](const auto& prepared) { return prepared.second.statements.is_long(); });
 }
 
 }  // namespace
@@ -36,6 +35,11 @@ Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
   file.Close();
   ASSIGN_OR_RETURN(state, std::move(parsed));
   return {};
+}
+
+Status ShardStore::Core::Commit() {
+  ASSIGN_OR_RETURN(std::string record, state.Serialize());
+  return file.Commit(std::move(record));
 }
 
 ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> directory,
@@ -116,13 +120,13 @@ storage::Database* ShardStore::GetDatabase() {
   return &core_->file.database();
 }
 
-void ShardStore::Record(rpc::LogEntry entry, WriteResult result) {
+void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList statements) {
   if (applied_lsn_ == file_lsn_) StartCommitInterval();
   if (entry.kind() == rpc::LogEntry::WRITE || entry.kind() == rpc::LogEntry::SCHEMA_CHANGE ||
       entry.kind() == rpc::LogEntry::COMMIT_PREPARED) {
     changed_rows_lsn_ = last_lsn_;
   }
-  core_->state.Record(last_lsn_, std::move(entry), std::move(result));
+  core_->state.Record(last_lsn_, std::move(entry), std::move(result), std::move(statements));
   applied_lsn_ = last_lsn_;
 }
 
@@ -144,21 +148,20 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
     std::shared_ptr<const storage::ShardSnapshot> verified_snapshot;
   };
   auto progress = std::make_shared<Progress>();
-  auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, kReplayBatchBytes),
-               shard_id = shard_id_, lsn, commit_lsn, progress](Core& core) -> Status {
+  auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, kReplayBatchBytes), lsn,
+               commit_lsn, progress](Core& core) -> Status {
     ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
     rpc::LogEntry::Kind kind = rpc::LogEntry::NO_OPERATION;
     for (const storage::LogRecord& record : records) {
       if (record.lsn > lsn || kind == rpc::LogEntry::VERIFY) break;
-      ASSIGN_OR_RETURN(kind, ReplayEntry(core.file.database(), core.state, shard_id, record.lsn,
-                                         record.payload));
+      ASSIGN_OR_RETURN(kind, ReplayEntry(core.file, core.state, record.lsn, record.payload));
     }
     if (core.state.applied_lsn() > commit_lsn || core.state.has_fragments()) return {};
     if (kind != rpc::LogEntry::VERIFY && (core.file.GetUncommittedBytes() < kCommitSizeBytes ||
                                           HasLongPreparedTransaction(core.state))) {
       return {};
     }
-    RETURN_IF_ERROR(core.file.Commit(core.state.Serialize()));
+    RETURN_IF_ERROR(core.Commit());
     progress->committed_lsn = core.state.applied_lsn();
     if (kind == rpc::LogEntry::VERIFY) progress->verified_snapshot = core.file.CreateSnapshot();
     return {};
@@ -191,7 +194,7 @@ int ShardStore::GetCommitUrgency() const {
 
 void ShardStore::Commit() {
   if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
-  auto work = [](Core& core) { return core.file.Commit(core.state.Serialize()); };
+  auto work = [](Core& core) { return core.Commit(); };
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };

@@ -28,6 +28,7 @@ class ShardStore {
              bool has_file);
 
   ShardId shard_id() const { return shard_id_; }
+  const std::shared_ptr<storage::PagePool>& pool() const { return directory_->pool(); }
   // False until the first background job has read the file's state.
   bool is_loaded() const { return is_loaded_; }
   bool is_busy() const { return is_busy_; }
@@ -63,7 +64,7 @@ class ShardStore {
   // Opens the connection if needed. Returns null while is_busy(), and after a fault.
   storage::Database* GetDatabase();
   // Records an entry that the leader has executed and appended.
-  void Record(rpc::LogEntry entry, WriteResult result);
+  void Record(rpc::LogEntry entry, WriteResult result, StatementList statements);
   // Runs `work` on the connection in the background. It must not touch the state. Requires
   // GetDatabase().
   void RunInBackground(Function<void(storage::Database&)> work, Callback done);
@@ -118,6 +119,7 @@ class ShardStore {
         : file(std::move(directory), shard_id) {}
     // Closes the connection, runs `change`, and reads the state of the file's last commit.
     Status Reload(Function<Status(storage::ShardFile&)> change);
+    Status Commit();
 
     storage::ShardFile file;
     ShardState state;

@@ -33,12 +33,12 @@ bool TransactionResolver::Poll() {
   next_poll_time_us_ = now_us + kPollIntervalUs;
 
   for (const auto& [key, prepared] : state.prepared()) {
-    const std::shared_ptr<Transaction> transaction = transactions_.Find(prepared.id());
+    const std::shared_ptr<Transaction> transaction = transactions_.Find(prepared.header.id());
     if (!transaction) continue;
     const int64_t timeout_us =
         transaction->connection_id != 0 ? kConnectedTimeoutUs : kDisconnectedTimeoutUs;
     if (now_us - transaction->last_active_time_us >= timeout_us && asked_keys_.insert(key).second) {
-      AskForOutcome(prepared);
+      AskForOutcome(prepared.header);
     }
   }
   std::erase_if(deliveries_,

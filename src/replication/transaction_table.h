@@ -22,7 +22,7 @@ struct Transaction {
   rpc::TransactionId id;
   ConnectionId connection_id = 0;
   // One for each WRITE that succeeded. PREPARE moves them into the shard's state.
-  LoggedStatements writes;
+  StatementList writes;
   uint64_t size_bytes = 0;
   bool is_long = false;  // Undoing or repeating `writes` is too slow for the event loop.
   bool is_prepared = false;

@@ -51,7 +51,7 @@ Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
 }
 
 Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
-  const uint64_t page_limit = is_bulk ? memory_page_limit_ / 2 : memory_page_limit_;
+  const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
   if (file_system_ == nullptr || memory_page_count_ < page_limit) {
     return std::make_shared<const PooledPage>(this, std::move(bytes));
   }

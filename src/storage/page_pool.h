@@ -45,8 +45,8 @@ class PagePool {
   PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes);
   ~PagePool();
 
-  // Copies kPageSize bytes. A page that `is_bulk` may use only half of the memory limit, so that
-  // one large statement does not push the pages of all others to disk.
+  // Copies kPageSize bytes. A page that `is_bulk` may not use the last eighth of the memory, so
+  // that one large statement does not push the pages of all others to disk.
   Result<PageHandle> Store(const char* bytes, bool is_bulk);
   // The same without the copy.
   Result<PageHandle> Store(PageBlock bytes, bool is_bulk);

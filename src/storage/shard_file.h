@@ -26,7 +26,8 @@ class ShardDirectory {
   struct Options {
     // Divided evenly among the open main connections.
     uint64_t cache_bytes = 256 << 20;
-    // For committed pages that wait for a checkpoint, and for journals. The excess spills to disk.
+    // For committed pages that wait for a checkpoint, journals and large transactions. The excess
+    // spills to disk.
     uint64_t pool_bytes = 128 << 20;
   };
 
@@ -42,6 +43,7 @@ class ShardDirectory {
   // Blocking.
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
 
+  const std::shared_ptr<PagePool>& pool() const { return pool_; }
   // Checkpoint sooner when the first nears the second.
   uint64_t GetPoolUsedBytes() const { return pool_->GetUsedBytes(); }
   uint64_t GetPoolLimitBytes() const { return pool_->GetMemoryLimitBytes(); }
@@ -95,6 +97,9 @@ class ShardFile {
   uint64_t GetUncommittedBytes() const;
 
   // Thread-safe methods.
+
+  ShardId shard_id() const { return shard_id_; }
+  const std::shared_ptr<PagePool>& pool() const { return directory_->pool(); }
 
   // Returns the last commit, in constant time. Requires is_open().
   // Use it for background reads, as the frozen image of a repair, and to verify and scrub.

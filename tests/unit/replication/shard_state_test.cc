@@ -28,7 +28,7 @@ rpc::LogEntry MakeFragment(uint32_t index, uint32_t count, const std::string& by
 TEST(ShardStateTest, KeepsResultsAcrossSerializationUntilTheFloorPassesThem) {
   ShardState original;
   original.Record(1, MakeWrite(1, 10, 10), {"row", 1, 3});
-  Result<ShardState> state = ShardState::Parse(original.Serialize());
+  Result<ShardState> state = ShardState::Parse(*original.Serialize());
   ASSERT_TRUE(state.ok());
   ASSERT_NE(state->FindResult(7, 10), nullptr);
   EXPECT_EQ(state->FindResult(7, 10)->rows, "row");
@@ -44,7 +44,7 @@ TEST(ShardStateTest, KeepsResultsAcrossSerializationUntilTheFloorPassesThem) {
 TEST(ShardStateTest, RemembersALargeResultWithoutItsRows) {
   ShardState original;
   original.Record(1, MakeWrite(1, 10, 10), {std::string(2 << 20, 'x'), 1, 1});
-  const std::string bytes = original.Serialize();
+  const std::string bytes = *original.Serialize();
   EXPECT_LT(bytes.size(), 100U);
   const Result<ShardState> state = ShardState::Parse(bytes);
   ASSERT_NE(state->FindResult(7, 10), nullptr);
@@ -64,10 +64,14 @@ TEST(ShardStateTest, KnowsTheEpochOfEachAppliedEntry) {
 
 TEST(ShardStateTest, DropsFragmentsThatAFailoverCutShort) {
   ShardState state;
-  EXPECT_EQ(state.RecordFragment(1, MakeFragment(0, 3, "lost")), std::nullopt);
+  const auto pool = std::make_shared<storage::PagePool>(nullptr, "", 0);
+  EXPECT_EQ(*state.RecordFragment(1, MakeFragment(0, 3, "lost"), pool), nullptr);
   EXPECT_TRUE(state.has_fragments());
-  EXPECT_EQ(state.RecordFragment(2, MakeFragment(0, 2, "who")), std::nullopt);
-  EXPECT_EQ(state.RecordFragment(3, MakeFragment(1, 2, "le")), "whole");
+  EXPECT_EQ(*state.RecordFragment(2, MakeFragment(0, 2, "who"), pool), nullptr);
+  const auto whole_entry = *state.RecordFragment(3, MakeFragment(1, 2, "le"), pool);
+  std::string bytes;
+  ASSERT_TRUE(whole_entry->Read(0, whole_entry->size_bytes(), &bytes).ok());
+  EXPECT_EQ(bytes, "whole");
   EXPECT_FALSE(state.has_fragments());
 }
 

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/status.h"
+#include "rpc/peer.pb.h"
+#include "storage/pooled_buffer.h"
+
+namespace kintsugi::replication {
+
+using LoggedStatements = google::protobuf::RepeatedPtrField<rpc::LoggedStatement>;
+
+// Returns the statements of a PREPARE entry's transaction, or else those of the entry itself.
+LoggedStatements& GetStatements(rpc::LogEntry& entry);
+
+// Serialized statements in the page pool.
+struct PooledStatements {
+  struct Extent {
+    uint64_t offset;
+    uint64_t size_bytes;
+  };
+
+  storage::PooledBuffer bytes;
+  std::vector<Extent> extents;
+};
+
+// The statements of a transaction: a short head of messages, and then a tail in the page pool, so
+// that a bulk load stays within the worker's cache. Every error is a failure of the pool's spill
+// file. Const methods may run concurrently.
+class StatementList {
+ public:
+  StatementList() = default;
+  explicit StatementList(LoggedStatements head);
+  static Result<StatementList> FromTail(PooledStatements tail);
+
+  size_t size() const { return head_.size() + (tail_ ? tail_->extents.size() : 0); }
+  // Whether the statements take too long for an event loop. Removals need not change that.
+  bool is_long() const;
+
+  Status Add(rpc::LoggedStatement statement, const std::shared_ptr<storage::PagePool>& pool);
+  Result<rpc::LoggedStatement> RemoveLast();
+  // Stops at the first error.
+  Status VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const;
+
+  // Lends the head to a log entry, or takes it back.
+  void SwapHead(LoggedStatements& statements) { head_.Swap(&statements); }
+  // Null if all statements are in the head.
+  const PooledStatements* tail() const { return tail_.get(); }
+
+ private:
+  Result<rpc::LoggedStatement> ReadFromTail(PooledStatements::Extent extent) const;
+
+  LoggedStatements head_;
+  uint64_t added_bytes_ = 0;
+  std::unique_ptr<PooledStatements> tail_;
+  bool has_long_statement_ = false;
+};
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,44 @@
+#include "storage/pooled_buffer.h"
+
+namespace kintsugi::storage {
+
+Status PooledBuffer::Append(std::string_view bytes) {
+  while (partial_page_.size() + bytes.size() >= kPageSize) {
+    PageBlock block = AllocatePageBlock();
+    const size_t old_size = partial_page_.copy(block.get(), kPageSize);
+    bytes.remove_prefix(bytes.copy(block.get() + old_size, kPageSize - old_size));
+    ASSIGN_OR_RETURN(PageHandle page, pool_->Store(std::move(block), /*is_bulk=*/true));
+    pages_.push_back(std::move(page));
+    partial_page_.clear();
+  }
+  partial_page_.append(bytes);
+  return {};
+}
+
+Status PooledBuffer::Read(uint64_t offset, uint64_t size_bytes, std::string* output) const {
+  const uint64_t end_offset = offset + size_bytes;
+  KINTSUGI_CHECK(end_offset <= this->size_bytes());
+  char page[kPageSize];
+  while (offset < end_offset) {
+    std::string_view part = partial_page_;
+    if (offset / kPageSize < pages_.size()) {
+      RETURN_IF_ERROR(pages_[offset / kPageSize]->Read(page));
+      part = {page, kPageSize};
+    }
+    part = part.substr(offset % kPageSize, end_offset - offset);
+    output->append(part);
+    offset += part.size();
+  }
+  return {};
+}
+
+Status PooledBuffer::Truncate(uint64_t size_bytes) {
+  const uint64_t page_count = size_bytes / kPageSize;
+  std::string partial_page;
+  RETURN_IF_ERROR(Read(page_count * kPageSize, size_bytes % kPageSize, &partial_page));
+  pages_.resize(page_count);
+  partial_page_ = std::move(partial_page);
+  return {};
+}
+
+}  // namespace kintsugi::storage
