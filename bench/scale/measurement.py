@@ -10,7 +10,7 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
 import harness as harness  # noqa: E402
-from process_status import has_exited, read_cpu_seconds  # noqa: E402
+from process_status import has_exited, read_cpu_seconds, read_peak_memory_bytes  # noqa: E402
 
 ROLES = ["coordinator", "worker"]
 SETTLE_SECONDS = 3  # Followers replay and commit after the last request.
@@ -41,8 +41,7 @@ def get_cpu_seconds(nodes: list[Node]) -> float:
 
 
 def get_peak_memory_mb(node: Node) -> int:
-    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024
+    return int(read_peak_memory_bytes(node["pid"])) >> 20
 
 
 def count_descriptors(node: Node) -> int:

@@ -59,6 +59,10 @@ bool ConnectionScheduler::Evict() {
   KINTSUGI_PROBE("transaction.evicted");
   storage::Database* database = store_.GetDatabase();
   if (database == nullptr) return false;
+  if (has_skipped_undo_) {
+    Revert();
+    return false;
+  }
   const bool is_long = std::exchange(resident_, nullptr)->is_long;
   if (!is_long) return CheckStatus(database->RollBackSavepoint());
   auto status = std::make_shared<Status>();
@@ -72,7 +76,7 @@ bool ConnectionScheduler::Admit(storage::Database& database,
                                 const std::shared_ptr<Transaction>& transaction) {
   if (!CheckStatus(database.PushSavepoint())) return false;
   resident_ = transaction;
-  is_resident_stale_ = false;
+  is_resident_stale_ = has_skipped_undo_ = false;
   if (transaction->writes.size() == 0) return true;
 
   auto is_repeated = std::make_shared<bool>(false);

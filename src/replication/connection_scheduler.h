@@ -36,6 +36,10 @@ class ConnectionScheduler {
   bool KeepResident();
   // Notes that the writes of `transaction` no longer match the connection.
   void Invalidate(const Transaction& transaction);
+  // Notes that the resident's savepoint cannot be rolled back: see ExecuteOptions::skips_undo.
+  void NoteSkippedUndo() { has_skipped_undo_ = true; }
+  // Drops the resident's writes, by returning to the file's last commit and replaying the log.
+  void Revert();
   // Recovers the connection from a failed statement.
   void HandleFailure(const storage::ExecuteResult& result);
 
@@ -49,13 +53,13 @@ class ConnectionScheduler {
   bool Evict();
   bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction);
   bool CheckStatus(const Status& status);
-  void Revert();
 
   ShardStore& store_;
   const Replicator& replicator_;
   TransactionTable& transactions_;
   std::shared_ptr<Transaction> resident_;
   bool is_resident_stale_ = false;
+  bool has_skipped_undo_ = false;
   bool holds_writes_ = false;
   Lifetime lifetime_;
 };

@@ -100,6 +100,7 @@ class Leader {
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);
+  void RepeatWithUndo(const RequestPointer& request, Transaction& transaction);
   Status AddWrite(Transaction& transaction, rpc::LoggedStatement logged);
   // These return a Step if the request cannot go on.
   std::optional<Step> AnswerRepeatedRequest(const PendingRequest& request);

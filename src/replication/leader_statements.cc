@@ -190,17 +190,28 @@ Leader::Step Leader::Execute(const RequestPointer& request,
 
   running_ = request;
   options.is_cancelled = &request->is_cancelled;
+  // Each batch of a bulk load would copy most pages of an index, for a failure that is rare.
+  options.skips_undo = is_write && transaction && transaction->is_long &&
+                       transaction->locks_shard && !transaction->needs_undo;
+  if (options.skips_undo) scheduler_.NoteSkippedUndo();
   auto result = std::make_shared<storage::ExecuteResult>();
   store_.RunInBackground(
       [request, options, result, references = host_.cluster().references](auto& connection) {
         *result = connection.Execute(request->request.statement(), options);
       },
-      lifetime_.Guard([this, transaction, result] {
+      lifetime_.Guard([this, transaction, result, skips_undo = options.skips_undo] {
         const RequestPointer finished = std::move(running_);
         if (transaction) transaction->last_active_time_us = host_.GetRunningTimeUs();
+        if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
         FinishStatement(*finished, transaction.get(), std::move(*result));
       }));
   return Step::kDone;
+}
+
+void Leader::RepeatWithUndo(const RequestPointer& request, Transaction& transaction) {
+  transaction.needs_undo = true;
+  scheduler_.Revert();
+  writes_.push_front(request);
 }
 
 Leader::Step Leader::WaitForPage(const RequestPointer& request,

@@ -18,7 +18,7 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
     if (logged.effect_digest() == 0) return {};
     storage::ExecuteResult result = database.Execute(
         logged.statement(), {.recorded_reference_rows = &logged.reference_rows(),
-                             .skips_savepoint = is_log_replay,
+                             .skips_undo = is_log_replay,
                              .may_skip_triggers = is_log_replay && logged.may_skip_triggers(),
                              .random_salt = shard_id});
     RETURN_IF_ERROR(result.status);

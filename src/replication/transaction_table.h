@@ -24,7 +24,8 @@ struct Transaction {
   // One for each WRITE that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
   uint64_t size_bytes = 0;
-  bool is_long = false;  // Undoing or repeating `writes` is too slow for the event loop.
+  bool is_long = false;     // Undoing or repeating `writes` is too slow for the event loop.
+  bool needs_undo = false;  // One of its writes has failed without undo information.
   bool is_prepared = false;
   bool is_recovered = false;  // Prepared under an earlier leadership.
   bool has_ended = false;

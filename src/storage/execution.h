@@ -46,8 +46,10 @@ struct ExecuteOptions {
   uint64_t max_result_bytes = std::numeric_limits<uint64_t>::max();
   // Stops the statement with kPageNotInMemory instead of waiting for the disk.
   bool avoids_disk_reads = false;
-  // Gives no savepoint to a write. After a failure the caller must discard the transaction.
-  bool skips_savepoint = false;
+  // Keeps no copies of the pages that a write changes, so neither it nor an enclosing savepoint
+  // can be undone. After a failure, which may then be reported as a storage fault whatever its
+  // cause, the caller must close the connection.
+  bool skips_undo = false;
   // Requires ExecuteResult::may_skip_triggers from an earlier execution on equal data.
   bool may_skip_triggers = false;
   // May be set from any thread.

@@ -104,6 +104,7 @@ bool StatementRun::Activate(ExecuteResult* result) {
 
 void StatementRun::Deactivate() {
   connection_.set_current_run(nullptr);
+  if (options_.skips_undo) connection_.vfs().set_discards_statement_journal(false);
   result_->may_skip_triggers = MaySkipTriggers();
   random_state_ = connection_.context().random_state;
   const PageNumber missing_page_number = connection_.vfs().TakeMissingPageNumber();
@@ -167,7 +168,8 @@ bool StatementRun::BeginWrite() {
   const bool is_large =
       !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
   connection_.ChooseTriggerMode(!options_.may_skip_triggers, is_large);
-  if (options_.skips_savepoint) return true;
+  connection_.vfs().set_discards_statement_journal(options_.skips_undo);
+  if (options_.skips_undo) return true;
   has_savepoint_ = CheckControlStatus(connection_.RunControlStatement("SAVEPOINT w"));
   return has_savepoint_;
 }

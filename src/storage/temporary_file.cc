@@ -4,11 +4,6 @@
 #include <cstring>
 
 namespace kintsugi::storage {
-namespace {
-
-constexpr uint64_t kMemoryBlockCount = (4 << 20) / kPageSize;
-
-}  // namespace
 
 Status TemporaryFile::Read(uint64_t offset, std::span<char> output) {
   while (!output.empty()) {
@@ -38,7 +33,7 @@ Status TemporaryFile::Write(uint64_t offset, std::string_view bytes) {
 void TemporaryFile::Truncate(uint64_t size_bytes) {
   size_bytes_ = std::min(size_bytes_, size_bytes);
   const uint64_t block_count = (size_bytes_ + kPageSize - 1) / kPageSize;
-  const uint64_t pooled_count = block_count - std::min(block_count, kMemoryBlockCount);
+  const uint64_t pooled_count = block_count - std::min(block_count, memory_block_limit_);
   if (memory_blocks_.size() > block_count) memory_blocks_.resize(block_count);
   if (pooled_blocks_.size() > pooled_count) pooled_blocks_.resize(pooled_count);
   if (buffered_index_ >= pooled_count) {
@@ -48,12 +43,12 @@ void TemporaryFile::Truncate(uint64_t size_bytes) {
 }
 
 Result<char*> TemporaryFile::LoadBlock(uint64_t index, bool is_for_writing) {
-  if (index < kMemoryBlockCount) {
+  if (index < memory_block_limit_) {
     if (index >= memory_blocks_.size()) memory_blocks_.resize(index + 1);
     if (!memory_blocks_[index]) memory_blocks_[index] = std::make_unique<char[]>(kPageSize);
     return memory_blocks_[index].get();
   }
-  index -= kMemoryBlockCount;
+  index -= memory_block_limit_;
   if (index != buffered_index_) {
     if (is_buffer_dirty_) {
       ASSIGN_OR_RETURN(pooled_blocks_[buffered_index_],

@@ -24,11 +24,12 @@ class VolatileFile {
   virtual uint64_t size_bytes() const = 0;
 };
 
-// A statement journal, sort run or temporary database. The first few MiB are plain memory, and the
-// rest goes through a PagePool.
+// A statement journal, sort run or temporary database. The first `unpooled_bytes` are plain memory,
+// and the rest goes through a PagePool.
 class TemporaryFile final : public VolatileFile {
  public:
-  explicit TemporaryFile(PagePool* pool) : pool_(pool) {}
+  TemporaryFile(PagePool* pool, uint64_t unpooled_bytes)
+      : pool_(pool), memory_block_limit_(unpooled_bytes / kPageSize) {}
 
   Status Read(uint64_t offset, std::span<char> output) override;
   Status Write(uint64_t offset, std::string_view bytes) override;
@@ -42,6 +43,7 @@ class TemporaryFile final : public VolatileFile {
   Result<char*> LoadBlock(uint64_t index, bool is_for_writing);
 
   PagePool* pool_;
+  const uint64_t memory_block_limit_;
   uint64_t size_bytes_ = 0;
   std::vector<std::unique_ptr<char[]>> memory_blocks_;
   // Indexed from the first block beyond the memory limit. Null blocks are zero.

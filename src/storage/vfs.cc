@@ -10,6 +10,10 @@
 namespace kintsugi::storage {
 namespace {
 
+// Every open shard may have a statement journal, but only running statements have other files.
+constexpr uint64_t kUnpooledJournalBytes = 128 << 10;
+constexpr uint64_t kUnpooledTemporaryFileBytes = 4 << 20;
+
 // SQLite allocates this struct. `content` is owned, and null for the database file.
 struct OpenFile {
   sqlite3_file base;
@@ -41,6 +45,11 @@ struct VfsCallbacks {
                                    : uint64_t{file.vfs->source_->GetPageCount()} * kPageSize;
   }
 
+  static bool IsDiscarded(const OpenFile& file) {
+    return file.vfs->discards_statement_journal_ && file.content != nullptr &&
+           file.content == file.vfs->statement_journal_;
+  }
+
   static int ReadDatabase(OpenFile& file, uint64_t offset, std::span<char> output) {
     KINTSUGI_CHECK(offset % kPageSize + output.size() <= kPageSize);
     Vfs& vfs = *file.vfs;
@@ -61,6 +70,10 @@ struct VfsCallbacks {
 
   static int Read(sqlite3_file* handle, void* buffer, int amount, sqlite3_int64 offset) {
     OpenFile& file = GetOpenFile(handle);
+    if (IsDiscarded(file)) {
+      return ReportStatus(
+          file, MakeError(sqlstate::kDataCorrupted, "a write that cannot be undone has failed"));
+    }
     const int64_t remaining = static_cast<int64_t>(GetSizeBytes(file)) - offset;
     const std::span<char> output(static_cast<char*>(buffer),
                                  std::clamp<int64_t>(remaining, 0, amount));
@@ -77,6 +90,7 @@ struct VfsCallbacks {
 
   static int Write(sqlite3_file* handle, const void* buffer, int amount, sqlite3_int64 offset) {
     OpenFile& file = GetOpenFile(handle);
+    if (IsDiscarded(file)) return SQLITE_OK;
     const std::string_view bytes(static_cast<const char*>(buffer), amount);
     if (file.content != nullptr) return ReportStatus(file, file.content->Write(offset, bytes));
     KINTSUGI_CHECK(bytes.size() == kPageSize && offset % kPageSize == 0);
@@ -111,7 +125,9 @@ struct VfsCallbacks {
     if ((open_flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 && vfs.writer_ != nullptr) {
       return new RollbackJournal(vfs.writer_->store());
     }
-    return new TemporaryFile(vfs.pool_.get());
+    const bool is_journal = (open_flags & SQLITE_OPEN_SUBJOURNAL) != 0;
+    return new TemporaryFile(vfs.pool_.get(),
+                             is_journal ? kUnpooledJournalBytes : kUnpooledTemporaryFileBytes);
   }
 
   static int Open(sqlite3_vfs* base, const char* /*name*/, sqlite3_file* handle, int flags,

@@ -33,6 +33,8 @@ class Vfs {
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
   bool has_shard() const { return source_ != nullptr; }
   PageWriter* writer() const { return writer_; }
+  // While set, writes of the statement journal do nothing, and its reads fail.
+  void set_discards_statement_journal(bool discards) { discards_statement_journal_ = discards; }
 
   // Runs for each database page that misses SQLite's cache, and chooses how to read it.
   void set_page_read_observer(std::function<ReadMode()> observer) {
@@ -52,6 +54,7 @@ class Vfs {
   std::function<ReadMode()> page_read_observer_;
   Status fault_;
   PageNumber missing_page_number_ = 0;
+  bool discards_statement_journal_ = false;
 };
 
 }  // namespace kintsugi::storage

@@ -16,6 +16,11 @@ def read_cpu_seconds(task_directory, includes_reaped_children=False):
     return sum(map(int, read_stat_fields(task_directory)[11:end_index])) / TICKS_PER_SECOND
 
 
+def read_peak_memory_bytes(pid):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024
+
+
 def has_exited(pid):
     """Whether the last thread has exited, which leaves no task or a zombie."""
     try:
