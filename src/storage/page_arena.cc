@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
@@ -35,6 +36,8 @@ constexpr size_t kMinPrefaultedChunkCount = 4;
 constexpr size_t kMaxPrefaultedChunkCount = 12;
 // Empty chunks that are left to the priority thread.
 constexpr size_t kReservedChunkCount = 2;
+// A commit frees as many pages as the next one allocates.
+constexpr std::chrono::seconds kReleaseDelay{1};
 
 thread_local bool is_priority_thread = false;
 
@@ -93,22 +96,26 @@ class PageArena {
     available_chunks_.back()->available_index = chunk->available_index;
     available_chunks_[chunk->available_index] = available_chunks_.back();
     available_chunks_.pop_back();
-    if (empty_chunks_.size() < (is_prefaulting_ ? 2 * GetPrefaultedChunkCount() : 1)) {
-      return empty_chunks_.push_back(chunk);
+    empty_chunks_.push_back(chunk);
+    if (!is_prefaulting_) {
+      if (empty_chunks_.size() > 1) ReleaseEmptyChunk(lock);
+    } else if (empty_chunks_.size() == GetPrefaultedChunkCount() + 1) {
+      empty_count_changed_.notify_one();
     }
-    --resident_chunk_count_;
-    lock.unlock();
-    madvise(chunk, kChunkSize, MADV_DONTNEED);
-    lock.lock();
-    unused_addresses_.push_back(chunk);
   }
 
   [[noreturn]] void Prefault() {
     std::unique_lock lock(mutex_);
     is_prefaulting_ = true;
+    const auto is_short = [this] { return empty_chunks_.size() < GetPrefaultedChunkCount(); };
+    const auto has_excess = [this] { return empty_chunks_.size() > GetPrefaultedChunkCount(); };
     while (true) {
-      chunk_taken_.wait(lock, [this] { return empty_chunks_.size() < GetPrefaultedChunkCount(); });
-      AddEmptyChunk(lock);
+      empty_count_changed_.wait(lock, [&] { return is_short() || has_excess(); });
+      if (empty_count_changed_.wait_for(lock, kReleaseDelay, is_short)) {
+        AddEmptyChunk(lock);
+      } else {
+        while (has_excess()) ReleaseEmptyChunk(lock);
+      }
     }
   }
 
@@ -142,8 +149,17 @@ class PageArena {
     empty_chunks_.push_back(chunk);
   }
 
+  void ReleaseEmptyChunk(std::unique_lock<std::mutex>& lock) {
+    Chunk* chunk = TakeEmptyChunk(lock);
+    --resident_chunk_count_;
+    lock.unlock();
+    madvise(chunk, kChunkSize, MADV_DONTNEED);
+    lock.lock();
+    unused_addresses_.push_back(chunk);
+  }
+
   Chunk* TakeEmptyChunk(std::unique_lock<std::mutex>& lock) {
-    chunk_taken_.notify_one();
+    empty_count_changed_.notify_one();
     if (empty_chunks_.empty()) AddEmptyChunk(lock);
     Chunk* chunk = empty_chunks_.back();
     empty_chunks_.pop_back();
@@ -156,7 +172,7 @@ class PageArena {
   }
 
   std::mutex mutex_;
-  std::condition_variable chunk_taken_;
+  std::condition_variable empty_count_changed_;
   // The chunks that have both used and free blocks.
   std::vector<Chunk*> available_chunks_;
   std::vector<Chunk*> empty_chunks_;
