@@ -173,15 +173,14 @@ class LinuxEventLoop final : public SystemEventLoop {
 
   bool CanTransferActiveConnections() const override { return can_transfer_active_connections_; }
 
-  // The CPU time includes polling, and the time outside waits includes preemption.
   double MeasureUtilization() override {
     const int64_t now_us = GetMonotonicTimeUs();
     const int64_t cpu_time_us = ReadClockUs(CLOCK_THREAD_CPUTIME_ID);
     const int64_t elapsed_us = now_us - std::exchange(measurement_time_us_, now_us);
-    const int64_t busy_us =
-        std::min(elapsed_us - std::exchange(waited_us_, 0),
-                 cpu_time_us - std::exchange(measured_cpu_time_us_, cpu_time_us));
-    return static_cast<double>(busy_us) / static_cast<double>(std::max<int64_t>(elapsed_us, 1));
+    const int64_t busy_us = cpu_time_us - std::exchange(measured_cpu_time_us_, cpu_time_us) -
+                            std::exchange(polled_us_, 0);
+    return static_cast<double>(std::max<int64_t>(busy_us, 0)) /
+           static_cast<double>(std::max<int64_t>(elapsed_us, 1));
   }
 
   double GetRunnableThreadsPerCore() override {
@@ -289,6 +288,7 @@ class LinuxEventLoop final : public SystemEventLoop {
       if (driver_->Wait(0) || HasCallbacks()) return true;
       std::this_thread::yield();
       const int64_t start_time_us = std::exchange(now_us, GetMonotonicTimeUs());
+      polled_us_ += now_us - start_time_us;
       busy_poll_policy_.RecordYield(start_time_us, now_us);
     }
     return false;
@@ -307,7 +307,6 @@ class LinuxEventLoop final : public SystemEventLoop {
     // Timers run against the time at which input was collected. A timeout that expires during a
     // slow iteration therefore waits for the input that arrived meanwhile.
     const int64_t start_us = GetMonotonicTimeUs();
-    waited_us_ += start_us - last_end_time_us_;
     TakePostedCallbacks();
     driver_->Dispatch();
     RunBatch();
@@ -340,7 +339,7 @@ class LinuxEventLoop final : public SystemEventLoop {
   // As of, and since, the last MeasureUtilization().
   int64_t measurement_time_us_ = 0;
   int64_t measured_cpu_time_us_ = 0;
-  int64_t waited_us_ = 0;
+  int64_t polled_us_ = 0;
   bool can_transfer_active_connections_ = false;
   bool is_stop_requested_ = false;
   std::atomic<int64_t> running_job_count_ = 0;

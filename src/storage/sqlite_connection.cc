@@ -1,5 +1,6 @@
 #include "storage/sqlite_connection.h"
 
+#include "storage/distinct_counter.h"
 #include "storage/rows_module.h"
 #include "storage/statement_run.h"
 #include "types/sqlite_functions.h"
@@ -167,6 +168,7 @@ int SqliteConnection::InstallCallbacks() {
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  nullptr, ExecuteNestedQuery, nullptr, nullptr);
+  if (code == SQLITE_OK) code = InstallDistinctCount(this);
   return code == SQLITE_OK ? InstallRowsModules(this) : code;
 }
 

@@ -32,6 +32,7 @@ class Vfs {
   bool has_missing_page() const { return missing_page_number_ != 0; }
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
   bool has_shard() const { return source_ != nullptr; }
+  PagePool* pool() const { return pool_.get(); }
   PageWriter* writer() const { return writer_; }
   // While set, writes of the statement journal do nothing, and its reads fail.
   void set_discards_statement_journal(bool discards) { discards_statement_journal_ = discards; }

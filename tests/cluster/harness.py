@@ -86,8 +86,7 @@ class Cluster:
         self._ports = PortBlock()
         self._topology = ["--coordinators", coordinators, "--workers", workers, "--racks", racks,
                           "--base-port", self._ports.base_port]
-        # With a third SQL thread, sessions migrate.
-        self._initial_settings = {"sql_thread_count": 3, **settings}
+        self._initial_settings = {"sql_thread_count": 2, **settings}
 
     def _run(self, command, *arguments, settings=None, fault=None):
         flags = [f"--set={key}={str(value).lower() if isinstance(value, bool) else value}"

@@ -1,6 +1,6 @@
 """A client notices nothing when its session moves to another SQL thread.
 
-Connections start on all threads, and move to the first two after a few transactions.
+Connections start on all threads, and move to the first after a few transactions.
 """
 
 import contextlib

@@ -5,7 +5,6 @@
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr size_t kMinActiveLoopCount = 2;
 constexpr double kSaturatedUtilization = 0.8;
 // A request costs less on fewer loops, so only a trial shows whether they suffice. One is made
 // below this utilization, after a delay that doubles whenever the loops saturate again at once.
@@ -35,9 +34,7 @@ size_t AssignLoop(uint64_t client_number, size_t loop_count) {
 }
 
 LoopBalancer::LoopBalancer(size_t loop_count)
-    : active_loop_count_(std::min(loop_count, kMinActiveLoopCount)),
-      reports_(loop_count),
-      reduction_delay_us_(kMinReductionDelayUs) {}
+    : reports_(loop_count), reduction_delay_us_(kMinReductionDelayUs) {}
 
 void LoopBalancer::ReportUtilization(size_t loop_index, double utilization, int64_t now_us) {
   const std::lock_guard lock(mutex_);
@@ -54,13 +51,14 @@ void LoopBalancer::ReportUtilization(size_t loop_index, double utilization, int6
                                 ? std::min(2 * reduction_delay_us_, kMaxReductionDelayUs)
                                 : kMinReductionDelayUs;
     }
-    return SetActiveLoopCount(std::min(count + count / 2, reports_.size()), now_us);
+    return SetActiveLoopCount(std::min(count + std::max<size_t>(count / 2, 1), reports_.size()),
+                              now_us);
   }
   const int64_t delay_us = mean < kLowUtilization && utilization < kLowUtilization
                                ? kMinReductionDelayUs
                                : reduction_delay_us_;
-  if (count > kMinActiveLoopCount && now_us - last_loaded_time_us_ >= delay_us) {
-    SetActiveLoopCount(count - count / 3, now_us);
+  if (count > 1 && now_us - last_loaded_time_us_ >= delay_us) {
+    SetActiveLoopCount(count - std::max<size_t>(count / 3, 1), now_us);
   }
 }
 

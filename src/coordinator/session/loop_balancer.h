@@ -36,7 +36,7 @@ class LoopBalancer {
   double ComputeMeanUtilization(int64_t now_us) const;
   void SetActiveLoopCount(size_t count, int64_t now_us);
 
-  std::atomic<size_t> active_loop_count_;
+  std::atomic<size_t> active_loop_count_ = 1;
   std::mutex mutex_;
   std::vector<Report> reports_;  // By loop index.
   int64_t change_time_us_ = 0;

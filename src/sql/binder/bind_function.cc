@@ -89,12 +89,17 @@ Result<ExpressionPtr> Binder::BindOrderedSetCall(const pg_query::FuncCall& node,
   return BindRegistryCall(node, registry_name, std::move(arguments), clause);
 }
 
-Result<ExpressionPtr> Binder::ApplyFunction(std::string_view name, ExpressionList arguments) {
+Result<ExpressionPtr> Binder::ApplyOverload(OverloadResolver resolve, std::string_view name,
+                                            ExpressionList arguments) {
   std::vector<types::Oid> oids;
   for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
-  ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveFunction(name, oids));
+  ASSIGN_OR_RETURN(const types::ResolvedCall call, resolve(name, oids));
   RETURN_IF_ERROR(CoerceArguments(call, &arguments));
   return MakeCall(call, std::move(arguments));
+}
+
+Result<ExpressionPtr> Binder::ApplyFunction(std::string_view name, ExpressionList arguments) {
+  return ApplyOverload(types::ResolveFunction, name, std::move(arguments));
 }
 
 Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const Clause& clause) {

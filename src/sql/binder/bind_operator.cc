@@ -75,11 +75,7 @@ Result<ExpressionList> Binder::BindSubqueryRow(const pg_query::SubLink& node,
 }
 
 Result<ExpressionPtr> Binder::ApplyOperator(std::string_view symbol, ExpressionList arguments) {
-  std::vector<types::Oid> oids;
-  for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
-  ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveOperator(symbol, oids));
-  RETURN_IF_ERROR(CoerceArguments(call, &arguments));
-  return MakeCall(call, std::move(arguments));
+  return ApplyOverload(types::ResolveOperator, symbol, std::move(arguments));
 }
 
 Result<ExpressionPtr> Binder::CompareRows(std::string_view symbol, const ExpressionList& left,

@@ -162,6 +162,9 @@ class Binder {
 
   // bind_function.cc
   Result<ExpressionPtr> BindFunction(const pg_query::FuncCall& node, const Clause& clause);
+  using OverloadResolver = decltype(&types::ResolveFunction);
+  Result<ExpressionPtr> ApplyOverload(OverloadResolver resolve, std::string_view name,
+                                      ExpressionList arguments);
   Result<ExpressionPtr> ApplyFunction(std::string_view name, ExpressionList arguments);
   Result<ExpressionPtr> BindOrderedSetCall(const pg_query::FuncCall& node, const std::string& name,
                                            const Clause& clause);

@@ -127,10 +127,12 @@ void AddSums(Registry& registry) {
                        &registry.Declare("count", {kAny}, kInt8, FunctionKind::kAggregate)}) {
     count->SetSqliteName("count").SetSplit(*count, sum_counts);
   }
-  const Entry& sum_sums = registry.AddAggregate("$sum_sums", {kInt8}, kInt8, sum_integers);
+  const Entry& sum_sums =
+      registry.AddAggregate("$sum_sums", {kInt8}, kInt8, sum_integers).SetSqliteName("sum");
+  // SQLite's sum is exact for integers. The accumulators run statements that older versions logged.
   for (Oid type : {kInt2, kInt4}) {
     Entry& sum = registry.AddAggregate("sum", {type}, kInt8, sum_integers);
-    sum.SetSplit(sum, sum_sums);
+    sum.SetSqliteName("sum").SetSplit(sum, sum_sums);
   }
   Entry& numeric_sum =
       registry.AddAggregate("sum", {kNumeric}, kNumeric, MakeAccumulatorFactory<NumericSum>());

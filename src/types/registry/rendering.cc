@@ -72,6 +72,10 @@ std::string RenderNativeAggregate(const ResolvedCall& call, Operands arguments, 
     return fmt::format("{}({})", name, JoinOperands(checked));
   }
   if (arguments.empty()) return fmt::format("{}(*)", name);
+  // SQLite's DISTINCT uses a B-tree. See storage/distinct_counter.h.
+  if (is_distinct && name == "count") {
+    return fmt::format("kintsugi_count_distinct({}, {})", arguments[0], call.argument_types[0]);
+  }
   return fmt::format("{}({}{})", name, is_distinct ? "DISTINCT " : "",
                      ApplyCollation(arguments[0], call.argument_types[0]));
 }

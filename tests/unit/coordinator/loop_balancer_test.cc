@@ -54,18 +54,18 @@ class LoopBalancerTest : public testing::Test {
 
 TEST_F(LoopBalancerTest, AddsLoopsOnlyWhileTheActiveOnesAreSaturated) {
   RunLoad(1000, [](size_t) { return 0.7; });
-  EXPECT_EQ(balancer_.active_loop_count(), 2);
-  RunLoad(400, [](size_t count) { return count < 4 ? 1.0 : 0.7; });
+  EXPECT_EQ(balancer_.active_loop_count(), 1);
+  RunLoad(600, [](size_t count) { return count < 4 ? 1.0 : 0.7; });
   EXPECT_EQ(balancer_.active_loop_count(), 4);
   RunLoad(400, [](size_t) { return 1.0; });
   EXPECT_EQ(balancer_.active_loop_count(), 8);
-  RunLoad(1500, [](size_t) { return 0.1; });
-  EXPECT_EQ(balancer_.active_loop_count(), 2);
+  RunLoad(2000, [](size_t) { return 0.1; });
+  EXPECT_EQ(balancer_.active_loop_count(), 1);
 }
 
 TEST_F(LoopBalancerTest, RepeatsAFailedReductionRarely) {
   std::map<size_t, double> fractions =
-      RunLoad(120'000, [](size_t count) { return count == 2 ? 1.0 : 0.55; });
+      RunLoad(120'000, [](size_t count) { return count <= 2 ? 1.0 : 0.55; });
   EXPECT_GT(fractions[3], 0.99);
   RunLoad(20'000, [](size_t count) { return count == 2 ? 0.7 : 0.55; });
   EXPECT_EQ(balancer_.active_loop_count(), 2);
