@@ -87,7 +87,7 @@ Status DistinctCounter::Spill(uint64_t hash, std::string_view encoded_value) {
   const uint64_t partition_hash =
       ComputeChecksum({reinterpret_cast<const char*>(&hash), sizeof(hash)}, depth_);
   std::unique_ptr<TemporaryFile>& file = partitions_[partition_hash % kPartitionCount];
-  if (file == nullptr) file = std::make_unique<TemporaryFile>(pool_);
+  if (file == nullptr) file = std::make_unique<TemporaryFile>(pool_, /*memory_limit_bytes=*/0);
   const auto size = static_cast<uint32_t>(encoded_value.size());
   RETURN_IF_ERROR(
       file->Write(file->size_bytes(), {reinterpret_cast<const char*>(&size), sizeof(size)}));
