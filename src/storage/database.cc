@@ -64,6 +64,8 @@ ExecuteResult Database::ExecuteScript(std::string_view sql, const ExecuteOptions
 
 Status Database::PushSavepoint() {
   const SqliteConnection::Use use(*connection_);
+  // A rollback of the savepoint must not make them pending again.
+  RETURN_IF_ERROR(connection_->CreatePendingTriggers());
   return connection_->RunControlStatement("SAVEPOINT s");
 }
 

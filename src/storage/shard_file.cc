@@ -6,14 +6,13 @@
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
 #include "storage/page_store.h"
+#include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
 namespace {
 
-// The user version is the version of the shard format.
-constexpr int kFormatVersion = 1;
 constexpr std::string_view kInitialSchema =
     "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
     "INSERT INTO kintsugi_state VALUES (x'')";
@@ -23,7 +22,7 @@ constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 Result<types::Value> SelectValue(Database& database, std::string sql) {
   rpc::Statement statement;
   statement.set_sql(std::move(sql));
-  const ExecuteResult result = database.Execute(statement);
+  const ExecuteResult result = database.Execute(statement, {.is_read_only = true});
   RETURN_IF_ERROR(result.status);
   ASSIGN_OR_RETURN(std::vector<types::Value> values, types::DecodeValues(result.rows));
   if (values.size() != 1) {
@@ -117,9 +116,11 @@ Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
   }
   RETURN_IF_ERROR(database_->connection().RunControlStatement("BEGIN"));
   ASSIGN_OR_RETURN(const types::Value version, SelectValue(*database_, "PRAGMA user_version"));
-  if (version.integer() != kFormatVersion) {
-    return MakeError(sqlstate::kDataCorrupted, "{} has format version {}, expected {}",
-                     store->path(), version.integer(), kFormatVersion);
+  if (version.integer() != kShardFormatVersion &&
+      version.integer() != kShardFormatVersionWithPendingTriggers) {
+    return MakeError(sqlstate::kDataCorrupted, "{} has format version {}, expected {} or {}",
+                     store->path(), version.integer(), kShardFormatVersion,
+                     kShardFormatVersionWithPendingTriggers);
   }
   ASSIGN_OR_RETURN(const types::Value state,
                    SelectValue(*database_, "SELECT state FROM kintsugi_state"));

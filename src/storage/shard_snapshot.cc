@@ -4,6 +4,7 @@
 
 #include "io/file_system.h"
 #include "storage/page_store.h"
+#include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
 #include "types/row.h"
 
@@ -16,11 +17,10 @@ constexpr uint64_t kFetchBytes = 256 << 10;
 constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
 
 // Returns the sum of the hashes of the rows of `sql`.
-Result<uint64_t> HashRows(Database& database, const std::string& sql,
+Result<uint64_t> HashRows(Database& database, const std::string& sql, uint64_t seed,
                           const ExecuteOptions& options) {
   rpc::Statement statement;
   statement.set_sql(sql);
-  const uint64_t seed = ComputeChecksum(sql, 0);
   const auto cursor = database.OpenCursor(std::move(statement), options);
   uint64_t digest = 0;
   ExecuteResult part;
@@ -34,6 +34,17 @@ Result<uint64_t> HashRows(Database& database, const std::string& sql,
     }
   } while (part.has_more_rows);
   return digest;
+}
+
+// The result does not depend on which triggers are pending.
+Result<uint64_t> HashSchema(Database& database, const ExecuteOptions& options) {
+  std::string sql = "SELECT type, name, sql FROM sqlite_schema";
+  const uint64_t seed = ComputeChecksum(sql, 0);
+  if (HasPendingTriggers(database.connection().handle())) {
+    sql += fmt::format(" WHERE name <> '{0}' UNION ALL SELECT 'trigger', name, sql FROM {0}",
+                       kPendingTriggerTable);
+  }
+  return HashRows(database, sql, seed, options);
 }
 
 }  // namespace
@@ -71,11 +82,12 @@ Status ShardSnapshot::Scrub(uint64_t offset, uint64_t max_bytes) const {
 Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is_cancelled) const {
   ASSIGN_OR_RETURN(const auto database, OpenReader());
   const ExecuteOptions options{.is_cancelled = is_cancelled};
-  ASSIGN_OR_RETURN(uint64_t digest,
-                   HashRows(*database, "SELECT type, name, sql FROM sqlite_schema", options));
+  ASSIGN_OR_RETURN(uint64_t digest, HashSchema(*database, options));
   rpc::Statement list_tables;
   list_tables.set_sql(
-      "SELECT name FROM sqlite_schema WHERE type = 'table' AND name <> 'kintsugi_state'");
+      fmt::format("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN "
+                  "('kintsugi_state', '{}')",
+                  kPendingTriggerTable));
   const ExecuteResult tables = database->Execute(list_tables, options);
   RETURN_IF_ERROR(tables.status);
   types::RowReader reader(tables.rows);
@@ -83,7 +95,8 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
     const std::string sql = fmt::format(
         "SELECT * FROM \"{}\"",
         absl::StrReplaceAll({name.bytes().data(), name.bytes().size()}, {{"\"", "\"\""}}));
-    ASSIGN_OR_RETURN(const uint64_t table_digest, HashRows(*database, sql, options));
+    ASSIGN_OR_RETURN(const uint64_t table_digest,
+                     HashRows(*database, sql, ComputeChecksum(sql, 0), options));
     digest += table_digest;
   }
   return digest;

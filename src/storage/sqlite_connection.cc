@@ -1,6 +1,7 @@
 #include "storage/sqlite_connection.h"
 
 #include "storage/distinct_counter.h"
+#include "storage/pending_triggers.h"
 #include "storage/rows_module.h"
 #include "storage/statement_run.h"
 #include "types/sqlite_functions.h"
@@ -144,6 +145,9 @@ int SqliteConnection::InstallCallbacks() {
     return current_run_ != nullptr ? current_run_->HandlePageRead() : ReadMode::kCached;
   });
   if (vfs_.writer() != nullptr) {
+    NoteSchemaChange();
+    sqlite3_rollback_hook(
+        handle(), [](void* connection) { GetConnection(connection).NoteSchemaChange(); }, this);
     sqlite3_preupdate_hook(
         handle(),
         [](void* connection, sqlite3*, int operation, const char*, const char* table, sqlite3_int64,
@@ -199,6 +203,17 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
   Status status = TranslateError(code, &outcome);
   if (vfs_.has_shard()) permanent_fault_ = status;
   return status;
+}
+
+Status SqliteConnection::CreatePendingTriggers() {
+  if (!std::exchange(may_have_pending_triggers_, false) || !permanent_fault_.ok())
+    return permanent_fault_;
+  StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
+  const int code = storage::CreatePendingTriggers(handle());
+  current_run_ = suspended_run;
+  ExecuteOutcome outcome{};
+  if (code != SQLITE_OK) permanent_fault_ = TranslateError(code, &outcome);
+  return permanent_fault_;
 }
 
 void SqliteConnection::ChooseTriggerMode(bool needs_triggers, bool is_large_write) {

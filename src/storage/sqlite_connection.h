@@ -46,6 +46,10 @@ class SqliteConnection {
   // Enables or disables triggers for the next write, which `needs_triggers` or is correct both
   // ways.
   void ChooseTriggerMode(bool needs_triggers, bool is_large_write);
+  // Creates a shard's pending triggers, without interruption. Any error is a permanent fault.
+  Status CreatePendingTriggers();
+  // Notes that the schema has changed, or that a change of it was undone.
+  void NoteSchemaChange() { may_have_pending_triggers_ = vfs_.writer() != nullptr; }
   // Translates the failure of the last SQLite call. A storage fault of a shard becomes permanent.
   Status TranslateError(int code, ExecuteOutcome* outcome);
   const Status& permanent_fault() const { return permanent_fault_; }
@@ -81,6 +85,7 @@ class SqliteConnection {
   Status permanent_fault_;
   // Zero while triggers are disabled.
   int writes_until_triggers_disabled_ = 1;
+  bool may_have_pending_triggers_ = false;
   std::mutex use_mutex_;
   std::atomic<uint64_t> pending_cache_limit_bytes_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "storage/statement_run.h"
 
 #include "storage/checksum.h"
+#include "storage/pending_triggers.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
 
@@ -40,7 +41,10 @@ StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& s
 }
 
 void StatementRun::Execute(ExecuteResult* result) {
-  if (Activate(result) && Prepare(statement_.sql(), statement_.parameters())) {
+  const bool needs_triggers = !options_.is_read_only && !options_.may_skip_triggers;
+  if (Activate(result) &&
+      (!needs_triggers || CheckControlStatus(connection_.CreatePendingTriggers())) &&
+      Prepare(statement_.sql(), statement_.parameters())) {
     if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
       ReadRows(UINT64_MAX, UINT64_MAX);
     } else if (const int64_t old_change_count = sqlite3_total_changes64(connection_.handle());
@@ -58,10 +62,15 @@ void StatementRun::Execute(ExecuteResult* result) {
 void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
   bool is_ok = Activate(result) && BeginWrite();
   while (is_ok && !sql.empty()) {
-    const int code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
+    int code = connection_.vfs().writer() != nullptr
+                   ? DeferLeadingTriggers(connection_.handle(), &sql)
+                   : SQLITE_OK;
+    if (code == SQLITE_OK)
+      code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
     is_ok = code == SQLITE_OK ? StepToEnd() && RunDeferredStatements() : FailWithCode(code);
   }
   if (is_ok) EndWrite();
+  connection_.NoteSchemaChange();
   Deactivate();
 }
 

@@ -276,6 +276,75 @@ TEST_F(ShardFileTest, SnapshotSurvivesCheckpointsReopeningAndDeletion) {
   EXPECT_TRUE(HoldsRound(shard_.database(), 1));
 }
 
+class PendingTriggerTest : public ShardFileTest {
+ protected:
+  void AddTrigger(std::string_view name, int forbidden_value) {
+    ASSERT_OK(
+        shard_.database()
+            .ExecuteScript(fmt::format("CREATE TRIGGER {} BEFORE INSERT ON t WHEN NEW.v = {} BEGIN "
+                                       "SELECT kintsugi_raise('23514', 'a; END; b'); END ;",
+                                       name, forbidden_value))
+            .status);
+  }
+
+  bool IsRefused(int value) {
+    return shard_.database()
+        .Execute(MakeStatement(fmt::format("INSERT INTO t(v) VALUES ({})", value)))
+        .status.HasCode("23514");
+  }
+
+  uint64_t CommitAndComputeDigest() {
+    EXPECT_TRUE(shard_.Commit("").ok());
+    return Unwrap(shard_.CreateSnapshot()->ComputeContentDigest());
+  }
+};
+
+TEST_F(PendingTriggerTest, FirstWriteCreatesTheTriggersWithoutChangingTheDigest) {
+  AddTrigger("a", 1);
+  const uint64_t digest = CommitAndComputeDigest();
+  shard_.Close();
+  ASSERT_OK(shard_.Open());
+  const ExecuteResult version =
+      shard_.database().Execute(MakeStatement("PRAGMA user_version"), {.is_read_only = true});
+  EXPECT_EQ(FormatResult(version), "2");
+  EXPECT_TRUE(IsRefused(1));
+  EXPECT_EQ(Query(shard_.database(), "PRAGMA user_version"), "1");
+  EXPECT_EQ(CommitAndComputeDigest(), digest);
+}
+
+TEST_F(PendingTriggerTest, TriggersSurviveEveryKindOfRollback) {
+  AddTrigger("a", 1);
+  ASSERT_OK(shard_.Commit(""));
+  Database& database = shard_.database();
+  ASSERT_OK(database.PushSavepoint());
+  EXPECT_TRUE(IsRefused(1));
+  ASSERT_OK(database.RollBackSavepoint());
+  EXPECT_TRUE(IsRefused(1));
+  ASSERT_OK(shard_.Rollback());
+  EXPECT_TRUE(IsRefused(1));
+  const std::string long_insert = "INSERT INTO t(v) SELECT 0 FROM " + GenerateSeries(10'000);
+  ASSERT_TRUE(database.Execute(MakeStatement(long_insert), {.work_budget = 2000})
+                  .is_transaction_rolled_back);
+  EXPECT_TRUE(IsRefused(1));
+  ASSERT_OK(shard_.Rollback());
+  EXPECT_TRUE(database.ExecuteScript("INSERT INTO t(v) VALUES (1)").status.HasCode("23514"));
+  EXPECT_TRUE(IsRefused(1));
+}
+
+TEST_F(PendingTriggerTest, PendingAndCreatedTriggersAreDroppedAlike) {
+  AddTrigger("a", 1);
+  EXPECT_TRUE(IsRefused(1));
+  AddTrigger("b", 2);
+  AddTrigger("c", 3);
+  ASSERT_OK(shard_.database().ExecuteScript("DROP TRIGGER a; DROP TRIGGER IF EXISTS b;").status);
+  EXPECT_FALSE(IsRefused(1));
+  EXPECT_FALSE(IsRefused(2));
+  EXPECT_TRUE(IsRefused(3));
+  AddTrigger("d", 4);
+  ASSERT_OK(shard_.database().ExecuteScript("DROP TABLE t; CREATE TABLE t(v)").status);
+  EXPECT_FALSE(IsRefused(4));
+}
+
 TEST_F(ShardFileTest, DamagedPageIsNeitherReadNorCopied) {
   shard_.Close();
   ASSERT_OK(shard_.Checkpoint());
