@@ -82,8 +82,11 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
       config.busy_poll_us,
       /*polls_on_suggestion=*/config.role == NodeRole::kWorker};
   EventLoops loops(config.role == NodeRole::kWorker ? 1 : 1 + config.sql_thread_count);
-  for (std::unique_ptr<SystemEventLoop>& loop : loops) {
-    ASSIGN_OR_RETURN(loop, SystemEventLoop::Create(options));
+  for (size_t index = 0; index < loops.size(); ++index) {
+    SystemEventLoop::Options loop_options = options;
+    // The Raft rounds for sole placements would keep a control loop polling throughout a repair.
+    if (index == 0 && config.role != NodeRole::kWorker) loop_options.busy_poll_us = 0;
+    ASSIGN_OR_RETURN(loops[index], SystemEventLoop::Create(loop_options));
   }
   if (config.role == NodeRole::kWorker) {
     // The copy loop has its own background threads, because they inherit its low priority.
