@@ -17,6 +17,5 @@ def measure_load(run: Run) -> Figures:
     if run.system.is_kintsugi:
         # This also waits for the followers to apply the load.
         run_sql(run.system.urls[0], "SELECT count(*) FROM kintsugi.verify_placements()")
-    else:
-        run_sql(run.system.urls[0], "CHECKPOINT")
+    run.system.wait_for_checkpoints()
     return {"bulk load, rows/s": rate}

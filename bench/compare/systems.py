@@ -22,6 +22,7 @@ POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
 DROP_PARCEL_TABLES = "DROP TABLE IF EXISTS parcel_events, parcels, depots"
 POSTGRES_USER = "postgres" if os.geteuid() == 0 else None
 RESTART_TIMEOUT_SECONDS = 120
+IDLE_DISK_SECONDS = 3
 # One PostgreSQL server has no shards, so the workload's distribution calls do nothing there.
 DISTRIBUTION_FUNCTIONS = """
 CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE sql AS '';
@@ -73,6 +74,11 @@ class System:
     def read_cpu_seconds(self) -> float:
         """Returns the CPU time of the server's local processes so far."""
         return sum(map(read_process_tree_cpu_seconds, self.pids))
+
+    def wait_for_checkpoints(self) -> None:
+        """Returns once earlier changes are in the data files."""
+        if not self.is_kintsugi:
+            run_sql(self.urls[0], "CHECKPOINT")
 
     def restart(self, settings: list[str]) -> None:
         """Restarts the server with its data, and with more KEY=VALUE settings."""
@@ -149,6 +155,19 @@ class Kintsugi(System):
 
     def read_nodes(self) -> Any:
         return json.loads((self.directory / "cluster.json").read_text())["nodes"]
+
+    def _read_last_write_time(self) -> float:
+        last_time = 0.0
+        for path in self.directory.glob("*/shards/*"):
+            with contextlib.suppress(FileNotFoundError):  # It was renamed or removed.
+                last_time = max(last_time, path.stat().st_mtime)
+        return last_time
+
+    def wait_for_checkpoints(self) -> None:
+        """Workers checkpoint every shard when the load ends."""
+        start_time = time.time()
+        while time.time() - max(start_time, self._read_last_write_time()) < IDLE_DISK_SECONDS:
+            time.sleep(0.2)
 
     def restart(self, settings: list[str]) -> None:
         run_command(self.binary, "cluster", "stop", "--dir", self.directory)

@@ -1,6 +1,5 @@
 """The parcel mix at 65% of saturation through a fault."""
 
-import contextlib
 import time
 from pathlib import Path
 from typing import Any
@@ -9,7 +8,6 @@ from system_run import Figures, Run, Scenarios
 from systems import Kintsugi, run_command, run_sql
 
 DISK_TEST_MEBIBYTES = 512
-IDLE_DISK_SECONDS = 3
 
 
 def summarize_incident(title: str, report: Any) -> Figures:
@@ -29,20 +27,6 @@ def summarize_incident(title: str, report: Any) -> Figures:
     return {f"{title}, {label}": value for label, value in figures.items()}
 
 
-def read_last_write_time(system: Kintsugi) -> float:
-    last_time = 0.0
-    for path in system.directory.glob("*/shards/*.db"):
-        with contextlib.suppress(FileNotFoundError):  # A placement was removed.
-            last_time = max(last_time, path.stat().st_mtime)
-    return last_time
-
-
-def wait_for_checkpoints(system: Kintsugi) -> None:
-    """Waits until the workers write no more. They checkpoint every shard after the load."""
-    while time.time() - read_last_write_time(system) < IDLE_DISK_SECONDS:
-        time.sleep(0.2)
-
-
 def measure_write_rate(path: Path) -> float:
     start_time = time.monotonic()
     run_command("dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={DISK_TEST_MEBIBYTES}",
@@ -57,7 +41,7 @@ def measure_disk_share(title: str, system: Kintsugi, since: str) -> Figures:
     copy_rate = float(run_sql(
         system.urls[0], "SELECT sum(bytes_copied) / extract(epoch FROM max(ended_at) - "
         f"min(started_at)) FROM kintsugi.repairs WHERE phase = 'done' AND started_at > '{since}'"))
-    wait_for_checkpoints(system)
+    system.wait_for_checkpoints()
     disk_rate = max(measure_write_rate(system.directory / "disk-test") for _ in range(3))
     return {f"{title}, repair rate, MB/s": copy_rate / 1e6,
             f"{title}, idle disk's write rate, MB/s": disk_rate / 1e6,
