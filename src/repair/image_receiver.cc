@@ -72,7 +72,7 @@ void ImageReceiver::Advance() {
   const bool must_wait = is_chunk ? buffered_bytes_ >= kWriteSizeBytes : is_writing_;
   if (must_wait || !std::exchange(is_request_waiting_, false)) return;
   if (is_chunk) {
-    return pacer_.Acquire(Direction::kReceive, request_.size_bytes(),
+    return pacer_.Acquire(Direction::kReceive, /*rank=*/0, request_.size_bytes(),
                           lifetime_.Guard([this] { Reply({}); }));
   }
   handlers_.on_request(request_, std::move(*image_));

@@ -54,7 +54,8 @@ void ImageSender::ScheduleChunk() {
   const uint64_t size_bytes =
       std::min({image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes(),
                 window_.GetMaxChunkSizeBytes()});
-  pacer_.Acquire(Direction::kSend, size_bytes,
+  // The oldest copy goes first, so that copies finish in turn and their catch-ups do not coincide.
+  pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, size_bytes,
                  lifetime_.Guard([this, size_bytes] { SendChunk(size_bytes); }));
 }
 

@@ -23,9 +23,9 @@ uint64_t Pacer::GetChunkSizeBytes() const {
                               kMaxChunkSizeBytes);
 }
 
-void Pacer::Acquire(Direction direction, uint64_t size_bytes, Callback proceed) {
+void Pacer::Acquire(Direction direction, uint64_t rank, uint64_t size_bytes, Callback proceed) {
   Queue& queue = direction == Direction::kSend ? send_ : receive_;
-  queue.waiters.emplace_back(size_bytes, std::move(proceed));
+  queue.waiters.emplace(rank, std::pair(size_bytes, std::move(proceed)));
   if (!queue.timer.is_pending()) queue.timer.Start(0, [this, &queue] { Release(queue); });
 }
 
@@ -41,8 +41,7 @@ void Pacer::Release(Queue& queue) {
       return queue.timer.Start(std::min(due_us - now_us, kMaxSleepUs),
                                [this, &queue] { Release(queue); });
     }
-    auto [size_bytes, proceed] = std::move(queue.waiters.front());
-    queue.waiters.pop_front();
+    auto [size_bytes, proceed] = std::move(queue.waiters.extract(queue.waiters.begin()).mapped());
     // A late timer must not lower the rate, but an idle period earns no burst.
     queue.last_time_us = std::max(due_us, now_us - kMaxLatenessUs);
     queue.last_size_bytes = size_bytes;

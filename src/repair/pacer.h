@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <map>
 
 #include "common/function.h"
 #include "io/event_loop.h"
@@ -20,15 +20,16 @@ class Pacer {
 
   // Returns a chunk size at which the current rate is smooth: a multiple of the page size.
   uint64_t GetChunkSizeBytes() const;
-  // Calls `proceed` in a later callback, in the order of the calls, when `size_bytes` may be moved.
-  void Acquire(Direction direction, uint64_t size_bytes, Callback proceed);
+  // Calls `proceed` in a later callback, when `size_bytes` may be moved. The lowest `rank` goes
+  // first, and equal ranks in the order of the calls.
+  void Acquire(Direction direction, uint64_t rank, uint64_t size_bytes, Callback proceed);
 
  private:
   struct Queue {
     Queue(EventLoop& loop, Direction direction) : direction(direction), timer(loop) {}
 
     const Direction direction;
-    std::deque<std::pair<uint64_t, Callback>> waiters;
+    std::multimap<uint64_t, std::pair<uint64_t, Callback>> waiters;  // By rank.
     uint64_t last_size_bytes = 0;
     int64_t last_time_us = 0;
     Timer timer;
