@@ -11,6 +11,7 @@
 namespace kintsugi {
 
 class TlsContext;  // io/tls.h
+class WorkingSet;  // io/working_set.h
 enum class TlsRole { kClient, kServer };
 
 // A reliable byte stream, used on one event loop. It may be destroyed at any time, in its own
@@ -53,6 +54,8 @@ class Connection {
   // Output written so far is sent in plain text. Later output, and all input not consumed by the
   // time the current handler returns, is TLS. A failed handshake is reported to on_close.
   virtual void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) = 0;
+
+  virtual void AddToWorkingSet(WorkingSet& /*set*/) const {}
 
   // "host:port", for logs.
   virtual std::string GetPeerAddress() const = 0;

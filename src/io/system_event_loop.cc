@@ -17,6 +17,7 @@
 #include "io/timer_queue.h"
 #include "io/uring_driver.h"
 #include "io/wake_coalescer.h"
+#include "io/working_set.h"
 
 namespace kintsugi {
 namespace {
@@ -46,6 +47,10 @@ class SocketConnection final : public Connection {
     socket_->StartTls(*context, role);
   }
   std::string GetPeerAddress() const override { return socket_->peer_address(); }
+  void AddToWorkingSet(WorkingSet& set) const override {
+    set.AddObject(*this);
+    set.AddNode(*socket_);
+  }
 
   StreamSocket& socket() { return *socket_; }
 

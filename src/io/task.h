@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <cstdlib>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 // Coroutines that stay on one event loop. io/future.h has the things to wait for.
@@ -30,6 +31,22 @@ class TaskResult<void> {
   void TakeResult() {}
 };
 
+// Where the frames of a chain of suspended tasks are, for io/working_set.h.
+struct TaskFrame {
+  static void* operator new(size_t frame_size_bytes) {
+    last_size_bytes = frame_size_bytes;
+    return ::operator new(frame_size_bytes);
+  }
+  static void operator delete(void* frame) { ::operator delete(frame); }
+
+  // Only the allocation function learns the size of a coroutine's frame.
+  static inline thread_local size_t last_size_bytes = 0;
+  size_t size_bytes = last_size_bytes;
+  const void* address = nullptr;
+  TaskFrame* caller = nullptr;
+  const TaskFrame* callee = nullptr;  // Set while this task awaits another.
+};
+
 // A coroutine that starts when it is awaited or spawned. It is awaited at most once.
 template <typename T = void>
 class [[nodiscard]] Task {
@@ -43,8 +60,12 @@ class [[nodiscard]] Task {
     }
   };
 
-  struct promise_type : TaskResult<T> {
-    Task get_return_object() { return Task(Handle::from_promise(*this)); }
+  struct promise_type : TaskResult<T>, TaskFrame {
+    Task get_return_object() {
+      const Handle handle = Handle::from_promise(*this);
+      address = handle.address();
+      return Task(handle);
+    }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
     void unhandled_exception() { std::abort(); }
@@ -67,8 +88,18 @@ class [[nodiscard]] Task {
     handle_.resume();
     return handle_.done();
   }
-  void await_suspend(std::coroutine_handle<> waiter) { handle_.promise().continuation = waiter; }
-  T await_resume() { return handle_.promise().TakeResult(); }
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> waiter) {
+    handle_.promise().continuation = waiter;
+    if constexpr (std::is_base_of_v<TaskFrame, Promise>) {
+      waiter.promise().callee = &handle_.promise();
+      handle_.promise().caller = &waiter.promise();
+    }
+  }
+  T await_resume() {
+    if (TaskFrame* caller = handle_.promise().caller) caller->callee = nullptr;
+    return handle_.promise().TakeResult();
+  }
 
  private:
   explicit Task(Handle handle) : handle_(handle) {}

@@ -85,6 +85,9 @@ struct Step {
   types::Type key_type;  // The distribution column's type. Every key has its representation.
   std::vector<KeySource> keys;
   size_t key_column = 0;
+  // For kPlainShard: a value of `key_type` that identifies all the rows that the step reads or
+  // changes. A read need not wait for the durability of writes with another row key.
+  std::optional<ValueSource> row_key;
 
   uint32_t sequence_id = 0;
   uint32_t routine_id = 0;  // SystemFunction::routine_id.

@@ -122,6 +122,12 @@ Executor::Executor(LoopContext& context, StatementHost& host)
 
 Executor::~Executor() = default;
 
+void Executor::UseWorkingSet(WorkingSet& set) {
+  set.AddObject(*implementation_);
+  implementation_->control.AddToWorkingSet(set);
+  implementation_->session.call.UseWorkingSet(set);
+}
+
 ExecutionSettings& Executor::settings() { return implementation_->session.settings; }
 
 catalog::CatalogPtr Executor::GetCatalog() const {

@@ -15,6 +15,7 @@
 #include "coordinator/execution/statement_host.h"
 #include "coordinator/schema/schema_transaction.h"
 #include "io/task.h"
+#include "io/working_set.h"
 #include "sql/plan.h"
 #include "types/value.h"
 
@@ -49,6 +50,10 @@ class Executor {
  public:
   Executor(LoopContext& context, StatementHost& host);
   ~Executor();
+
+  // Adds the memory of a single-shard statement to `set`, which must outlive the executor. The set
+  // is prefetched when a worker answers such a statement.
+  void UseWorkingSet(WorkingSet& set);
 
   // Change them only between statements.
   ExecutionSettings& settings();

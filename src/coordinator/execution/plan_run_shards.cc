@@ -46,7 +46,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   if (step.route == sql::Route::kKeys) {
     const uint64_t hash = types::HashValue(step.key_type.oid, GetValue(step.keys[0].value));
     request.set_shard_id(group->GetShardId(hash));
-    if (step.touches_only_keys) request.add_key_hashes(hash);
+    request.add_key_hashes(hash);
   }
   FillStatement(step, *request.mutable_statement());
 
@@ -60,6 +60,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     request.set_operation(rpc::READ);
     request.set_lock_timeout_ms(0);
     if (session_.shard_transaction != nullptr) session_.shard_transaction->AttachRead(request);
+  }
+
+  // A transaction locks the whole plain shard, whose constraints span row keys.
+  if (step.row_key && transaction == nullptr) {
+    request.add_key_hashes(types::HashValue(step.key_type.oid, GetValue(*step.row_key)));
   }
 
   call.Start(MakeCallOptions(step));

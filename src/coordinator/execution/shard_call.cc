@@ -29,6 +29,17 @@ void ShardCall::Abandon() {
   if (state_ != State::kIdle || ready_position_ != 0) client_.AbandonCall(*this);
 }
 
+void ShardCall::UseWorkingSet(WorkingSet& set) {
+  working_set_ = &set;
+  const rpc::Statement& statement = request_.statement();
+  set.AddRange(request_.key_hashes().data(), sizeof(uint64_t));
+  set.AddObject(statement);
+  set.AddObject(statement.context());
+  set.AddObject(statement.sql());
+  set.AddBuffer(statement.sql());
+  set.AddObject(statement.parameters());
+}
+
 void ShardCall::OnCancelled(const Status& reason) { client_.CancelCall(*this, reason); }
 
 }  // namespace kintsugi::coordinator

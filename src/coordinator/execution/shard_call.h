@@ -9,6 +9,7 @@
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/delivered_rows.h"
 #include "io/event_loop.h"
+#include "io/working_set.h"
 #include "rpc/data.pb.h"
 
 namespace kintsugi::coordinator {
@@ -85,6 +86,10 @@ class ShardCall final : private Cancellation::Observer {
   // Stops the request, whose outcome stays unknown. Has no effect on a finished call.
   void Abandon();
 
+  // Adds the call's messages to `set`, which must outlive the call. The set is prefetched whenever
+  // the call is about to become ready.
+  void UseWorkingSet(WorkingSet& set);
+
   // These are valid once the call is ready.
   const Status& status() const { return status_; }
   rpc::Response& response() { return response_; }
@@ -135,6 +140,7 @@ class ShardCall final : private Cancellation::Observer {
   ShardClient& client_;
   CallListener* const listener_;
   std::coroutine_handle<> waiter_;
+  const WorkingSet* working_set_ = nullptr;
   CallOptions options_;
   rpc::Request request_;
   rpc::Response response_;

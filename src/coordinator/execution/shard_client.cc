@@ -87,7 +87,7 @@ void ShardClient::OnClusterChanged() {
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
-  batch_interval_policy_.CountCall();
+  if (call.listener_ == nullptr) batch_interval_policy_.CountCall();
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(next_sequence_++);
   if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.request_.sequence());
@@ -168,6 +168,7 @@ void ShardClient::DispatchCall(ShardCall& call) {
   call.leader_epoch_ = location->leader_epoch;
   ++connection->request_count;
   calls_in_flight_.emplace(request.sequence(), &call);
+  if (call.listener_ == nullptr) ++ungrouped_call_count_;
   if (call.IsTransactionalWrite()) {
     transactional_writes_.emplace(request.transaction().sequence(), request.sequence());
   }
@@ -318,6 +319,7 @@ void ShardClient::WithdrawCall(ShardCall& call) {
   const uint64_t sequence = call.request_.sequence();
   if (call.state_ == ShardCall::State::kInFlight) {
     calls_in_flight_.erase(sequence);
+    if (call.listener_ == nullptr) --ungrouped_call_count_;
     --std::exchange(call.connection_, nullptr)->request_count;
     if (call.IsTransactionalWrite()) {
       transactional_writes_.erase({call.request_.transaction().sequence(), sequence});
@@ -338,15 +340,23 @@ void ShardClient::ReleaseCall(ShardCall& call) {
 }
 
 void ShardClient::EnqueueReadyCall(ShardCall& call) {
+  if (call.working_set_ != nullptr) PrefetchMemory(call.working_set_, sizeof(WorkingSet));
   ready_calls_.push_back(&call);
   call.ready_position_ = ready_calls_.size();
   if (!is_notifying_) ScheduleDeferredWork();
 }
 
+void ShardClient::PrefetchReadyCall(size_t index) const {
+  const ShardCall* call = index < ready_calls_.size() ? ready_calls_[index] : nullptr;
+  if (call != nullptr && call->working_set_ != nullptr) call->working_set_->Prefetch();
+}
+
 void ShardClient::NotifyReadyCalls() {
   is_notifying_ = true;
+  PrefetchReadyCall(0);
   // The queue may grow during the loop.
   for (size_t index = 0; index < ready_calls_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    PrefetchReadyCall(index + 1);
     ShardCall* call = ready_calls_[index];
     if (call == nullptr) continue;
     call->ready_position_ = 0;

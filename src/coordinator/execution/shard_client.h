@@ -77,6 +77,7 @@ class ShardClient {
   void WithdrawCall(ShardCall& call);
   void ReleaseCall(ShardCall& call);
   void EnqueueReadyCall(ShardCall& call);
+  void PrefetchReadyCall(size_t index) const;
   void NotifyReadyCalls();
   void DispatchParkedCalls();
   // In sequence order.
@@ -114,7 +115,9 @@ class ShardClient {
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;
+  // It counts only single-shard statements. A few clients' fan-outs would look like many clients.
   BatchIntervalPolicy batch_interval_policy_;
+  size_t ungrouped_call_count_ = 0;    // The calls in flight that have no listener.
   rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
 
   // The keys of these two are Request.sequence.

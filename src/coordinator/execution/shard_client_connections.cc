@@ -107,7 +107,7 @@ void ShardClient::ScheduleDeferredWork() {
 
 void ShardClient::SendBatch(WorkerConnection& connection) {
   const uint32_t interval_us =
-      batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), calls_in_flight_.size());
+      batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), ungrouped_call_count_);
   loop_.SuggestBatchInterval(interval_us);
   connection.control_fields().set_batch_interval_us(interval_us);
   connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
@@ -122,6 +122,10 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
   }
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());
+  for (const rpc::Response& response : response_batch_.responses()) {
+    const auto entry = calls_in_flight_.find(response.sequence());
+    if (entry != calls_in_flight_.end()) PrefetchMemory(entry->second, sizeof(ShardCall));
+  }
   for (rpc::Response& response : *response_batch_.mutable_responses()) {
     const auto entry = calls_in_flight_.find(response.sequence());
     if (entry != calls_in_flight_.end() && entry->second->connection_ == &connection) {

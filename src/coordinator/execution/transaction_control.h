@@ -62,6 +62,8 @@ class TransactionControl {
   void ReleaseSavepoint(size_t index);
   Task<Status> RollbackToSavepoint(size_t index);
 
+  void AddToWorkingSet(WorkingSet& set) const { set.AddBuffer(tables_); }
+
  private:
   struct Savepoint {
     ShardTransaction::Savepoint shards;

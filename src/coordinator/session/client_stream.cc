@@ -33,7 +33,17 @@ ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connecti
   });
 }
 
+void ClientStream::ResetWorkingSet() {
+  working_set_.Clear();
+  working_set_.AddRange(this, sizeof(*this) - sizeof(working_set_));
+  for (const std::string* buffer : {&input_, &incoming_, &output_, &delayed_replies_}) {
+    working_set_.AddBuffer(*buffer);
+  }
+  connection_->AddToWorkingSet(working_set_);
+}
+
 size_t ClientStream::ReceiveData(std::string_view data) {
+  if (input_waiter_) working_set_.Prefetch();
   incoming_.append(data);
   if (incoming_.size() >= kMaxIncomingBytes) {
     is_reading_paused_ = true;

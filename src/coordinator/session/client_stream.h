@@ -11,6 +11,7 @@
 #include "coordinator/execution/cancellation.h"
 #include "io/connection.h"
 #include "io/future.h"
+#include "io/working_set.h"
 #include "pgwire/client_messages.h"
 
 namespace kintsugi::coordinator {
@@ -39,6 +40,10 @@ class ClientStream {
 
   void set_phase(Phase phase) { phase_ = phase; }
   Connection& connection() { return *connection_; }
+  // The memory of the stream's user, which is prefetched when input arrives.
+  WorkingSet& working_set() { return working_set_; }
+  // Leaves only the stream's own memory in the working set.
+  void ResetWorkingSet();
 
   // A migrating session takes these to a new stream. The old one is unusable afterwards.
   std::string GetUnreadInput() const { return input_.substr(offset_) + incoming_; }
@@ -93,6 +98,7 @@ class ClientStream {
   std::optional<Promise<>> input_signal_;
   std::optional<Promise<>> drain_signal_;
   std::unique_ptr<Connection> connection_;
+  WorkingSet working_set_;
 };
 
 }  // namespace kintsugi::coordinator

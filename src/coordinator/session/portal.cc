@@ -54,6 +54,20 @@ void PreparedStatementTable::Remove(std::string_view name) {
 
 void PreparedStatementTable::RemoveNamed() { named_.clear(); }
 
+void PreparedStatementTable::AddToWorkingSet(WorkingSet& set) const {
+  constexpr size_t kMaxPrefetchedStatementCount = 6;
+  if (named_.size() > kMaxPrefetchedStatementCount) return;
+  for (const auto& entry : named_) {
+    set.AddNode(entry);
+    set.AddNode(*entry.second);
+  }
+}
+
+void PortalTable::AddToWorkingSet(WorkingSet& set) const {
+  set.AddNode(*unnamed_);
+  set.AddBuffer(unnamed_->parameters);
+}
+
 Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name, size_t savepoint_count) {
   std::shared_ptr<Portal> portal;
   if (name.empty()) {

@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "coordinator/session/compiled_statement.h"
 #include "coordinator/session/result_writer.h"
+#include "io/working_set.h"
 
 namespace kintsugi::coordinator {
 
@@ -42,6 +43,7 @@ class PreparedStatementTable {
   Result<std::shared_ptr<PreparedStatement>> Find(std::string_view name) const;
   void Remove(std::string_view name);
   void RemoveNamed();
+  void AddToWorkingSet(WorkingSet& set) const;
 
  private:
   std::shared_ptr<PreparedStatement> unnamed_;
@@ -59,6 +61,7 @@ class PortalTable {
   Result<std::shared_ptr<Portal>> Find(std::string_view name, std::string_view kind) const;
   void Close(std::string_view name);
   void CloseAll();
+  void AddToWorkingSet(WorkingSet& set) const;
   bool has_named_portals() const { return !named_.empty(); }
 
   void EndTransaction(bool is_committed);

@@ -11,6 +11,8 @@ namespace {
 
 // A pipeline of statements that never wait yields to other clients after this many messages.
 constexpr int kMessagesPerYield = 128;
+// A session reuses its buffers, so their addresses rarely change.
+constexpr uint32_t kRequestsPerWorkingSetUpdate = 8;
 // Parsing and compiling this much text takes a few milliseconds.
 constexpr size_t kMaxInlineStatementBytes = size_t{16} << 10;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
@@ -101,7 +103,7 @@ Task<Status> Session::Run() {
         status = HandleDescribe(frame.payload);
         break;
       case 'E':
-        status = co_await HandleExecute(frame.payload);
+        status = co_await stream.working_set().RecordFrames(HandleExecute(frame.payload));
         break;
       case 'F':
         status = sql::MakeUnsupportedError("the function call message");
@@ -113,7 +115,7 @@ Task<Status> Session::Run() {
         status = co_await HandleParse(frame.payload);
         break;
       case 'Q':
-        status = co_await HandleQuery(frame.payload);
+        status = co_await stream.working_set().RecordFrames(HandleQuery(frame.payload));
         break;
       case 'S':
         if (state_.transaction.state() == TransactionBlock::State::kImplicit) {
@@ -167,6 +169,17 @@ bool Session::IsBetweenTransactions() const {
   return is_idle_ && state_.transaction.state() == TransactionBlock::State::kNone;
 }
 
+void Session::UpdateWorkingSet() {
+  state_.stream.ResetWorkingSet();
+  WorkingSet& set = state_.stream.working_set();
+  set.AddObject(*this);
+  set.AddBuffer(bind_.parameters);
+  set.AddObject(state_.settings.effective());
+  state_.executor.UseWorkingSet(set);
+  state_.portals.AddToWorkingSet(set);
+  state_.prepared_statements.AddToWorkingSet(set);
+}
+
 void Session::StartIdleTimer() {
   const EffectiveSettings& settings = state_.settings.effective();
   const bool is_in_block = state_.transaction.is_in_block();
@@ -205,6 +218,7 @@ void Session::SendReadyForQuery() {
   is_idle_ = true;
   cancel_reason_ = Status();
   StartIdleTimer();
+  if (++request_count_ % kRequestsPerWorkingSetUpdate == 0) UpdateWorkingSet();
 }
 
 void Session::SendCommandTag(const CommandTag& tag) {

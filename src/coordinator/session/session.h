@@ -53,6 +53,7 @@ class Session {
 
  private:
   bool IsBetweenTransactions() const;
+  void UpdateWorkingSet();
   void StartIdleTimer();
   void ReportError(const Status& status);
   void SendReadyForQuery();
@@ -92,6 +93,7 @@ class Session {
   Status cancel_reason_;
   // After an error in the extended protocol, messages are skipped until Sync.
   bool is_skipping_ = false;
+  uint32_t request_count_ = 0;
 
   // Reused between messages.
   pgwire::BindMessage bind_;

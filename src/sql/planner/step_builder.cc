@@ -4,6 +4,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/planner/normalize.h"
+#include "sql/planner/row_key.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -112,7 +113,8 @@ StepBuilder::Rows StepBuilder::AppendStep(Step step, std::vector<VariableId> col
           std::move(columns)};
 }
 
-Status StepBuilder::SetRoute(const Location& location, Step* step) {
+Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
+  const Location& location = step->IsWrite() ? relation.write->location : relation.location;
   if (plan_->steps.size() >= kMaxStepCount) {
     return MakeError(sqlstate::kStatementTooComplex, "statement needs more than {} steps",
                      kMaxStepCount);
@@ -121,7 +123,13 @@ Status StepBuilder::SetRoute(const Location& location, Step* step) {
   step->colocation_id = location.colocation_id;
   step->key_type = location.key_type;
   step->route = location.keys.empty() ? Route::kAllShards : Route::kKeys;
-  if (location.is_plain) step->route = Route::kPlainShard;
+  if (location.is_plain) {
+    step->route = Route::kPlainShard;
+    if (const ExpressionPtr key = FindRowKey(relation)) {
+      step->key_type = key->type;
+      ASSIGN_OR_RETURN(step->row_key, GetValueSource(key));
+    }
+  }
   for (const ShardKey& key : location.keys) {
     ExpressionPtr value = key.value;
     if (key.rows != nullptr) {
@@ -140,7 +148,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   Step step;
   Environment environment(this, &step);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
-  RETURN_IF_ERROR(SetRoute(relation.location, &step));
+  RETURN_IF_ERROR(SetRoute(relation, &step));
   if (columns.empty()) columns.push_back(0);
   return AppendStep(std::move(step), std::move(columns));
 }
@@ -159,7 +167,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
         input.columns.begin();
   }
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateWrite(write, columns));
-  RETURN_IF_ERROR(SetRoute(action.location, &step));
+  RETURN_IF_ERROR(SetRoute(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
   if (action.partitioned_rows != nullptr) {
     step.route = Route::kPartitionedInput;

@@ -43,7 +43,7 @@ class StepBuilder {
   Result<Rows> AddWriteStep(const Relation& write, std::vector<VariableId> columns);
   Result<Rows> AddCall(const Relation& call);
   Rows AppendStep(Step step, std::vector<VariableId> columns);
-  Status SetRoute(const Location& location, Step* step);
+  Status SetRoute(const Relation& relation, Step* step);
 
   StatementContext* const context_;
   Distributor* const distributor_;

@@ -50,7 +50,8 @@ class ParcelFixture : public testing::Test {
            occurred_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (parcel_id, event_id));
          CREATE INDEX ON events (occurred_at) WHERE depot_id = 7;
          CREATE TABLE labels (label_id bigserial PRIMARY KEY, body varchar(8));
-         CREATE TABLE notes (note_id serial, body text))",
+         CREATE TABLE notes (note_id serial, body text);
+         CREATE TABLE memos (id integer PRIMARY KEY, body text))",
       {{"depots", ""},
        {"customers", "customer"},
        {"parcels", "parcel_id"},

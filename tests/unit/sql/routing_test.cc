@@ -37,6 +37,30 @@ TEST_F(RoutingTest, PointStatementsAreOneStepKeyedByTheirParameter) {
   }
 }
 
+TEST_F(RoutingTest, OnlyStatementsOnOneRowOfAPlainTableHaveARowKey) {
+  for (const char* query : {"SELECT * FROM memos WHERE id = $1",
+                            "SELECT count(*) FROM memos WHERE $1 = id AND body <> ''",
+                            "UPDATE memos SET body = body || 'x' WHERE id = $1 RETURNING body",
+                            "INSERT INTO memos VALUES ($1, 'a')"}) {
+    const std::optional<ValueSource> key = MustCompile(query).steps.back().row_key;
+    ASSERT_TRUE(key.has_value()) << query;
+    EXPECT_EQ(key->kind, ValueSource::Kind::kParameter) << query;
+  }
+  for (const char* query :
+       {"SELECT * FROM memos WHERE id IN (1, 2)", "SELECT * FROM memos WHERE id = 1 OR body = 'a'",
+        "SELECT (SELECT max(id) FROM memos) FROM memos WHERE id = 1",
+        "SELECT * FROM memos a, memos b WHERE a.id = 1",
+        "SELECT * FROM (SELECT * FROM memos ORDER BY body LIMIT 1) n WHERE id = 1",
+        "UPDATE memos SET id = 2 WHERE id = 1", "DELETE FROM memos WHERE id = 1",
+        "INSERT INTO memos VALUES (1, 'a') ON CONFLICT DO NOTHING",
+        "INSERT INTO memos VALUES (1, 'a'), (2, 'b')",
+        "INSERT INTO memos SELECT 1, body FROM memos WHERE id = 2",
+        "INSERT INTO memos VALUES (1, (SELECT max(body) FROM memos))"}) {
+    const Plan plan = MustCompile(query);
+    for (const Step& step : plan.steps) EXPECT_FALSE(step.row_key.has_value()) << query;
+  }
+}
+
 TEST_F(RoutingTest, HistoryQueryReadsThePrimaryKeyInOrder) {
   const char* query =
       "SELECT e.event_id, d.name FROM events e JOIN depots d USING (depot_id) "
