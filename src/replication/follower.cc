@@ -27,6 +27,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   if (connection_id < connection_id_) return;
   if (connection_id != connection_id_ || append.stream_id() != stream_id_) needs_result_ = true;
   if (append.entries().empty()) needs_result_ = true;
+  may_defer_replay_ = !append.entries().empty() && append.repair_id() == 0;
   connection_id_ = connection_id;
   stream_id_ = append.stream_id();
   if (append.first_lsn() > store_.last_lsn() + 1) {
@@ -51,11 +52,12 @@ NextPoll Follower::Poll() {
   }
 
   const Lsn safe_lsn = std::min(commit_lsn_, durable_lsn);
+  const int64_t deferral_factor = may_defer_replay_ ? store_.GetDeferralFactor() : 1;
   if (!store_.is_busy()) {
     const int64_t now_us = host_.GetRunningTimeUs();
     if (store_.applied_lsn() <= safe_lsn && store_.GetCommitUrgency() > 0) store_.Commit();
     if (safe_lsn >= store_.applied_lsn() + kReplayEntryCount ||
-        now_us - last_replay_time_us_ >= kReplayIntervalUs) {
+        now_us - last_replay_time_us_ >= deferral_factor * kReplayIntervalUs) {
       replay_lsn_ = safe_lsn;
     }
     if (store_.applied_lsn() < replay_lsn_) {
@@ -66,7 +68,8 @@ NextPoll Follower::Poll() {
     }
   }
   // The end of a background job schedules a poll by itself.
-  if (store_.applied_lsn() < safe_lsn && !store_.is_busy()) return NextPoll::kOnTick;
+  if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
+    return NextPoll::kOnTick;
   return store_.file_lsn() < safe_lsn ? NextPoll::kOnHeartbeat : NextPoll::kNever;
 }
 

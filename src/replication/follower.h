@@ -33,6 +33,8 @@ class Follower {
   Lsn replay_lsn_ = 0;  // The replay in progress continues up to here.
   int64_t last_replay_time_us_ = 0;
 
+  // More entries are likely to follow, and no repair waits for these.
+  bool may_defer_replay_ = false;
   bool needs_result_ = false;
   Lsn reported_durable_lsn_ = 0;
   bool reported_backlog_ = false;

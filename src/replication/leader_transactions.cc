@@ -182,6 +182,7 @@ Leader::Step Leader::RunVerify(const RequestPointer& request) {
   rpc::LogEntry entry;
   entry.set_kind(rpc::LogEntry::VERIFY);
   writer_.Write(std::move(entry), nullptr);
+  replicator_.AwaitReplay();
   verifier_ = std::make_unique<Verifier>(host_, store_, replicator_, request, store_.last_lsn(),
                                          std::move(snapshot));
   return Step::kDone;

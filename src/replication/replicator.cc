@@ -292,8 +292,10 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
   // A target is asked for its position even when nothing changed, to learn when it has caught up.
   const bool has_update =
       replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
+  const bool is_awaited = replica.repair_id != 0 || replica.sent_commit_lsn < awaited_lsn_;
   if (has_update && replica.is_established &&
-      now_us - replica.last_send_time_us >= kAnnounceIntervalUs) {
+      now_us - replica.last_send_time_us >=
+          kAnnounceIntervalUs * (is_awaited ? 1 : store_.GetDeferralFactor())) {
     StartAppend(replica);
   }
   if (needs_proof && replica.confirmation_round < needed_round_) {

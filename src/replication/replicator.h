@@ -76,6 +76,8 @@ class Replicator {
   void ReleaseResponses();
   // Sends new entries and confirmation requests.
   NextPoll Flush();
+  // Notes that a request waits for the follower to replay the last entry.
+  void AwaitReplay() { awaited_lsn_ = store_.last_lsn(); }
 
  private:
   struct HeldResponse {
@@ -101,6 +103,7 @@ class Replicator {
   const Epoch leader_epoch_;
   Epoch epoch_ = 0;
   std::vector<Replica> replicas_;
+  Lsn awaited_lsn_ = 0;
   Lsn commit_lsn_;
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>

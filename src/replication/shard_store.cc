@@ -15,6 +15,8 @@ constexpr uint64_t kCommitSizeBytes = 8 << 20;
 constexpr uint64_t kMaxForegroundCommitBytes = 1 << 20;
 constexpr uint64_t kCommitEntryCount = 2048;
 constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kShardsPerDeferralFactor = 32;
+constexpr int64_t kMaxDeferralFactor = 16;
 
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
@@ -72,6 +74,11 @@ void ShardStore::ReportFault(const Status& fault) {
   }
   needs_revert_ = true;
   host_.SchedulePoll(shard_id_);
+}
+
+int64_t ShardStore::GetDeferralFactor() const {
+  return std::clamp<int64_t>(directory_->GetOpenShardCount() / kShardsPerDeferralFactor, 1,
+                             kMaxDeferralFactor);
 }
 
 Lsn ShardStore::GetDurableLsn() {
@@ -183,11 +190,14 @@ void ShardStore::Revert() {
   if (!is_busy_) StartRevert();
 }
 
-int ShardStore::GetCommitUrgency() const {
+int ShardStore::GetCommitUrgency() {
   if (applied_lsn_ == file_lsn_ || is_busy_ || !is_open_ || needs_revert_) return 0;
   if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
+  if (std::exchange(measured_lsn_, applied_lsn_) != applied_lsn_) {
+    uncommitted_bytes_ = core_->file.GetUncommittedBytes();
+  }
   const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
-  return static_cast<int>(std::max({core_->file.GetUncommittedBytes() / kCommitSizeBytes,
+  return static_cast<int>(std::max({uncommitted_bytes_ / kCommitSizeBytes,
                                     (applied_lsn_ - file_lsn_) / kCommitEntryCount,
                                     static_cast<uint64_t>(age_us / commit_interval_us_)}));
 }
@@ -253,6 +263,7 @@ void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_fin
 
 bool ShardStore::TryClose() {
   if (!is_open_) return true;
+  commit_interval_us_ = std::min(commit_interval_us_, kMeanCommitIntervalUs);
   if (std::exchange(was_used_, false) || is_busy_ || applied_lsn_ != file_lsn_) return false;
   core_->file.Close();
   is_open_ = false;
@@ -387,6 +398,7 @@ void ShardStore::StartCommitInterval() {
   first_uncommitted_time_us_ = host_.GetRunningTimeUs();
   commit_interval_us_ =
       kMeanCommitIntervalUs / 2 + host_.loop().GetRandom() % kMeanCommitIntervalUs;
+  commit_interval_us_ *= GetDeferralFactor();
 }
 
 void ShardStore::NoteCommitted() {

@@ -39,6 +39,10 @@ class ShardStore {
   void ReportFault(const Status& fault);
   void ClearFault() { fault_ = {}; }
 
+  // Multiplies the intervals of work that each written shard repeats and no request waits for, so
+  // that its rate on a worker does not grow with the number of shards. At least 1.
+  int64_t GetDeferralFactor() const;
+
   // The log.
 
   Lsn last_lsn() const { return last_lsn_; }
@@ -80,7 +84,7 @@ class ShardStore {
   // Whether the tables differ from the last commit, a client's open transaction aside.
   bool has_uncommitted_rows() const { return changed_rows_lsn_ > file_lsn_; }
   // How urgent a commit is: 1 or more means due.
-  int GetCommitUrgency() const;
+  int GetCommitUrgency();
   // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
   void Commit();
   // Returns the last commit, or null if it is not accessible now.
@@ -100,7 +104,8 @@ class ShardStore {
   // Begins or continues to make them durable, by about `size_bytes` in the background. After the
   // last step the log may drop their entries. `done` also runs if the store is destroyed.
   void RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done);
-  // Closes the connection unless it is in use, or was used since the last call.
+  // Closes the connection unless it is in use, or was used since the last call. Otherwise its
+  // commit is no longer deferred.
   bool TryClose();
 
   // These discard the log, and what the file has not committed. They require !is_busy().
@@ -164,6 +169,9 @@ class ShardStore {
   Lsn file_lsn_ = 0;
   Lsn checkpointed_lsn_ = 0;
   Lsn checkpointing_lsn_ = 0;  // What the unfinished checkpoint covers, or zero.
+  // The size of the uncommitted pages, which is slow to read, as of an applied LSN.
+  Lsn measured_lsn_ = 0;
+  uint64_t uncommitted_bytes_ = 0;
   Lsn pinned_lsn_ = kNoPin;
   Lsn min_catch_up_lsn_ = 0;
   // The last LSN of each sync that is in progress.

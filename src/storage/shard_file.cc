@@ -101,6 +101,7 @@ Status ShardFile::Open() {
     database_.reset();
     return status;
   }
+  ++directory_->open_shard_count_;
   directory_->cache_budget_->AddConnection(&database_->connection());
   return {};
 }
@@ -133,6 +134,7 @@ Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
 
 void ShardFile::Close() {
   if (!is_open()) return;
+  --directory_->open_shard_count_;
   directory_->cache_budget_->RemoveConnection(&database_->connection());
   database_.reset();
   const std::lock_guard lock(mutex_);

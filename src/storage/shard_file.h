@@ -44,6 +44,7 @@ class ShardDirectory {
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
 
   const std::shared_ptr<PagePool>& pool() const { return pool_; }
+  int64_t GetOpenShardCount() const { return open_shard_count_; }
   // Checkpoint sooner when the first nears the second.
   uint64_t GetPoolUsedBytes() const { return pool_->GetUsedBytes(); }
   uint64_t GetPoolLimitBytes() const { return pool_->GetMemoryLimitBytes(); }
@@ -57,6 +58,7 @@ class ShardDirectory {
   const std::unique_ptr<CacheBudget> cache_budget_;
   std::vector<ShardId> initial_shard_ids_;
   std::atomic<uint64_t> image_count_ = 0;
+  std::atomic<int64_t> open_shard_count_ = 0;
 };
 
 // One placement's data. Keep one object per shard, in a shared_ptr that background jobs hold too;
