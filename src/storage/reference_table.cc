@@ -12,7 +12,8 @@ template <typename RowHandle>
 std::vector<RowView> CreateViews(const std::vector<RowHandle>& rows) {
   std::vector<RowView> views;
   views.reserve(rows.size());
-  for (const RowHandle& row : rows) views.push_back({row->row_id(), row->values(), row.get()});
+  for (const RowHandle& row : rows)
+    views.push_back({row->row_id(), row->values(), row.get(), row->is_retiring()});
   return views;
 }
 

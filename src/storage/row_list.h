@@ -22,6 +22,7 @@ struct RowView {
   uint64_t row_id = 0;
   std::string_view values;                           // Row codec.
   const rpc::ReferenceRow* reference_row = nullptr;  // Null for an input row.
+  bool is_retiring = false;  // Copied from `reference_row`, to save a cache miss.
 };
 
 // Zero-based, in increasing order.

@@ -40,7 +40,8 @@ BatchedInput* RowSources::FindBatchedInput(int64_t source) {
 std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {
   std::vector<RowView> rows;
   for (const rpc::ReferenceRow& row : *options_.recorded_reference_rows) {
-    if (row.table_id() == table_id) rows.push_back({row.row_id(), row.values(), &row});
+    if (row.table_id() == table_id)
+      rows.push_back({row.row_id(), row.values(), &row, row.is_retiring()});
   }
   return rows;
 }

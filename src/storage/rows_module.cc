@@ -179,14 +179,12 @@ int GetColumn(sqlite3_vtab_cursor* base, sqlite3_context* call, int column) {
   if (column == column_count) {
     sqlite3_result_int64(call, cursor.source);
   } else if (column > column_count) {
-    const rpc::ReferenceRow* row = cursor.row->reference_row;
-    sqlite3_result_int(call, row != nullptr && row->is_retiring() ? 1 : 0);
+    sqlite3_result_int(call, cursor.row->is_retiring ? 1 : 0);
   } else {
-    types::ValueView value;
-    while (std::ssize(cursor.values) <= column && cursor.reader.ReadValue(&value)) {
-      cursor.values.push_back(value);
+    while (std::ssize(cursor.values) <= column) {
+      if (cursor.reader.at_end() || !cursor.reader.ReadValue(&cursor.values.emplace_back()))
+        return SQLITE_OK;
     }
-    if (column >= std::ssize(cursor.values)) return SQLITE_OK;
     (cursor.batched_scan ? types::SetResult : SetStaticResult)(call, cursor.values[column]);
   }
   return SQLITE_OK;
