@@ -2,6 +2,7 @@
 
 import json
 import re
+import statistics
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -62,6 +63,10 @@ class Run:
                              "--command=\\timing on", "--command", sql, self.system.urls[0],
                              cores=self.client_cores)
         return float(re.findall(r"Time: ([0-9.]+) ms", output)[0]) / 1000
+
+    def time_query(self, sql: str) -> float:
+        """Returns the median of five time_psql() calls, each in a new session."""
+        return statistics.median(self.time_psql(sql) for _ in range(5))
 
 
 Figures = dict[str, float]

@@ -8,7 +8,7 @@ from systems import POSTGRES_USER, run_command
 
 READ_SCRIPT = WORKLOAD / "get_status.sql"
 CONNECTING_CLIENT_COUNT = 8
-CONNECTION_COUNT = 10_000
+CONNECTION_COUNTS = [100, 10_000]
 
 
 def measure_connection_rate(run: Run) -> float:
@@ -23,12 +23,14 @@ def restart_with_warm_cache(run: Run, settings: list[str]) -> None:
 
 
 def measure_many_connections(run: Run) -> Figures:
-    restart_with_warm_cache(run, [f"max_connections={CONNECTION_COUNT + 100}"])
-    report = run.run_bench("many-connections", f"--connections={CONNECTION_COUNT}", "--pipeline=1",
-                           "--request-timeout=300", "--no-verify-placements")
-    figures = {"operations/s": report["throughput"],
-               "p99, ms": report["windows"]["whole_run"]["all"]["p99_ms"]}
-    return {f"{CONNECTION_COUNT:,} connections, {label}": value for label, value in figures.items()}
+    restart_with_warm_cache(run, [f"max_connections={max(CONNECTION_COUNTS) + 100}"])
+    figures = {}
+    for count in CONNECTION_COUNTS:
+        report = run.run_bench(f"{count}-connections", f"--connections={count}", "--pipeline=1",
+                               "--request-timeout=300", "--no-verify-placements")
+        figures[f"{count:,} connections, operations/s"] = report["throughput"]
+        figures[f"{count:,} connections, p99, ms"] = report["windows"]["whole_run"]["all"]["p99_ms"]
+    return figures
 
 
 def enable_tls(run: Run) -> None:
@@ -53,7 +55,7 @@ def measure_tls(run: Run) -> Figures:
     enable_tls(run)
     return {"TLS, reads/s": run.run_pgbench(READ_SCRIPT, "--client=32", "--jobs=8"),
             "TLS, connections/s": measure_connection_rate(run),
-            "TLS, all parcels as a result, s": run.time_psql("SELECT * FROM parcels")}
+            "TLS, all parcels as a result, s": run.time_query("SELECT * FROM parcels")}
 
 
 SCENARIOS: Scenarios = {"many-connections": measure_many_connections, "tls": measure_tls}

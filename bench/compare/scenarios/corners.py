@@ -14,6 +14,7 @@ def measure_corners(run: Run) -> Figures:
     figures = {
         "simple protocol reads/s": run.run_pgbench(read, *clients, "--protocol=simple"),
         "unnamed statement reads/s": run.run_pgbench(read, *clients, "--protocol=extended"),
+        "connections/s of one client": run.run_pgbench(read, "--connect"),
         "connections/s": measure_connection_rate(run),
     }
     for script in sorted(SCRIPTS.glob("*.sql")):
@@ -25,7 +26,7 @@ def measure_corners(run: Run) -> Figures:
         "all parcels as a result, s": "SELECT * FROM parcels",
         "COPY parcels out, s": "COPY parcels TO STDOUT",
     }
-    return figures | {label: run.time_psql(sql) for label, sql in queries.items()}
+    return figures | {label: run.time_query(sql) for label, sql in queries.items()}
 
 
 SCENARIOS: Scenarios = {"corners": measure_corners}

@@ -23,6 +23,7 @@ VACUUM ANALYZE invoices, stock, tariffs
 """
 # Low account numbers are drawn far more often than high ones.
 VARIABLES = """\\set account random_exponential(0, {account_count} - 1, 10)
+\\set first_account random(0, {account_count} - 50)
 \\set number random(1000, 9000000000000000000)
 """
 
@@ -46,6 +47,12 @@ def make_insert(row_count: int, first_offset: int = 0) -> str:
     return f"INSERT INTO invoices (account, number, amount, memo) VALUES {', '.join(rows)}"
 
 
+def make_update(account_count: int) -> str:
+    accounts = [f"(:first_account + {offset})::text" for offset in range(account_count)]
+    return ("UPDATE invoices SET amount = amount + 1 "
+            f"WHERE account IN ({', '.join(accounts)}) AND number = 0")
+
+
 def make_transaction(insert_count: int) -> list[str]:
     return ["BEGIN", *[make_insert(1, offset) for offset in range(insert_count)], "COMMIT"]
 
@@ -60,6 +67,7 @@ CASES = [
     Case("unnamed statement, 100 rows", [make_read(100)], "extended"),
     Case("insert of 10 rows with literals", [make_insert(10)], "simple"),
     Case("insert of 1,000 rows with literals", [make_insert(1000)], "simple", 9),
+    Case("multi-shard update of 50 rows", [make_update(50)], client_count=9),
     Case("transaction of 1 insert", make_transaction(1)),
     Case("transaction of 20 inserts", make_transaction(20)),
     Case("cross-shard sum of 1,000 rows", ["SELECT sum(price) FROM tariffs"]),
@@ -68,6 +76,7 @@ CASES = [
          client_count=150),
 ]
 QUERIES = {
+    "1,000 rows as a result": "SELECT * FROM tariffs",
     "COPY of 1,000 rows out": "COPY tariffs TO STDOUT",
     "COPY of all invoices out": "COPY invoices TO STDOUT (FORMAT csv)",
     "sum of all invoices in 2,000 groups": "SELECT issued_on, sum(amount) FROM invoices GROUP BY 1",
@@ -84,7 +93,7 @@ def measure_statement_sizes(run: Run) -> Figures:
                            row_count=run.parcel_count)
     for statement in schema.split(";"):
         run_sql(url, statement)
-    figures = {f"{label}, ms": 1000 * run.time_psql(sql) for label, sql in QUERIES.items()}
+    figures = {f"{label}, ms": 1000 * run.time_query(sql) for label, sql in QUERIES.items()}
     script = Path(f"{run.report_prefix}-case.sql")
     for case in CASES:
         script.write_text(VARIABLES.format(account_count=account_count)
