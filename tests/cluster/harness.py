@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psycopg
 
-from process_status import has_exited
+from process_status import has_exited, is_stopped
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KINTSUGI_BINARY", REPOSITORY / "build" / "kintsugi")).resolve()
@@ -163,7 +163,8 @@ class Cluster:
         self.kill(*names, signal_number=signal.SIGTERM)
 
     def pause(self, *names):
-        self.send_signal(signal.SIGSTOP, *names)
+        pids = self.send_signal(signal.SIGSTOP, *names)
+        wait_until(lambda: all(map(is_stopped, pids)), description=f"pause of {names}")
 
     def resume(self, *names):
         self.send_signal(signal.SIGCONT, *names)

@@ -29,3 +29,12 @@ def has_exited(pid):
         return True
     state, thread_count = fields[0], int(fields[17])
     return state in "ZX" and thread_count <= 1
+
+
+def is_stopped(pid):
+    """Whether no thread can run. Threads keep running for a while after SIGSTOP is sent."""
+    try:
+        return all(read_stat_fields(task)[0] in "TZX"
+                   for task in Path(f"/proc/{pid}/task").iterdir())
+    except (FileNotFoundError, ProcessLookupError):
+        return has_exited(pid)
