@@ -64,6 +64,13 @@ Task<> NotifyParticipants(ShardClient& client, rpc::Request request,
       co_await SendToParticipants(client, std::move(request), std::move(write_counts), options);
 }
 
+// No client waits for the requests that follow a commit's acknowledgment. Those of all transactions
+// are sent at the same instants, so that they share packets and syncs.
+int64_t GetCleanupDelayUs(EventLoop& loop) {
+  constexpr int64_t kCleanupIntervalUs = 10 * kMicrosecondsPerMillisecond;
+  return kCleanupIntervalUs - loop.GetMonotonicTimeUs() % kCleanupIntervalUs;
+}
+
 Status MakeUnknownOutcomeError(const Status& cause) {
   return Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
                .message = "the outcome of the commit is unknown",
@@ -254,10 +261,12 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
   if (skips_sync) {
+    co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
     request.set_skips_sync(false);
     status = co_await SendToParticipants(client, request, prepared, options);
     if (!status.ok()) co_return;
   }
+  co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
   transaction->background_tasks_.Spawn(
       NotifyParticipants(client, transaction->MakeRequest(rpc::FORGET), {{deciding_shard_id, 0}}));
 }
