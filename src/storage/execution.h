@@ -64,7 +64,8 @@ struct ExecuteOptions {
 enum class ExecuteOutcome : uint8_t {
   kOk,
   // The statement failed on this data, as it would on any placement. A unique violation is 23505
-  // with SQLite's message in Error::detail.
+  // with SQLite's message in Error::detail. A second line there has the last arguments of
+  // kintsugi_note_key(), if any, as hexadecimal row codec.
   kUserError,
   kBudgetExceeded,  // 54000: work_budget.
   kResultTooLarge,  // 54000: max_result_bytes.

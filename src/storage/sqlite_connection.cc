@@ -42,6 +42,13 @@ void ExecuteNestedQuery(sqlite3_context* call, int argument_count, sqlite3_value
   sqlite3_result_error_code(call, code);
 }
 
+void NoteKey(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+  GetConnection(sqlite3_user_data(call))
+      .current_run()
+      ->NoteKey({arguments, static_cast<size_t>(argument_count)});
+  sqlite3_result_int(call, 1);
+}
+
 std::string_view FindUserErrorCode(int code, std::string_view message) {
   switch (code) {
     case SQLITE_CONSTRAINT_UNIQUE:
@@ -169,6 +176,9 @@ int SqliteConnection::InstallCallbacks() {
         sqlite3_result_error(call, "kintsugi_defer failed", -1);
       },
       nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
+  code = sqlite3_create_function(handle(), "kintsugi_note_key", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                 this, NoteKey, nullptr, nullptr);
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  nullptr, ExecuteNestedQuery, nullptr, nullptr);

@@ -1,5 +1,7 @@
 #include "storage/statement_run.h"
 
+#include <absl/strings/escaping.h>
+
 #include "storage/checksum.h"
 #include "storage/pending_triggers.h"
 #include "types/row.h"
@@ -237,6 +239,11 @@ Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
                    kMaxDeferredBytes);
 }
 
+void StatementRun::NoteKey(std::span<sqlite3_value*> values) {
+  noted_key_.clear();
+  for (sqlite3_value* value : values) types::AppendValue(types::GetValue(value), &noted_key_);
+}
+
 bool StatementRun::RunDeferredStatements() {
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
     if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
@@ -306,6 +313,11 @@ bool StatementRun::FailWithCode(int code) {
   Status status = connection_.TranslateError(code, &outcome);
   if (outcome == ExecuteOutcome::kUserError && stop_reason_ != ExecuteOutcome::kOk) {
     return FailWithStopReason();
+  }
+  if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty()) {
+    Error error = status.error();
+    error.detail += "\n" + absl::BytesToHexString(noted_key_);
+    status = std::move(error);
   }
   return Fail(outcome, std::move(status));
 }

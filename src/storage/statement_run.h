@@ -36,6 +36,8 @@ class StatementRun {
   void HandleRowChange(int operation, std::string_view table_name);
   // Implements kintsugi_defer(sql, parameters...), which runs a statement after the current one.
   Status DeferStatement(std::span<sqlite3_value*> arguments);
+  // Implements kintsugi_note_key(values...), whose last values a unique violation reports.
+  void NoteKey(std::span<sqlite3_value*> values);
 
  private:
   struct DeferredStatement {
@@ -85,6 +87,7 @@ class StatementRun {
   bool has_only_inserted_ = true;
   std::list<DeferredStatement> deferred_statements_;
   uint64_t deferred_bytes_ = 0;
+  std::string noted_key_;  // Row codec.
 };
 
 }  // namespace kintsugi::storage

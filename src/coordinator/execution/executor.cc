@@ -10,6 +10,7 @@
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/transaction_control.h"
+#include "sql/ddl/unique_violation.h"
 
 namespace kintsugi::coordinator {
 namespace {

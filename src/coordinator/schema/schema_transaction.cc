@@ -11,6 +11,7 @@
 #include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 #include "pgwire/scram.h"
+#include "sql/ddl/unique_violation.h"
 
 namespace kintsugi::coordinator {
 namespace {

@@ -1,7 +1,5 @@
 #include "sql/ddl/statement.h"
 
-#include <charconv>
-
 #include "sql/ddl/draft.h"
 #include "sql/ddl/editor.h"
 #include "sql/ddl/edits.h"
@@ -61,33 +59,6 @@ Status DispatchStatement(ddl::Editor& editor, const Node& node) {
   }
 }
 
-// Returns the number that follows the first `prefix` in `text`, or 0.
-uint32_t ParseIdAfter(std::string_view text, std::string_view prefix) {
-  const size_t offset = text.find(prefix);
-  uint32_t id = 0;
-  if (offset == std::string_view::npos) return id;
-  std::from_chars(text.data() + offset + prefix.size(), text.data() + text.size(), id);
-  return id;
-}
-
-// SQLite names an index that has expressions ("index 'i7'"), and else its columns ("t5.c1, t5.c2").
-catalog::TableIndex FindViolatedIndex(std::string_view message, const catalog::Catalog& catalog) {
-  if (const uint32_t index_id = ParseIdAfter(message, "index 'i")) {
-    return catalog.FindIndex(index_id);
-  }
-  const catalog::Table* table = catalog.FindTable(ParseIdAfter(message, ": t"));
-  if (table == nullptr) return {};
-  for (const catalog::Index& index : table->indexes()) {
-    std::string columns;
-    for (const catalog::IndexKey& key : index.keys()) {
-      columns +=
-          fmt::format("{} t{}.c{}", columns.empty() ? ":" : ",", table->id(), key.column_id());
-    }
-    if (index.is_unique() && message.ends_with(columns)) return {table, &index};
-  }
-  return {};
-}
-
 }  // namespace
 
 bool IsDdlStatement(const Node& statement) { return !GetDdlCommandTag(statement).empty(); }
@@ -127,18 +98,6 @@ std::string GetDdlCommandTag(const Node& statement) {
     default:
       return "";
   }
-}
-
-Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& catalog) {
-  if (!status.HasCode(sqlstate::kUniqueViolation)) return status;
-  const catalog::TableIndex match = FindViolatedIndex(status.error().detail, catalog);
-  if (match.index == nullptr) return status;
-  return Error{.sqlstate = std::string(sqlstate::kUniqueViolation),
-               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
-                                      match.index->name()),
-               .context = status.error().context,
-               .table_name = match.table->name(),
-               .constraint_name = match.index->name()};
 }
 
 Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,

@@ -27,8 +27,4 @@ struct DistributionRequest {
   std::optional<int64_t> shard_count;
 };
 
-// Rewrites a shard's unique violation, which names physical objects, as PostgreSQL reports it.
-// Returns any other status unchanged.
-Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& catalog);
-
 }  // namespace kintsugi::sql

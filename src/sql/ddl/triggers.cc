@@ -8,6 +8,7 @@
 
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/unique_violation.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -90,8 +91,10 @@ void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>*
   const std::string body =
       fmt::format("SELECT kintsugi_execute({}, {})", RenderText(raise), Join(arguments));
   const std::string name = catalog::GetPhysicalTableName(table.id());
-  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {body}, violation));
-  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {body}, violation));
+  const std::string note = RenderKeyNote(table);
+  const std::string condition = note.empty() ? violation : note + " AND " + violation;
+  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {body}, condition));
+  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {body}, condition));
 }
 
 std::string RenderDeferral(const std::string& sql, const Key& arguments) {
