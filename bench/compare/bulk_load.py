@@ -3,7 +3,8 @@
 import time
 
 from system_run import WORKLOAD, Figures, Run
-from systems import run_command, run_sql
+from systems import Kintsugi, run_command, run_sql
+from worker_usage import read_largest_usage
 
 ROWS_PER_PARCEL = 11
 
@@ -18,4 +19,8 @@ def measure_load(run: Run) -> Figures:
         # This also waits for the followers to apply the load.
         run_sql(run.system.urls[0], "SELECT count(*) FROM kintsugi.verify_placements()")
     run.system.wait_for_checkpoints()
-    return {"bulk load, rows/s": rate}
+    figures = {"bulk load, rows/s": rate}
+    if isinstance(run.system, Kintsugi):
+        peak_memory_mb = read_largest_usage(run.system)["peak memory"]
+        figures["bulk load, peak memory of a worker, MB"] = peak_memory_mb
+    return figures

@@ -121,8 +121,7 @@ class PageArena {
 
  private:
   size_t GetPrefaultedChunkCount() const {
-    return std::clamp(resident_chunk_count_ / kPrefaultedChunkDivisor, kMinPrefaultedChunkCount,
-                      kMaxPrefaultedChunkCount);
+    return ComputePrefaultedBytes(resident_chunk_count_ * kChunkSize) / kChunkSize;
   }
 
   void MapAddresses() {
@@ -195,6 +194,11 @@ void PageBlockDeleter::operator()(char* block) const { GetArena().Free(block); }
 PageBlock AllocatePageBlock() { return PageBlock(GetArena().Allocate()); }
 
 void PrefaultPageArena() { GetArena().Prefault(); }
+
+size_t ComputePrefaultedBytes(size_t size_bytes) {
+  return kChunkSize * std::clamp(size_bytes / kChunkSize / kPrefaultedChunkDivisor,
+                                 kMinPrefaultedChunkCount, kMaxPrefaultedChunkCount);
+}
 
 void ReservePrefaultedPagesForThread() { is_priority_thread = true; }
 

@@ -23,6 +23,8 @@ PageBlock AllocatePageBlock();
 // Keeps a few MiB of the arena resident ahead of their use, so that other threads do not wait
 // milliseconds for the fault of a huge page. Optional; needs a thread of its own.
 [[noreturn]] void PrefaultPageArena();
+// Returns how much PrefaultPageArena keeps empty in an arena of `size_bytes`.
+size_t ComputePrefaultedBytes(size_t size_bytes);
 // Makes other threads take the faults themselves before they use up what is prefaulted.
 void ReservePrefaultedPagesForThread();
 

@@ -12,6 +12,8 @@ constexpr uint64_t kMemoryPerPageBytes = storage::kPageBlockSize + 96;
 // Three quarters of the cache hold the pages that wait for a checkpoint, and journals and sorts.
 // The excess spills to disk.
 storage::ShardDirectory::Options DivideCache(uint64_t cache_size_bytes) {
+  cache_size_bytes -=
+      std::min(cache_size_bytes / 2, storage::ComputePrefaultedBytes(cache_size_bytes));
   const uint64_t page_bytes = cache_size_bytes / kMemoryPerPageBytes * storage::kPageSize;
   return {.cache_bytes = page_bytes / 4, .pool_bytes = std::max(page_bytes / 4 * 3, kMinPoolBytes)};
 }
