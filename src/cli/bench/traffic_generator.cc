@@ -26,6 +26,8 @@ constexpr int64_t kTrunkIntervalUs = 1000;
 constexpr int64_t kMaxRetryDelayUs = 32000;
 // Requests beyond this fail at once, which bounds memory when the server falls behind.
 constexpr int64_t kMaxUnfinishedCount = 2000000;
+// More would overflow a server's listen queue.
+constexpr size_t kMaxConcurrentLogins = 256;
 constexpr std::string_view kUniqueViolation = "23505";
 
 size_t GetParameterCount(Operation operation) {
@@ -46,13 +48,15 @@ TrafficGenerator::TrafficGenerator(TrafficOptions options, Checker& checker,
       flows_(shard_map.shard_count() * 2) {}
 
 Status TrafficGenerator::Connect() {
-  for (size_t i = 0; i < slots_.size(); ++i) {
-    slots_[i].url_index = options_.first_url_index + i;
-    OpenConnection(slots_[i]);
-  }
   Maintain();
   // A coordinator that is down is skipped, so errors are final only once every URL has had a turn.
-  auto is_done = [this] {
+  size_t opened_count = 0;
+  auto is_done = [&] {
+    for (; opened_count < std::min(slots_.size(), idle_slots_.size() + kMaxConcurrentLogins);
+         ++opened_count) {
+      slots_[opened_count].url_index = options_.first_url_index + opened_count;
+      OpenConnection(slots_[opened_count]);
+    }
     return idle_slots_.size() == slots_.size() ||
            std::any_of(slots_.begin(), slots_.end(), [this](const Slot& slot) {
              return slot.url_index >
@@ -111,6 +115,7 @@ void TrafficGenerator::Maintain() {
   const int64_t now_us = GetTimeUs();
   size_t reconnect_count = 0;
   for (Slot& slot : slots_) {
+    if (slot.connection == nullptr) break;  // Connect() has not reached it.
     if (slot.connection->pending_count() > 0 &&
         (now_us - slot.last_progress_time_us > options_.request_timeout_us ||
          IsServerSilent(slot))) {
