@@ -94,9 +94,9 @@ CheckpointPace CheckpointScheduler::ChoosePace() {
       static_cast<double>(directory_->GetPoolUsedBytes()) / directory_->GetPoolLimitBytes(),
       kHighPoolShare, kOverduePoolShare);
   const int64_t now_us = host_.GetRunningTimeUs();
-  const storage::SyncSequence sequence = host_.log().GetLastSequence();
-  if (std::exchange(last_log_sequence_, sequence) != sequence) last_log_write_time_us_ = now_us;
-  if (now_us - last_log_write_time_us_ >= kQuietDurationUs) pace.SetFullSpeed();
+  const uint64_t count = host_.log().GetLastSequence() + get_request_count_();
+  if (std::exchange(activity_count_, count) != count) last_activity_time_us_ = now_us;
+  if (now_us - last_activity_time_us_ >= kQuietDurationUs) pace.SetFullSpeed();
   return pace;
 }
 

@@ -17,10 +17,11 @@ class CheckpointScheduler {
   using StoreFinder = Function<replication::ShardStore*(ShardId)>;
 
   CheckpointScheduler(replication::Host& host, std::shared_ptr<storage::ShardDirectory> directory,
-                      StoreFinder find_store)
+                      StoreFinder find_store, Function<int64_t()> get_request_count)
       : host_(host),
         directory_(std::move(directory)),
         find_store_(std::move(find_store)),
+        get_request_count_(std::move(get_request_count)),
         pause_timer_(host.loop()) {}
 
   void NoteCommit(ShardId shard_id);
@@ -36,6 +37,7 @@ class CheckpointScheduler {
   replication::Host& host_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   StoreFinder find_store_;
+  Function<int64_t()> get_request_count_;
   std::set<ShardId> dirty_shard_ids_;
   std::deque<ShardId> due_shard_ids_;
   // The checkpoints that are between two steps.
@@ -43,8 +45,9 @@ class CheckpointScheduler {
   int running_step_count_ = 0;
   // What the log's size and the shards' backlogs required at the last poll.
   CheckpointPace backlog_pace_;
-  storage::SyncSequence last_log_sequence_ = 0;
-  int64_t last_log_write_time_us_ = 0;
+  // Requests and log syncs so far. A worker that has neither checkpoints at full speed.
+  uint64_t activity_count_ = 0;
+  int64_t last_activity_time_us_ = 0;
   Timer pause_timer_;
   Lifetime lifetime_;
 };

@@ -23,6 +23,7 @@ class DataService : public replication::ClientTransport {
   void Respond(replication::ConnectionId connection_id, rpc::Response response) override;
   void SendDeadlockProbe(const rpc::DeadlockProbe& probe) override;
   void SendDeadlockVictim(const rpc::TransactionId& victim) override;
+  int64_t GetRequestCount() const { return request_count_.value(); }
 
  private:
   struct Client {

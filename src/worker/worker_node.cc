@@ -42,11 +42,13 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                        [this](const rpc::RepairReport& report) {
                          *control_.GetMessage().add_repair_reports() = report;
                        }}),
-      checkpoints_(*this, directory_,
-                   [this](ShardId shard_id) {
-                     replication::Placement* placement = placements_.Find(shard_id);
-                     return placement == nullptr ? nullptr : &placement->store();
-                   }),
+      checkpoints_(
+          *this, directory_,
+          [this](ShardId shard_id) {
+            replication::Placement* placement = placements_.Find(shard_id);
+            return placement == nullptr ? nullptr : &placement->store();
+          },
+          [this] { return clients_.GetRequestCount(); }),
       peers_(*this, scheduler_, credentials_, cluster_, placements_),
       clients_(*this, scheduler_, placements_, peers_),
       control_(*this, scheduler_, credentials_,

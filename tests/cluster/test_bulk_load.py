@@ -68,23 +68,22 @@ def test_rolled_back_copies_leave_no_row_after_a_crash(cluster):
     assert_row_ids(cluster, range(0, 16_000, 2))
 
 
-def test_each_copy_is_atomic_while_workers_crash(start_cluster):
+def test_each_copy_is_applied_once_while_workers_crash(start_cluster):
     cluster = start_cluster(workers=3, cache_size_bytes=CACHE_SIZE_BYTES)
     create_table(cluster, shard_count=3)
     max_copy_count, row_count = 1000, 12_000
     has_finished = threading.Event()
 
     def repeat_copies():
-        allowed_counts = []
+        row_ids = []
         with cluster.connect() as connection:
-            while not has_finished.is_set() and len(allowed_counts) < max_copy_count:
-                try:
-                    copy_rows(connection, range(len(allowed_counts), max_copy_count * row_count,
-                                                max_copy_count))
-                    allowed_counts.append({row_count})
-                except psycopg.Error as error:
-                    allowed_counts.append({"40001": {0}, "08007": {0, row_count}}[error.sqlstate])
-        return allowed_counts
+            for first_id in range(max_copy_count):
+                new_ids = range(first_id, max_copy_count * row_count, max_copy_count)
+                copy_rows(connection, new_ids)
+                row_ids += new_ids
+                if has_finished.is_set():
+                    break
+        return row_ids
 
     with ThreadPoolExecutor() as executor:
         future = executor.submit(repeat_copies)
@@ -95,8 +94,4 @@ def test_each_copy_is_atomic_while_workers_crash(start_cluster):
                 cluster.wait_for_redundancy()
         finally:
             has_finished.set()
-    counts = dict(cluster.query(f"SELECT id % {max_copy_count}, count(*) FROM notes GROUP BY 1"))
-    assert {row_count} in future.result()
-    for index, allowed in enumerate(future.result()):
-        assert counts.get(index, 0) in allowed, index
-    cluster.assert_placements_match()
+    assert_row_ids(cluster, future.result())
