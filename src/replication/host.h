@@ -98,6 +98,8 @@ class Host {
   // A coarse clock that stops while the process does not run, so that a worker that resumes after a
   // pause does not blame its peers for the silence.
   virtual int64_t GetRunningTimeUs() const = 0;
+  // The longest recent wait for a sync of this worker's log, including one that has not ended.
+  virtual int64_t GetPeakSyncWaitUs() const = 0;
 
   // Calls Placement::Poll in this loop iteration.
   virtual void SchedulePoll(ShardId shard_id) = 0;

@@ -17,6 +17,10 @@ constexpr int64_t kAnnounceIntervalUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRetryIntervalUs = 5 * kMicrosecondsPerMillisecond;
 // For a replica that answers but acknowledges nothing, as a multiple of the failure timeout.
 constexpr int64_t kStallTimeoutFactor = 5;
+// Removing a follower gains nothing if the leader's own syncs are about as slow, as on a saturated
+// disk that both share. So it may also take this multiple of the leader's wait.
+constexpr int64_t kSyncWaitFactor = 4;
+constexpr int64_t kMaxProbeIntervalUs = 160 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -309,9 +313,17 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
 void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
   const int64_t stalled_us = now_us - replica.last_progress_time_us;
   if (stalled_us < kAnnounceIntervalUs || !replica.failure.empty()) return;
-  host_.peers().ProbePeer(replica.node_id);
-  const int64_t timeout_us =
+  // The interval between probes doubles while the stall lasts.
+  if (now_us - replica.last_probe_time_us >= std::min(stalled_us / 2, kMaxProbeIntervalUs)) {
+    replica.last_probe_time_us = now_us;
+    host_.peers().ProbePeer(replica.node_id);
+  }
+  int64_t timeout_us =
       kStallTimeoutFactor * host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond;
+  const bool is_in_cutover = replica.repair_id != 0 && replica.is_required;
+  if (!is_in_cutover) {
+    timeout_us = std::max(timeout_us, kSyncWaitFactor * host_.GetPeakSyncWaitUs());
+  }
   if (!HasPeerTimedOut(host_.loop(), stalled_us, timeout_us)) return;
   KINTSUGI_PROBE("leader.replica_stalled");
   replica.failure = fmt::format("it {} for {} ms",

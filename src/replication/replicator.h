@@ -35,6 +35,7 @@ struct Replica {
   int64_t last_send_time_us = 0;
   int64_t retry_time_us = 0;
   int64_t last_progress_time_us = 0;
+  int64_t last_probe_time_us = 0;
   bool was_idle = true;  // At the last flush, which may be long ago.
 };
 

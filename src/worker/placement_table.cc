@@ -99,14 +99,22 @@ void PlacementTable::NoteFileOpened(ShardId shard_id) {
 }
 
 int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   int64_t wait_us = 0;
   for (; !sync_waiters_.empty() && sync_waiters_.front().sequence <= sequence;
        sync_waiters_.pop_front()) {
     const SyncWaiter& waiter = sync_waiters_.front();
-    if (wait_us == 0) wait_us = host_.loop().GetMonotonicTimeUs() - waiter.start_time_us;
+    if (wait_us == 0) wait_us = now_us - waiter.start_time_us;
     SchedulePoll(waiter.shard_id);
   }
+  peak_sync_wait_.Record(now_us, wait_us);
   return wait_us;
+}
+
+int64_t PlacementTable::GetPeakSyncWaitUs() const {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  return std::max(peak_sync_wait_.GetDurationUs(now_us),
+                  sync_waiters_.empty() ? 0 : now_us - sync_waiters_.front().start_time_us);
 }
 
 void PlacementTable::HandleStoredPosition(uint64_t position) {

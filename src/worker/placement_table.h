@@ -10,6 +10,7 @@
 
 #include "repair/source.h"
 #include "replication/placement.h"
+#include "worker/decaying_peak.h"
 #include "worker/scheduler.h"
 
 namespace kintsugi::worker {
@@ -58,6 +59,7 @@ class PlacementTable {
 
   // Returns how long the oldest placement waited for this sync, or zero.
   int64_t HandleSync(storage::SyncSequence sequence);
+  int64_t GetPeakSyncWaitUs() const;
   void HandleStoredPosition(uint64_t position);
   void RunPolls();
   // Schedules the placements that wait for something. Returns whether there are any.
@@ -117,6 +119,7 @@ class PlacementTable {
   std::deque<ShardId> deferred_queue_;
   std::vector<ShardId> deferred_shard_ids_;  // For the next heartbeat.
   std::deque<SyncWaiter> sync_waiters_;
+  DecayingPeak peak_sync_wait_;
   std::deque<std::pair<uint64_t, ShardId>> position_waiters_;  // By ascending position.
   std::deque<ShardId> open_shard_ids_;
   std::set<ShardId> resized_shard_ids_;

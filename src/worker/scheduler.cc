@@ -5,7 +5,9 @@
 namespace kintsugi::worker {
 namespace {
 
-constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMinTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxTickIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kTicksPerSyncWait = 8;
 
 }  // namespace
 
@@ -13,6 +15,7 @@ Scheduler::Scheduler(EventLoop& loop, Handlers handlers)
     : loop_(loop),
       handlers_(std::move(handlers)),
       tick_timer_(loop),
+      tick_interval_us_(kMinTickIntervalUs),
       last_advance_time_us_(loop.GetMonotonicTimeUs()) {}
 
 void Scheduler::RequestFlush() {
@@ -24,14 +27,19 @@ void Scheduler::RequestFlush() {
 void Scheduler::RequestTicks() {
   if (!is_ticking_) AdvanceClock();
   is_ticking_ = true;
-  if (!tick_timer_.is_pending()) tick_timer_.Start(kTickIntervalUs, [this] { Tick(); });
+  if (!tick_timer_.is_pending()) tick_timer_.Start(tick_interval_us_, [this] { Tick(); });
+}
+
+void Scheduler::AdaptTickInterval(int64_t sync_wait_us) {
+  tick_interval_us_ =
+      std::clamp(sync_wait_us / kTicksPerSyncWait, kMinTickIntervalUs, kMaxTickIntervalUs);
 }
 
 void Scheduler::AdvanceClock() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t elapsed_us = now_us - std::exchange(last_advance_time_us_, now_us);
-  running_time_us_ +=
-      std::min(elapsed_us, is_ticking_ ? 3 * kTickIntervalUs : kMicrosecondsPerSecond);
+  running_time_us_ += std::min(elapsed_us, is_ticking_ ? tick_interval_us_ + 2 * kMinTickIntervalUs
+                                                       : kMicrosecondsPerSecond);
 }
 
 void Scheduler::Flush() {

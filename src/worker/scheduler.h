@@ -25,6 +25,9 @@ class Scheduler {
     if (!is_flushing_) RequestFlush();
   }
   void RequestTicks();
+  // Spaces ticks out while log syncs take many of them, because each polls every placement that
+  // waits for a sync. See journal/false-failovers.md.
+  void AdaptTickInterval(int64_t sync_wait_us);
   // Advances with the monotonic clock, but by a bounded step between two calls of AdvanceClock().
   int64_t running_time_us() const { return running_time_us_; }
   // Call it at least once a second.
@@ -40,6 +43,7 @@ class Scheduler {
   bool is_flushing_ = false;
   bool is_ticking_ = false;
   Timer tick_timer_;
+  int64_t tick_interval_us_;
   int64_t running_time_us_ = kMicrosecondsPerSecond;
   int64_t last_advance_time_us_;
   Lifetime lifetime_;

@@ -31,6 +31,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       scheduler_(loop, {.on_flush = [this] { Flush(); },
                         .on_tick =
                             [this] {
+                              scheduler_.AdaptTickInterval(GetPeakSyncWaitUs());
                               const bool peers_wait = peers_.Tick();
                               return placements_.Tick() || peers_wait;
                             }}),

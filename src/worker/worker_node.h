@@ -37,6 +37,7 @@ class WorkerNode : public replication::Host {
   replication::ClientTransport& clients() override { return clients_; }
   replication::EmptyShardCache& empty_shards() override { return empty_shards_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
+  int64_t GetPeakSyncWaitUs() const override { return placements_.GetPeakSyncWaitUs(); }
   void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
   void SchedulePollAfterSync(ShardId shard_id) override {
     placements_.SchedulePollAfterSync(shard_id);

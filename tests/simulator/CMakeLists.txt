@@ -11,9 +11,11 @@ add_library(kintsugi_simulated_cluster STATIC ${cluster_sources})
 target_link_libraries(kintsugi_simulated_cluster PUBLIC kintsugi_simulated_io kintsugi_coordinator
                                                         kintsugi_worker)
 
-add_executable(history_test history_test.cc)
-target_link_libraries(history_test PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
-add_test(NAME history_test COMMAND history_test)
+foreach(test history_test failure_detection_test)
+  add_executable(${test} ${test}.cc)
+  target_link_libraries(${test} PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
+  add_test(NAME ${test} COMMAND ${test})
+endforeach()
 
 add_executable(simulator main.cc)
 target_link_libraries(simulator PRIVATE kintsugi_simulated_cluster)

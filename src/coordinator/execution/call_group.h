@@ -12,11 +12,6 @@
 
 namespace kintsugi::coordinator {
 
-// The most requests that one statement has in flight if their responses may hold rows.
-inline constexpr size_t kMaxFanOutConcurrency = 256;
-// The same for responses without rows. It gives each of hundreds of workers a batch to sync.
-inline constexpr size_t kMaxRowlessConcurrency = 4096;
-
 // Concurrent calls that one coroutine handles in the order in which they become ready. Destruction
 // abandons the unfinished ones.
 class CallGroup final : private CallListener {

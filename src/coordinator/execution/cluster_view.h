@@ -32,6 +32,7 @@ class ClusterView {
   virtual std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const = 0;
   // Zero if the worker is unknown.
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
+  virtual size_t GetNodeCount() const = 0;
   virtual uint64_t GetReferenceVersion() const = 0;
   // Called before any response that arrived with `position` is delivered.
   virtual void ReportDurablePosition(NodeId node_id, Incarnation incarnation,

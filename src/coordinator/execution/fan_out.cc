@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/concurrency_limits.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr uint64_t kInputBatchSizeBytes = 1 << 20;
 // Limit on the total size of one statement's requests in flight.
 constexpr uint64_t kMaxBytesInFlight = 64 << 20;
+// More than kMaxFanOutConcurrency requests are in flight only if their responses should fit in
+// this.
+constexpr size_t kMaxExpectedResponseBytes = 4 << 20;
 
 // A write of at most this many shards is locked one shard after another once it has met a conflict.
 constexpr size_t kMaxSequentialShardCount = 64;
@@ -56,13 +60,13 @@ Task<Result<uint64_t>> FanOut::Write() {
 
 Task<Status> FanOut::RunStatement(rpc::Operation operation) {
   const bool is_recorded = operation == rpc::WRITE && transaction_ != nullptr;
-  const size_t concurrency = GetConcurrency();
+  const size_t request_concurrency = GetRequestConcurrency();
   CallGroup group(client_);
   Status status;
   size_t next_index = 0;
   while (true) {
     while (status.ok() && next_index < statement_.targets.size() &&
-           group.active_count() < concurrency) {
+           group.active_count() < std::min(request_concurrency, GetResponseConcurrency())) {
       status = co_await StartCall(group, next_index++, operation, true, statement_.lock_timeout_ms);
     }
     // A failed write waits for its other requests, so that a savepoint can undo them.
@@ -119,8 +123,9 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
   size_t started_count = 0;
   while (true) {
     // The window grows with each granted lock, because a conflict wastes all that is in flight.
-    const size_t concurrency = std::min(
-        kMaxFanOutConcurrency + started_count - group.active_count(), kMaxRowlessConcurrency);
+    const size_t concurrency =
+        std::min(kMaxFanOutConcurrency + started_count - group.active_count(),
+                 GetRowlessConcurrency(client_.GetNodeCount()));
     while (status.ok() && conflicts.empty() && started_count < indexes.size() &&
            group.active_count() < concurrency) {
       const size_t index = indexes[started_count++];
@@ -235,6 +240,8 @@ Task<Status> FanOut::PrefetchInputs(size_t first_index) {
 }
 
 Status FanOut::DeliverResponse(const rpc::Response& response) {
+  ++response_count_;
+  max_response_bytes_ = std::max(max_response_bytes_, response.rows().size());
   changed_row_count_ += response.changed_row_count();
   if (sink_ == nullptr || response.row_count() == 0) return {};
   return sink_->AppendRows({response.rows(), response.row_count(), statement_.column_count});
@@ -262,7 +269,7 @@ bool FanOut::HasMoreInput(size_t index) const {
              statement_.partitioned_input->GetBatchCount(statement_.targets[index].partition);
 }
 
-size_t FanOut::GetConcurrency() const {
+size_t FanOut::GetRequestConcurrency() const {
   uint64_t request_size_bytes = 1 + statement_.statement.ByteSizeLong();
   if (statement_.partitioned_input != nullptr && !statement_.targets.empty()) {
     const uint64_t mean_size_bytes =
@@ -271,7 +278,16 @@ size_t FanOut::GetConcurrency() const {
         statement_.splits_input ? std::min(mean_size_bytes, kInputBatchSizeBytes) : mean_size_bytes;
   }
   return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1,
-                              sink_ == nullptr ? kMaxRowlessConcurrency : kMaxFanOutConcurrency);
+                              GetRowlessConcurrency(client_.GetNodeCount()));
+}
+
+// Shards are hash partitions, so the responses so far are a random sample of the rest. Of as many
+// more, about one is larger than all of them.
+size_t FanOut::GetResponseConcurrency() const {
+  if (sink_ == nullptr) return SIZE_MAX;
+  return std::max(kMaxFanOutConcurrency,
+                  std::min({response_count_, kMaxExpectedResponseBytes / (1 + max_response_bytes_),
+                            GetBatchingConcurrency(client_.GetNodeCount())}));
 }
 
 }  // namespace kintsugi::coordinator

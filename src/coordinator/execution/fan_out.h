@@ -94,7 +94,9 @@ class FanOut {
   Status CheckCall(ShardCall& call);
   size_t FindTarget(ShardId shard_id) const;
   bool HasMoreInput(size_t index) const;
-  size_t GetConcurrency() const;
+  // The limits that bound the memory of requests, and of responses.
+  size_t GetRequestConcurrency() const;
+  size_t GetResponseConcurrency() const;
 
   ShardClient& client_;
   const ShardStatement& statement_;
@@ -106,6 +108,8 @@ class FanOut {
   std::vector<rpc::Response> held_responses_;
   std::map<size_t, RowBatch> prefetched_inputs_;  // By target.
   uint64_t changed_row_count_ = 0;
+  size_t response_count_ = 0;
+  size_t max_response_bytes_ = 0;
   std::optional<FailedWrite> failed_write_;
 };
 

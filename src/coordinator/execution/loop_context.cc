@@ -44,6 +44,8 @@ class SnapshotClusterView final : public ClusterView {
     return node == nullptr ? 0 : node->incarnation;
   }
 
+  size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }
+
   uint64_t GetReferenceVersion() const override { return metadata_.snapshot()->reference_version; }
 
   void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) override {

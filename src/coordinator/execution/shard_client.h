@@ -36,6 +36,7 @@ class ShardClient {
   ~ShardClient();
 
   EventLoop& loop() const { return loop_; }
+  size_t GetNodeCount() const { return cluster_.GetNodeCount(); }
 
   // Makes reads ask the follower for their proof while the leader executes them, which saves the
   // round trip between the two workers.

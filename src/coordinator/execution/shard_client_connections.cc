@@ -14,6 +14,8 @@ constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
 constexpr int kPingTickCount = 2;
 constexpr int kSuspicionTickCount = 5;
 constexpr int kSuspicionIntervalTickCount = 10;
+// Bounds the pings of a statement that waits long for hundreds of workers.
+constexpr size_t kRepeatedPingsPerTick = 16;
 // A new connection replaces one whose retransmissions are backing off after a partition.
 constexpr int kReconnectTickCount = 500;
 
@@ -191,7 +193,10 @@ void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& c
 
 void ShardClient::CheckSilence(WorkerConnection& connection) {
   const int tick_count = connection.CountSilentTick();
-  if (tick_count == kPingTickCount) GetControlFields(connection).set_is_ping(true);
+  if (tick_count == kPingTickCount) {
+    connection.RequestPing(static_cast<int>(GetNodeCount() / kRepeatedPingsPerTick));
+    ScheduleFlush(connection);
+  }
   if (tick_count >= kReconnectTickCount) {
     return CloseConnection(connection,
                            MakeError(sqlstate::kConnectionFailure, "no response for {} ms",

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/execution/call_group.h"
+#include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "io/future.h"
 #include "types/context.h"

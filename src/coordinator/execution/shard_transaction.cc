@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
+#include "coordinator/execution/concurrency_limits.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -37,11 +38,12 @@ class SessionGuard final : public SchemaGuard {
 // error: at once for PREPARE, and after calling every shard for other operations.
 Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
                                 ShardTransaction::Savepoint write_counts, CallOptions options) {
+  const size_t concurrency = GetRowlessConcurrency(client.GetNodeCount());
   CallGroup group(client);
   Status status;
   auto next = write_counts.begin();
   while (next != write_counts.end() || group.active_count() > 0) {
-    for (; next != write_counts.end() && group.active_count() < kMaxRowlessConcurrency; ++next) {
+    for (; next != write_counts.end() && group.active_count() < concurrency; ++next) {
       ShardCall& call = group.Acquire();
       call.request() = request;
       call.request().set_shard_id(next->first);

@@ -39,6 +39,8 @@ void WorkerConnection::Close(int64_t now_us) {
 
 void WorkerConnection::AppendRequest(const rpc::Request& request) {
   using google::protobuf::io::CodedOutputStream;
+  ping_backoff_tick_count_ = 0;
+  silent_tick_count_ = std::max(silent_tick_count_, 0);
   const auto size = static_cast<uint32_t>(request.ByteSizeLong());
   const size_t offset = encoded_requests_.size();
   encoded_requests_.resize(offset + 1 + CodedOutputStream::VarintSize32(size) + size);
@@ -60,9 +62,15 @@ void WorkerConnection::SendBatch(uint32_t origin, uint64_t sequence_floor) {
 
 int WorkerConnection::CountSilentTick() {
   const int64_t receive_time_us = channel_->last_receive_time_us();
-  silent_tick_count_ = receive_time_us == last_receive_time_us_ ? silent_tick_count_ + 1 : 0;
+  silent_tick_count_ =
+      receive_time_us == last_receive_time_us_ ? silent_tick_count_ + 1 : -ping_backoff_tick_count_;
   last_receive_time_us_ = receive_time_us;
-  return silent_tick_count_;
+  return std::max(silent_tick_count_, 0);
+}
+
+void WorkerConnection::RequestPing(int max_backoff_tick_count) {
+  control_fields_.set_is_ping(true);
+  ping_backoff_tick_count_ = std::min(2 * ping_backoff_tick_count_ + 2, max_backoff_tick_count);
 }
 
 }  // namespace kintsugi::coordinator

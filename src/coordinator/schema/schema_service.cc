@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/reference/workspace.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
@@ -17,7 +18,6 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr size_t kMaxCachedWorkspaceCount = 4;
-constexpr size_t kMaxConcurrentShardCount = 2048;
 constexpr int64_t kRecoveryIntervalUs = 500 * kMicrosecondsPerMillisecond;
 
 struct ShardVisit {
@@ -140,7 +140,8 @@ Task<Status> SchemaService::VisitShards(std::vector<ShardId> shard_ids,
   if (shard_ids.empty()) co_return Status();
   ShardVisit state{std::move(shard_ids), std::move(visit), Promise<Status>(loop_)};
   TaskScope scope;
-  for (size_t i = 0; i < std::min(state.shard_ids.size(), kMaxConcurrentShardCount); ++i) {
+  const size_t concurrency = GetRowlessConcurrency(metadata_.snapshot()->nodes.size());
+  for (size_t i = 0; i < std::min(state.shard_ids.size(), concurrency); ++i) {
     scope.Spawn(VisitRemainingShards(&state));
   }
   const Future<Status> future = state.result.GetFuture();

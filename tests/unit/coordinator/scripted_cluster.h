@@ -140,6 +140,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   ScriptedWorker worker1_{scheduler_, network_, "worker1"};
   ScriptedWorker worker2_{scheduler_, network_, "worker2"};
   std::map<ShardId, ShardLocation> shards_;
+  size_t node_count_ = 3;
   uint64_t reported_position_ = 0;
   ShardClient client_{process_.loop(), *this, {"coordinator", "secret"}, kUnavailableTimeoutMs};
   Cancellation cancellation_;
@@ -156,6 +157,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
     return WorkerEndpoint{fmt::format("worker{}", node_id), fmt::format("worker{}:1", node_id), 1};
   }
   Incarnation GetIncarnation(NodeId /*node_id*/) const override { return 1; }
+  size_t GetNodeCount() const override { return node_count_; }
   uint64_t GetReferenceVersion() const override { return 0; }
   void ReportDurablePosition(NodeId /*node_id*/, Incarnation /*incarnation*/,
                              uint64_t position) override {

@@ -90,6 +90,17 @@ TEST_F(ShardClientTest, SuspectsOnlyAWorkerThatIgnoresPings) {
   EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kOutcomeUnknown);
 }
 
+TEST_F(ShardClientTest, PingsBackOffInALargeClusterUntilTheNextRequest) {
+  node_count_ = 400;
+  StartTask(Call(rpc::WRITE, 1));
+  RunForMs(3000);
+  EXPECT_LT(worker1_.batch_count, 20);
+  worker1_.process().SetPaused(true);
+  StartTask(Call(rpc::WRITE, 3));
+  RunForMs(80);
+  EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
+}
+
 TEST_F(ShardClientTest, AWriteThatWasNeverSentFailsDefinitely) {
   worker1_.process().Kill(/*is_silent=*/false);
   StartTask(Call(rpc::WRITE, 1));

@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "simulator/session.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+// A log sync then takes at least 40 s.
+constexpr int64_t kStalledDiskSlowdown = 400'000;
+
+// A simulated cluster whose only shard holds one plain table.
+class FailureDetectionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    scheduler_.RunFor(5 * kMicrosecondsPerSecond);
+    ASSERT_TRUE(session_.QueryBlocking("CREATE TABLE items (id integer)").ok());
+    ASSERT_TRUE(InsertRow());
+    for (const auto& row : ListActivePlacements().rows) {
+      (row.at(1) == "t" ? leader_ : follower_) = cluster_.FindMachine(row.at(0));
+    }
+    ASSERT_TRUE(leader_ != nullptr && follower_ != nullptr);
+  }
+
+  bool InsertRow() { return session_.QueryBlocking("INSERT INTO items VALUES (1)").ok(); }
+  QueryResult ListActivePlacements() {
+    return session_.QueryBlocking(
+        "SELECT node_name, is_leader FROM kintsugi.placements WHERE state = 'active'");
+  }
+
+  Scheduler scheduler_{1};
+  Verdict verdict_;
+  Cluster cluster_{&scheduler_, &verdict_};
+  Session session_{&cluster_, &verdict_, "client"};
+  Machine* leader_ = nullptr;
+  Machine* follower_ = nullptr;
+};
+
+TEST_F(FailureDetectionTest, LeaderRemovesAFollowerWhoseDiskStalls) {
+  follower_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  EXPECT_TRUE(InsertRow());
+  EXPECT_EQ(ListActivePlacements().rows.size(), 1);
+}
+
+TEST_F(FailureDetectionTest, LeaderWhoseDiskStallsTooRemovesOnlyASilentFollower) {
+  leader_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  follower_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  EXPECT_FALSE(InsertRow());
+  EXPECT_EQ(ListActivePlacements().rows.size(), 2);
+
+  follower_->AdjustCondition(&Machine::Conditions::pause_count, 1);
+  scheduler_.RunFor((leader_->config().failure_timeout_ms + 500) * kMicrosecondsPerMillisecond);
+  EXPECT_EQ(ListActivePlacements().rows.size(), 1);
+}
+
+}  // namespace
+}  // namespace kintsugi::simulator
