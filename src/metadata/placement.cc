@@ -1,5 +1,7 @@
 #include "metadata/placement.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 #include <tuple>
@@ -27,7 +29,32 @@ bool AreOnSameMachine(const Snapshot& snapshot, NodeId left, NodeId right) {
   return host == GetHost(*snapshot.FindNode(right)) && !host.starts_with("127.");
 }
 
-// Spaces each rack's workers evenly around the ring.
+// Merges the lists so that the ids of each are evenly spaced, and keep their order.
+template <typename Key>
+std::vector<NodeId> InterleaveLists(const std::map<Key, std::vector<NodeId>>& lists) {
+  std::multimap<double, NodeId> positions;  // Equal positions stay in the order of the keys.
+  for (const auto& [key, ids] : lists) {
+    for (size_t i = 0; i < ids.size(); ++i) {
+      positions.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(ids.size()), ids[i]);
+    }
+  }
+  std::vector<NodeId> merged_ids;
+  merged_ids.reserve(positions.size());
+  for (const auto& [position, id] : positions) merged_ids.push_back(id);
+  return merged_ids;
+}
+
+std::vector<NodeId> InterleaveMachines(const Snapshot& snapshot, const std::vector<NodeId>& ids) {
+  std::map<std::string_view, NodeId> first_ids;  // By host.
+  std::map<NodeId, std::vector<NodeId>> machines;
+  for (NodeId id : ids) {
+    machines[first_ids.try_emplace(GetHost(*snapshot.FindNode(id)), id).first->second].push_back(
+        id);
+  }
+  return InterleaveLists(machines);
+}
+
+// Spaces the workers of each rack, and of each machine, evenly around the ring.
 std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
   std::map<std::string_view, std::vector<NodeId>> racks;
   snapshot.nodes.Visit([&](const Node& node) {
@@ -35,22 +62,55 @@ std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
       racks[node.rack].push_back(node.id);
     }
   });
-  std::multimap<double, NodeId> positions;  // Equal positions stay in rack order.
-  for (const auto& [rack, ids] : racks) {
-    for (size_t i = 0; i < ids.size(); ++i) {
-      positions.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(ids.size()), ids[i]);
+  for (auto& [rack, ids] : racks) ids = InterleaveMachines(snapshot, ids);
+  return InterleaveLists(racks);
+}
+
+// Gives each shard one of its leader's `follower_choices`, which is indexed by node id.
+void ChooseFollowers(const Snapshot& snapshot,
+                     const std::vector<std::vector<NodeId>>& follower_choices,
+                     GroupPlacement& placement) {
+  RackSharing sharing(snapshot);
+  std::vector<int64_t> counts(follower_choices.size());
+  for (NodeId leader_id : placement.leader_node_ids()) ++counts[leader_id];
+  placement.mutable_follower_node_ids()->Resize(placement.leader_node_ids_size(), 0);
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, int> pair_counts;
+  auto add_follower = [&](NodeId leader_id, NodeId follower_id, int delta) {
+    counts[follower_id] += delta;
+    sharing.AddPair(leader_id, follower_id, delta);
+    pair_counts[{leader_id, follower_id}] += delta;
+  };
+  // The first pass spreads each leader's shards over all its choices. The others revise that, with
+  // a rising weight on even placement counts.
+  struct Weights {
+    int64_t pair_count;
+    int64_t placement_count;
+  };
+  for (const Weights weights : {Weights{16, 1}, {0, 1}, {0, 4}, {0, 64}}) {
+    for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
+      const NodeId leader_id = placement.leader_node_ids(i);
+      NodeId& follower_id = placement.mutable_follower_node_ids()->at(i);
+      add_follower(leader_id, follower_id, -1);
+      std::pair<int64_t, int> best_rank{INT64_MAX, 0};
+      for (NodeId id : follower_choices[leader_id]) {
+        const int64_t cost =
+            weights.placement_count * counts[id] + sharing.GetPairCost(leader_id, id);
+        if (cost > best_rank.first) continue;
+        const int pair_count = pair_counts[{leader_id, id}];
+        const std::pair rank{cost + weights.pair_count * pair_count, pair_count};
+        if (rank < best_rank) std::tie(follower_id, best_rank) = std::tie(id, rank);
+      }
+      add_follower(leader_id, follower_id, +1);
     }
   }
-  std::vector<NodeId> ring;
-  ring.reserve(positions.size());
-  for (const auto& [position, id] : positions) ring.push_back(id);
-  return ring;
 }
 
 }  // namespace
 
-PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config)
+PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config,
+                                 std::set<NodeId> suspended_ids)
     : min_free_disk_bytes_(config.min_free_disk_bytes),
+      suspended_ids_(std::move(suspended_ids)),
       ring_(BuildRing(snapshot)),
       has_one_machine_(std::ranges::all_of(
           ring_, [&](NodeId id) { return AreOnSameMachine(snapshot, id, ring_[0]); })),
@@ -89,7 +149,7 @@ bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
                                  uint64_t size_bytes) const {
   const Node* node = snapshot.FindNode(node_id);
   if (node == nullptr || node->role != NodeRole::kWorker || node->membership != MEMBER ||
-      !node->is_up || node->is_stopping) {
+      !node->is_up || node->is_stopping || suspended_ids_.contains(node_id)) {
     return false;
   }
   const Observations::FreeDisk* disk = snapshot.observations.free_disk.Find(node_id);
@@ -133,22 +193,10 @@ Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, Col
   });
   GroupPlacement placement;
   placement.set_colocation_id(id);
-  std::vector<uint32_t> counts(partner_ids_.size());
   for (uint32_t i = 0; i < shard_count; ++i) {
     placement.add_leader_node_ids(usable_ids[i % usable_ids.size()]);
-    ++counts[placement.leader_node_ids(static_cast<int>(i))];
   }
-  for (uint32_t i = 0; i < shard_count; ++i) {
-    const std::vector<NodeId>& choices = follower_choices[usable_ids[i % usable_ids.size()]];
-    NodeId follower_id = 0;
-    // Each round starts at another partner, which spreads a leader's shards over all of them.
-    for (size_t k = 0; k < choices.size(); ++k) {
-      NodeId choice = choices[(i / usable_ids.size() + k) % choices.size()];
-      if (follower_id == 0 || counts[choice] < counts[follower_id]) follower_id = choice;
-    }
-    placement.add_follower_node_ids(follower_id);
-    ++counts[follower_id];
-  }
+  ChooseFollowers(snapshot, follower_choices, placement);
   return placement;
 }
 
@@ -156,7 +204,7 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
                                      const TargetQuery& query) const {
   const uint64_t size_bytes = snapshot.GetShardSize(query.shard.id);
   NodeId best_id = 0;
-  std::tuple<bool, bool, int64_t, int64_t> best_rank;
+  std::tuple<bool, bool, int64_t, int64_t, int64_t> best_rank;
   auto consider = [&](const std::vector<NodeId>& ids) {
     for (size_t k = 0; k < ids.size(); ++k) {
       NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
@@ -167,8 +215,10 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
       }
       bool is_in_same_rack = AreInSameRack(snapshot, id, query.source_id);
       if (is_in_same_rack && query.requires_other_rack) continue;
-      std::tuple rank{id == query.excluded_id, is_in_same_rack, loads[id].placement_count,
-                      loads[id].incoming_bytes};
+      std::tuple rank{
+          id == query.excluded_id, is_in_same_rack, loads[id].placement_count,
+          query.sharing == nullptr ? 0 : query.sharing->GetPairCost(id, query.source_id),
+          loads[id].incoming_bytes};
       if (best_id == 0 || rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);
     }
   };

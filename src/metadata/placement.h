@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "common/config.h"
 #include "common/status.h"
+#include "metadata/rack_sharing.h"
 #include "metadata/snapshot.h"
 
 namespace kintsugi::metadata {
@@ -21,23 +23,27 @@ using WorkerLoads = std::vector<WorkerLoad>;
 // racks where possible, and to partners: workers form a ring in which racks alternate, and each is
 // a partner of about copyset_width neighbours in other racks. Few partners make it unlikely that
 // two failed workers share a shard. More partners give a failed worker more repair sources.
+// If machines have equally many workers, those of one machine have their partners on the same
+// machines.
 class PlacementPolicy {
  public:
   // O(worker count * copyset_width). Build a new one when workers join or leave.
-  PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config);
+  PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config,
+                  std::set<NodeId> suspended_ids = {});
 
   // O(shard count).
   static WorkerLoads ComputeLoads(const Snapshot& snapshot);
 
-  // Whether the worker is an undrained member that is up and has room for `size_bytes` more.
+  // Whether the worker is an undrained member that is up, is not suspended and has room for
+  // `size_bytes` more.
   bool CanReceive(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
 
   // Whether two workers may hold the placements of one shard. Workers that advertise the same host
   // are on one machine and may not, unless the cluster has no other machine.
   bool CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const;
 
-  // Spreads the leaders and the placements of a new group evenly. Fails with 53000 if no worker can
-  // receive a placement.
+  // Spreads the leaders, the placements and the RackSharing of a new group evenly. Fails with 53000
+  // if no worker can receive a placement.
   Result<GroupPlacement> PlaceGroup(const Snapshot& snapshot, ColocationId id,
                                     uint32_t shard_count) const;
 
@@ -47,6 +53,7 @@ class PlacementPolicy {
     NodeId excluded_id = 0;  // Chosen only if there is no other.
     bool requires_other_rack = false;
     int64_t max_placement_count = INT64_MAX;  // Of the target, before it receives this one.
+    const RackSharing* sharing = nullptr;     // Decides between equally loaded workers.
   };
   // Returns the least loaded partner of the source, or else the least loaded worker, or else 0.
   NodeId ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
@@ -56,6 +63,7 @@ class PlacementPolicy {
 
  private:
   uint64_t min_free_disk_bytes_;
+  std::set<NodeId> suspended_ids_;
   std::vector<NodeId> ring_;
   bool has_one_machine_;
   std::vector<std::vector<NodeId>> partner_ids_;  // By node id.

@@ -59,7 +59,26 @@ NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min
       {.shard = shard,
        .source_id = staying_id,
        .requires_other_rack = spans_racks && leaving.membership == MEMBER,
-       .max_placement_count = loads_[leaving_id].placement_count - min_difference});
+       .max_placement_count = loads_[leaving_id].placement_count - min_difference,
+       .sharing = &*sharing_});
+}
+
+std::optional<Balancer::Move> Balancer::ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
+                                                   int64_t min_difference) {
+  std::optional<Move> best;
+  std::pair<int64_t, int64_t> min_cost{INT64_MAX, 0};
+  for (auto& [staying_id, shards] : candidates) {
+    for (; !shards.empty(); shards.pop_back()) {
+      const NodeId target_id = ChooseTarget(*shards.back(), leaving_id, min_difference);
+      if (target_id == 0) continue;
+      const std::pair cost{sharing_->GetPairCost(staying_id, target_id),
+                           -sharing_->GetPairCost(staying_id, leaving_id)};
+      if (cost < min_cost) best = {staying_id, target_id};
+      min_cost = std::min(min_cost, cost);
+      break;
+    }
+  }
+  return best;
 }
 
 void Balancer::RequestMove(const Shard& shard, NodeId target_id) {
@@ -96,14 +115,24 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     const Shard& shard = *state.FindShard(id);
     return shard.follower.node_id == node_id ? shard.repair_id != 0 : shard.is_swap_requested;
   });
+  MoveCandidates candidates;
   for (ShardId id : shard_ids) {
-    if (pending_count >= limit) break;
     const Shard& shard = *state.FindShard(id);
     const Placement& leaving = swaps_leaders ? shard.leader : shard.follower;
-    if (leaving.node_id != node_id || !IsSettled(shard)) continue;
-    NodeId target_id = ChooseTarget(shard, node_id, min_difference);
-    if (target_id == 0) continue;
-    ++pending_count;
+    const Placement& staying = swaps_leaders ? shard.follower : shard.leader;
+    if (leaving.node_id == node_id && IsSettled(shard)) {
+      candidates[staying.node_id].push_back(&shard);
+    }
+  }
+  if (!sharing_) sharing_.emplace(state).AddShards(state);
+  for (; pending_count < limit; ++pending_count) {
+    const std::optional<Move> move = ChooseMove(candidates, node_id, min_difference);
+    if (!move) break;
+    const auto [staying_id, target_id] = *move;
+    const Shard& shard = *candidates[staying_id].back();
+    candidates[staying_id].pop_back();
+    sharing_->AddPair(staying_id, node_id, -1);
+    sharing_->AddPair(staying_id, target_id, +1);
     if (!swaps_leaders) {
       RequestMove(shard, target_id);
       continue;
@@ -236,6 +265,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const State& state = context_.state();
   ran_at_us_ = now_us;
   loads_ = context_.index.loads();
+  sharing_.reset();
   decided_shard_ids_.clear();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -19,6 +21,13 @@ class Balancer {
   void Tick(bool are_repairs_pending, bool are_moves_pending);
 
  private:
+  // Shards that could leave one worker, by the worker of their other placement.
+  using MoveCandidates = std::map<NodeId, std::vector<const Shard*>>;
+  struct Move {
+    NodeId staying_id = 0;
+    NodeId target_id = 0;
+  };
+
   // These return whether they have work in progress.
   bool ReturnDisplacedPlacements();
   bool SeparateRacks();
@@ -30,12 +39,17 @@ class Balancer {
   // Whether both placements are up and confirmed, and nothing else is changing the shard.
   bool IsSettled(const Shard& shard) const;
   NodeId ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference);
+  // Returns the move that evens out sharing_ most, for the last candidate of its staying_id. Drops
+  // candidates that have no target.
+  std::optional<Move> ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
+                                 int64_t min_difference);
   void RequestMove(const Shard& shard, NodeId target_id);
   void RequestSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 
   PrimaryContext& context_;
   WorkerLoads loads_;                    // With this round's decisions.
+  std::optional<RackSharing> sharing_;   // The same. Built by the round's first MoveAway().
   std::set<ShardId> decided_shard_ids_;  // In this round.
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;

@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "metadata/coordinator_message.pb.h"
 #include "metadata/placement.h"
+#include "metadata/primary/flap_detector.h"
 #include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
 
@@ -54,7 +55,7 @@ struct PrimaryContext {
   }
   uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
   const PlacementPolicy& GetPolicy() {
-    if (!policy) policy.emplace(state(), config);
+    if (!policy) policy.emplace(state(), config, flaps.suspended_ids());
     return *policy;
   }
 
@@ -67,7 +68,8 @@ struct PrimaryContext {
 
   int64_t started_at_us = 0;
   ShardIndex index;
-  std::optional<PlacementPolicy> policy;  // Reset when nodes change.
+  FlapDetector flaps;
+  std::optional<PlacementPolicy> policy;  // Reset when nodes or suspensions change.
   std::vector<int64_t> heard_at_us;       // By node id.
   Ticket proposed_count = 0;
   Ticket applied_count = 0;

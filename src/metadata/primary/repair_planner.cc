@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "common/probe.h"
 
 namespace kintsugi::metadata {
@@ -44,7 +45,11 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   const int64_t now_us = context_.GetTimeUs();
   auto [entry, is_new] = needs_.try_emplace(id, Need{.degraded_at_us = now_us});
   Need& need = entry->second;
-  if (is_new && previous != nullptr) need.evicted_id = previous->evicted_node_id;
+  if (is_new && previous != nullptr) {
+    need.evicted_id = previous->evicted_node_id;
+    const NodeId lost_id = shard->former_node_ids[0];
+    if (lost_id != 0 && lost_id != need.evicted_id) RecordDeactivation(lost_id);
+  }
   if (need.requested_id != 0) {
     WorkerLoad& load = context_.index.loads()[std::exchange(need.requested_id, 0)];
     --load.placement_count;
@@ -53,6 +58,15 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   bool needs_plan = is_degraded && shard->repair_id == 0;
   Schedule(id, need, needs_plan ? std::max(now_us, need.retry_at_us) : 0);
   if (!is_degraded) needs_.erase(entry);
+}
+
+void RepairPlanner::RecordDeactivation(NodeId node_id) {
+  const int64_t duration_us = context_.flaps.RecordDeactivation(
+      node_id, context_.GetTimeUs(), context_.GetPolicy().worker_ids().size());
+  if (duration_us == 0) return;
+  LOG_WARNING("suspending a flapping worker", "worker", context_.state().GetNodeName(node_id),
+              "duration_ms", duration_us / kMicrosecondsPerMillisecond);
+  context_.policy.reset();
 }
 
 void RepairPlanner::RecordFailure(const Repair& repair) {
@@ -135,6 +149,10 @@ void RepairPlanner::Unpark() {
 
 void RepairPlanner::Tick() {
   const int64_t now_us = context_.GetTimeUs();
+  for (NodeId id : context_.flaps.ExpireSuspensions(now_us)) {
+    context_.policy.reset();
+    CancelCopiesFor(id);
+  }
   if (now_us - unparked_at_us_ > kUnparkIntervalUs) Unpark();
   for (int count = 0; count < kMaxPlansPerTick; ++count) {
     if (schedule_.empty() || schedule_.begin()->first > now_us) return;
@@ -173,12 +191,21 @@ void RepairPlanner::OnApplied(const Snapshot& previous, const Changes& changes) 
   const State& state = context_.state();
   for (RepairId id : changes.repair_ids) {
     const Repair* repair = state.repairs.Find(id);
-    if (repair != nullptr && repair->stage == Repair::Stage::kAbandoned) RecordFailure(*repair);
+    if (repair == nullptr) continue;
+    if (repair->stage == Repair::Stage::kAbandoned) RecordFailure(*repair);
+    if (repair->stage == Repair::Stage::kDone) {
+      context_.flaps.RecordActivation(repair->target.node_id);
+    }
   }
   for (ShardId id : changes.shard_ids) UpdateNeed(id, previous.FindShard(id));
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
     if (node.role != NodeRole::kWorker || !node.is_up) continue;
+    const Node* previous_node = previous.FindNode(id);
+    if (previous_node != nullptr && previous_node->incarnation != node.incarnation) {
+      if (context_.flaps.suspended_ids().contains(id)) context_.policy.reset();
+      context_.flaps.RecordRestart(id);
+    }
     unparked_at_us_ = -kUnparkIntervalUs;
     CancelCopiesFor(id);
   }

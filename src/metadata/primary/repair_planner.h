@@ -39,6 +39,7 @@ class RepairPlanner {
   };
 
   void UpdateNeed(ShardId id, const Shard* previous);
+  void RecordDeactivation(NodeId node_id);
   void RecordFailure(const Repair& repair);
   void Schedule(ShardId id, Need& need, int64_t due_at_us);
   void Plan(const Shard& shard, Need& need);

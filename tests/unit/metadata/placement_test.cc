@@ -1,3 +1,6 @@
+#include <cmath>
+#include <numeric>
+#include <random>
 #include <set>
 
 #include "unit/metadata/state_fixture.h"
@@ -41,6 +44,67 @@ INSTANTIATE_TEST_SUITE_P(Topologies, TopologyTest,
                          testing::Values(Topology{2, 1, 8}, Topology{5, 1, 32}, Topology{6, 3, 24},
                                          Topology{6, 2, 48}, Topology{7, 3, 100},
                                          Topology{400, 20, 64000}, Topology{1000, 20, 64000}));
+
+struct MachineTopology {
+  int machine_count;
+  int workers_per_machine;
+  int rack_count;
+  uint32_t shard_count;
+};
+
+class MachineTopologyTest : public StateFixture,
+                            public testing::WithParamInterface<MachineTopology> {};
+
+TEST_P(MachineTopologyTest, BoundsPartnerMachinesAndEvensOutTheSourcesOfEachRack) {
+  const MachineTopology topology = GetParam();
+  std::vector<int> worker_indexes(size_t{1} * topology.machine_count *
+                                  topology.workers_per_machine);
+  std::iota(worker_indexes.begin(), worker_indexes.end(), 0);
+  std::shuffle(worker_indexes.begin(), worker_indexes.end(), std::mt19937(topology.shard_count));
+  for (int index : worker_indexes) {
+    const int machine = index % topology.machine_count;
+    RegisterWorker(fmt::format("m{}/{}", machine, index),
+                   fmt::format("r{}", machine % topology.rack_count));
+  }
+  CreateParcelSchema(topology.shard_count);
+
+  std::map<std::string, std::set<std::string>> partner_machines;
+  std::map<std::pair<NodeId, std::string>, int> copy_counts;  // By source and lost rack.
+  size_t max_partner_count = 0;
+  int max_copy_count = 0;
+  auto add_placement = [&](const Node& node, const Node& peer) {
+    partner_machines[node.address].insert(peer.address);
+    max_partner_count = std::max(max_partner_count, partner_machines[node.address].size());
+    max_copy_count = std::max(max_copy_count, ++copy_counts[{node.id, peer.rack}]);
+  };
+  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+    const Node& leader = *state().FindNode(GetShard(id).leader.node_id);
+    const Node& follower = *state().FindNode(GetShard(id).follower.node_id);
+    add_placement(leader, follower);
+    add_placement(follower, leader);
+  }
+  const double mean_copy_count = 2.0 * topology.shard_count /
+                                 static_cast<double>(worker_indexes.size()) /
+                                 (topology.rack_count - 1);
+  EXPECT_LE(max_partner_count, config_.copyset_width);
+  EXPECT_LE(max_copy_count, std::ceil(mean_copy_count) + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Topologies, MachineTopologyTest,
+    testing::Values(MachineTopology{12, 2, 3, 300}, MachineTopology{24, 2, 3, 300},
+                    MachineTopology{48, 2, 3, 300}, MachineTopology{40, 10, 20, 64000},
+                    MachineTopology{100, 10, 20, 64000}, MachineTopology{400, 1, 20, 64000}));
+
+TEST_F(PlacementTest, EachLeaderSpreadsItsShardsOverAllItsPartners) {
+  AddWorkers(8, 2);
+  CreateParcelSchema(256);
+  std::map<std::pair<NodeId, NodeId>, int> counts;
+  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+    ++counts[{GetShard(id).leader.node_id, GetShard(id).follower.node_id}];
+  }
+  for (const auto& [node_ids, count] : counts) EXPECT_NEAR(count, 8, 1);
+}
 
 TEST_F(PlacementTest, SingleWorkerGetsOnePlacementAndNoWorkerIsAnError) {
   EXPECT_TRUE(PlacementPolicy(state(), config_)

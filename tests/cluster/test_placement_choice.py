@@ -1,0 +1,51 @@
+"""Where the primary puts placements after workers fail or join."""
+
+from collections import Counter, defaultdict
+
+from harness import wait_until
+
+
+def count_active_placements(cluster, name):
+    return cluster.query_value("SELECT count(*) FROM kintsugi.placements "
+                               "WHERE node_name = %s AND state = 'active'", [name])
+
+
+def create_items(cluster, shard_count):
+    cluster.query("CREATE TABLE items (id integer PRIMARY KEY)")
+    cluster.query(f"SELECT create_distributed_table('items', 'id', shard_count => {shard_count})")
+    cluster.query("INSERT INTO items SELECT generate_series(1, 1000)")
+
+
+def test_a_flapping_worker_gets_no_placements_until_it_restarts(start_cluster):
+    cluster = start_cluster(workers=6, repair_grace_ms=4000)
+    create_items(cluster, 12)
+    for _ in range(3):
+        wait_until(lambda: count_active_placements(cluster, "worker-1") > 0)
+        cluster.pause("worker-1")
+        wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
+        cluster.resume("worker-1")
+        cluster.wait_for_redundancy()
+    cluster.query("SELECT kintsugi.rebalance()")
+    assert count_active_placements(cluster, "worker-1") == 0
+
+    cluster.restart("worker-1")
+    cluster.query("SELECT kintsugi.rebalance()")
+    assert count_active_placements(cluster, "worker-1") > 0
+    assert cluster.query_value("SELECT count(*) FROM items") == 1000
+
+
+def test_rebalancing_onto_a_new_rack_evens_out_its_repair_sources(start_cluster):
+    cluster = start_cluster(workers=8, racks=2)
+    create_items(cluster, 240)
+    for _ in range(4):
+        cluster.add_worker("rack-3")
+    cluster.query("SELECT kintsugi.rebalance()")
+
+    shards = defaultdict(list)
+    for shard_id, *placement in cluster.query(
+            "SELECT shard_id, node_name, nodes.rack FROM kintsugi.placements "
+            "JOIN kintsugi.nodes USING (node_name) WHERE placements.state = 'active'"):
+        shards[shard_id].append(placement)
+    copy_counts = Counter((source, lost_rack) for pair in shards.values()
+                          for (source, _), (_, lost_rack) in [pair, pair[::-1]])
+    assert max(copy_counts.values()) <= 24, "the mean is 20"
