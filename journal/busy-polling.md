@@ -34,3 +34,27 @@ That keeps one client's gain, which came from the coordinator, and costs nothing
 gives up the gain with 32 clients, for which the workers paid 20 us per read: simple-protocol reads/s
 were 59,619 / 65,395 / 59,072 without polling, 54,859 / 71,969 / 54,224 with the coordinator polling,
 and 75,260 / 84,274 / 70,479 with the workers polling too.
+
+## Workers poll too
+
+That decision was reversed. With 32 clients, 36% of a SQL thread's time was in the call that wakes another core, and a
+worker spent 55% of a short transaction's CPU time waking others or being woken. Meanwhile most cores were idle.
+
+A worker cannot see how many clients there are, so each batch says whether its sender has few connections. The worker
+polls only if the last 32 all did. Single runs on 16 server cores, per second:
+
+| | reads, 32 clients | short transactions | multi-shard updates | one client's reads | its inserts |
+|---|---|---|---|---|---|
+| 2 SQL threads, workers sleep | 55,026 | 11,083 | 6,173 | | |
+| 2 SQL threads, workers poll for 200 us | 70,026 | 13,790 | 8,455 | | |
+| session migration, 200 us | 231,389 | 25,049 | 13,557 | 6,980 | 1,061 |
+| session migration, 1 ms | 248,379 | 27,437 | 16,039 | 13,056 | 1,858 |
+
+The two pairs of rows ran minutes apart, so compare within a pair. The limit is now 1 ms. Its price is a core on every
+node that a busy client uses: one client's read costs 530 us of CPU time instead of 210.
+
+On 6 server cores, polling workers lose. Reads fell from 99,491/s to 40,399 with 1 ms, probably because input cannot
+preempt another thread in favour of a loop that has yielded. Pausing the polling after a slow yield recovered only part of
+that: 59,863 for yields over 200 us and a pause of 10 ms, and 72,522 to 74,916 for yields over 20 or 50 us, which cost one
+client up to 44%. The first is kept as a guard, and a local cluster with fewer than two cores per worker turns the
+workers' polling off.

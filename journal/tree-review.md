@@ -32,9 +32,9 @@ repeated C++ logic. A few everyday names and one hand-written byte order convers
 
 - A library's top directory holds both its base types and its entry points, so it and its subdirectories
   include each other (`sql`, `types`, `metadata`, `cli`). The unit of layering is the library.
-- `Follower` and `Verifier` both start a background digest, and
-  `ApplyFunction` resembles `ApplyOperator`.
+- `Follower` and `Verifier` both start a background digest.
 - The black-box checker has its own protocol client, so that it shares no code with what it checks.
-- A duplicate key error has no `DETAIL` with the key. SQLite reports the index, not the values. A trigger
-  or an `ON CONFLICT` clause could raise them, but would lengthen every successful insert or its log entry.
-  Neither was built or measured.
+
+A duplicate key error had no `DETAIL`, because SQLite reports the index and not the values. The trigger that checks
+`NOT NULL` now also notes each row's unique columns. Repeating a failed statement with `OR REPLACE` would cost successful
+writes nothing, but would run a write only to undo it.

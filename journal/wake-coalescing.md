@@ -106,7 +106,7 @@ state than the first, which PostgreSQL never shows.
 
 A coordinator takes about 18 us against a roofline of 11. Its user time is 8-9 us with 1,024 sessions,
 and 3-5 us for point reads with 32. The profile is flat, which suggests cache misses on each session's
-many heap blocks. One arena per session, prefetched a batch ahead, was not tried.
+many heap blocks. `session-prefetch.md` confirms that.
 
 ## The cost with 16 server cores
 

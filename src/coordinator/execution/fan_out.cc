@@ -39,7 +39,14 @@ FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransa
       sink_(sink),
       input_positions_(statement.partitioned_input == nullptr ? 0 : statement.targets.size()) {}
 
-Task<Status> FanOut::Read() { return RunStatement(rpc::READ); }
+Task<Status> FanOut::Read() {
+  if (statement_.partitioned_input != nullptr) return RunStatement(rpc::READ);
+  // Each shard mixes its id into the statement's random seed.
+  rpc::Request shared;
+  *shared.mutable_statement() = statement_.statement;
+  serialized_read_ = shared.SerializeAsString();
+  return RunStatement(rpc::READ);
+}
 
 Task<Result<uint64_t>> FanOut::Write() {
   const std::vector<ShardTarget>& targets = statement_.targets;
@@ -181,7 +188,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   request.set_operation(operation);
   request.set_shard_id(target.shard_id);
   request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
-  if (includes_statement) {
+  if (includes_statement && serialized_read_.empty()) {
     *request.mutable_statement() = statement_.statement;
     // Executions for the batches of one shard must not generate the same random values.
     request.mutable_statement()->mutable_context()->set_random_seed(client_.loop().GetRandom());
@@ -204,7 +211,9 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   }
   ShardCall& call = group.Acquire();
   call.request().Swap(&request);
-  call.Start(statement_.call_options);
+  CallOptions options = statement_.call_options;
+  options.shared_fields = serialized_read_;
+  call.Start(options);
   co_return Status();
 }
 

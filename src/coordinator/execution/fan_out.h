@@ -107,6 +107,7 @@ class FanOut {
   std::vector<InputPosition> input_positions_;
   std::vector<rpc::Response> held_responses_;
   std::map<size_t, RowBatch> prefetched_inputs_;  // By target.
+  std::string serialized_read_;  // The statement of a read that is the same on every shard.
   uint64_t changed_row_count_ = 0;
   size_t response_count_ = 0;
   size_t max_response_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <memory>
+#include <string_view>
 
 #include "common/ids.h"
 #include "common/status.h"
@@ -39,6 +40,8 @@ struct CallOptions {
   bool reads_reference_tables = true;
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
+  // More fields of the request, already serialized, which many calls can share.
+  std::string_view shared_fields;
 };
 
 // Is told when a call has a response or has failed.

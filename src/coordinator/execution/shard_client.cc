@@ -173,7 +173,7 @@ void ShardClient::DispatchCall(ShardCall& call) {
     transactional_writes_.emplace(request.transaction().sequence(), request.sequence());
   }
   if (requests_confirmations_) RequestConfirmation(call, *location);
-  connection->AppendRequest(request);
+  connection->AppendRequest(request, call.options_.shared_fields);
   if (connection->batch_size_bytes() >= kMaxBatchSizeBytes) {
     SendBatch(*connection);
   } else {

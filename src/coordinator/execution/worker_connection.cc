@@ -37,16 +37,19 @@ void WorkerConnection::Close(int64_t now_us) {
   control_fields_.Clear();
 }
 
-void WorkerConnection::AppendRequest(const rpc::Request& request) {
+void WorkerConnection::AppendRequest(const rpc::Request& request,
+                                     std::string_view serialized_fields) {
   using google::protobuf::io::CodedOutputStream;
   ping_backoff_tick_count_ = 0;
   silent_tick_count_ = std::max(silent_tick_count_, 0);
-  const auto size = static_cast<uint32_t>(request.ByteSizeLong());
+  const auto size = static_cast<uint32_t>(request.ByteSizeLong() + serialized_fields.size());
   const size_t offset = encoded_requests_.size();
-  encoded_requests_.resize(offset + 1 + CodedOutputStream::VarintSize32(size) + size);
+  encoded_requests_.resize(offset + 1 + CodedOutputStream::VarintSize32(size) +
+                           request.GetCachedSize());
   auto* output = reinterpret_cast<uint8_t*>(encoded_requests_.data() + offset);
   *output++ = kRequestsTag;
   request.SerializeWithCachedSizesToArray(CodedOutputStream::WriteVarint32ToArray(size, output));
+  encoded_requests_.append(serialized_fields);
 }
 
 void WorkerConnection::SendBatch(uint32_t origin, uint64_t sequence_floor) {

@@ -35,7 +35,7 @@ class WorkerConnection {
 
   // The remaining methods require is_open().
 
-  void AppendRequest(const rpc::Request& request);
+  void AppendRequest(const rpc::Request& request, std::string_view serialized_fields);
   // The batch's fields other than `requests`.
   rpc::RequestBatch& control_fields() { return control_fields_; }
   size_t batch_size_bytes() const { return encoded_requests_.size(); }
