@@ -7,18 +7,27 @@
 #include "storage/checksum.h"
 
 namespace kintsugi::storage {
+namespace {
+
+// The handles and map entries of this many spilled pages take the memory of one page.
+constexpr uint64_t kSpilledPagesPerMemoryPage = 32;
+
+}  // namespace
 
 PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(std::move(bytes)) {
   ++pool_->memory_page_count_;
 }
 
 PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum)
-    : pool_(pool), slot_(slot), checksum_(checksum) {}
+    : pool_(pool), slot_(slot), checksum_(checksum) {
+  ++pool_->spilled_page_count_;
+}
 
 PooledPage::~PooledPage() {
   if (bytes_) {
     --pool_->memory_page_count_;
   } else {
+    --pool_->spilled_page_count_;
     pool_->FreeSlot(slot_);
   }
 }
@@ -52,7 +61,8 @@ Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
 
 Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
   const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
-  if (file_system_ == nullptr || memory_page_count_ < page_limit) {
+  if (file_system_ == nullptr ||
+      memory_page_count_ + spilled_page_count_ / kSpilledPagesPerMemoryPage < page_limit) {
     return std::make_shared<const PooledPage>(this, std::move(bytes));
   }
   KINTSUGI_PROBE("storage.page_spilled");
@@ -61,11 +71,6 @@ Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
                                                  ComputeChecksum({bytes.get(), kPageSize}, slot));
   RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes.get(), kPageSize}));
   return page;
-}
-
-uint64_t PagePool::GetUsedBytes() {
-  const std::lock_guard lock(mutex_);
-  return GetMemoryBytes() + (slot_count_ - free_slots_.size()) * kPageSize;
 }
 
 Result<uint64_t> PagePool::AllocateSlot() {

@@ -54,7 +54,7 @@ class PagePool {
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
   uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }
   // In memory and in the spill file.
-  uint64_t GetUsedBytes();
+  uint64_t GetUsedBytes() const { return (memory_page_count_ + spilled_page_count_) * kPageSize; }
 
  private:
   friend class PooledPage;
@@ -66,6 +66,7 @@ class PagePool {
   const std::string spill_path_;
   const uint64_t memory_page_limit_;
   std::atomic<uint64_t> memory_page_count_ = 0;
+  std::atomic<uint64_t> spilled_page_count_ = 0;
 
   std::mutex mutex_;
   // Open while any slot is allocated.
