@@ -53,3 +53,10 @@ block of a sequence, which would make values fall within the session, so that bl
 
 Without polling, on 6 cores: 71,032 / 74,193 reads/s against 33,442 / 39,215 with the one thread that such a cluster had.
 With polling workers on 16 cores: 231,389 against PostgreSQL's 175,000 to 182,000 in other runs.
+
+## Cost
+
+A saturated loop gets a second one even if the machine has no core for it. With three busy coordinators and six workers on 6
+cores, 36 clients read 58,122 / 64,214 / 64,417 rows/s, against 72,551 / 80,355 / 74,450 with one fixed thread (67454f7).
+Two remedies were rejected on paper. Requiring idle cores would starve a coordinator beside unrelated work. Undoing an
+increase after which throughput falls would misread a failover's stall, and remove threads just before the backlog arrives.

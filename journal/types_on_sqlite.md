@@ -86,7 +86,7 @@ right. Kintsugi keeps such rows.
 
 A later million statements on new seeds met that bug again, and nothing else. In seed 501039 a subquery
 on the nullable side of a join selects `(id <= ANY ('{}'))::int`. PostgreSQL gives 0 for an unmatched row,
-and NULL, like Kintsugi, once the subquery has `OFFSET 0`.
+and NULL, like Kintsugi, once the subquery has `OFFSET 0`. Seed 5067 meets the first form.
 
 ## The long runs
 
