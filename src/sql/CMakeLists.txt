@@ -13,7 +13,7 @@ target_compile_options(pg_query_tree PRIVATE -O1 -g0 -w)
 target_include_directories(pg_query_tree SYSTEM PUBLIC ${pg_query_output_directory})
 target_link_libraries(pg_query_tree PUBLIC protobuf::libprotobuf)
 
-kintsugi_library(sql kintsugi_catalog kintsugi_types kintsugi_common pg_query_tree
+kintsugi_library(sql kintsugi_catalog kintsugi_types kintsugi_rpc pg_query_tree
                  third_party::pg_query)
 
 # The compiler's tests run plans on real connections.

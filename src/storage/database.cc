@@ -45,7 +45,13 @@ Database::~Database() = default;
 ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOptions& options) {
   const SqliteConnection::Use use(*connection_);
   ExecuteResult result;
-  StatementRun(*connection_, statement, options).Execute(&result);
+  StatementRun(*connection_, statement, options).Execute(&result, statement.has_insert_checks());
+  // Only the triggers find the first violation, and describe it as PostgreSQL does.
+  if (statement.has_insert_checks() && result.outcome == ExecuteOutcome::kUserError &&
+      !options.skips_undo && !result.is_transaction_rolled_back) {
+    result = {};
+    StatementRun(*connection_, statement, options).Execute(&result, /*uses_insert_checks=*/false);
+  }
   return result;
 }
 

@@ -15,6 +15,9 @@ namespace kintsugi::storage {
 
 using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
 
+// From this input size on, disabling triggers saves more than preparing all statements again costs.
+inline constexpr uint64_t kMinLargeInputRowCount = 500;
+
 // An input that is too large for memory, in parts of a few hundred KiB.
 class InputBatches {
  public:

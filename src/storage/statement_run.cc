@@ -14,7 +14,6 @@ namespace {
 constexpr int64_t kWorkPerRow = 50;
 constexpr int64_t kWorkPerPageRead = 100;
 
-constexpr uint64_t kMinLargeInputRowCount = 500;
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
@@ -42,10 +41,8 @@ StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& s
   }
 }
 
-void StatementRun::Execute(ExecuteResult* result) {
-  const bool needs_triggers = !options_.is_read_only && !options_.may_skip_triggers;
-  if (Activate(result) &&
-      (!needs_triggers || CheckControlStatus(connection_.CreatePendingTriggers())) &&
+void StatementRun::Execute(ExecuteResult* result, bool uses_insert_checks) {
+  if (Activate(result) && PrepareConstraints(uses_insert_checks) &&
       Prepare(statement_.sql(), statement_.parameters())) {
     if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
       ReadRows(UINT64_MAX, UINT64_MAX);
@@ -55,7 +52,7 @@ void StatementRun::Execute(ExecuteResult* result) {
       if (sqlite3_total_changes64(connection_.handle()) != old_change_count) {
         result->changed_row_count = sqlite3_changes64(connection_.handle());
       }
-      if (RunDeferredStatements()) EndWrite();
+      if (RunInsertChecks() && RunDeferredStatements()) EndWrite();
     }
   }
   Deactivate();
@@ -149,6 +146,16 @@ bool StatementRun::MaySkipTriggers() const {
          random_state_ == connection_.context().random_state;
 }
 
+bool StatementRun::PrepareConstraints(bool uses_insert_checks) {
+  if (options_.is_read_only || options_.may_skip_triggers) return true;
+  if (!CheckControlStatus(connection_.CreatePendingTriggers())) return false;
+  if (!uses_insert_checks) return true;
+  insert_checker_ = InsertChecker::Create(connection_.handle(), statement_.insert_checks());
+  // An I/O error ends the transaction.
+  const bool is_in_transaction = sqlite3_get_autocommit(connection_.handle()) == 0;
+  return is_in_transaction == was_in_transaction_ || FailWithCode(SQLITE_IOERR);
+}
+
 bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
   int code = connection_.statement_cache().Acquire(connection_.handle(), sql, &prepared_);
   if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
@@ -178,7 +185,7 @@ bool StatementRun::BeginWrite() {
   is_writing_ = true;
   const bool is_large =
       !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
-  connection_.ChooseTriggerMode(!options_.may_skip_triggers, is_large);
+  connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
   connection_.vfs().set_discards_statement_journal(options_.skips_undo);
   if (options_.skips_undo) return true;
   has_savepoint_ = CheckControlStatus(connection_.RunControlStatement("SAVEPOINT w"));
@@ -244,6 +251,20 @@ void StatementRun::NoteKey(std::span<sqlite3_value*> values) {
   for (sqlite3_value* value : values) types::AppendValue(types::GetValue(value), &noted_key_);
 }
 
+bool StatementRun::RunInsertChecks() {
+  if (!insert_checker_) return true;
+  if (insert_checker_->has_forbidden_null() || !has_only_inserted_) {
+    return Fail(ExecuteOutcome::kUserError,
+                MakeError(sqlstate::kInternalError, "a row has failed the insert checks"));
+  }
+  for (const InsertChecker::KeyCheck& check : insert_checker_->key_checks()) {
+    for (const std::string& key : check.keys) {
+      if (!Prepare(check.sql, key) || !StepToEnd()) return false;
+    }
+  }
+  return true;
+}
+
 bool StatementRun::RunDeferredStatements() {
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
     if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
@@ -281,17 +302,20 @@ void StatementRun::HandleRowChange(int operation, std::string_view table_name) {
   sqlite3* handle = connection_.handle();
   const int column_count = sqlite3_preupdate_count(handle);
   uint64_t hash = ComputeChecksum(table_name, operation);
+  const auto checked_row = insert_checker_ ? insert_checker_->row() : std::span<types::ValueView>();
   const auto hash_row = [&](auto get_value) {
     for (int column = 0; column < column_count; ++column) {
       sqlite3_value* stored = nullptr;
       const bool has_value = get_value(handle, column, &stored) == SQLITE_OK;
       const types::ValueView value = has_value ? types::GetValue(stored) : types::ValueView();
       hash = HashStoredValue(hash, value);
+      if (column < std::ssize(checked_row)) checked_row[column] = value;
       connection_.written_row_bytes += value.bytes().size() + sizeof(int64_t);
     }
   };
   if (operation != SQLITE_INSERT) hash_row(sqlite3_preupdate_old);
   if (operation != SQLITE_DELETE) hash_row(sqlite3_preupdate_new);
+  if (insert_checker_) insert_checker_->AddRow();
   effect_digest_ += hash;
   ++change_count_;
   has_only_inserted_ &= operation == SQLITE_INSERT;

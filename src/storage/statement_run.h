@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "storage/execution.h"
+#include "storage/insert_checker.h"
 #include "storage/row_sources.h"
 #include "storage/sqlite_connection.h"
 
@@ -23,7 +24,7 @@ class StatementRun {
                const ExecuteOptions& options);
 
   // Call one of these once, or FetchRows repeatedly.
-  void Execute(ExecuteResult* result);
+  void Execute(ExecuteResult* result, bool uses_insert_checks);
   void ExecuteScript(std::string_view sql, ExecuteResult* result);
   void FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result);
 
@@ -51,6 +52,8 @@ class StatementRun {
   bool BeginWrite();
   bool ReadRows(uint64_t max_bytes, uint64_t max_row_count);
   bool StepToEnd();
+  bool PrepareConstraints(bool uses_insert_checks);
+  bool RunInsertChecks();
   bool RunDeferredStatements();
   bool EndWrite();
   bool CheckControlStatus(Status status);
@@ -68,6 +71,7 @@ class StatementRun {
   const rpc::Statement& statement_;
   const ExecuteOptions& options_;
   RowSources row_sources_;
+  std::unique_ptr<InsertChecker> insert_checker_;  // Replaces the triggers, if not null.
   StatementCache::Lease prepared_;
   ExecuteResult* result_ = nullptr;
 

@@ -95,3 +95,39 @@ def test_each_copy_is_applied_once_while_workers_crash(start_cluster):
         finally:
             has_finished.set()
     assert_row_ids(cluster, future.result())
+
+
+@pytest.mark.parametrize("row_index", [700, 7700])
+@pytest.mark.parametrize("values, sqlstate, constraint_name", [
+    ("1\t\\N\t\\N", "23502", None),
+    ("3\t1\ta", "23503", "items_owner_id_fkey"),
+    ("1\t3\ta", "23503", "items_kind_id_fkey")])
+def test_one_violation_among_many_rows_is_found(module_cluster, row_index, values, sqlstate,
+                                                constraint_name):
+    for sql in ["DROP TABLE IF EXISTS items, owners, kinds",
+                "CREATE TABLE kinds (id numeric PRIMARY KEY)",
+                "SELECT create_reference_table('kinds')",
+                "CREATE TABLE owners (id int PRIMARY KEY)",
+                "SELECT create_distributed_table('owners', 'id', shard_count => 1)",
+                "CREATE TABLE items (unused int, id int, owner_id int, kind_id numeric, "
+                "note text NOT NULL, PRIMARY KEY (owner_id, id))",
+                "SELECT create_distributed_table('items', 'owner_id', colocate_with => 'owners')",
+                "ALTER TABLE items DROP unused",
+                "ALTER TABLE items ADD FOREIGN KEY (owner_id) REFERENCES owners",
+                "ALTER TABLE items ADD FOREIGN KEY (kind_id) REFERENCES kinds",
+                "INSERT INTO kinds VALUES (1)", "INSERT INTO owners VALUES (1)"]:
+        module_cluster.query(sql)
+    kind_ids = ["1", "1.0", "\\N"]
+    lines = [f"{index}\t1\t{kind_ids[index % 3]}\t{NOTE}\n" for index in range(8000)]
+    with module_cluster.connect() as connection:
+        with pytest.raises(psycopg.IntegrityError) as failure:
+            with connection.cursor().copy("COPY items FROM STDIN") as copy:
+                copy.write("".join([*lines[:row_index], f"-1\t{values}\n", *lines[row_index:]]))
+        assert failure.value.sqlstate == sqlstate
+        assert failure.value.diag.constraint_name == constraint_name
+        with connection.cursor().copy("COPY items FROM STDIN") as copy:
+            copy.write("".join(lines))
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("INSERT INTO items VALUES (-1, 1, 3, 'a')")
+    assert module_cluster.query_value("SELECT count(*) FROM items") == len(lines)
+    module_cluster.assert_placements_match()

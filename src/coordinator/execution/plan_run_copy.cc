@@ -2,6 +2,8 @@
 #include <utility>
 
 #include "coordinator/execution/plan_run.h"
+#include "sql/ddl/triggers.h"
+#include "storage/execution.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
@@ -52,6 +54,14 @@ Task<Status> PlanRun::WriteCopyRows() {
   const sql::Step& step = plan_.steps.back();
   ShardStatement statement{.splits_input = true};
   copy_rows_->FillStatement(statement);
+  const catalog::Catalog& catalog = *session_.published_catalog;
+  const catalog::Table* table = catalog.FindTable(step.written_table_id);
+  if (table != nullptr &&
+      copy_rows_->row_count() >= storage::kMinLargeInputRowCount * statement.targets.size()) {
+    if (auto checks = sql::ddl::GenerateInsertChecks(catalog, *table)) {
+      *statement.statement.mutable_insert_checks() = *std::move(checks);
+    }
+  }
   co_return co_await RunFanOut(step, statement, nullptr);
 }
 

@@ -9,6 +9,7 @@
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/unique_violation.h"
+#include "types/hash.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -129,9 +130,9 @@ std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) 
                      key));
 }
 
-// The statement that checks a written child row. `conditions` restrict it to changed keys.
-std::string RenderChildCheck(const ForeignKey& foreign_key, std::vector<std::string> conditions) {
-  const Key key = RenderColumns(foreign_key.child_column_ids(), "NEW.");
+// The statement that checks a written child `key`. `conditions` restrict it to changed keys.
+std::string RenderChildCheck(const ForeignKey& foreign_key, const Key& key,
+                             std::vector<std::string> conditions) {
   const std::string has_key =
       foreign_key.constraint.is_match_full() ? RenderAnyNotNull(key) : RenderAllNotNull(key);
   std::string action;
@@ -217,12 +218,13 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
     if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
     const ForeignKey foreign_key(catalog, table, constraint);
     const ColumnIdSpan column_ids = foreign_key.child_column_ids();
-    std::vector<std::string> conditions = {RenderKeyDifference(
-        table, column_ids, RenderColumns(column_ids, "OLD."), RenderColumns(column_ids, "NEW."))};
+    const Key new_key = RenderColumns(column_ids, "NEW.");
+    std::vector<std::string> conditions = {
+        RenderKeyDifference(table, column_ids, RenderColumns(column_ids, "OLD."), new_key)};
     const std::string is_cascading = RenderIsCascading(catalog, foreign_key);
     if (!is_cascading.empty()) conditions.push_back("NOT " + is_cascading);
-    after_insert.push_back(RenderChildCheck(foreign_key, {}));
-    after_update.push_back(RenderChildCheck(foreign_key, conditions));
+    after_insert.push_back(RenderChildCheck(foreign_key, new_key, {}));
+    after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions));
     key_column_ids.insert(column_ids.begin(), column_ids.end());
   }
 
@@ -253,6 +255,31 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
   AddRowCheckTriggers(table, &triggers);
   AddForeignKeyTriggers(catalog, table, &triggers);
   return triggers;
+}
+
+std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,
+                                                      const catalog::Table& table) {
+  rpc::InsertChecks checks;
+  checks.set_table_name(catalog::GetPhysicalTableName(table.id()));
+  for (const catalog::Column& column : table.columns()) {
+    if (column.is_not_null())
+      checks.add_not_null_column_names(catalog::GetPhysicalColumnName(column.id()));
+  }
+  if (std::ssize(ListRowRules(table)) != checks.not_null_column_names_size()) return std::nullopt;
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    const ForeignKey foreign_key(catalog, table, constraint);
+    const Key names = RenderColumns(foreign_key.child_column_ids());
+    rpc::InsertChecks::KeyCheck& check = *checks.add_key_checks();
+    check.mutable_column_names()->Add(names.begin(), names.end());
+    check.set_sql(RenderChildCheck(foreign_key, RenderParameters(names.size()), {}));
+  }
+  uint64_t digest = 0;
+  for (const SchemaObject& trigger : GenerateTriggers(catalog, table)) {
+    digest += types::HashValue(types::oid::kText, types::ValueView::Text(trigger.create_sql));
+  }
+  checks.set_trigger_digest(digest);
+  return checks;
 }
 
 std::string GetCascadeTableName(uint64_t operation_id) {

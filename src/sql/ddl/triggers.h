@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "rpc/data.pb.h"
 
 // Constraints are triggers because SQLite cannot add its own to an existing table, and because its
 // errors are not PostgreSQL's. NOT NULL and CHECK fire before the row is written. Foreign keys fire
@@ -31,6 +33,10 @@ SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view ev
 // the same database.
 std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
                                            const catalog::Table& table);
+
+// Returns the equivalent of those triggers for inserts, unless the table has a CHECK constraint.
+std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,
+                                                      const catalog::Table& table);
 
 // The table (is_running) in which a pending reference write records its cascade on a shard. While
 // is_running is 1, updated rows may reference keys that are not published yet.

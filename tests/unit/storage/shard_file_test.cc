@@ -9,6 +9,7 @@
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
 #include "storage/sqlite_connection.h"
+#include "types/hash.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {
@@ -343,6 +344,26 @@ TEST_F(PendingTriggerTest, PendingAndCreatedTriggersAreDroppedAlike) {
   AddTrigger("d", 4);
   ASSERT_OK(shard_.database().ExecuteScript("DROP TABLE t; CREATE TABLE t(v)").status);
   EXPECT_FALSE(IsRefused(4));
+}
+
+TEST_F(PendingTriggerTest, InsertChecksReplaceOnlyTheTriggersThatTheyName) {
+  AddTrigger("a", 1);
+  const std::string definition =
+      Query(shard_.database(), "SELECT sql FROM sqlite_schema WHERE name = 'a'");
+  rpc::Statement insert = MakeStatement("INSERT INTO t(v) SELECT 1 FROM kintsugi_rows(-1)");
+  insert.add_inputs()->set_row_count(kMinLargeInputRowCount);
+  rpc::InsertChecks& checks = *insert.mutable_insert_checks();
+  checks.set_table_name("t");
+  checks.set_trigger_digest(
+      types::HashValue(types::oid::kText, types::ValueView::Text(definition)));
+  EXPECT_TRUE(shard_.database().Execute(insert).ok());
+  EXPECT_TRUE(IsRefused(1));
+
+  checks.add_not_null_column_names("padding");
+  EXPECT_TRUE(shard_.database().Execute(insert).status.HasCode("23514"));
+  checks.clear_not_null_column_names();
+  AddTrigger("b", 2);
+  EXPECT_TRUE(shard_.database().Execute(insert).status.HasCode("23514"));
 }
 
 TEST_F(ShardFileTest, DamagedPageIsNeitherReadNorCopied) {
