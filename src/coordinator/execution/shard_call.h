@@ -160,6 +160,8 @@ class ShardCall final : private Cancellation::Observer {
   int64_t unavailable_since_us_ = 0;
   int64_t last_unavailable_time_us_ = 0;
 
+  int64_t batch_window_time_us_ = -1;  // For BatchIntervalPolicy::CountCall().
+
   // The 1-based index in the client's ready queue, or zero.
   size_t ready_position_ = 0;
   // The owner holds a partial response, and has not called Continue() yet.

@@ -87,7 +87,7 @@ void ShardClient::OnClusterChanged() {
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
-  if (call.listener_ == nullptr) batch_interval_policy_.CountCall();
+  if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(next_sequence_++);
   if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.request_.sequence());

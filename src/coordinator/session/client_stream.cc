@@ -8,8 +8,8 @@ namespace {
 
 constexpr size_t kMaxIncomingBytes = size_t{256} << 10;
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
-// A request takes about six batch intervals, so several replies can share a packet.
-constexpr int64_t kReplyDelayIntervalCount = 40;
+// A request takes about ten batch intervals, so several replies can share a packet.
+constexpr int64_t kReplyDelayIntervalCount = 80;
 constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
 
 void ClearBuffer(std::string& buffer) {

@@ -6,11 +6,12 @@ namespace kintsugi::coordinator {
 namespace {
 
 // Returns the interval after 100 ms of calls that start `gap_us` apart.
-uint32_t ComputeSteadyIntervalUs(int64_t gap_us, size_t in_flight_count) {
+uint32_t ComputeSteadyIntervalUs(int64_t gap_us, size_t in_flight_count, size_t paused_count = 0) {
   BatchIntervalPolicy policy;
+  std::vector<int64_t> window_times_us(in_flight_count + paused_count, -1);
   uint32_t interval_us = 0;
   for (int64_t now_us = gap_us; now_us < 100000; now_us += gap_us) {
-    policy.CountCall();
+    policy.CountCall(window_times_us[now_us / gap_us % window_times_us.size()]);
     interval_us = policy.ComputeIntervalUs(now_us, in_flight_count);
   }
   return interval_us;
@@ -26,8 +27,18 @@ TEST(BatchIntervalPolicyTest, TheIntervalIsASmallShareOfTheLatency) {
   for (const int64_t gap_us : {5, 50, 5000}) {
     const uint32_t interval_us = ComputeSteadyIntervalUs(gap_us, kInFlightCount);
     EXPECT_GT(interval_us, 0);
-    EXPECT_LT(interval_us, gap_us * kInFlightCount / 4);
+    EXPECT_LT(interval_us, gap_us * kInFlightCount / 8);
   }
+}
+
+TEST(BatchIntervalPolicyTest, ManyPausingSessionsGetASmallShareOfTheirPause) {
+  const uint32_t interval_us = ComputeSteadyIntervalUs(30, 16, /*paused_count=*/300);
+  EXPECT_GT(interval_us, 0);
+  EXPECT_LT(interval_us, 30 * 300 / 16);
+}
+
+TEST(BatchIntervalPolicyTest, ManySessionsAreNotDelayedAtALowRate) {
+  EXPECT_EQ(ComputeSteadyIntervalUs(500, 1, /*paused_count=*/5000), 0);
 }
 
 }  // namespace
