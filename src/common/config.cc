@@ -166,6 +166,9 @@ const std::vector<Setting>& GetSettings() {
                     "every two cores, at most 8."),
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
                     "Threads for long queries and checkpoints, and as many again for repair."),
+      DefineInteger("loop_utilization_percent", &C::loop_utilization_percent, 0, 100,
+                    "How busy a worker's event loop gets before other threads execute short "
+                    "statements for it. 0 means always, and 100 never."),
       DefineInteger("batch_interval_us", &C::batch_interval_us, 0, 10000,
                     "The longest time for which an event loop collects input. The time rises with "
                     "the number of concurrent requests; 0 turns it off."),

@@ -50,6 +50,7 @@ struct NodeConfig {
 
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
   int64_t background_thread_count = 8;
+  int64_t loop_utilization_percent = 75;
   // io_uring saved 7-30% of socket CPU with 256 busy connections, and nothing measurable with 16.
   // It is off because a whole cluster gained nothing consistently from it, and container runtimes
   // often forbid it. Try it on coordinators with many clients. See journal/trade-offs.md.
@@ -69,7 +70,7 @@ struct NodeConfig {
   int64_t failure_timeout_ms = 300;
   // kConfirmation moves one message per read from the coordinator to the leader, but adds a round
   // trip. Use it if coordinators are short of CPU. See journal/parallel-read-confirmation.md.
-  // kLease gave 5-8% more peak throughput, but a clock that runs 10% slow could allow a stale read.
+  // kLease saves a message on each read, but a clock that runs 10% slow could allow a stale read.
   // Use it only where clock rates are trusted. See journal/trade-offs.md.
   ReadProof read_proof = ReadProof::kParallelConfirmation;
   int64_t session_lease_ms = 3000;

@@ -7,7 +7,8 @@
 namespace kintsugi {
 namespace {
 
-constexpr std::array<const char*, 3> kThreadNames = {"log-sync", "background", "bulk"};
+constexpr std::array<const char*, 4> kThreadNames = {"log-sync", "statements", "background",
+                                                     "bulk"};
 constexpr int kBulkNiceIncrement = 10;
 
 }  // namespace

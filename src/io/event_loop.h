@@ -19,9 +19,10 @@ constexpr int64_t kMicrosecondsPerSecond = 1000 * 1000;
 // Each lane has its own threads, so one lane never delays another. Jobs of one lane may run
 // concurrently and finish in any order.
 enum class Lane {
-  kLogSync,  // Log writes and syncs on the commit path, and nothing else.
-  kGeneral,  // Work that a client waits for: queries, index builds, checkpoints.
-  kBulk,     // Repair copies, scrubbing and deletion, at a lower CPU priority.
+  kLogSync,     // Log writes and syncs on the commit path, and nothing else.
+  kStatements,  // Batches of short statements, which must not queue behind long ones.
+  kGeneral,     // Work that a client waits for: queries, index builds, checkpoints.
+  kBulk,        // Repair copies, scrubbing and deletion, at a lower CPU priority.
 };
 
 // Accepts connections until it is destroyed.

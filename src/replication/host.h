@@ -113,6 +113,9 @@ class Host {
   // Notes that the shard's file was opened, so that the least recently used one can be closed.
   virtual void NoteFileOpened(ShardId shard_id) = 0;
 
+  // How many requests a leader must have queued to execute them in the background. At least 1.
+  virtual size_t GetMinBatchSize() const = 0;
+
   // Returns whether a migration that no request needs may start now. They are spread over time,
   // because all shards together would take the worker's CPU for a second.
   virtual bool AdmitDeferredMigration() = 0;

@@ -55,9 +55,9 @@ Leader::~Leader() {
   std::for_each(reads_.begin(), reads_.end(), refuse);
   std::for_each(writes_.begin(), writes_.end(), refuse);
   std::for_each(blocked_.begin(), blocked_.end(), refuse);
-  if (running_) {
-    running_->is_cancelled = true;
-    refuse(running_);
+  for (const RequestPointer& request : ListRunningRequests()) {
+    request->is_cancelled = true;
+    refuse(request);
   }
   if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
     store_.Revert();
@@ -121,7 +121,7 @@ void Leader::Cancel(ConnectionId connection_id, uint64_t sequence) {
   std::for_each(reads_.begin(), reads_.end(), cancel);
   std::for_each(writes_.begin(), writes_.end(), cancel);
   std::for_each(blocked_.begin(), blocked_.end(), cancel);
-  if (running_) cancel(running_);
+  std::ranges::for_each(ListRunningRequests(), cancel);
   snapshot_reads_.Cancel(connection_id, sequence);
 }
 
@@ -150,7 +150,9 @@ void Leader::DropConnection(ConnectionId connection_id) {
   std::erase_if(reads_, is_dropped);
   std::erase_if(writes_, is_dropped);
   std::erase_if(blocked_, is_dropped);
-  if (running_ && is_dropped(running_)) running_->is_cancelled = true;
+  for (const RequestPointer& request : ListRunningRequests()) {
+    if (is_dropped(request)) request->is_cancelled = true;
+  }
   snapshot_reads_.DropConnection(connection_id);
   const TransactionTable::Map transactions = transactions_.transactions();
   for (const auto& [key, transaction] : transactions) {
@@ -178,6 +180,7 @@ NextPoll Leader::Poll() {
       scheduler_.Poll();
     }
     if (needs_wake_) WakeBlockedRequests();
+    if (ShouldCollectBatch()) batch_ = std::make_shared<StatementBatch>();
     RunQueue(reads_, &Leader::MayRunReads);
     RunQueue(writes_, &Leader::MayRunWrites);
     if (needs_wake_ && !blocked_.empty()) host_.SchedulePoll(store_.shard_id());
@@ -188,6 +191,7 @@ NextPoll Leader::Poll() {
     needs_wake_ = true;
   }
   if (reader_ && !scheduler_.IsOccupied() && !writer_.is_busy()) reader_ = nullptr;
+  if (batch_ && !store_.is_busy()) StartBatch();
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
                 drain_deadline_us_ != 0;
@@ -246,7 +250,9 @@ void Leader::LoadPreparedTransactions() {
 
 void Leader::RunQueue(RequestQueue& queue, bool (Leader::*may_run)() const) {
   for (int count = 0; !queue.empty() && (this->*may_run)(); ++count) {
-    if (count == kRequestsPerPoll) return host_.SchedulePoll(store_.shard_id());
+    if (count == kRequestsPerPoll || (batch_ && !CanJoinBatch(*queue.front()))) {
+      return host_.SchedulePoll(store_.shard_id());
+    }
     const Step step = Run(queue.front());
     if (step == Step::kStalled) return;
     if (step == Step::kBlocked) blocked_.push_back(std::move(queue.front()));
@@ -286,6 +292,7 @@ Leader::Step Leader::Run(const RequestPointer& request) {
 }
 
 bool Leader::MayRunReads() const {
+  if (batch_ && store_.is_busy()) return false;
   return store_.fault().ok() && (writer_.is_busy() || store_.is_state_current());
 }
 
@@ -315,9 +322,12 @@ void Leader::AnswerCancelledRequests() {
   auto answer = [this](const RequestPointer& request) {
     if (!request->is_cancelled || request->request.operation() > rpc::WRITE) return false;
     // The earlier attempt of a repeated write may be the one that is running.
-    const bool is_running = running_ && running_->origin == request->origin &&
-                            running_->request.sequence() == request->request.sequence();
-    if (is_running) return false;
+    for (const RequestPointer& running : ListRunningRequests()) {
+      if (running->origin == request->origin &&
+          running->request.sequence() == request->request.sequence()) {
+        return false;
+      }
+    }
     Run(request);
     return true;
   };
@@ -342,7 +352,16 @@ bool Leader::HasOpenTransactions() const {
 
 size_t Leader::GetRequestCount() const {
   return reads_.size() + writes_.size() + blocked_.size() + (running_ ? 1 : 0) +
-         (verifier_ ? 1 : 0) + snapshot_reads_.size() + replicator_.held_response_count();
+         (batch_ ? batch_->items().size() : 0) + (verifier_ ? 1 : 0) + snapshot_reads_.size() +
+         replicator_.held_response_count();
+}
+
+std::vector<RequestPointer> Leader::ListRunningRequests() const {
+  std::vector<RequestPointer> requests;
+  if (running_) requests.push_back(running_);
+  if (!batch_) return requests;
+  for (const StatementBatch::Item& item : batch_->items()) requests.push_back(item.request);
+  return requests;
 }
 
 Leader::Step Leader::Answer(const PendingRequest& request, rpc::Response response) {

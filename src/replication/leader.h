@@ -11,6 +11,7 @@
 #include "replication/replicator.h"
 #include "replication/request.h"
 #include "replication/snapshot_reads.h"
+#include "replication/statement_batch.h"
 #include "replication/transaction_resolver.h"
 #include "replication/verifier.h"
 
@@ -20,8 +21,8 @@ namespace kintsugi::replication {
 // after, in a SQLite transaction that stays open across many writes; the Replicator holds each
 // response until what it reveals is durable. Unprepared transactions exist only here.
 //
-// leader.cc schedules requests, leader_statements.cc runs READ and WRITE, and
-// leader_transactions.cc the other operations.
+// leader.cc schedules requests, leader_statements.cc runs READ and WRITE, leader_batches.cc
+// moves short ones to other threads, and leader_transactions.cc runs the other operations.
 class Leader {
  public:
   Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config);
@@ -83,6 +84,8 @@ class Leader {
   void AbortIdleTransactions();
   bool HasOpenTransactions() const;
   size_t GetRequestCount() const;
+  // Returns the requests that use the connection in the background.
+  std::vector<RequestPointer> ListRunningRequests() const;
   Step Answer(const PendingRequest& request, rpc::Response response);
   Step Succeed(const PendingRequest& request);
   Step Fail(const PendingRequest& request, const Status& status);
@@ -93,9 +96,12 @@ class Leader {
   // Returns the shared empty database if it can answer the read, or null.
   storage::Database* FindEmptyShard(const PendingRequest& request);
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
+  Step FinishRead(const RequestPointer& request, storage::ExecuteResult result, Lsn visible_lsn);
   Step RunSnapshotRead(const RequestPointer& request);
   Step RunStatement(const RequestPointer& request);
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
+  Step FinishShortStatement(const RequestPointer& request, Transaction* transaction,
+                            storage::ExecuteResult result);
   Step WaitForPage(const RequestPointer& request, const storage::ExecuteResult& result);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);
@@ -108,6 +114,13 @@ class Leader {
   std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
   Step UpgradeSchema(uint64_t version);
   bool CanRunOnOldSchema(const PendingRequest& request) const;
+
+  // leader_batches.cc
+  bool ShouldCollectBatch() const;
+  bool CanJoinBatch(const PendingRequest& request) const;
+  Step AddToBatch(const RequestPointer& request, const storage::ExecuteOptions& options);
+  void StartBatch();
+  void FinishBatch();
 
   // leader_transactions.cc
   Step RunCommit(const PendingRequest& request);
@@ -146,6 +159,8 @@ class Leader {
   RequestQueue writes_;  // All other requests.
   std::vector<RequestPointer> blocked_;
   RequestPointer running_;  // In the background, on the connection.
+  // Collects statements during Poll(), and is running in the background at any other time.
+  std::shared_ptr<StatementBatch> batch_;
   // Serves short reads while the connection is occupied.
   std::unique_ptr<storage::Database> reader_;
   Lsn reader_lsn_ = 0;

@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kReadWorkBudget = 50'000;
 constexpr uint64_t kWriteWorkBudget = 150'000;
 constexpr uint64_t kMaxShortResultBytes = 256 << 10;
-constexpr uint64_t kMaxShortInputRowCount = 256;
 // For results that cannot stream: those of writes, and of reads that see a transaction's writes.
 constexpr uint64_t kMaxResultBytes = 256 << 20;
 constexpr uint64_t kMaxTransactionBytes = 900 << 20;
@@ -23,12 +22,6 @@ constexpr size_t kLockEscalationWriteCount = 512;
 constexpr int kMaxPageWaitCount = 24;
 constexpr size_t kMaxSnapshotReadCount = 256;
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
-
-bool HasLargeInput(const rpc::Statement& statement) {
-  uint64_t row_count = 0;
-  for (const rpc::RowSet& input : statement.inputs()) row_count += input.row_count();
-  return row_count > kMaxShortInputRowCount;
-}
 
 bool NeedsBackground(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
@@ -88,17 +81,23 @@ storage::Database* Leader::FindEmptyShard(const PendingRequest& request) {
 
 Leader::Step Leader::ExecuteRead(const RequestPointer& request, storage::Database& database,
                                  Lsn visible_lsn) {
-  storage::ExecuteResult result = database.Execute(
-      request->request.statement(), {.reference_snapshot = host_.cluster().references.get(),
-                                     .is_read_only = true,
-                                     .work_budget = kReadWorkBudget,
-                                     .max_result_bytes = kMaxShortResultBytes,
-                                     .avoids_disk_reads = true,
-                                     .random_salt = store_.shard_id()});
+  const storage::ExecuteOptions options = {.reference_snapshot = host_.cluster().references.get(),
+                                           .is_read_only = true,
+                                           .work_budget = kReadWorkBudget,
+                                           .max_result_bytes = kMaxShortResultBytes,
+                                           .avoids_disk_reads = true,
+                                           .random_salt = store_.shard_id()};
+  if (batch_) return AddToBatch(request, options);
+  return FinishRead(request, database.Execute(request->request.statement(), options), visible_lsn);
+}
+
+Leader::Step Leader::FinishRead(const RequestPointer& request, storage::ExecuteResult result,
+                                Lsn visible_lsn) {
   if (NeedsPage(result)) return WaitForPage(request, result);
   if (NeedsBackground(result)) {
     request->is_long = true;
-    return RunRead(request);
+    host_.SchedulePoll(store_.shard_id());
+    return Step::kStalled;
   }
   if (!result.ok()) return FailStatement(*request, result);
   // The sender's confirmation stands for the proof only if the follower is the one replica that
@@ -156,7 +155,7 @@ Leader::Step Leader::RunStatement(const RequestPointer& request) {
 
 Leader::Step Leader::Execute(const RequestPointer& request,
                              const std::shared_ptr<Transaction>& transaction) {
-  const bool is_long = request->is_long |= HasLargeInput(request->request.statement());
+  const bool is_long = request->is_long |= request->HasLargeInput();
   const bool is_write = request->request.operation() == rpc::WRITE;
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
@@ -169,23 +168,9 @@ Leader::Step Leader::Execute(const RequestPointer& request,
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
     // A transaction that waited would be evicted, and its earlier writes repeated.
     options.avoids_disk_reads = !transaction;
-    storage::ExecuteResult result = database->Execute(request->request.statement(), options);
-    if (NeedsPage(result)) return WaitForPage(request, result);
-    if (result.outcome == storage::ExecuteOutcome::kUserError &&
-        request->request.schema_version() > store_.state().schema_version()) {
-      scheduler_.HandleFailure(result);
-      request->needs_migration = true;
-      host_.SchedulePoll(store_.shard_id());
-      return Step::kStalled;
-    }
-    if (result.outcome != storage::ExecuteOutcome::kBudgetExceeded) {
-      return FinishStatement(*request, transaction.get(), std::move(result));
-    }
-    KINTSUGI_PROBE("leader.work_budget_exceeded");
-    scheduler_.HandleFailure(result);
-    request->is_long = true;
-    host_.SchedulePoll(store_.shard_id());
-    return Step::kStalled;
+    if (batch_) return AddToBatch(request, options);
+    return FinishShortStatement(request, transaction.get(),
+                                database->Execute(request->request.statement(), options));
   }
 
   running_ = request;
@@ -206,6 +191,26 @@ Leader::Step Leader::Execute(const RequestPointer& request,
         FinishStatement(*finished, transaction.get(), std::move(*result));
       }));
   return Step::kDone;
+}
+
+Leader::Step Leader::FinishShortStatement(const RequestPointer& request, Transaction* transaction,
+                                          storage::ExecuteResult result) {
+  if (NeedsPage(result)) return WaitForPage(request, result);
+  if (result.outcome == storage::ExecuteOutcome::kUserError &&
+      request->request.schema_version() > store_.state().schema_version()) {
+    scheduler_.HandleFailure(result);
+    request->needs_migration = true;
+    host_.SchedulePoll(store_.shard_id());
+    return Step::kStalled;
+  }
+  if (result.outcome != storage::ExecuteOutcome::kBudgetExceeded) {
+    return FinishStatement(*request, transaction, std::move(result));
+  }
+  KINTSUGI_PROBE("leader.work_budget_exceeded");
+  scheduler_.HandleFailure(result);
+  request->is_long = true;
+  host_.SchedulePoll(store_.shard_id());
+  return Step::kStalled;
 }
 
 void Leader::RepeatWithUndo(const RequestPointer& request, Transaction& transaction) {
@@ -330,7 +335,7 @@ bool Leader::CanRunOnOldSchema(const PendingRequest& request) const {
   if (request.needs_migration || message.has_transaction() || message.statement().sql().empty())
     return false;
   // Only a write on the event loop is repeated after a failure.
-  if (message.operation() == rpc::WRITE && (request.is_long || HasLargeInput(message.statement())))
+  if (message.operation() == rpc::WRITE && (request.is_long || request.HasLargeInput()))
     return false;
   return CanDeferMigration(host_.cluster(), colocation_id_, store_.state().schema_version(),
                            message.schema_version(), message.statement().sql());

@@ -23,6 +23,13 @@ struct PendingRequest {
            request.statement().sql().empty();
   }
 
+  bool HasLargeInput() const {
+    constexpr uint64_t kMaxShortInputRowCount = 256;
+    uint64_t row_count = 0;
+    for (const rpc::RowSet& input : request.statement().inputs()) row_count += input.row_count();
+    return row_count > kMaxShortInputRowCount;
+  }
+
   rpc::Request request;
   ConnectionId connection_id = 0;
   uint32_t origin = 0;

@@ -137,13 +137,14 @@ void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList s
   applied_lsn_ = last_lsn_;
 }
 
-void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done) {
+void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done,
+                                 Lane lane) {
   RunJob(
       [work = std::move(work)](Core& core) mutable {
         work(core.file.database());
         return Status();
       },
-      [done = std::move(done)](const Status& /*status*/) mutable { done(); });
+      [done = std::move(done)](const Status& /*status*/) mutable { done(); }, lane);
   is_state_busy_ = false;
 }
 
@@ -300,13 +301,12 @@ void ShardStore::Erase(Function<void(Status)> done) {
       std::move(done));
 }
 
-void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done) {
+void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done, Lane lane) {
   KINTSUGI_CHECK(!is_busy_);
   is_busy_ = is_state_busy_ = true;
   auto status = std::make_shared<Status>();
   host_.loop().RunInBackground(
-      Lane::kGeneral,
-      [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); },
+      lane, [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); },
       lifetime_.Guard([this, status, done = std::move(done)]() mutable {
         is_busy_ = is_state_busy_ = false;
         host_.SchedulePoll(shard_id_);

@@ -71,7 +71,8 @@ class ShardStore {
   void Record(rpc::LogEntry entry, WriteResult result, StatementList statements);
   // Runs `work` on the connection in the background. It must not touch the state. Requires
   // GetDatabase().
-  void RunInBackground(Function<void(storage::Database&)> work, Callback done);
+  void RunInBackground(Function<void(storage::Database&)> work, Callback done,
+                       Lane lane = Lane::kGeneral);
   // Applies some entries up to `lsn` in the background, unless busy. It commits them if they are at
   // most `commit_lsn` and a commit is due. `on_verify` gets the file as of each VERIFY entry.
   using VerifyHandler = Function<void(Lsn, std::shared_ptr<const storage::ShardSnapshot>)>;
@@ -130,7 +131,8 @@ class ShardStore {
     ShardState state;
   };
 
-  void RunJob(Function<Status(Core&)> work, Function<void(Status)> done);
+  void RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
+              Lane lane = Lane::kGeneral);
   // Returns the last entry of the log that `history` contains too, or zero.
   Lsn FindCommonLsn(const EpochHistory& history) const;
   // Keeps the log up to `kept_lsn` if that is after the file's LSN.

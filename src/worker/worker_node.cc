@@ -32,6 +32,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                         .on_tick =
                             [this] {
                               scheduler_.AdaptTickInterval(GetPeakSyncWaitUs());
+                              offload_policy_.RecordUtilization(loop_.MeasureUtilization());
                               const bool peers_wait = peers_.Tick();
                               return placements_.Tick() || peers_wait;
                             }}),

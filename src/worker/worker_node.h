@@ -9,6 +9,7 @@
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
 #include "worker/data_service.h"
+#include "worker/offload_policy.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
 #include "worker/scheduler.h"
@@ -51,6 +52,7 @@ class WorkerNode : public replication::Host {
     checkpoints_.NoteCommit(shard_id);
   }
   void NoteFileOpened(ShardId shard_id) override { placements_.NoteFileOpened(shard_id); }
+  size_t GetMinBatchSize() const override { return offload_policy_.GetMinBatchSize(); }
   bool AdmitDeferredMigration() override;
   void Propose(rpc::ShardProposal proposal) override { control_.Propose(std::move(proposal)); }
   void SendShardRequest(rpc::Request request, Function<void(const rpc::Response&)> done) override {
@@ -76,6 +78,7 @@ class WorkerNode : public replication::Host {
   bool has_failed_ = false;
   uint64_t cluster_id_ = 0;
   int64_t next_migration_time_us_ = 0;
+  OffloadPolicy offload_policy_{config_.loop_utilization_percent};
 
   Metric& placement_count_;
   Metric& log_size_bytes_;

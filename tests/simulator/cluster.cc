@@ -23,7 +23,7 @@ NodeConfig DrawCommonConfig(Random& random) {
   }
   config.sql_thread_count = random.DrawBetween(1, 2);
   const std::vector<ReadProof> read_proofs = {ReadProof::kLease, ReadProof::kConfirmation,
-                                              ReadProof::kConfirmation,
+                                              ReadProof::kParallelConfirmation,
                                               ReadProof::kParallelConfirmation};
   config.read_proof = read_proofs[random.DrawBetween(0, 99) / 25];
   config.repair_mode = random.DrawPercent(10) ? RepairMode::kBlockWrites : RepairMode::kOnline;
@@ -35,6 +35,7 @@ NodeConfig DrawCommonConfig(Random& random) {
   if (random.DrawPercent(30)) config.max_open_shard_count = 1;
   if (random.DrawPercent(50)) config.scrub_interval_ms = 1000;
   config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
+  if (random.DrawPercent(50)) config.loop_utilization_percent = 0;
   return config;
 }
 
