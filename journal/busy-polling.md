@@ -58,3 +58,6 @@ preempt another thread in favour of a loop that has yielded. Pausing the polling
 that: 59,863 for yields over 200 us and a pause of 10 ms, and 72,522 to 74,916 for yields over 20 or 50 us, which cost one
 client up to 44%. The first is kept as a guard, and a local cluster with fewer than two cores per worker turns the
 workers' polling off.
+
+With 1 ms, a SQL thread also polled between the packets of a `COPY`, which doubled the coordinators' CPU time for a bulk load.
+It now polls only within 1 ms of having sent something.

@@ -41,7 +41,10 @@ block of a sequence, which would make values fall within the session, so that bl
 - One loop is active. The count rises by half when the active loops are 80% busy, and `AssignLoop` then moves sessions
   only to the new loops.
 - Shrinking by predicted load would never happen, because spread sessions cost more than packed ones. So it is tried
-  below 60%, with exponential backoff.
+  below 70% (50% for two loops), with exponential backoff.
+- 80% is not saturation for a loop that batches: it takes more load by making larger batches. The first version added
+  loops anyway, which ended their batching. `unpipelined-peak` on 16 cores then cost the coordinators 33.7 / 34.7 us, against
+  24.5 / 24.2 with at most two threads. A loop that still sleeps between batches now counts as unsaturated: 28.1 / 22.7 us.
 - Utilization is CPU time minus polling time. The first version took the smaller of CPU time and the time outside
   waits. Both are high for a preempted poller, so a machine without spare cores could get more threads.
 - The first version kept two loops active. One gave 71,291 / 77,234 reads/s against 53,139 / 52,780, with 36 clients over

@@ -66,7 +66,8 @@ class EventLoop {
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
 
-  // Returns the fraction of the time since the last call in which the loop worked on a core.
+  // Returns the fraction of the time since the last call in which the loop worked on a core. It is
+  // at most 0.6 while the loop has time to sleep between batches.
   virtual double MeasureUtilization() { return 0; }
 
   // Reports that the current requests tolerate `interval_us` between iterations, which lets the

@@ -184,8 +184,11 @@ class LinuxEventLoop final : public SystemEventLoop {
     const int64_t elapsed_us = now_us - std::exchange(measurement_time_us_, now_us);
     const int64_t busy_us = cpu_time_us - std::exchange(measured_cpu_time_us_, cpu_time_us) -
                             std::exchange(polled_us_, 0);
-    return static_cast<double>(std::max<int64_t>(busy_us, 0)) /
-           static_cast<double>(std::max<int64_t>(elapsed_us, 1));
+    const double utilization = static_cast<double>(std::max<int64_t>(busy_us, 0)) /
+                               static_cast<double>(std::max<int64_t>(elapsed_us, 1));
+    // A loop that still sleeps between batches can take more load by making them larger.
+    const bool has_slack = std::exchange(batch_sleep_us_, 0) * 100 > elapsed_us * kMinSlackPercent;
+    return has_slack ? std::min(utilization, kMaxUtilizationWithSlack) : utilization;
   }
 
   double GetRunnableThreadsPerCore() override {
@@ -226,6 +229,8 @@ class LinuxEventLoop final : public SystemEventLoop {
  private:
   // With more connections, CPU time limits the throughput, and latency does not.
   static constexpr int kMaxPolledConnectionCount = 64;
+  static constexpr int64_t kMinSlackPercent = 3;
+  static constexpr double kMaxUtilizationWithSlack = 0.6;
   static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
 
   std::unique_ptr<Connection> AdoptSocket(StreamSocket::Transport transport,
@@ -277,7 +282,10 @@ class LinuxEventLoop final : public SystemEventLoop {
     if (coalescer_.interval_us() == 0) return;
     driver_->Submit();
     while (const int64_t delay_us = coalescer_.GetDelayUs(GetMonotonicTimeUs())) {
-      if (!HasCallbacks()) return std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+      if (!HasCallbacks()) {
+        batch_sleep_us_ += delay_us;
+        return std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+      }
       TakePostedCallbacks();
       RunBatch();
       RunDeferredCallbacks();
@@ -287,9 +295,11 @@ class LinuxEventLoop final : public SystemEventLoop {
   // Returns whether there is work before the polling time ends.
   bool PollBusily() {
     const int64_t timer_deadline_us = timers_.GetNextDeadlineUs().value_or(INT64_MAX);
+    // A client that streams data, as in COPY, does not wait for this loop.
+    const int64_t origin_time_us = polls_on_suggestion_ ? last_end_time_us_ : last_send_time_us_;
     int64_t now_us = GetMonotonicTimeUs();
     while (now_us < timer_deadline_us &&
-           now_us < last_end_time_us_ + busy_poll_policy_.GetPollDurationUs(now_us)) {
+           now_us < origin_time_us + busy_poll_policy_.GetPollDurationUs(now_us)) {
       if (driver_->Wait(0) || HasCallbacks()) return true;
       std::this_thread::yield();
       const int64_t start_time_us = std::exchange(now_us, GetMonotonicTimeUs());
@@ -317,6 +327,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     RunBatch();
     timers_.RunDue(start_us);
     RunDeferredCallbacks();
+    if (driver_->has_scheduled_flush()) last_send_time_us_ = start_us;
     driver_->FlushSockets();
     iteration_count_.Add();
     coalescer_.RecordIteration(start_us, driver_->TakeReceiveCount());
@@ -341,10 +352,12 @@ class LinuxEventLoop final : public SystemEventLoop {
   std::vector<Callback> batch_;
   std::mt19937_64 random_;
   int64_t last_end_time_us_ = 0;
+  int64_t last_send_time_us_ = 0;
   // As of, and since, the last MeasureUtilization().
   int64_t measurement_time_us_ = 0;
   int64_t measured_cpu_time_us_ = 0;
   int64_t polled_us_ = 0;
+  int64_t batch_sleep_us_ = 0;
   bool can_transfer_active_connections_ = false;
   bool is_stop_requested_ = false;
   std::atomic<int64_t> running_job_count_ = 0;

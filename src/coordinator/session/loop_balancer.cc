@@ -8,11 +8,14 @@ namespace {
 constexpr double kSaturatedUtilization = 0.8;
 // A request costs less on fewer loops, so only a trial shows whether they suffice. One is made
 // below this utilization, after a delay that doubles whenever the loops saturate again at once.
-constexpr double kReducibleUtilization = 0.6;
+constexpr double kReducibleUtilization = 0.7;
+constexpr double kReducibleUtilizationOfTwoLoops = 0.5;
 // Below this utilization the trial cannot fail.
 constexpr double kLowUtilization = 0.4;
+// A shorter saturation may be a burst.
+constexpr int64_t kIncreaseDelayUs = 2 * LoopBalancer::kReportIntervalUs;
 constexpr int64_t kMinReductionDelayUs = 250'000;
-constexpr int64_t kMaxReductionDelayUs = 16'000'000;
+constexpr int64_t kMaxReductionDelayUs = 64'000'000;
 constexpr int64_t kMaxReportAgeUs = 3 * LoopBalancer::kReportIntervalUs;
 
 }  // namespace
@@ -43,9 +46,12 @@ void LoopBalancer::ReportUtilization(size_t loop_index, double utilization, int6
   reports_[loop_index] = {utilization, now_us};
   const size_t count = active_loop_count();
   const double mean = ComputeMeanUtilization(now_us);
-  if (mean >= kReducibleUtilization) last_loaded_time_us_ = now_us;
+  if (mean >= (count == 2 ? kReducibleUtilizationOfTwoLoops : kReducibleUtilization)) {
+    last_loaded_time_us_ = now_us;
+  }
+  if (mean < kSaturatedUtilization) last_unsaturated_time_us_ = now_us;
 
-  if (mean >= kSaturatedUtilization && count < reports_.size()) {
+  if (now_us - last_unsaturated_time_us_ >= kIncreaseDelayUs && count < reports_.size()) {
     if (was_last_change_a_reduction_) {
       reduction_delay_us_ = now_us - change_time_us_ < kMinReductionDelayUs
                                 ? std::min(2 * reduction_delay_us_, kMaxReductionDelayUs)
@@ -74,7 +80,7 @@ double LoopBalancer::ComputeMeanUtilization(int64_t now_us) const {
 void LoopBalancer::SetActiveLoopCount(size_t count, int64_t now_us) {
   was_last_change_a_reduction_ = count < active_loop_count();
   active_loop_count_ = count;
-  change_time_us_ = last_loaded_time_us_ = now_us;
+  change_time_us_ = last_unsaturated_time_us_ = last_loaded_time_us_ = now_us;
   std::fill(reports_.begin(), reports_.end(), Report());
 }
 

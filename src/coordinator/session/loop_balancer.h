@@ -41,6 +41,7 @@ class LoopBalancer {
   std::vector<Report> reports_;  // By loop index.
   int64_t change_time_us_ = 0;
   bool was_last_change_a_reduction_ = false;
+  int64_t last_unsaturated_time_us_ = 0;
   int64_t last_loaded_time_us_ = 0;
   int64_t reduction_delay_us_;
 };

@@ -67,7 +67,7 @@ TEST_F(LoopBalancerTest, RepeatsAFailedReductionRarely) {
   std::map<size_t, double> fractions =
       RunLoad(120'000, [](size_t count) { return count <= 2 ? 1.0 : 0.55; });
   EXPECT_GT(fractions[3], 0.99);
-  RunLoad(20'000, [](size_t count) { return count == 2 ? 0.7 : 0.55; });
+  RunLoad(70'000, [](size_t count) { return count == 2 ? 0.7 : 0.55; });
   EXPECT_EQ(balancer_.active_loop_count(), 2);
 }
 
