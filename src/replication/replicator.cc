@@ -325,10 +325,20 @@ void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
     timeout_us = std::max(timeout_us, kSyncWaitFactor * host_.GetPeakSyncWaitUs());
   }
   if (!HasPeerTimedOut(host_.loop(), stalled_us, timeout_us)) return;
+  if (!is_in_cutover && !TestOwnDisk(replica.last_progress_time_us)) return;
   KINTSUGI_PROBE("leader.replica_stalled");
   replica.failure = fmt::format("it {} for {} ms",
                                 replica.is_established ? "acknowledged nothing" : "did not follow",
                                 stalled_us / kMicrosecondsPerMillisecond);
+}
+
+bool Replicator::TestOwnDisk(int64_t stall_time_us) {
+  if (disk_test_time_us_ <= stall_time_us) {
+    disk_test_time_us_ = host_.GetRunningTimeUs();
+    disk_test_sequence_ = host_.log().RequestSync();
+    host_.SchedulePollAfterSync(store_.shard_id());
+  }
+  return host_.log().GetDurableSequence() >= disk_test_sequence_;
 }
 
 }  // namespace kintsugi::replication

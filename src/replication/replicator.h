@@ -98,6 +98,9 @@ class Replicator {
   void SendEntries(Replica& replica);
   NextPoll FlushReplica(Replica& replica);
   void CheckProgress(Replica& replica, int64_t now_us);
+  // Syncs the log once after `stall_time_us`, and returns whether that sync has ended. The leader's
+  // earlier syncs may have ended just before a disk that both share stalled.
+  bool TestOwnDisk(int64_t stall_time_us);
 
   Host& host_;
   ShardStore& store_;
@@ -112,6 +115,8 @@ class Replicator {
   std::vector<HeldResponse> held_responses_;
   Round needed_round_ = 0;
   Round released_round_ = 0;
+  int64_t disk_test_time_us_ = 0;
+  storage::SyncSequence disk_test_sequence_ = 0;
 };
 
 }  // namespace kintsugi::replication

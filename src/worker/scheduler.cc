@@ -57,6 +57,7 @@ void Scheduler::Tick() {
     RequestTicks();
   } else if (!tick_timer_.is_pending()) {
     is_ticking_ = false;
+    tick_interval_us_ = kMinTickIntervalUs;
   }
 }
 

@@ -52,5 +52,15 @@ TEST_F(FailureDetectionTest, LeaderWhoseDiskStallsTooRemovesOnlyASilentFollower)
   EXPECT_EQ(ListActivePlacements().rows.size(), 1);
 }
 
+TEST_F(FailureDetectionTest, LeaderKeepsTheFollowerIfItsOwnDiskStallsAfterItsLastSync) {
+  follower_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  session_.set_timeout_us(100 * kMicrosecondsPerMillisecond);
+  EXPECT_FALSE(InsertRow());
+  leader_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  scheduler_.RunFor(10 * kMicrosecondsPerSecond);
+  session_.set_timeout_us(kMicrosecondsPerSecond);
+  EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
+}
+
 }  // namespace
 }  // namespace kintsugi::simulator

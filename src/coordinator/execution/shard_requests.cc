@@ -89,6 +89,10 @@ class LoopShardRunner final : public ShardRunner {
  public:
   explicit LoopShardRunner(LoopContext& context) : context_(context) {}
 
+  size_t GetConcurrency() const override {
+    return GetRowlessConcurrency(context_.shard_client().GetNodeCount());
+  }
+
   Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override {
     return FetchRows(MakeRequest(rpc::READ, shard_id, std::move(statement)));
   }

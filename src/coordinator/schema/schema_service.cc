@@ -7,7 +7,6 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/reference/workspace.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
@@ -140,7 +139,7 @@ Task<Status> SchemaService::VisitShards(std::vector<ShardId> shard_ids,
   if (shard_ids.empty()) co_return Status();
   ShardVisit state{std::move(shard_ids), std::move(visit), Promise<Status>(loop_)};
   TaskScope scope;
-  const size_t concurrency = GetRowlessConcurrency(metadata_.snapshot()->nodes.size());
+  const size_t concurrency = shard_runner_.GetConcurrency();
   for (size_t i = 0; i < std::min(state.shard_ids.size(), concurrency); ++i) {
     scope.Spawn(VisitRemainingShards(&state));
   }

@@ -29,6 +29,8 @@ class ShardRunner {
 
   virtual ~ShardRunner() = default;
 
+  // The number of requests with small results that keeps all workers busy.
+  virtual size_t GetConcurrency() const = 0;
   // A READ.
   virtual Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) = 0;
   // A WRITE with no transaction and no key hashes, which runs after every open transaction of the
