@@ -88,18 +88,13 @@ void Follower::SendResult(rpc::AppendResult::Status status) {
 }
 
 void Follower::ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot) {
-  auto digest = std::make_shared<Result<uint64_t>>(0);
-  host_.loop().RunInBackground(
-      Lane::kBulk,
-      [snapshot = std::move(snapshot), digest] { *digest = snapshot->ComputeContentDigest(); },
-      lifetime_.Guard([this, lsn, digest] {
-        if (!digest->ok()) return store_.ReportFault(digest->status());
-        if (lsn < verified_lsn_) return;
-        verified_lsn_ = lsn;
-        content_digest_ = **digest;
-        needs_result_ = true;
-        host_.SchedulePoll(store_.shard_id());
-      }));
+  store_.ComputeDigest(std::move(snapshot), lifetime_, [this, lsn](uint64_t digest) {
+    if (lsn < verified_lsn_) return;
+    verified_lsn_ = lsn;
+    content_digest_ = digest;
+    needs_result_ = true;
+    host_.SchedulePoll(store_.shard_id());
+  });
 }
 
 bool Follower::IsBacklogged() const {

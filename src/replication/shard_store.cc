@@ -223,6 +223,17 @@ std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
   return is_accessible ? core_->file.CreateSnapshot() : nullptr;
 }
 
+void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot,
+                               Lifetime& owner, Function<void(uint64_t)> done) {
+  auto digest = std::make_shared<Result<uint64_t>>(0);
+  host_.loop().RunInBackground(
+      Lane::kBulk,
+      [snapshot = std::move(snapshot), digest] { *digest = snapshot->ComputeContentDigest(); },
+      owner.Guard([this, digest, done = std::move(done)]() mutable {
+        digest->ok() ? done(**digest) : ReportFault(digest->status());
+      }));
+}
+
 void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
   host_.loop().RunInBackground(
       Lane::kGeneral, [core = core_, page_number] { core->file.PrefetchPage(page_number); },

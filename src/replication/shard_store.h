@@ -90,6 +90,10 @@ class ShardStore {
   void Commit();
   // Returns the last commit, or null if it is not accessible now.
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
+  // Digests the rows of `snapshot` in the background. A failure is a fault, and skips `done`.
+  // Neither happens after `owner` has expired.
+  void ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot, Lifetime& owner,
+                     Function<void(uint64_t)> done);
   uint64_t GetSizeBytes() const { return core_->file.GetSizeBytes(); }
   // Reads a page from the disk in the background, without making the store busy.
   void PrefetchPage(uint32_t page_number, Callback done);

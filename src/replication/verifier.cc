@@ -8,15 +8,10 @@ namespace kintsugi::replication {
 Verifier::Verifier(Host& host, ShardStore& store, Replicator& replicator, RequestPointer request,
                    Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot)
     : host_(host), replicator_(replicator), request_(std::move(request)), lsn_(lsn) {
-  auto digest = std::make_shared<Result<uint64_t>>(0);
-  host_.loop().RunInBackground(
-      Lane::kBulk,
-      [snapshot = std::move(snapshot), digest] { *digest = snapshot->ComputeContentDigest(); },
-      lifetime_.Guard([this, &store, digest] {
-        if (!digest->ok()) return store.ReportFault(digest->status());
-        digest_ = **digest;
-        host_.SchedulePoll(store.shard_id());
-      }));
+  store.ComputeDigest(std::move(snapshot), lifetime_, [this, &store](uint64_t digest) {
+    digest_ = digest;
+    host_.SchedulePoll(store.shard_id());
+  });
 }
 
 Verifier::~Verifier() {
