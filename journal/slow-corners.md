@@ -30,6 +30,7 @@ runs. The others are single runs, some of them minutes apart.
 | distinct count, ms on 16, median of nine | SQLite's `DISTINCT` inserts into a B-tree under our collation. | Hybrid hashing, which spills beyond 8 MiB. | 223 | 96 |
 | update of 3 rows on 3 shards, /s on 6 | Three of its 11 requests follow the acknowledgment, and each woke a worker. | All transactions send those at the same instants, 10 ms apart. | 3,143 / 3,532 / 3,480 | 3,242 / 3,828 / 4,229 |
 | the same on 16 | | | 8,388 / 11,060 / 10,984 | 7,358 / 11,386 / 11,822 |
+| update of 50 rows on about 21 shards, /s on 6 | Every shard searched for every key of the list, at each of its executions. Each computed key was a step of its own. | A shard gets only its own keys of a long `IN` list or an `ANY` array, and one step computes them. | 241 / 203 / 211 | 297 / 304 / 310 |
 
 | rejected on paper | reason |
 |---|---|
@@ -45,6 +46,8 @@ runs. The others are single runs, some of them minutes apart.
   PostgreSQL scans once in 100-120 us. About half is the kernel's time for 12 messages.
 - **A multi-shard update** waits for two syncs in series, each on the slowest of two to four logs, and writes six entries
   to two placements each. It takes 700-1,000 us of CPU time against PostgreSQL's 190-260, and its profile is flat.
+  The cost is per shard, so 50 rows on 21 shards are the worst case: 15 ms. Lock conflicts add to that, because the loser
+  undoes its later shards and then locks them one at a time.
 - **Transactions.** Each statement is a round trip to a worker, and a shard has one SQLite connection.
   When two transactions alternate on it, each switch undoes one and replays the other, so a transaction
   of 20 inserts cost the worker 82 us of user time per statement. A write set per transaction would

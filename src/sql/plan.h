@@ -35,6 +35,7 @@ struct RowSource {
     kSystemRelation,  // The current rows of the SystemRelation whose id is `index`.
     kValues,          // `values`, row after row, each of `column_count` values.
     kCopyRows,        // The current batch of a COPY FROM.
+    kShardKeys,       // For Route::kKeys: those of the step's keys that the executing shard owns.
   };
   Kind kind = Kind::kStepResult;
   size_t index = 0;

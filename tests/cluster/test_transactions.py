@@ -312,3 +312,14 @@ def test_a_constraint_violation_in_copy_names_its_line(module_cluster, postgres_
         if is_distributed:
             actual.execute("SELECT create_distributed_table('notes', 'id')")
         assert copy_rows(actual) == copy_rows(expected)
+
+
+@pytest.mark.parametrize("key_count", [8, 20000])
+def test_a_statement_with_many_keys_finds_each_of_them_once(cluster, key_count):
+    create_accounts(cluster, account_count=2 * key_count, shard_count=6)
+    keys = list(range(2, 2 * key_count + 1, 2))
+    padded_keys = [*keys, *keys[:3], None, -1]
+    assert sorted(cluster.query("UPDATE accounts SET balance = 0 WHERE id = ANY (%s) RETURNING id",
+                                [padded_keys])) == [(key,) for key in keys]
+    assert cluster.query("SELECT count(*), sum(balance) FROM accounts WHERE id = ANY (%s)",
+                         [padded_keys]) == [(key_count, 0)]

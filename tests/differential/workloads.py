@@ -84,6 +84,10 @@ def generate_edge_value_workload(random, prefix, signatures):
             "ORDER BY 1",
             f"SELECT id, v::text, to_jsonb(v) FROM {name} ORDER BY 1"])
         yield Statement("edge value", sql, is_ordered=True, is_binary=random.random() < 0.2)
+    for _ in range(5):
+        items = ", ".join(quote(random.choice(values)) for _ in range(8))
+        condition = random.choice([f"IN ({items})", f"= ANY (ARRAY[{items}]::{type_name}[])"])
+        yield Statement("edge value", f"SELECT id FROM {name} WHERE v {condition}")
     yield Statement("schema", f"DROP TABLE {name}")
 
 

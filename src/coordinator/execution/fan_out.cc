@@ -40,7 +40,9 @@ FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransa
       input_positions_(statement.partitioned_input == nullptr ? 0 : statement.targets.size()) {}
 
 Task<Status> FanOut::Read() {
-  if (statement_.partitioned_input != nullptr) return RunStatement(rpc::READ);
+  if (statement_.partitioned_input != nullptr || statement_.key_input_index) {
+    return RunStatement(rpc::READ);
+  }
   // Each shard mixes its id into the statement's random seed.
   rpc::Request shared;
   *shared.mutable_statement() = statement_.statement;
@@ -192,6 +194,10 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     *request.mutable_statement() = statement_.statement;
     // Executions for the batches of one shard must not generate the same random values.
     request.mutable_statement()->mutable_context()->set_random_seed(client_.loop().GetRandom());
+  }
+  if (includes_statement && statement_.key_input_index) {
+    *request.mutable_statement()->mutable_inputs(*statement_.key_input_index) =
+        ConvertToRowSet(target.keys);
   }
   if (includes_statement && statement_.partitioned_input != nullptr) {
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadInput(index));

@@ -28,6 +28,7 @@ struct ShardTarget {
   ShardId shard_id = 0;
   absl::InlinedVector<uint64_t, 1> key_hashes;  // Empty for the whole shard.
   size_t partition = 0;                         // Of ShardStatement::partitioned_input.
+  RowBatch keys{.column_count = 1};             // For ShardStatement::key_input_index.
 };
 
 // One SQLite statement for several shards.
@@ -41,6 +42,8 @@ struct ShardStatement {
   const RowSpool* partitioned_input = nullptr;
   // A large partition may be sent in several executions of the statement.
   bool splits_input = false;
+  // The input that each target's `keys` replace.
+  std::optional<int> key_input_index;
   size_t column_count = 0;
   uint32_t lock_timeout_ms = 0;
   CallOptions call_options;

@@ -201,7 +201,9 @@ Task<Status> PlanRun::AddInputs(const sql::Step& step, size_t first_index,
                                 rpc::Statement& statement) {
   for (size_t index = 0; index < step.inputs.size(); ++index) {
     rpc::RowSet* input = statement.add_inputs();
-    if (index < first_index) continue;
+    if (index < first_index || step.inputs[index].kind == sql::RowSource::Kind::kShardKeys) {
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await LoadInput(step.inputs[index]));
     *input = ConvertToRowSet(std::move(batch));
     if (statement.ByteSizeLong() > 2 * kMaxShardInputBytes) {

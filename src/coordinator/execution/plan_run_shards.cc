@@ -6,6 +6,7 @@
 #include "coordinator/execution/plan_run.h"
 #include "types/array.h"
 #include "types/hash.h"
+#include "types/row.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -14,6 +15,13 @@ namespace {
 constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
 
 bool TakesLocks(const sql::Step& step) { return step.IsWrite() || step.locks_rows; }
+
+std::optional<int> FindKeyInput(const sql::Step& step) {
+  const auto input =
+      std::ranges::find(step.inputs, sql::RowSource::Kind::kShardKeys, &sql::RowSource::kind);
+  if (input == step.inputs.end()) return std::nullopt;
+  return input - step.inputs.begin();
+}
 
 // Whether plans that were compiled against `old_table` are valid for `new_table`.
 bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table) {
@@ -99,6 +107,7 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   ShardStatement statement;
   if (step.route != sql::Route::kPartitionedInput) {
     statement.targets = ListTargets(step, *group);
+    statement.key_input_index = FindKeyInput(step);
     co_return co_await RunFanOut(step, statement, sink);
   }
   RowPartitioner partitioner(session_.context, step, *group);
@@ -143,24 +152,31 @@ std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
     for (uint32_t i = 0; i < group.shard_count; ++i) targets[i].shard_id = group.first_shard_id + i;
     return targets;
   }
-  std::vector<uint64_t> hashes;
+  using HashedKey = std::pair<uint64_t, types::ValueView>;
+  std::vector<HashedKey> keys;
   for (const sql::KeySource& key : step.keys) {
     const types::ValueView value = GetValue(key.value);
     std::vector<types::ValueView> elements{value};
     if (key.is_array && !value.is_null()) elements = types::DecodeArray(value).elements;
     if (elements.empty()) elements.emplace_back();
     for (const types::ValueView element : elements) {
-      hashes.push_back(types::HashValue(step.key_type.oid, element));
+      keys.emplace_back(types::HashValue(step.key_type.oid, element), element);
     }
   }
   // Shard ids rise with the hash.
-  std::sort(hashes.begin(), hashes.end());
-  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
-  const bool lists_keys = step.touches_only_keys && hashes.size() <= kMaxLockedKeyCount;
-  for (const uint64_t hash : hashes) {
+  std::ranges::sort(keys, {}, &HashedKey::first);
+  const bool locks_keys = step.touches_only_keys && keys.size() <= kMaxLockedKeyCount;
+  const bool sends_keys = FindKeyInput(step).has_value();
+  for (const auto& [hash, value] : keys) {
     const ShardId shard_id = group.GetShardId(hash);
     if (targets.empty() || targets.back().shard_id != shard_id) targets.push_back({shard_id});
-    if (lists_keys) targets.back().key_hashes.push_back(hash);
+    ShardTarget& target = targets.back();
+    if (locks_keys && (target.key_hashes.empty() || target.key_hashes.back() != hash)) {
+      target.key_hashes.push_back(hash);
+    }
+    if (!sends_keys) continue;
+    types::AppendValue(value, &target.keys.rows);
+    ++target.keys.row_count;
   }
   return targets;
 }

@@ -375,7 +375,7 @@ void SqlGenerator::AddConditions(const ExpressionList& conditions,
                                  std::vector<std::string>* texts) {
   for (const ExpressionPtr& condition : conditions) {
     const bool was_in_condition = std::exchange(is_in_condition_, true);
-    texts->push_back(Render(condition, Usage::kFilter));
+    texts->push_back(Render(environment_->SimplifyCondition(condition), Usage::kFilter));
     is_in_condition_ = was_in_condition;
   }
 }

@@ -23,6 +23,8 @@ class SqlEnvironment {
   virtual bool IsInput(const Relation& relation) const = 0;
   virtual Result<Input> AddInput(const Relation& relation) = 0;
   virtual void AddScan(const Relation& scan) = 0;
+  // Returns a condition that is true for the same rows as `condition`.
+  virtual ExpressionPtr SimplifyCondition(const ExpressionPtr& condition) { return condition; }
 };
 
 // Generates one SQLite statement or expression. Use each instance once.

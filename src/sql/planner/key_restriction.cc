@@ -38,6 +38,9 @@ class KeyFinder {
     if (condition.kind == Kind::kAnd) {
       for (const ExpressionPtr& argument : arguments) {
         std::vector<ShardKey> candidates = FindKeys(*argument);
+        if (argument->kind == Kind::kIn || argument->kind == Kind::kAnyElement) {
+          for (ShardKey& key : candidates) key.list_condition = argument;
+        }
         if (GetRank(candidates) < GetRank(keys)) keys = std::move(candidates);
       }
     } else if (condition.kind == Kind::kOr) {
@@ -89,6 +92,20 @@ bool CanSupplyKeys(const Relation& rows, const Expression& value, const Location
 void PreferKeys(const std::vector<ShardKey>& keys, Location* location) {
   // Operators below may already rely on the one shard.
   if (!location->IsSingleShard() && GetRank(keys) < GetRank(location->keys)) location->keys = keys;
+}
+
+bool IsLongKeyList(const ExpressionPtr& condition, const Location& location) {
+  // A shard searches for fewer keys faster than it reads an input.
+  constexpr size_t kMinKeyCount = 6;
+  const std::vector<ShardKey>& keys = location.keys;
+  const auto is_listed = [&](const ShardKey& key) { return key.list_condition == condition; };
+  // The keys omit such a cast, and so would omit its error.
+  const auto may_overflow = [](const Expression& node) {
+    return node.kind == Kind::kCast && IsIntegerType(node.type.oid) &&
+           node.type.oid != types::oid::kInt8;
+  };
+  return !keys.empty() && (keys.size() >= kMinKeyCount || keys[0].is_array) &&
+         std::ranges::all_of(keys, is_listed) && !ContainsNode(*condition, may_overflow);
 }
 
 ShardKey FindKeyRows(const Expression& condition, const Relation& relation,

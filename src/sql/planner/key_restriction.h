@@ -14,6 +14,10 @@ void PreferKeys(const std::vector<ShardKey>& keys, Location* location);
 // allow for a key variable.
 void RestrictKeys(const Relation& relation, Location* location);
 
+// Whether `condition` tests its first argument against exactly the keys of `location`, and these
+// may be so many that each shard should get only its own.
+bool IsLongKeyList(const ExpressionPtr& condition, const Location& location);
+
 // If `condition` equates a key variable of `location` with a variable of an operand of `relation`
 // that is not on shards, returns that variable and operand.
 ShardKey FindKeyRows(const Expression& condition, const Relation& relation,

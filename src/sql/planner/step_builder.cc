@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog.h"
+#include "sql/planner/key_restriction.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/row_key.h"
 
@@ -12,6 +13,8 @@ namespace {
 using Kind = Relation::Kind;
 
 constexpr size_t kMaxStepCount = 10'000;
+// Below SQLite's limit on a result's columns.
+constexpr size_t kMaxEvaluatedKeyCount = 1000;
 
 std::vector<VariableId> ListUsedVariables(const Relation& relation) {
   return {relation.used_variables.begin(), relation.used_variables.end()};
@@ -27,7 +30,8 @@ const Relation& GetRowsIdentity(const Relation& relation) {
 // Collects the parameters, inputs and tables of one step while its SQL is generated.
 class StepBuilder::Environment : public SqlEnvironment {
  public:
-  Environment(StepBuilder* builder, Step* step) : builder_(builder), step_(step) {}
+  Environment(StepBuilder* builder, Step* step, const Location& location)
+      : builder_(builder), step_(step), location_(location) {}
 
   Result<size_t> AddParameter(const ExpressionPtr& value) override {
     ASSIGN_OR_RETURN(ValueSource source, builder_->GetValueSource(value));
@@ -60,11 +64,28 @@ class StepBuilder::Environment : public SqlEnvironment {
     }
   }
 
+  ExpressionPtr SimplifyCondition(const ExpressionPtr& condition) override {
+    if (!IsLongKeyList(condition, location_)) return condition;
+    const ExpressionPtr& operand = condition->arguments[0];
+    const VariableId key = builder_->context_->AddVariable(operand->type);
+    const RelationPtr keys = builder_->evaluations_.emplace_back(
+        MakeRelation({.kind = Kind::kInput,
+                      .variables = {key},
+                      .source = {.kind = RowSource::Kind::kShardKeys, .column_count = 1},
+                      .used_variables = {key}}));
+    return MakeExpression({.kind = Expression::Kind::kInSubquery,
+                           .type = types::oid::kBool,
+                           .arguments = {operand},
+                           .relation = keys,
+                           .outputs = {key}});
+  }
+
  private:
   using InputKey = std::tuple<RowSource::Kind, size_t, VariableId>;
 
   StepBuilder* const builder_;
   Step* const step_;
+  const Location& location_;
   std::map<std::pair<ValueSource::Kind, size_t>, size_t> parameter_numbers_;
   std::map<InputKey, size_t> input_numbers_;
 };
@@ -88,20 +109,42 @@ Result<ValueSource> StepBuilder::GetValueSource(const ExpressionPtr& value) {
                        .source.index;
   } else {
     const bool is_wrapped = value->kind == Expression::Kind::kOnce;
-    ASSIGN_OR_RETURN(source, AddEvaluation(is_wrapped ? value->arguments[0] : value));
+    ASSIGN_OR_RETURN(source, AddEvaluation({is_wrapped ? value->arguments[0] : value}));
   }
   return value_sources_[value] = source;
 }
 
-Result<ValueSource> StepBuilder::AddEvaluation(const ExpressionPtr& value) {
+Result<ValueSource> StepBuilder::AddEvaluation(const ExpressionList& values) {
   std::vector<Definition> definitions;
-  const VariableId result = context_->AddDefinition(value, &definitions);
+  std::vector<VariableId> results;
+  results.reserve(values.size());
+  for (const ExpressionPtr& value : values) {
+    results.push_back(context_->AddDefinition(value, &definitions));
+  }
   Relation* row = evaluations_.emplace_back(MakeCompute(MakeEmptyRow(), definitions)).get();
   PushDownConditions(row);
   RETURN_IF_ERROR(distributor_->Distribute(row));
-  MarkUsedVariables(row, {result});
-  ASSIGN_OR_RETURN(const Rows rows, AddQuery(*row, {result}));
+  MarkUsedVariables(row, VariableSet(results.begin(), results.end()));
+  ASSIGN_OR_RETURN(const Rows rows, AddQuery(*row, results));
   return ValueSource{.kind = ValueSource::Kind::kStepResult, .index = rows.source.index};
+}
+
+Status StepBuilder::EvaluateKeys(const std::vector<ShardKey>& keys) {
+  ExpressionList values;
+  for (const ShardKey& key : keys) {
+    const bool is_computed =
+        key.value->kind == Expression::Kind::kCall || key.value->kind == Expression::Kind::kCast;
+    if (is_computed && key.rows == nullptr && !ContainsSubquery(*key.value) &&
+        !value_sources_.contains(key.value) && values.size() < kMaxEvaluatedKeyCount) {
+      values.push_back(key.value);
+    }
+  }
+  if (values.size() < 2) return {};
+  ASSIGN_OR_RETURN(ValueSource source, AddEvaluation(values));
+  for (; source.column < values.size(); ++source.column) {
+    value_sources_[values[source.column]] = source;
+  }
+  return {};
 }
 
 StepBuilder::Rows StepBuilder::AppendStep(Step step, std::vector<VariableId> columns) {
@@ -130,6 +173,7 @@ Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
       ASSIGN_OR_RETURN(step->row_key, GetValueSource(key));
     }
   }
+  RETURN_IF_ERROR(EvaluateKeys(location.keys));
   for (const ShardKey& key : location.keys) {
     ExpressionPtr value = key.value;
     if (key.rows != nullptr) {
@@ -146,7 +190,7 @@ Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
 Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
                                                 std::vector<VariableId> columns) {
   Step step;
-  Environment environment(this, &step);
+  Environment environment(this, &step, relation.location);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
   RETURN_IF_ERROR(SetRoute(relation, &step));
   if (columns.empty()) columns.push_back(0);
@@ -158,7 +202,10 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   const WriteAction& action = *write.write;
   if (columns.empty() && action.is_read) columns.push_back(0);
   Step step{.written_table_id = write.table->id()};
-  Environment environment(this, &step);
+  const Location no_keys;
+  const bool is_routed_by_keys =
+      action.partitioned_rows == nullptr && write.table->kind() != catalog::TABLE_REFERENCE;
+  Environment environment(this, &step, is_routed_by_keys ? action.location : no_keys);
   if (action.partitioned_rows != nullptr) {
     ASSIGN_OR_RETURN(const SqlEnvironment::Input input,
                      environment.AddInput(*action.partitioned_rows));

@@ -34,8 +34,10 @@ class StepBuilder {
   };
 
   Result<ValueSource> GetValueSource(const ExpressionPtr& value);
-  // Adds steps that evaluate an expression of no variables.
-  Result<ValueSource> AddEvaluation(const ExpressionPtr& value);
+  // Adds steps that evaluate expressions of no variables into one row. Returns its first column.
+  Result<ValueSource> AddEvaluation(const ExpressionList& values);
+  // Evaluates the computed keys in one step, where GetValueSource() would add a step for each.
+  Status EvaluateKeys(const std::vector<ShardKey>& keys);
   // Returns an input that holds the rows of `relation`, with at least its used variables.
   Result<Rows> GetRows(const Relation& relation);
   Result<Rows> AddRows(const Relation& relation);

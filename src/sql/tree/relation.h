@@ -33,6 +33,8 @@ struct ShardKey {
   bool is_array = false;
   // If set, `value` is a variable of this gather, and each of its rows gives a key.
   RelationPtr rows;
+  // The IN or = ANY condition that lists the key, if any.
+  ExpressionPtr list_condition;
 };
 
 // Where a relation can be evaluated by one SQLite statement.

@@ -89,7 +89,14 @@ std::map<size_t, std::vector<PlanRunner::RowSet>> PlanRunner::RouteStep(
       std::vector<types::ValueView> keys = {value};
       if (key.is_array && !value.is_null()) keys = types::DecodeArray(value).elements;
       if (keys.empty()) keys.emplace_back();
-      for (const types::ValueView element : keys) routes[GetShardIndex(step, element)] = inputs;
+      for (const types::ValueView element : keys) {
+        auto& routed = routes.try_emplace(GetShardIndex(step, element), inputs).first->second;
+        for (size_t i = 0; i < inputs.size(); ++i) {
+          if (step.inputs[i].kind == RowSource::Kind::kShardKeys) {
+            routed[i].values.emplace_back(element);
+          }
+        }
+      }
     }
   } else if (step.route == Route::kPartitionedInput) {
     const RowSet& rows = inputs[0];

@@ -83,6 +83,22 @@ TEST_F(RoutingTest, TypedComparisonsUseIndexes) {
   }
 }
 
+TEST_F(RoutingTest, EachShardSearchesOnlyForItsOwnKeysOfALongList) {
+  const std::string filter = " WHERE parcel_id IN ($1 + 1, $1 + 2, 2, 4, NULL, 90, 91)";
+  for (const std::string& query :
+       {"SELECT * FROM parcels" + filter, "UPDATE parcels SET scan_count = 77" + filter,
+        std::string("DELETE FROM customers WHERE customer = ANY ($1)")}) {
+    const Plan plan = MustCompile(query);
+    EXPECT_LE(plan.steps.size(), 2) << query;
+    ASSERT_EQ(plan.steps.back().inputs.size(), 1) << query;
+    EXPECT_EQ(plan.steps.back().inputs[0].kind, RowSource::Kind::kShardKeys);
+    EXPECT_THAT(runner.ExplainStep(plan.steps.back()), HasSubstr("PRIMARY KEY (c1=?)")) << query;
+  }
+  EXPECT_EQ(RunQuery("UPDATE parcels SET scan_count = 77" + filter, {Value::Integer(0)}),
+            "count 3");
+  EXPECT_EQ(RunQuery("SELECT parcel_id FROM parcels WHERE scan_count = 77 ORDER BY 1"), "1;2;4");
+}
+
 TEST_F(RoutingTest, ListsAndArraysPruneShards) {
   EXPECT_EQ(MustCompile("SELECT * FROM parcels WHERE parcel_id IN (1, 2, 3)").steps[0].keys.size(),
             3);
