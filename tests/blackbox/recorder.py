@@ -31,6 +31,7 @@ def plan_sessions(coordinator_count, rate):
               (workloads.run_multi_key_append, 0.02, 1, SHORT_TIMEOUT),
               (workloads.run_multi_key_append, 0.04, 2, LONG_TIMEOUT),
               (partial(workloads.run_append, table="plain_lists"), 0.01, 1, LONG_TIMEOUT),
+              (workloads.run_plain_update, 0.02, 1, LONG_TIMEOUT),
               (partial(workloads.run_read, table="plain_lists"), 0.04, 1, SHORT_TIMEOUT),
               (partial(workloads.run_append, table="reference_lists"), 0.005, 1, LONG_TIMEOUT),
               (partial(workloads.run_read, table="reference_lists"), 0.07, 1, SHORT_TIMEOUT),
@@ -57,6 +58,8 @@ def plan_sessions(coordinator_count, rate):
     sessions.append((workloads.run_default_change, 0.3, LONG_TIMEOUT))
     sessions.append((partial(monitor.run_repair_poll, known_repairs=set()), 1, SHORT_TIMEOUT))
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))
+    sessions += [(row_workloads.run_bulk_load, 0.2, LONG_TIMEOUT)] * 2
+    sessions += [(row_workloads.run_session_state, 1, SHORT_TIMEOUT)] * coordinator_count
     return sessions
 
 

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 
 from .history import ACKNOWLEDGED, REFUSED
-from .row_workloads import SCAN_ROW_COUNT
+from .row_workloads import BULK_ROW_COUNT, SCAN_ROW_COUNT
 
 
 def check_event_inserts(inserts, row_counts, id_limit=math.inf):
@@ -21,6 +21,22 @@ def check_event_inserts(inserts, row_counts, id_limit=math.inf):
             yield "lost_write", f"events lacks {insert}"
         elif row_count not in (0, insert.data["row_count"]):
             yield "atomicity", f"events has {row_count} rows of {insert}"
+
+
+def check_bulk_loads(operations):
+    complete = [f"{BULK_ROW_COUNT} {BULK_ROW_COUNT // 2} {sum(range(BULK_ROW_COUNT))}"]
+    empty = ["0 0"]
+    for operation in operations:
+        if operation.outcome != ACKNOWLEDGED:
+            continue
+        if operation.kind == "invalid_bulk_load":
+            yield "constraint_ignored", str(operation)
+        elif operation.data["values"] not in (complete, empty):
+            yield "atomicity", f"{operation}, expected {complete} or {empty}"
+        elif (operation.data["outcome"], operation.data["values"]) == (ACKNOWLEDGED, empty):
+            yield "lost_write", str(operation)
+        elif (operation.data["outcome"], operation.data["values"]) == (REFUSED, complete):
+            yield "refused_write_applied", str(operation)
 
 
 def check_expected_values(reads):

@@ -6,7 +6,13 @@ import time
 from .client import QueryError
 from .history import ACKNOWLEDGED, UNKNOWN
 from .schema import COUNTERS_PER_SESSION, select_intact_keys
+from .workloads import MAX_SESSION_COUNT
 
+# Enough for shard locks instead of key locks, and for two batches on each shard.
+BULK_ROW_COUNT = 12_000
+BULK_NOTE_BYTES = 200
+# A session may migrate to another SQL thread after this many transactions.
+MIGRATION_TRANSACTION_COUNT = 8
 EVENT_KEY_COUNT = 1_000_000
 LARGE_ROW_BYTES = 600_000
 SCAN_ROW_COUNT = 2000
@@ -104,6 +110,29 @@ def violate_constraint(session, stored_row):
                     lambda client: method(client, rows))
 
 
+def run_bulk_load(session):
+    """Copies many rows, whose last may violate a constraint, aggregates them and deletes them.
+
+    Data of "bulk_load" and "invalid_bulk_load": {"id"}.
+    Data of "read_bulk_load": {"id", "outcome": that of the load, "values"}.
+    """
+    write_id, is_valid = session.generate_id(), random.random() < 0.7
+    rows = [(key, write_id, 0, "x" * BULK_NOTE_BYTES) for key in range(BULK_ROW_COUNT)]
+    if not is_valid:
+        rows.append(random.choice([rows[0], (-1, write_id, 1, ""), (-1, write_id, r"\N", "")]))
+    load = session.perform("bulk_load" if is_valid else "invalid_bulk_load", {"id": write_id},
+                           lambda client: client.copy_rows("COPY bulk_rows FROM STDIN", rows))
+    for delay in (0, 2):
+        time.sleep(delay)
+        session.perform_statement(
+            "read_bulk_load", {"id": write_id, "outcome": load.outcome},
+            "SELECT concat_ws(' ', count(*), count(DISTINCT key / 2), sum(key)) FROM bulk_rows "
+            "WHERE write_id = $1", write_id)
+    session.perform_statement(
+        "delete_bulk_load", {}, "DELETE FROM bulk_rows WHERE write_id <= $1 AND write_id % $2 = $3",
+        write_id, MAX_SESSION_COUNT, session.index)
+
+
 def run_counter(session, first_key):
     """Increments a counter that no other session locks, and reads it. Data: {"key", "values"}."""
     key = first_key + random.randrange(COUNTERS_PER_SESSION)
@@ -145,6 +174,23 @@ def run_column_change(session):
 
 def run_sequence(session):
     session.perform_statement("next_value", {}, "SELECT nextval('tickets')")
+
+
+def run_session_state(session):
+    """Sets state on a new connection, and reads it later. Data: {"expected", "values"}."""
+    data = {}
+
+    def read_state(client):
+        client.close()
+        name = session.generate_id()
+        client.execute(f"SET application_name = '{name}'")
+        [[ticket]] = client.execute("SELECT nextval('tickets')")
+        data["expected"] = f"{name} {ticket}"
+        for _ in range(MIGRATION_TRANSACTION_COUNT):
+            [data["values"]] = client.execute_prepared(
+                "SELECT current_setting('application_name') || ' ' || currval('tickets')", ())
+
+    session.perform("read_session_state", data, read_state)
 
 
 def run_scan(session):

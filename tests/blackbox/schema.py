@@ -40,6 +40,15 @@ def create_counters(client, session_count, padding_row_count):
     insert_static_rows(client, "counter_padding", padding_row_count)
 
 
+def create_bulk_rows(client):
+    """A load locks whole shards, so the table has its own co-location group."""
+    client.execute("CREATE TABLE bulk_rows (key integer, write_id bigint, "
+                   "site_key bigint NOT NULL, note text, PRIMARY KEY (write_id, key))")
+    client.execute("SELECT create_distributed_table('bulk_rows', 'key', colocate_with => 'none', "
+                   "shard_count => 2)")
+    client.execute("ALTER TABLE bulk_rows ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
+
+
 def create_tables(client, coordinator_count, shard_count, static_row_count):
     """static_rows is never written again. It makes copies last long enough to meet faults."""
     def create_colocated_table(table, columns):
@@ -71,6 +80,7 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     client.execute("SELECT create_distributed_table('events', 'key', colocate_with => 'lists')")
     client.execute("ALTER TABLE events ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
     client.execute("CREATE INDEX events_write_id ON events (write_id)")
+    create_bulk_rows(client)
     client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
         # Its long transactions would stall each DELETE of parents, which waits for shards of lists.

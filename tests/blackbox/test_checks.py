@@ -13,6 +13,8 @@ from .list_checks import check_lists
 from .report import build_report
 from .schema import ACCOUNT_COUNT, INITIAL_BALANCE
 
+COMPLETE_BULK_LOAD = "12000 6000 71994000"
+
 
 def make_operation(kind, data, start=0, end=1, outcome=ACKNOWLEDGED, error="", coordinator=0):
     return Operation(kind, coordinator, start, end, outcome, error, data)
@@ -26,6 +28,10 @@ def make_append(write_id, start, end, seen="", keys=(0,), outcome=ACKNOWLEDGED, 
 
 def make_read(seen, start, end, table="lists"):
     return make_operation("read", [table, [[0, *summarize_list(seen)]]], start, end)
+
+
+def make_bulk_read(load_outcome, value):
+    return make_operation("read_bulk_load", {"outcome": load_outcome, "values": [value]})
 
 
 def get_names(violations):
@@ -200,6 +206,13 @@ def make_state(**changes):
      {}, {"cutover_wait"}),
     ([make_operation("insert_events", {"id": 7, "row_count": 1})], {}, {"lost_write"}),
     ([make_operation("violate_constraint", {"id": 7})], {}, {"constraint_ignored"}),
+    ([make_operation("invalid_bulk_load", {"id": 7})], {}, {"constraint_ignored"}),
+    ([make_bulk_read(UNKNOWN, COMPLETE_BULK_LOAD), make_bulk_read(UNKNOWN, "0 0")], {}, set()),
+    ([make_bulk_read(UNKNOWN, "1 1 0")], {}, {"atomicity"}),
+    ([make_bulk_read(ACKNOWLEDGED, "0 0")], {}, {"lost_write"}),
+    ([make_bulk_read(REFUSED, COMPLETE_BULK_LOAD)], {}, {"refused_write_applied"}),
+    ([make_operation("read_session_state", {"expected": "7 1", "values": ["7 2"]})], {},
+     {"wrong_result"}),
     ([make_operation("count_events", {"expected": 2, "values": ["1"]})], {}, {"wrong_result"}),
     ([make_operation("read_dropped_column", {"expected": "an error", "values": []})], {},
      {"wrong_result"}),

@@ -5,6 +5,7 @@ import random
 import threading
 import time
 
+from .checks import UNIQUE_VIOLATION
 from .client import CONNECTION_LOST, NOT_CONNECTED, Client, QueryError
 from .history import (ACKNOWLEDGED, KEYS_PER_GENERATION, REFUSED, UNKNOWN, Operation,
                       get_first_key, summarize_list)
@@ -117,6 +118,27 @@ def run_append(session, table="lists", key_count=1, is_transaction=False):
 
     session.perform("append", [table, write_id, keys, observations], append,
                     is_transaction=is_transaction)
+
+
+def run_plain_update(session):
+    """Appends as run_append does, but by primary key, so that reads of other keys do not wait."""
+    write_id, observations = session.generate_id(), []
+    key, = choose_keys("plain_lists", 1, time.monotonic())
+    element = f"{write_id},"
+    update = "UPDATE plain_lists SET items = items || $2 WHERE key = $1 RETURNING items"
+    insert = "INSERT INTO plain_lists VALUES ($1, $2) RETURNING items"
+
+    def append(client):
+        try:
+            rows = (execute_statement(client, update, key, element)
+                    or execute_statement(client, insert, key, element))
+        except QueryError as error:
+            if error.code != UNIQUE_VIOLATION:
+                raise
+            rows = execute_statement(client, update, key, element)
+        observations.extend([key, *summarize_list(items.removesuffix(element))] for items, in rows)
+
+    session.perform("append", ["plain_lists", write_id, [key], observations], append)
 
 
 def run_multi_key_append(session):

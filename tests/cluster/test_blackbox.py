@@ -195,7 +195,7 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, **settings):
     assert report["violations"] == {}
     for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
                  "truncate", "read_default", "insert_events", "count_events", "read_counter",
-                 "next_value", "scan", "read_column"):
+                 "next_value", "scan", "read_column", "read_bulk_load", "read_session_state"):
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
     return report
