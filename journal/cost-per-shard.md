@@ -99,8 +99,59 @@ each. A worker now starts about two of those per second. This was found by readi
 A closed shard keeps its descriptor until its checkpoint, so a worker with 3,200 placements held 2,981. Closed shards beyond
 `max_open_shard_count` are now checkpointed at once: 1,994 descriptors, and 1,532 instead of 1,433 us per operation at that size.
 
+## Triggers that wait for a write
+
+The first count after `ADD COLUMN` or a restart took 7-11 s at full size. With 4,800 shards the migration's profile was led by
+SQLite's parser and by freeing its trees: `CREATE TRIGGER` parses a trigger twice, and `ALTER TABLE` parses all others again. Yet
+followers and recovery replay nearly every write without triggers.
+
+| option | outcome |
+|---|---|
+| Keep a trigger as text in a table until a write needs it | Chosen. The table and the schema change in one SQLite transaction, so every rollback keeps them consistent. |
+| Temporary triggers, created at each open | Rejected on paper: every open of a written shard would parse them twice instead of once. |
+| Copy the pages of a migrated template | Rejected on paper: SQLite still parses the whole schema once, which is most of the cost. |
+| Answer a read of the new column through a view with its default | Rejected on paper: it helps one statement, and nothing in a restart. |
+
+40 workers and 6,400 shards on 20 cores, alternating; the workers' CPU time for both placements of a shard. "After" (6664cca) also
+has the next section's change.
+
+| | before (67454f7) | after |
+|---|---|---|
+| load, ms per shard | 3.9 / 4.6 / 4.6 | 3.1 / 3.6 / 3.6 |
+| first count of a new column, ms per shard | 1.75 / 1.67 / 1.58 | 0.73 / 0.97 / 0.78 |
+| the same with the following 2 s | 1.89 / 1.84 / 1.75 | 1.04 / 1.23 / 1.04 |
+| restart and first count, ms per shard | 4.5 / 4.6 / 4.2 | 2.2 / 2.1 / 2.4 |
+
+By itself, in one run on busy cores, it took the restart from 4.9 to 2.1 ms, and the new column only from 1.18 to 1.10: a leader
+that was written has its triggers, and still parses them again. The cost is that a promoted follower creates its triggers at its
+first write. Older releases refuse a file with pending triggers, since they would not enforce its constraints.
+
+## CPU per operation at saturation
+
+With 800 placements per worker, a shard takes about six writes per second. Its timers were set for thousands: the leader announced
+its commit position after 20 ms, the follower handed a replay to another thread after 50 ms, and both committed after a second.
+Background threads had 18% of the workers' samples, and reading a connection's uncommitted size at each poll 2.8%.
+
+12 workers on an 8-core VM, all server CPU per operation in us; the VM's speed changed between rows:
+
+| change, by itself | without | with | kept |
+|---|---|---|---|
+| Those intervals grow with the open shards, up to 16x, and the size is cached (one run) | 223 | 190 | Yes. With 4 placements, where nothing changes, the same pair gave 96 and 87. |
+| The heap in huge pages (`MALLOC_CONF=thp:always`) | 158 / 160 | 138 / 154 | No: 5% more memory, and the event loop would take faults of several ms. |
+| The same, never returning memory | 158 / 160 | 146 / 145 | No. |
+
+The profile is flat after that. Three controls on 20 cores, one run each, say what the rest is:
+
+- **Not the data.** I suspected that 240 parcels simply fit in the CPU's cache. But 24 shards took 60 us with 240 parcels and 63
+  with 48,000, and 4,800 shards with the same 48,000 took 109.
+- **Peers.** With 4 placements a worker has at most 4 peers, and with more it has 9, so each message carries fewer entries. The
+  loops' kernel time per operation was 17, 22 and 25 us at 4, 40 and 800 placements, but 18 and 16 with `copyset_width` 2. That
+  width bounds this part.
+- **Cache misses.** The loops' user time was 19, 20 and 31 us. Each shard has its own connection, compiled statements and pages,
+  and consecutive requests never share them. The top entries are each the first access to such an object, and none but SQLite's
+  interpreter has over 1.4%. Sharing them would need one SQLite file for many shards, which ends repair by file copy.
+
 ## Not solved
 
-- At saturation, 320 placements per worker cost 112 us per operation, and 4 cost 59. Not profiled.
 - A restart replays up to five minutes of log, which for new shards includes creating them. A checkpoint of 128,000 files at
   shutdown would take several syncs each, and was not tried.
