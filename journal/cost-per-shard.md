@@ -45,6 +45,32 @@ route that arrived: about 3 billion steps on its event loop. Its follower would 
 Deliveries now have 64 requests in flight, and routes are looked up by shard. Killing a coordinator after it decided a commit of
 20,000 shards made 10,953 placements inactive before, and none after. The load with 1,000 workers then finished, in 116 s.
 
+## Windows and the worker count
+
+With 1,000 workers the load took 106 s and `ADD CHECK` 20 s, against 31-36 s and 4 s with 400. There were three guesses.
+
+| guess | test | result |
+|---|---|---|
+| The first touch of a VM's memory | Zeroing new pages was 27% of a new VM's first load. | The next load took 17 s, not 21. A small part. |
+| The earlier run with 1,000 workers had fewer parcels, so `ADD CHECK` created most shards | 250 workers, with 5,000 and with 50,000 parcels | 8.9 and 11.3 s against 3.3 and 4.0. True, but the full data were as slow. |
+| The shared disk | 250 workers, a disk capped at 2,000 operations/s, and a quarter of each window | 18.7 s, as at full size. |
+
+A statement kept a fixed number of requests in flight: 256 reads, 2,048 fences or 4,096 commit requests. With 1,000 workers that is
+at most four per worker, so group commit had little to group, and the number of syncs grew with the workers. The window is now at
+least 32 requests per node. On the capped machine, one run each:
+
+| | fixed: s | disk writes | 32 per node: s | disk writes |
+|---|---|---|---|---|
+| load | 47.5 | 72,000 | 26.0 | 30,000 |
+| count | 0.60 | | 0.32 | |
+| first count of a new column | 34.8 | 70,000 | 5.5 | 10,000 |
+| `ADD CHECK` | 18.7 | 36,000 | 3.4 | 4,600 |
+| delete a referenced row | 18.2 | 34,000 | 6.2 | 4,900 |
+
+Responses with rows need a bound on their memory. The planner could mark results of a fixed size, but that misses selective filters.
+Instead a read's window starts at 256, and grows with the responses while the largest one so far, times the window, fits in 4 MiB.
+That is an estimate and not a hard bound: it relies on shards being hash partitions.
+
 ## Creating and migrating a shard
 
 Half of the time to create a placement was SQLite's parser, mostly on triggers, and a quarter was page faults. The NOT NULL and

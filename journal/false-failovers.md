@@ -37,10 +37,44 @@ had a sixtieth of a core, so sessions expired, the primary changed several times
 fetching their whole configuration again. That timeout is now extended in the same way, and a local cluster of over 100 nodes runs
 its workers at nice 15. With both, the same load took 42 s, with no election and no reconnection.
 
+## The rest were the disk
+
+At the full size, 0 to 16 of 128,000 placements still failed over with 400 workers, and 26 to 371 with 1,000. I expected a dip in
+the sampled run queue, because all cores were busy. But 250 and even 500 workers on 8 cores had none. A full run (67454f7, 1,000
+workers, 32 cores) had 90, and each reason that I printed was "it acknowledged nothing". `vmstat` showed about 1,000 blocked threads
+throughout: every worker waited for a log sync on the one disk, which does not grow with the cores.
+
+The cores were busy because waiting was expensive. Each worker polled its waiting placements every 10 ms and probed 20 peers each
+time, and each SQL thread pinged each worker every 30 ms.
+
+An 8-core VM with 250 workers, 16,000 shards and its disk capped at 2,000 operations/s and 60 MiB/s reproduced it: 954, 449 and 603
+false failovers in three loads. The table has single loads at 100 MiB/s, with the fixed request windows also cut to a quarter.
+
+| change, each alone | load, s | CPU, s | false failovers |
+|---|---|---|---|
+| none | 51 | 365 | 0 |
+| a follower may take four times the leader's own recent sync wait | 51 | 360 | 0 |
+| ticks slow down to an eighth of that wait, up to 100 ms | 51 | 241 | 1,902 |
+| probes and pings back off while they are answered | 53 | 290 | 1,972 |
+| those three | 48 | 211 | 0 |
+| [request windows grow with the workers](cost-per-shard.md#windows-and-the-worker-count) | 24 | 167 | 0 |
+| all four, three runs | 26 / 24 / 23 | 172 / 148 / 141 | 0 / 0 / 0 |
+
+Cheaper waiting alone made it far worse. The likely reason is that the polling had kept the run queue long, and so extended the
+timeout by accident. Removing a follower gains nothing if the leader's disk is as slow, so that comparison is the real fix.
+
+The full run then had 3. Its disk stalled for seconds with 3,000 blocked threads and idle cores, and a leader whose last sync ended
+just before that has no slow sync to compare. So the leader now syncs once more before it accuses.
+
+The timeout for silence is unchanged, and so are the first probe and the first ping after a request. A first version of the ping
+backoff delayed the suspicion of a worker that froze during a long wait, in a cluster of any size. Its limit is now proportional to
+the node count, and zero below 16 nodes.
+
 ## Limits
 
-- At the full size, false failovers are rare but not gone: 0, 16 and 0 of 128,000 placements in three runs with 400 workers, and
-  371 and 26 with 1,000. The 371 were followers that answered but acknowledged nothing in time.
-- The run queue is the whole machine's. In that last run the cluster was pinned to half of the cores, so the factor was half of
+- A target in cutover keeps the fixed timeout, because writes may wait for it only 2 s.
+- The primary's heartbeat timeout is not extended. It marked a worker down by mistake 75 times in one run with 1,000 workers. That
+  makes peers probe the worker, and removes no placement.
+- The run queue is the whole machine's. In the run on 16 cores the cluster was pinned to half of the cores, so the factor was half of
   what it should be, and 189 placements still failed over. A container's CPU quota is not seen at all.
 - An idle machine still removes a peer on another machine that is starved for 300 ms. That is intended: the peer is not serving.

@@ -72,8 +72,8 @@ One host stole half of its guest's CPU time. Its workers were silent for over 30
 so hundreds of shards were degraded before the fault. After a rack was killed, some requests timed out
 and throughput collapsed. The likely cause is that degraded shards had their only active placement in
 that rack; the run was stopped before this was confirmed. That machine and the two next worst were
-replaced. **Nothing takes a worker that keeps failing out of service**: its placements return to it
-each time. An operator has to drain it.
+replaced. Its placements had returned to it each time. Such a worker is now
+[suspended](flapping-workers.md).
 
 ### The load generator
 
@@ -124,14 +124,48 @@ That was already in the first row, and was not measured alone.
 
 The busiest source sets the time. After a new load it sent 5.5 GB, against the mean of 4.9. After six
 cycles of loss and `rebalance()` it sent 7.3 GB: rebalancing evens out each worker's placements, but not
-how they are split among the other racks. This is not fixed.
+how they are split among the other racks. [copysets.md](copysets.md) has the fix.
+
+### What limits it with even sources
+
+I expected even sources and a better order of copies to bring the restore within twice the roofline.
+On twelve new machines (148 MB/s, so 34 s) the busiest source sent 1.04 to 1.09 times the mean, and the
+restore still took as long. `kintsugi.repairs` showed why:
+
+- At least 55 of the 64 scheduler slots were in use for the first 43 s, at about 88 MB/s per machine.
+- The machine that I profiled was only 14 to 21% idle then. Of its 2 cores, the copy loops took 0.4
+  (half of it LZ4), the event loops 0.2, the tunnel about 0.6, and the host stole 0.2.
+- The same two machines needed 18 to 21 s per copy in each run that I traced, and the others 14 to 17 s.
+  The slowest had its slots full nearly to the end, so the tail of 20 s is its speed and not the order.
+
+| change, one run each | restore, s | disruption, s |
+|---|---|---|
+| none, four runs | 77 / 74 / 74 / 72 | 0.009 / 0.010 / 0.005 / 0.003 |
+| `repair_yields_to_traffic = false` | 69 | 0.017 |
+| `repair_concurrency = 2` | 80 | 0.007 |
+| that, and a window from 512 KB | 74 | 0.036 |
+| those, and Zstandard level 1 | 76 | 0.006 |
+
+Zstandard sent 46% fewer bytes per second, and spent what the tunnel saved on compressing them. The faster
+settings cost disruption, which ranks higher, so none was kept.
+
+Scheduling policies were compared only in a fluid model: machines at 0.75 to 1.1 times the mean speed,
+each shared fairly by its copies. Mean seconds of eight seeds, without the grace period:
+
+| policy | 8 survivors | 16 | 32 |
+|---|---|---|---|
+| the scheduler's | 73.5 | 37.0 | 19.1 |
+| longest queues first | 73.6 | 36.8 | 19.1 |
+| extra slots for the worker that is furthest behind | 73.1 | 36.8 | 19.1 |
+| another target if the planned ones are full | 73.2 | 33.7 | 19.1 |
+| choose the target when the copy starts | 73.2 | 34.0 | 19.3 |
+
+A shard with one placement has one possible source, so no policy relieves the slowest machine of its
+sending. At most 9% did not justify uneven placement counts and a new Raft command.
 
 ## Left
 
-- A cross-shard read keeps 256 requests in flight, so its time grows with the round trip. A wider
-  window needs a bound on the memory of the responses.
 - A reference write waits for the slowest of 400 workers: 110 to 240 ms at the median, at 120,000
   operations/s.
-- Copysets are per worker. With 10 workers on each machine, 92% of the pairs of machines share a shard.
 - With direct connections at 25,000 operations/s, a killed primary left a backlog for the remaining
   10 s. The cause was not examined.
