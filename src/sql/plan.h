@@ -102,6 +102,8 @@ struct Step {
   // A write or locking read that touches only rows of its listed keys, so that workers lock those
   // keys and not the shard.
   bool touches_only_keys = false;
+  // A write that has the same outcome if it runs once for each of several parts of inputs[0].
+  bool is_splittable = false;
   // The reference tables that `sql` names. Foreign key triggers may read others.
   std::vector<TableId> reference_table_ids;
 

@@ -131,3 +131,32 @@ def test_one_violation_among_many_rows_is_found(module_cluster, row_index, value
             connection.execute("INSERT INTO items VALUES (-1, 1, 3, 'a')")
     assert module_cluster.query_value("SELECT count(*) FROM items") == len(lines)
     module_cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("is_distributed", [False, True])
+def test_rows_of_a_large_statement_may_reference_its_last_row(module_cluster, is_distributed):
+    row_count = 24_000
+    with module_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS nodes")
+        connection.execute("CREATE TABLE nodes (tree int, id int, parent int, note text, "
+                           "PRIMARY KEY (tree, id), FOREIGN KEY (tree, parent) REFERENCES nodes)")
+        if is_distributed:
+            connection.execute("SELECT create_distributed_table('nodes', 'tree', shard_count => 2)")
+        with connection.cursor().copy("COPY nodes FROM STDIN") as copy:
+            for row_id in range(1, row_count + 1):
+                copy.write_row((0, row_id, row_count, NOTE))
+        insert = ("INSERT INTO nodes SELECT least(i, 1), i, %s, note || i "
+                  "FROM generate_series(1, %s) AS i JOIN nodes ON tree = 0 AND id = i")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute(insert, [row_count + 1, row_count])
+        assert connection.execute(insert, [row_count, row_count]).rowcount == row_count
+    module_cluster.assert_placements_match()
+
+
+def test_large_upsert_refuses_a_key_that_its_last_row_repeats(cluster):
+    create_table(cluster, shard_count=2)
+    with cluster.connect() as connection:
+        copy_rows(connection, range(24_001))
+        with pytest.raises(psycopg.errors.CardinalityViolation):
+            connection.execute("INSERT INTO notes SELECT id % 24000, note FROM notes ORDER BY id "
+                               "ON CONFLICT (id) DO UPDATE SET note = excluded.note")

@@ -201,11 +201,6 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   }
   if (includes_statement && statement_.partitioned_input != nullptr) {
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadInput(index));
-    if (!statement_.splits_input && HasMoreInput(index)) {
-      co_return MakeError(sqlstate::kProgramLimitExceeded,
-                          "the statement's intermediate result for shard {} exceeds {} bytes",
-                          target.shard_id, kMaxShardInputBytes);
-    }
     input_positions_[index].next_row_index += batch.row_count;
     *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
   }
@@ -234,8 +229,7 @@ Task<Result<RowBatch>> FanOut::ReadInput(size_t index) {
     batch_index = input.GetBatchCount(partition);
     co_return std::move(prefetched.mapped());
   }
-  const uint64_t max_size_bytes =
-      statement_.splits_input ? kInputBatchSizeBytes : kMaxShardInputBytes;
+  const uint64_t max_size_bytes = statement_.splits_input ? kInputBatchSizeBytes : UINT64_MAX;
   co_return co_await input.ReadBatches(partition, &batch_index, max_size_bytes);
 }
 

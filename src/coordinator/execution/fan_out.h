@@ -19,7 +19,7 @@
 
 namespace kintsugi::coordinator {
 
-// Limit on an input that is sent to a shard in one request.
+// Limit on an input that is sent whole to each shard.
 inline constexpr uint64_t kMaxShardInputBytes = 256 << 20;
 // A statement with more keys than this locks whole shards.
 inline constexpr size_t kMaxLockedKeyCount = 10000;

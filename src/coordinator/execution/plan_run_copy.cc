@@ -52,7 +52,7 @@ Task<Status> PlanRun::WriteCopyRows() {
   if (copy_rows_ == nullptr) co_return Status();
   changed_row_count_ = 0;
   const sql::Step& step = plan_.steps.back();
-  ShardStatement statement{.splits_input = true};
+  ShardStatement statement{.splits_input = step.is_splittable};
   copy_rows_->FillStatement(statement);
   const catalog::Catalog& catalog = *session_.published_catalog;
   const catalog::Table* table = catalog.FindTable(step.written_table_id);

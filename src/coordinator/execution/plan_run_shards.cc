@@ -115,9 +115,8 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
   CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.cancellation));
   partitioner.FillStatement(statement);
-  // Splitting could hide a row that ON CONFLICT changes twice, so only a large input is split.
-  statement.splits_input = plan_.command == sql::Command::kInsert && step.IsWrite() &&
-                           input->size_bytes() > kMaxShardInputBytes / 16;
+  // A split input needs a transaction even on one shard.
+  statement.splits_input = step.is_splittable && input->size_bytes() > kMaxShardInputBytes / 16;
   co_return co_await RunFanOut(step, statement, sink);
 }
 

@@ -25,6 +25,18 @@ const Relation& GetRowsIdentity(const Relation& relation) {
   return relation.kind == Kind::kGather ? GetRowsIdentity(*relation.children[0]) : relation;
 }
 
+// A foreign key may refer to a later row of its statement, DO UPDATE must see all repeated keys,
+// and a subquery must not see the statement's earlier rows.
+bool IsSplittable(const Relation& write) {
+  const WriteAction& action = *write.write;
+  const auto& constraints = write.table->constraints();
+  return action.command == Command::kInsert && GetSubqueries(write).empty() &&
+         (!action.conflict || action.conflict->assignments.empty()) &&
+         std::none_of(constraints.begin(), constraints.end(), [&](const auto& constraint) {
+           return constraint.referenced_table_id() == write.table->id();
+         });
+}
+
 }  // namespace
 
 // Collects the parameters, inputs and tables of one step while its SQL is generated.
@@ -201,7 +213,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
                                                     std::vector<VariableId> columns) {
   const WriteAction& action = *write.write;
   if (columns.empty() && action.is_read) columns.push_back(0);
-  Step step{.written_table_id = write.table->id()};
+  Step step{.written_table_id = write.table->id(), .is_splittable = IsSplittable(write)};
   const Location no_keys;
   const bool is_routed_by_keys =
       action.partitioned_rows == nullptr && write.table->kind() != catalog::TABLE_REFERENCE;
