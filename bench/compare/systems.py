@@ -136,17 +136,22 @@ class Postgres(System):
 
 
 class Kintsugi(System):
-    """A local cluster. `settings` may include `cluster start` options, such as --workers=12."""
+    """A local cluster.
+
+    `settings` may include --connections=N, and `cluster start` options such as --workers=12.
+    """
 
     def __init__(self, binary: Path, settings: list[str], port: int, cores: str) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         self.binary = binary
         self.cores = cores
+        bench_options = [option for option in settings if option.startswith("--connections=")]
+        settings = [setting for setting in settings if setting not in bench_options]
         self._start_nodes([f"--base-port={port}", *settings])
         nodes = self.read_nodes()
         super().__init__([node["url"] for node in nodes if "url" in node])
         self.pids = [int(node["pid"]) for node in nodes]
-        self.bench_arguments = [f"--dir={self.directory}"]
+        self.bench_arguments = [f"--dir={self.directory}", *bench_options]
 
     def _start_nodes(self, settings: list[str]) -> None:
         run_command(self.binary, "cluster", "start", "--dir", self.directory,
