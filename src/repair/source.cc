@@ -148,6 +148,7 @@ void Source::StartCatchUp(Lsn lsn) {
   if (placement_.leader() == nullptr) return Abandon("the source does not serve");
   store_.PinLog(start_lsn_ = lsn);
   placement_.leader()->replicator().AddTarget(order_, lsn);
+  min_applied_lsn_ = placement_.leader()->replicator().commit_lsn();
   KINTSUGI_PROBE("repair.phase.catch_up");
   SetStage(Stage::kCatchingUp, rpc::CATCH_UP);
 }
@@ -164,7 +165,9 @@ void Source::CatchUp(replication::Leader& leader, replication::Replica& target) 
     next_lag_check_time_us_ = now_us + kLagCheckIntervalUs;
   }
   leader.set_throttled(!is_near && needs_throttling_ && now_us / kThrottlePeriodUs % 2 == 0);
-  if (!is_near && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
+  // A few entries of a bulk load take seconds to replay, and an active target may be made leader.
+  const bool is_ready = is_near && target.applied_lsn >= min_applied_lsn_;
+  if (!is_ready && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
   if (!report_.is_ready_for_cutover()) {
     KINTSUGI_PROBE("repair.source_ready_for_cutover");
     report_.set_is_ready_for_cutover(true);

@@ -72,6 +72,7 @@ class Source {
   int64_t next_lag_check_time_us_ = 0;
   bool needs_throttling_ = false;
 
+  Lsn min_applied_lsn_ = 0;  // The target replays this far before the cutover.
   Lsn cutover_lsn_ = 0;
   int64_t cutover_start_time_us_ = 0;
   bool has_proposed_ = false;
