@@ -26,9 +26,13 @@ A third run, of db558dc on new VMs, repeated the second's steps: 0 of 316,445 re
 was wrong, no write was lost, and the balance and the catch-up were the same. The replacement became the
 primary only after the workers' restarts.
 
-**Not explained:** in that run, three of five worker restarts were followed by requests of 620-804 ms. In the
-second run no restart caused one over 150 ms. The stalls begin as leadership returns to the restarted worker,
-a second after its catch-up. It may still be replaying its log, or the VMs may be slower. Neither was tested.
+In that run, three of five worker restarts were followed by requests of 620-804 ms, as leadership returned to the
+restarted worker. In the second run no restart caused one over 150 ms.
+
+A target's lag was counted in entries, so one that had yet to replay a few bulk-load entries was activated, and soon led.
+It must now first replay all that was committed when its catch-up began. With the restarted worker on half a core, 96 shards
+and 200,000 parcels, the slowest request of three restarts fell from 245 / 41 / 118 ms to 93 / 37 / 44 ms, and the catch-up took
+up to a second longer. The trial was not repeated on separate machines.
 
 ## What was wrong
 

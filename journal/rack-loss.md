@@ -98,20 +98,18 @@ cut the requests over 100 ms from 0.019 / 0.066 s of traffic to 0 / 0, and lengt
 5.9 / 6.9 s to 9.3 / 9.8 s. At 65% of the small machine's saturation, with no core to spare, it did not
 help: 9.4 s of traffic became 13 s.
 
-## What remains
+## Pacing and timeouts
 
 A latency factor of 1.5 gave 0.0003 s and a restore in 5.7 s in one run, beside 0.010 / 0.013 s and
 7.2 / 6.5 s with 2. A lower factor cannot speed up a copy, so this shows the noise, and 2 stayed.
 
-A silent rack is at its goals: 350 ms pass before the failover, and four workers then drain the backlog
-slowly. The slowest request took 1.03 and 1.07 s. A shorter `failure_timeout_ms` was not tried.
+With a silent rack, 350 ms pass before the failover, and four workers then drain the backlog. At e78b211
+the slowest request took 1.03 and 1.07 s. `failure_timeout_ms` stayed at 300, because Linux waits at least
+200 ms before it retransmits a lost packet on a timeout.
 
-The unaffected shards' p99 misses its goal of 1.1x. In the quiet runs it was 8-9 ms before the fault and
-36-42 ms until the restore. The p99 of all requests was 16-27 ms in the grace period, with no copy
-running, and 11-14 ms after the restore: four workers carry the load of six, with main loops over 90% busy. So
-no pacing can reach the goal with three racks. The worst second is the last, in which up to 16 catch-ups
-replay at once, unpaced. Not tried: pacing those replays, and several event loops per worker, which would
-raise the saturation that defines the load too.
+In the quiet runs of that commit the unaffected shards' p99 was 8-9 ms before the fault and 36-42 ms until the
+restore. The p99 of all requests was 16-27 ms in the grace period, with no copy running, and 11-14 ms after
+the restore: four workers carry the load of six. So no pacing can reach the goal of 1.1x with three racks.
 
 ## A stall when the first repairs finish
 
@@ -120,10 +118,40 @@ e78b211, so we believed that the goal was in reach. Three runs at db558dc gave 0
 bad runs the p99 rose from under 20 ms to 1 s in the fifth second after the fault, in which the first four
 repairs finished, and stayed above 600 ms for three seconds. Unaffected shards were as slow as affected ones.
 
-It has not been diagnosed. Single runs cannot say whether it is a regression. The untested suspects are
-new placements whose pages are not cached (862351e), the heap's small pages (97307d0), and batching by
-load (c2759e5).
+Our suspects were uncached new placements (862351e), the heap's small pages (97307d0) and batching by load
+(c2759e5). Two runs on another VM did not stall, and `vmstat` showed no disk reads in them.
 
-Two more runs of db558dc, on another VM beside a test suite, did not stall: 0.026 s at 107,000 operations/s
-and 0.002 s at 68,000. `vmstat` showed at most 12 MB/s of disk reads in them, so there the new placements
-were cached.
+The lead came from a healthy cluster: at 80,000 operations/s the median was 1 ms, but the p99 55-104 ms. A trace of
+every loop iteration over 10 ms showed that nearly all were inside the page arena's `MapChunk`:
+
+- The first touch of a huge page takes 8 ms on a VM whose host has not backed that memory.
+- Each chunk was its own `mmap`, merged with its neighbour. That waits for faults in progress, and
+  later threads wait for it, so 8 ms became 20-70 ms.
+- All 48 placements committed in the same instant, once a second, and emptied the reserve of four
+  prefaulted chunks. The event loop then had to map its own.
+
+A catch-up fills a cold cache, so four at once empty the reserve in the same way. That fits the stall, but the stalled
+runs themselves were not traced.
+
+| healthy, 80,000/s, shared machine, three alternating runs | reads' p99, ms | slowest read, ms |
+|---|---|---|
+| before | 55 / 69 / 104 | 135 / 123 / 193 |
+| Addresses are mapped 256 MiB at a time, and background threads leave two chunks to the loop (d40bcbf) | 14 / 27 / 19 | 63 / 96 / 73 |
+| and each commit interval is random (accbfd3) | 5.7 / 17 / 13 | 15 / 29 / 35 |
+
+A sender also shared its rate evenly among its copies, so all finished together, and their catch-ups coincided.
+It now serves the oldest first. Receivers stay fair, because a chunk that waits there for 30 s fails its repair.
+
+| killed rack, quiet, 74,000-88,000/s, alternating | disruption, s | restore, s | p99 of the worst second, ms |
+|---|---|---|---|
+| the changes above (8aa852d) | 0 / 0 / 0 | 6.0 / 5.4 / 6.3 | 24 / 24 / 18 |
+| oldest copy first (ca34adf) | 0 / 0 / 0 | 4.7 / 5.5 / 5.6 | 16 / 16 / 62 |
+
+On the shared machine the same comparison was lost in the noise: 0 / 0.045 / 0.0001 s and restores of 5.4-7.6 s, against
+0 / 0.046 / 0.024 s and 5.9-11.6 s.
+
+The primary's control loop took a whole core throughout a repair, because the Raft rounds of sole placements kept it
+polling. Without polling it takes 0.4 (13d80f3).
+
+With 4,000 connections the saturation is higher, and the bottleneck moves to the workers' event loops: see
+[parallel execution](parallel-execution.md).

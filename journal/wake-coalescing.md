@@ -125,3 +125,34 @@ With six workers on 16 cores, the servers are not short of cores, and batching t
 Both fall by about 14%. With 1,500,000 parcels, two runs gave 176 and 176 against 196 and 194 before batching, but only 178 and 187
 with `batch_interval_us = 0`, so batching may not be the whole cause. It stays on, because CPU per operation is one of the main
 job's three figures and the peak is not.
+
+## Half the interval, and an interval for pausing sessions
+
+With 1,024 connections the peak is 1,024 divided by the latency, and the interval was most of that latency. On a host
+that was slow to wake idle cores, the peak was 111,000/s, against 145,000 without batching.
+
+At 65% of the peak few calls are in flight, so nothing was batched, and an operation cost twice as much CPU as at
+the peak. A fixed least interval showed what latency buys (100,000/s, open loop, three alternating slices):
+
+| least interval on coordinators, on workers | CPU, us | p50, ms | p99, ms |
+|---|---|---|---|
+| none | 107 / 104 / 104 | 1.7 / 1.4 / 1.6 | 10 / 10 / 9 |
+| 0.5 ms, 0.5 ms | 89 / 87 / 83 | 3.1 / 2.6 / 2.6 | 12 / 8 / 9 |
+| 1 ms, none | 93 / 85 / 93 | 4.1 / 3.8 / 3.2 | 15 / 17 / 15 |
+| 1 ms, 1 ms | 86 / 79 / 78 | 6.7 / 5.4 / 4.6 | 17 / 18 / 12 |
+| 2 ms, 2 ms | 66 / 58 / 62 | 13 / 13 / 12 | 33 / 59 / 27 |
+
+A fixed interval would slow a few closed-loop clients several times over. But a client that pauses between requests
+loses little to a short delay. So a loop now also counts the sessions that made a call in the last 20 ms, and the interval
+grows by at most a sixteenth of their mean pause.
+
+| each row adds to the one above | peak, 1,024 connections, 1,000/s | its CPU, us | peak, 4,000 connections | its CPU, us | CPU at 100,000/s, us |
+|---|---|---|---|---|---|
+| before | 205 / 205 / 216 | 47 / 49 / 44 | 349 / 329 / 348 | 39 / 36 / 33 | 104 / 109 / 112 |
+| pausing sessions count | 194 / 257 / 205 | 49 / 37 / 45 | 333 / 363 / 340 | 38 / 32 / 33 | 97 / 93 / 97 |
+| [parallel execution](parallel-execution.md) | 190 / 221 / 198 | 53 / 50 / 54 | 316 / 341 / 343 | 40 / 36 / 35 | 100 / 87 / 103 |
+| all intervals halved | 248 / 255 / 223 | 50 / 50 / 54 | 335 / 374 / 438 | 38 / 35 / 30 | 99 / 102 / 98 |
+
+We halved the share of the calls in flight, to an eighth of their latency, and kept that of pausing sessions. Sleeping only on
+coordinators, only on workers, or only holding pipelined replies gave 50-58 us at the peak, against 41-45 with all three
+in the two undisturbed slices.
