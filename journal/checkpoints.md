@@ -57,6 +57,41 @@ outstanding on 8,192 connections instead.
 Its first 20 minutes, which followed 20 minutes of ordinary saturation, served
 84,000-103,000 operations/s in each fifth, with no failed request or failover, and with workers of 1,894-1,943 MB.
 
-In the final 30-minute run ([performance](../docs/performance.md#steady-state-overload-and-memory)), all shards reached
-the 5-minute age together, so checkpoints came in bursts of about 15 s at 200-600 MB/s. Spreading them over the whole
-period, or limiting their rate, was not tried.
+## Pacing
+
+In a 30-minute run at e78b211, all shards reached the 5-minute age together, so checkpoints came in bursts of about 15 s at
+200-600 MB/s. The median p99 was 21 ms in those seconds, and 11 otherwise.
+
+A probe that syncs 4 KiB in a loop (p99 1.1 ms when alone) showed a second cause. Removing a redo file of 128 MiB delayed its
+syncs by up to 7 ms, on a file system that discards freed blocks. Truncating it by 4 MiB at a time delayed them by up to 3.5 ms.
+
+| option | outcome |
+|---|---|
+| A random age for each shard | Rejected on paper: each checkpoint would still run at full speed, and the end of a load starts all of them. |
+| A fixed rate | Rejected on paper: too slow for a saturated worker, or too fast for a slow disk. |
+| Sleeping in the checkpoint's thread | Rejected: a repair that replaces the file would wait for it, and the simulator has no sleep. |
+| Steps, with a pause proportional to each step's duration | Chosen. |
+
+A step writes and syncs 256 KiB, and the pause is 19 times as long. As the pool, the log or a shard's backlog goes from "due" to its
+limit, the pause shrinks to nothing, and steps grow to 2 MiB. Shards take turns, so their ages drift apart by themselves. A repair
+that installs or deletes a file abandons its checkpoint.
+
+At 30,000 operations/s on 6 cores, which are three quarters busy, one run of 7 minutes each. The second also has the
+[page arena's](worker-cpu.md) changes of the same day. Figures are the median p99 of each 10 s:
+
+| | before | paced |
+|---|---|---|
+| in the minute before the checkpoints, ms | 12-15 | 13-14 |
+| during them, ms | 23, and then 9 | 10-16, and once 29 while files were copied to that VM |
+| their duration, s | 20 | 100 |
+| disk writes meanwhile, with 23 MB/s of logs | 180 | 32-78 |
+
+My first version ran at full speed whenever the log was idle. A lone client's reads right after a peak then took 1.42 ms, while
+twelve checkpoints shared six cores with them. A worker now counts as idle only if it gets no requests either.
+
+Pacing does not let the backlog grow. With 65,536 requests outstanding for 75 s, a cache of 537 MB and 268 MB of retained log, a
+worker's memory stayed at 549-576 MB and its log at 285 MB, at 162,000-184,000 operations/s.
+
+The first 30-minute run with pacing (2f51376) says little about latency: the VM lost up to 21% of its CPU time to its host, and the
+p99 followed that. Its fifths had median p99s of 9 / 28 / 22 / 18 / 14 ms, and worst seconds of 38 / 101 / 59 / 44 / 34 ms. Its first
+round of checkpoints came before most of the steal time, and had 5-11 ms against 7-9 before.

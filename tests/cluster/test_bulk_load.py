@@ -145,11 +145,10 @@ def test_rows_of_a_large_statement_may_reference_its_last_row(module_cluster, is
         with connection.cursor().copy("COPY nodes FROM STDIN") as copy:
             for row_id in range(1, row_count + 1):
                 copy.write_row((0, row_id, row_count, NOTE))
-        insert = ("INSERT INTO nodes SELECT least(i, 1), i, %s, note || i "
-                  "FROM generate_series(1, %s) AS i JOIN nodes ON tree = 0 AND id = i")
+        insert = "INSERT INTO nodes SELECT tree + 1, id, %s, note FROM nodes ORDER BY id"
         with pytest.raises(psycopg.errors.ForeignKeyViolation):
-            connection.execute(insert, [row_count + 1, row_count])
-        assert connection.execute(insert, [row_count, row_count]).rowcount == row_count
+            connection.execute(insert, [row_count + 1])
+        assert connection.execute(insert, [row_count]).rowcount == row_count
     module_cluster.assert_placements_match()
 
 
