@@ -63,3 +63,10 @@ A saturated loop gets a second one even if the machine has no core for it. With 
 cores, 36 clients read 58,122 / 64,214 / 64,417 rows/s, against 72,551 / 80,355 / 74,450 with one fixed thread (67454f7).
 Two remedies were rejected on paper. Requiring idle cores would starve a coordinator beside unrelated work. Undoing an
 increase after which throughput falls would misread a failover's stall, and remove threads just before the backlog arrives.
+
+## A wrong diagnosis
+
+At 29b64e2 short transactions fell to 7,000/s on 16 cores, with one SQL thread about 80% busy. We blamed the threshold, and
+scaling the utilization by 1.4 did give 16,000/s. But a trace showed utilizations of exactly 0.6, the value of a loop that
+sleeps between batches. The batch interval counted every commit's call as another session, so 32 clients were delayed like
+hundreds. Fixing that gave 24,414 / 27,256. The factor then added 1-10% for 40-60% more coordinator CPU time, and is not kept.

@@ -22,9 +22,9 @@ size_t GetExcess(size_t count, size_t limit) { return count - std::min(count, li
 
 void BatchIntervalPolicy::CountCall(int64_t& last_window_time_us) {
   ++window_call_count_;
-  if (std::exchange(last_window_time_us, window_start_time_us_) != window_start_time_us_) {
-    ++window_session_count_;
-  }
+  // A call that is used only once, such as a commit's, stands for no session of its own.
+  const int64_t previous_time_us = std::exchange(last_window_time_us, window_start_time_us_);
+  if (previous_time_us >= 0 && previous_time_us != window_start_time_us_) ++window_session_count_;
 }
 
 uint32_t BatchIntervalPolicy::ComputeIntervalUs(int64_t now_us, size_t in_flight_count) {

@@ -37,6 +37,15 @@ TEST(BatchIntervalPolicyTest, ManyPausingSessionsGetASmallShareOfTheirPause) {
   EXPECT_LT(interval_us, 30 * 300 / 16);
 }
 
+TEST(BatchIntervalPolicyTest, TheCommitsOfFewClientsAreNotTakenForManySessions) {
+  BatchIntervalPolicy policy;
+  for (int64_t now_us = 50; now_us < 100000; now_us += 50) {
+    int64_t window_time_us = -1;
+    policy.CountCall(window_time_us);
+    ASSERT_EQ(policy.ComputeIntervalUs(now_us, 16), 0);
+  }
+}
+
 TEST(BatchIntervalPolicyTest, ManySessionsAreNotDelayedAtALowRate) {
   EXPECT_EQ(ComputeSteadyIntervalUs(500, 1, /*paused_count=*/5000), 0);
 }
