@@ -59,6 +59,20 @@ A row costs 5-8 us on each placement, depending on the VM. One shard in a test p
   first violation. The coordinator sends a hash of the triggers that the checks stand for, and a shard that has others, such as a
   schema change's guard, runs those. Tables with a CHECK constraint still use their triggers.
 
+With all of that day's changes (d9bf2df against 67454f7, alternating), on 6 server cores and 2 client cores, in 1,000 rows/s:
+
+| load | before | after |
+|---|---|---|
+| 22 million rows, 48 shards (one run) | 276 | 363 |
+| 1.45 million rows, 1 shard | 107 / 100 / 97 | 150 / 135 / 130 |
+| 5.5 million rows, 48 shards, on a faster but busy VM | 411 / 414 / 420 | 427 / 406 / 521 |
+
+## Splitting a statement
+
+A review found that a `COPY` into a table that references itself failed if a row referred to a later batch. Looking for others of
+the kind found that an upsert of over 16 MiB missed repeated keys. The planner now decides whether a write can be split. Deferring
+the checks to the last batch would keep memory bounded for these too, but needs state across requests, and was not built.
+
 ## What is left
 
 With 22 million rows on 6 server cores and 2 client cores, before the last change, a load took 93 s:

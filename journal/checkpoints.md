@@ -88,6 +88,8 @@ At 30,000 operations/s on 6 cores, which are three quarters busy, one run of 7 m
 
 My first version ran at full speed whenever the log was idle. A lone client's reads right after a peak then took 1.42 ms, while
 twelve checkpoints shared six cores with them. A worker now counts as idle only if it gets no requests either.
+Seconds after a peak on 6 cores, a lone client's insert took 3.1 / 2.7 / 3.5 ms at 67454f7, and 0.85 / 0.85 / 0.80 at d9bf2df, which
+has other changes too.
 
 Pacing does not let the backlog grow. With 65,536 requests outstanding for 75 s, a cache of 537 MB and 268 MB of retained log, a
 worker's memory stayed at 549-576 MB and its log at 285 MB, at 162,000-184,000 operations/s.

@@ -166,6 +166,9 @@ Background threads had 18% of the workers' samples, and reading a connection's u
 | The heap in huge pages (`MALLOC_CONF=thp:always`) | 158 / 160 | 138 / 154 | No: 5% more memory, and the event loop would take faults of several ms. |
 | The same, never returning memory | 158 / 160 | 146 / 145 | No. |
 
+With all of that day's changes (d9bf2df against 67454f7, alternating), 800 placements went from 164 / 177 / 162 to 134 / 117 / 118 us,
+and 4 placements from 75 / 82 / 81 to 66 / 67 / 69. The deferred commits continue for up to 24 s after the last write.
+
 The profile is flat after that. Three controls on 20 cores, one run each, say what the rest is:
 
 - **Not the data.** I suspected that 240 parcels simply fit in the CPU's cache. But 24 shards took 60 us with 240 parcels and 63
