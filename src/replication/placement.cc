@@ -96,6 +96,7 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason) {
 
 NextPoll Placement::Poll() {
   if (!store_.is_loaded()) return waiting_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
+  store_.ContinueErasure();
   if (!store_.fault().ok()) RecoverFromFault();
   UpdateRole();
   if (!waiting_requests_.empty()) DispatchWaitingRequests();

@@ -304,12 +304,24 @@ void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
               std::move(done));
 }
 
+// The log goes first: after a crash, a trimmed log without its file would count as damage.
 void ShardStore::Erase(Function<void(Status)> done) {
+  KINTSUGI_CHECK(!is_busy_);
+  is_busy_ = is_state_busy_ = true;
+  erasure_ = {host_.log().Reset(shard_id_, /*lsn=*/0, /*epoch=*/0), std::move(done)};
+  host_.SchedulePollAfterSync(shard_id_);
+}
+
+void ShardStore::ContinueErasure() {
+  if (!erasure_ || host_.log().GetDurableSequence() < erasure_->reset_sequence) return;
+  is_busy_ = false;
   ReplaceFile(
       [is_faulty = !fault_.ok()](storage::ShardFile& file) {
-        return is_faulty ? file.Quarantine() : file.Delete();
+        Status status = is_faulty ? file.Quarantine() : file.Delete();
+        if (is_faulty) KINTSUGI_PROBE("placement.file_quarantined");
+        return status;
       },
-      std::move(done));
+      std::move(std::exchange(erasure_, std::nullopt)->done));
 }
 
 void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done, Lane lane) {

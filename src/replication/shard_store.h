@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -121,6 +122,8 @@ class ShardStore {
   void InstallImage(std::unique_ptr<storage::ImageWriter> image, Function<void(Status)> done);
   // Empties the shard. The file of a faulty placement is kept under another name.
   void Erase(Function<void(Status)> done);
+  // Call it in each poll of the placement.
+  void ContinueErasure();
 
  private:
   // Shared with background jobs.
@@ -133,6 +136,12 @@ class ShardStore {
 
     storage::ShardFile file;
     ShardState state;
+  };
+
+  // An Erase() that waits for the reset of the log to be durable.
+  struct Erasure {
+    storage::SyncSequence reset_sequence;
+    Function<void(Status)> done;
   };
 
   void RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
@@ -158,6 +167,7 @@ class ShardStore {
   const ShardId shard_id_;
   const std::shared_ptr<Core> core_;
   Status fault_;
+  std::optional<Erasure> erasure_;
 
   bool is_loaded_ = false;
   bool is_busy_ = false;

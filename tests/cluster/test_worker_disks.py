@@ -165,3 +165,29 @@ def test_a_damaged_last_placement_gives_errors_and_is_not_copied(start_cluster):
     assert get_placement_nodes(cluster, 1) == [leader]
     with pytest.raises(psycopg.errors.DataCorrupted):
         cluster.query(PADDING_QUERY)
+
+
+def test_a_placement_whose_erasure_was_interrupted_can_be_accepted_as_empty(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, log_retention_bytes=1 << 20,
+                            scrub_interval_ms=200, scrub_bytes_per_second=64 << 20)
+    shard_id = create_one_shard(cluster, PADDING_ROW_COUNT)
+    leader, follower = get_placement_nodes(cluster, 1)
+    directory = get_data_directory(cluster, follower)
+    first_segment = min((directory / "log").iterdir())
+    with cluster.connect() as connection:
+        for index in range(100):
+            connection.execute("UPDATE padding SET content = %s WHERE id = 1", [f"{index:30000}"])
+    wait_until(lambda: not first_segment.exists(), description="a trimmed log")
+    cluster.kill(follower)
+    cluster.start_node(follower, fault="kill:placement.file_quarantined")
+    wait_until(lambda: list_done_repairs(cluster, shard_id), description="the catch-up")
+    damage_shard_file(cluster, follower, shard_id)
+    wait_until(lambda: not (directory / "shards" / f"{shard_id}.db").exists(),
+               description="the erasure")
+    cluster.kill(leader, follower)
+
+    cluster.start_node(follower)
+    wait_until(lambda: cluster.query("SELECT node_name FROM kintsugi.nodes WHERE is_up AND "
+                                     "node_name LIKE 'worker%'") == [(follower,)])
+    cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, follower])
+    assert cluster.query_value(PADDING_QUERY) == 0
