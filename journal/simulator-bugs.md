@@ -57,3 +57,8 @@ That line is written by a background job, after the removal has been applied.
 The simulated operator chose an active placement, a move replaced it 3 ms later, and the call then truthfully said that the shard
 has no placement there. The check now looks the placement up after that error, and still reports it unless the lookup succeeds
 and finds none. The lookup runs only where a run used to fail, so no other seed changes.
+
+Seed 3348 at `fd3cb55` made no progress. A repair target moved its faulty file aside, and crashed before the reset of its log was
+durable. A trimmed log without a file counts as damage, so when the other placement was then damaged too, `accept_data_loss`
+chose one that could never serve. The log is now reset durably first. Treating that state as empty would hide a file that is
+really missing. A process test kills a worker at that step.
