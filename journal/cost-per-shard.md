@@ -67,6 +67,10 @@ least 32 requests per node. On the capped machine, one run each:
 | `ADD CHECK` | 18.7 | 36,000 | 3.4 | 4,600 |
 | delete a referenced row | 18.2 | 34,000 | 6.2 | 4,900 |
 
+At full size with 1,000 workers, the load fell from 106 to 35 s, the first count of a new column from 9.3 to 4.5 s, and `ADD CHECK`
+from 20.3 to 2.8 s (67454f7 and d5cd706, one run each). That includes [cheaper waiting](false-failovers.md#the-rest-were-the-disk)
+and changes to storage.
+
 Responses with rows need a bound on their memory. The planner could mark results of a fixed size, but that misses selective filters.
 Instead a read's window starts at 256, and grows with the responses while the largest one so far, times the window, fits in 4 MiB.
 That is an estimate and not a hard bound: it relies on shards being hash partitions.

@@ -65,6 +65,8 @@ timeout by accident. Removing a follower gains nothing if the leader's disk is a
 
 The full run then had 3. Its disk stalled for seconds with 3,000 blocked threads and idle cores, and a leader whose last sync ended
 just before that has no slow sync to compare. So the leader now syncs once more before it accuses.
+After that, four full runs with 1,000 workers had none, and five with 400 had one in all. A follower that is alone in being slow for
+1.5 s is still removed.
 
 The timeout for silence is unchanged, and so are the first probe and the first ping after a request. A first version of the ping
 backoff delayed the suspicion of a worker that froze during a long wait, in a cluster of any size. Its limit is now proportional to
