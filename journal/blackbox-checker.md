@@ -115,7 +115,41 @@ After a power loss of all nodes, `kintsugi bench` completed nothing for 30 s, al
 redundancy restored within 7 s. The likely cause is that it waits for its timeout on connections that
 were never reset.
 
+## Version 0.3 (9d9915a)
+
+This time the source changes were read first, to find the paths that the workload could not reach.
+
+| path | why it was missed | workload now |
+|---|---|---|
+| a plain table's read waits only for writes of its key | Every write was an upsert, which has no row key. | `run_plain_update` |
+| `COPY` checks per batch, batches without undo, statements in the page pool | A `COPY` had 30 rows, and its table a `CHECK`. | `run_bulk_load` |
+| hashed `count(DISTINCT)`, native `sum` | Not used. | `run_bulk_load` |
+| session migration | Sessions migrated, but only their prepared statements were used afterwards. | `run_session_state` |
+
+Tests made once, outside the checker:
+
+| commit | test | result |
+|---|---|---|
+| 9b5b623 | `count(DISTINCT)` on 17 types, with equal values that differ in their bytes, and sums in window frames, against PostgreSQL | equal |
+| 9b5b623 | `COPY` with one violation in its last row, with savepoints and dropped columns, against PostgreSQL | one bug, below |
+| 9b5b623 | Data of 0.2.0, killed under the checker's load with a transaction prepared or decided, then opened by the new binary | whole, and each kind of constraint is enforced |
+| e612684 | 5,385 statements with key lists, in joins and set operations of all kinds of tables, against PostgreSQL | equal |
+
+**A false `23503`.** A `COPY` of over 1 MiB per shard failed if a row referenced a later row of the same
+table, because each batch was checked as its own statement. The suspect was the new check per batch,
+but 0.2.0 fails too. d9bf2df splits a write only if that cannot change its outcome.
+
+**An interrupted erasure** was found by [the simulator](simulator-bugs.md), in one of 7,000 seeds of fd3cb55.
+Reading the changes found neither bug: both were in older code.
+
+The run on separate machines had no violation: see `docs/guarantees.md`. Its logs and metrics show two
+suspended workers, over 600 session migrations, and checkpoints that failed on a full disk. The longest
+cutover wait was 1,424 ms, against 382 ms in the earlier hour. It and the next two (453 and 111 ms) ended
+during or just after 25 s in which one worker's disk was limited to 20 operations per second. The cause was
+not traced further. Outside that period of slow disks and packet loss, the longest was 26 ms.
+
 ## Open points
 
 - "Other shards see no added delay" is checked only against the 2 s bound.
 - The checker's client uses the text format only.
+- Bulk loads are read for 2 s and then deleted, so only other tables show a later loss.
