@@ -97,3 +97,14 @@ worker's memory stayed at 549-576 MB and its log at 285 MB, at 162,000-184,000 o
 The first 30-minute run with pacing (2f51376) says little about latency: the VM lost up to 21% of its CPU time to its host, and the
 p99 followed that. Its fifths had median p99s of 9 / 28 / 22 / 18 / 14 ms, and worst seconds of 38 / 101 / 59 / 44 / 34 ms. Its first
 round of checkpoints came before most of the steal time, and had 5-11 ms against 7-9 before.
+
+The second run (fd3cb55) lost up to 33% in a second. So its seconds are grouped by steal time, and count as checkpointing if
+`vmstat` showed writes of over 45 MB/s. Slower checkpoints fall in the other group, so this may understate their effect.
+
+| steal time, % | 0-4 | 5-9 | 10-14 | 15-19 |
+|---|---|---|---|---|
+| median p99 while checkpointing, ms (seconds) | 11.6 (133) | 15.0 (78) | 29.1 (79) | 37.0 (128) |
+| otherwise | 9.4 (452) | 14.3 (186) | 27.0 (288) | 34.2 (268) |
+
+Redo files still grow with their shard. A limit on their size would make large shards rewrite their hot pages more often, and
+was not built.
