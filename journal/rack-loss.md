@@ -121,7 +121,7 @@ repairs finished, and stayed above 600 ms for three seconds. Unaffected shards w
 Our suspects were uncached new placements (862351e), the heap's small pages (97307d0) and batching by load
 (c2759e5). Two runs on another VM did not stall, and `vmstat` showed no disk reads in them.
 
-The lead came from a healthy cluster: at 80,000 operations/s the median was 1 ms, but the p99 55-104 ms. A trace of
+The first evidence came from a healthy cluster: at 80,000 operations/s the median was 1 ms, but the p99 55-104 ms. A trace of
 every loop iteration over 10 ms showed that nearly all were inside the page arena's `MapChunk`:
 
 - The first touch of a huge page takes 8 ms on a VM whose host has not backed that memory.

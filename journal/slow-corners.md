@@ -112,3 +112,10 @@ varied by a factor of two and more between runs.
 | count of 2 million rows, ms | 4.5 / 4.2 / 3.5 | 5.2 / 3.2 / 4.2 | 117 / 144 / 144 |
 
 In a separate series, 10,000 connections reached 49,766 / 45,948 / 60,273 operations/s, and the baseline's 46,080 / 51,284 / 46,080.
+
+## Joins on a column without an index
+
+Not fixed. A self-join of 24,000 rows on such a column took 18 ms in a table without a primary key, and over 5 s in one
+with it. A table with a primary key is `WITHOUT ROWID`, and SQLite 3.40 builds no automatic index on those: 6,000 rows
+took 1.1 s against 3 ms in SQLite alone. A join with `generate_series` or `unnest` is as slow, and a materialized
+`WITH` query on one side did not help. With an index it takes 16 ms.
