@@ -1,13 +1,14 @@
 #include "common/check.h"
 
-#include <fmt/core.h>
-
 #include <cstdlib>
+
+#include "common/log.h"
 
 namespace kintsugi {
 
 void FailCheck(std::string_view condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  WriteLog(LogLevel::kError, fmt::format("{}:{}: check failed: {}", file, line, condition));
+  FlushLog();
   std::abort();
 }
 

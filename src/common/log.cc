@@ -8,6 +8,9 @@
 #include <chrono>
 #include <mutex>
 #include <set>
+#include <thread>
+
+#include "common/queued_log_sink.h"
 
 namespace kintsugi {
 namespace {
@@ -21,10 +24,12 @@ constexpr size_t kMaxRecentWarningCount = 4096;
 std::atomic<LogLevel> minimum_level = LogLevel::kWarning;
 
 struct LogState {
-  LogState() {
+  LogState() { SetSink(std::make_shared<spdlog::sinks::stderr_sink_mt>()); }
+  void SetSink(spdlog::sink_ptr sink) {
+    logger.sinks() = {std::move(sink)};
     logger.set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ %v", spdlog::pattern_time_type::utc);
   }
-  spdlog::logger logger{"kintsugi", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
+  spdlog::logger logger{"kintsugi"};
   std::string context;
   std::mutex mutex;  // Guards the fields below.
   std::set<std::string> recent_warnings;
@@ -72,6 +77,14 @@ bool ParseLogLevel(std::string_view name, LogLevel& level) {
 }
 
 void SetLogContext(std::string context) { GetLogState().context = std::move(context); }
+
+void StartLogThread() {
+  auto sink = std::make_shared<QueuedLogSink>();
+  GetLogState().SetSink(sink);
+  std::thread([sink] { sink->RunWriter(); }).detach();
+}
+
+void FlushLog() { GetLogState().logger.flush(); }
 
 void WriteLogLine(LogLevel level, std::string_view message, fmt::format_args keys_and_values,
                   int argument_count) {

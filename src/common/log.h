@@ -27,6 +27,12 @@ bool ParseLogLevel(std::string_view name, LogLevel& level);
 // Sets key=value text that starts every line, such as the node's name. Not thread-safe.
 void SetLogContext(std::string context);
 
+// From now on a thread writes the lines, so that a blocked standard error stalls nothing. Lines
+// are dropped while 8 MiB are waiting. Not thread-safe.
+void StartLogThread();
+// Waits up to a second for that thread to write the queued lines. Call it before exiting.
+void FlushLog();
+
 void WriteLogLine(LogLevel level, std::string_view message, fmt::format_args keys_and_values,
                   int argument_count);
 

@@ -65,6 +65,11 @@ Status ArmFaultFromEnvironment() {
   return {};
 }
 
+[[noreturn]] void ExitProcess(int exit_code) {
+  FlushLog();
+  _exit(exit_code);
+}
+
 sigset_t GetShutdownSignals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -116,26 +121,26 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   loops[0]->Post([&] {
     shut_down([] {
       LOG_INFO("node stopped");
-      _exit(EXIT_SUCCESS);
+      ExitProcess(EXIT_SUCCESS);
     });
   });
   const timespec timeout{config.shutdown_timeout_ms / 1000,
                          config.shutdown_timeout_ms % 1000 * 1000000};
   TEMP_FAILURE_RETRY(sigtimedwait(&signals, nullptr, &timeout));
   LOG_WARNING("node stopped before its graceful shutdown finished");
-  _exit(EXIT_SUCCESS);
+  ExitProcess(EXIT_SUCCESS);
 }
 
 [[noreturn]] void ExitOnFatalError(Status status) {
   LOG_ERROR("node stopped by a fatal error", "error", status.ToString());
-  _exit(EXIT_FAILURE);
+  ExitProcess(EXIT_FAILURE);
 }
 
 template <typename Node>
 [[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops, Node& node) {
   if (Status status = node.Start(); !status.ok()) {
     LOG_ERROR("node failed to start", "error", status.error().message);
-    _exit(EXIT_FAILURE);
+    ExitProcess(EXIT_FAILURE);
   }
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
 }
@@ -150,6 +155,7 @@ Status RunNode(NodeConfig config) {
   SetLogContext("node=" + config.name);
   const sigset_t signals = GetShutdownSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Inherited by all threads.
+  std::signal(SIGHUP, SIG_IGN);                   // Sent by a closed terminal, and by log rotation.
   InstallCrashHandler();
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
@@ -168,6 +174,7 @@ Status RunNode(NodeConfig config) {
                                        metrics_server.Listen(config.metrics_listen_address)));
   }
 
+  StartLogThread();
   if (config.role == NodeRole::kWorker) {
     worker::Worker node(config, *loops[0], *loops[1], file_system);
     node.set_fatal_handler(ExitOnFatalError);
