@@ -19,6 +19,7 @@ struct Observation {
   Response nodes;
   Response placement_counts;
   Response shard_totals;
+  Response unavailable_shards;
   size_t degraded_shard_count = 0;
   bool are_repairs_paused = false;
   std::vector<RepairState> repairs;
@@ -35,6 +36,9 @@ Result<Observation> Observe(SqlClient& client) {
                   "FROM kintsugi.placements WHERE state = 'active' GROUP BY node_name"));
   ASSIGN_OR_RETURN(observation.shard_totals,
                    client.Read("SELECT count(*), sum(size_bytes) FROM kintsugi.shards"));
+  ASSIGN_OR_RETURN(observation.unavailable_shards,
+                   client.Read("SELECT shard_id, unavailable_reason FROM kintsugi.shards "
+                               "WHERE NOT is_available ORDER BY shard_id"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
@@ -119,15 +123,27 @@ std::string FormatRepairs(const Observation& current, const Observation& previou
          rows;
 }
 
+std::string FormatRedundancy(const Observation& observation) {
+  const int64_t shard_count = observation.shard_totals.GetInteger(0, 0);
+  const Response& unavailable = observation.unavailable_shards;
+  if (unavailable.row_count() > 0) {
+    std::string text = fmt::format("UNAVAILABLE, {} of {} shards serve no statement",
+                                   unavailable.row_count(), shard_count);
+    for (size_t row = 0; row < std::min(unavailable.row_count(), kMaxRowCount); ++row) {
+      text +=
+          fmt::format("\n  shard {}: {}", unavailable.GetText(row, 0), unavailable.GetText(row, 1));
+    }
+    return text;
+  }
+  return observation.degraded_shard_count == 0
+             ? fmt::format("all {} shards have two active placements", shard_count)
+             : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
+                           observation.degraded_shard_count, shard_count);
+}
+
 std::string FormatStatus(const Observation& current, const Observation& previous) {
-  const int64_t shard_count = current.shard_totals.GetInteger(0, 0);
-  const std::string redundancy =
-      current.degraded_shard_count == 0
-          ? fmt::format("all {} shards have two active placements", shard_count)
-          : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
-                        current.degraded_shard_count, shard_count);
   return fmt::format(
-      "{}\nRedundancy: {}\nData: {}\n{}{}", FormatNodes(current), redundancy,
+      "{}\nRedundancy: {}\nData: {}\n{}{}", FormatNodes(current), FormatRedundancy(current),
       FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
       FormatRepairs(current, previous));

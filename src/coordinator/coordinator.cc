@@ -16,10 +16,15 @@ namespace {
 // Memory for the sorts and temporary tables of local steps, beyond SQLite's page caches.
 constexpr uint64_t kPagePoolSizeBytes = 64 << 20;
 
-std::string MakeAdminPasswordVerifier(const NodeConfig& config) {
-  if (pgwire::ParseScramVerifier(config.admin_password)) return config.admin_password;
-  return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(
-      config.admin_password, pgwire::DeriveScramSalt(config.admin_user, config.cluster_secret)));
+metadata::AdminPassword MakeAdminPassword(const NodeConfig& config) {
+  const std::string obsolete_verifier = pgwire::FormatScramVerifier(
+      pgwire::MakeMockScramVerifier(config.admin_user, config.cluster_secret));
+  auto make_verifier = [&config](uint64_t cluster_id) {
+    if (pgwire::ParseScramVerifier(config.admin_password)) return config.admin_password;
+    const std::string salt = pgwire::DeriveScramSalt(config.admin_user, std::to_string(cluster_id));
+    return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(config.admin_password, salt));
+  };
+  return {make_verifier, obsolete_verifier.substr(0, obsolete_verifier.rfind('$'))};
 }
 
 // Removes the temporary files that a crash left.
@@ -44,8 +49,7 @@ class Coordinator::Implementation {
         resources_{.config = config_,
                    .file_system = file_system,
                    .spill_directory = config_.data_directory + "/spill"},
-        metadata_(config_, control_loop, sql_loops_, file_system,
-                  MakeAdminPasswordVerifier(config_)) {}
+        metadata_(config_, control_loop, sql_loops_, file_system, MakeAdminPassword(config_)) {}
 
   Status Start() {
     ASSIGN_OR_RETURN(resources_.credentials, rpc::Credentials::FromConfig(config_));

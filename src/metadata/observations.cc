@@ -17,6 +17,9 @@ void ApplyObservations(const ObservationUpdate& update, const State& state,
   for (const FreeDisk& disk : update.free_disk()) {
     observations.free_disk.Edit(disk.node_id()) = {disk.node_id(), disk.free_bytes()};
   }
+  for (const rpc::WorkerFaults& faults : update.faults()) {
+    observations.faults.Edit(faults.node_id()) = faults;
+  }
 }
 
 ObservationUpdate ExportObservations(const Observations& observations) {
@@ -38,6 +41,8 @@ ObservationUpdate ExportObservations(const Observations& observations) {
     output.set_node_id(disk.node_id);
     output.set_free_bytes(disk.free_bytes);
   });
+  observations.faults.Visit(
+      [&](const rpc::WorkerFaults& faults) { *update.add_faults() = faults; });
   return update;
 }
 

@@ -24,13 +24,12 @@ bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
 }  // namespace
 
 Replica::Replica(EventLoop& loop, const NodeConfig& config, FileSystem& file_system,
-                 SharedState& shared_state, std::string admin_password_verifier,
-                 Callback on_published)
+                 SharedState& shared_state, AdminPassword admin_password, Callback on_published)
     : loop_(loop),
       config_(config),
       file_system_(file_system),
       shared_state_(shared_state),
-      admin_password_verifier_(std::move(admin_password_verifier)),
+      admin_password_(std::move(admin_password)),
       on_published_(std::move(on_published)),
       primary_metrics_(loop.metrics()),
       term_metric_(loop.metrics().AddGauge("kintsugi_raft_term", "Rises with each election.")),
@@ -68,7 +67,7 @@ Status Replica::Start() {
                                                OnProgress(changes, was_restored);
                                              }));
   session_ = std::make_unique<SessionKeeper>(
-      loop_, config_, node_id, log_->state(), [this](CommandBatch batch) {
+      loop_, config_, node_id, log_->state(), admin_password_, [this](CommandBatch batch) {
         CoordinatorMessage message;
         *message.mutable_forwarded_commands() = std::move(batch);
         SendTo(log_->raft().leader_id(), std::move(message));
@@ -286,7 +285,7 @@ void Replica::UpdatePrimary(const Changes& changes) {
   primary_ = std::make_unique<Primary>(
       loop_, config_, shared_state_.node_id, *log_, primary_metrics_, session_clocks_,
       [this](NodeId to, const CoordinatorMessage& message) { SendTo(to, message); });
-  primary_->Start(snapshot_, admin_password_verifier_);
+  primary_->Start(snapshot_, admin_password_);
 }
 
 std::string Replica::DescribeUnavailability() const {

@@ -19,7 +19,7 @@ class Replica {
  public:
   // `on_published` runs after each change of shared_state.publication.
   Replica(EventLoop& loop, const NodeConfig& config, FileSystem& file_system,
-          SharedState& shared_state, std::string admin_password_verifier, Callback on_published);
+          SharedState& shared_state, AdminPassword admin_password, Callback on_published);
 
   Status Start();
   void Shutdown(Callback done);
@@ -51,7 +51,7 @@ class Replica {
   const NodeConfig& config_;
   FileSystem& file_system_;
   SharedState& shared_state_;
-  const std::string admin_password_verifier_;
+  AdminPassword admin_password_;
   Callback on_published_;
   PrimaryMetrics primary_metrics_;
   Metric& term_metric_;

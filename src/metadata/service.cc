@@ -7,7 +7,7 @@ namespace kintsugi::metadata {
 
 Service::Service(const NodeConfig& config, EventLoop& control_loop,
                  std::vector<EventLoop*> sql_loops, FileSystem& file_system,
-                 std::string admin_password_verifier)
+                 AdminPassword admin_password)
     : config_(config), control_loop_(control_loop), shared_state_(std::make_unique<SharedState>()) {
   for (NodeId id = 1; id <= config.coordinators.size(); ++id) {
     if (config.coordinators[id - 1].name == config.name) shared_state_->node_id = id;
@@ -18,9 +18,8 @@ Service::Service(const NodeConfig& config, EventLoop& control_loop,
     shared_state_->loops.emplace_back();
     clients_.push_back(std::make_unique<Client>(*this, *shared_state_, *loop, clients_.size()));
   }
-  replica_ =
-      std::make_unique<Replica>(control_loop, config, file_system, *shared_state_,
-                                std::move(admin_password_verifier), [this] { NotifyClients(); });
+  replica_ = std::make_unique<Replica>(control_loop, config, file_system, *shared_state_,
+                                       std::move(admin_password), [this] { NotifyClients(); });
 }
 
 Service::~Service() = default;

@@ -8,6 +8,7 @@
 #include "common/function.h"
 #include "io/event_loop.h"
 #include "io/file_system.h"
+#include "metadata/admin_password.h"
 #include "metadata/client.h"
 
 namespace kintsugi::metadata {
@@ -18,10 +19,9 @@ class Replica;
 // leads. It owns the node port (NodeConfig::listen_address) and data_directory/metadata.log.
 class Service {
  public:
-  // `admin_password_verifier` is the SCRAM verifier of config.admin_password, which only a new
-  // cluster stores. The references outlive the service.
+  // The references outlive the service.
   Service(const NodeConfig& config, EventLoop& control_loop, std::vector<EventLoop*> sql_loops,
-          FileSystem& file_system, std::string admin_password_verifier);
+          FileSystem& file_system, AdminPassword admin_password);
   ~Service();
 
   // Reads the log and listens. Call it before any loop runs.

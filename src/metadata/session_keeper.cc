@@ -28,11 +28,12 @@ Status MakeUnknownOutcomeError() {
 }  // namespace
 
 SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id,
-                             const State& state, Forwarder forward)
+                             const State& state, AdminPassword& admin_password, Forwarder forward)
     : loop_(loop),
       config_(config),
       node_id_(node_id),
       state_(state),
+      admin_password_(admin_password),
       forward_(std::move(forward)),
       nonce_(loop.GetRandom()) {}
 
@@ -92,8 +93,29 @@ void SessionKeeper::SendRenewal() {
     renewal.set_previous_session_id(static_cast<SessionId>(node->incarnation));
     renewal.set_rack(config_.rack);
     renewal.set_address(config_.coordinators[node_id_ - 1].address);
+    AddAdminPassword(*node, renewal);
   }
   forward_(std::move(batch));
+}
+
+// Only a change of this coordinator's own setting counts. So a restart undoes neither ALTER ROLE
+// nor a change that has reached other coordinators' settings first.
+void SessionKeeper::AddAdminPassword(const Node& node, SessionRenewal& renewal) {
+  const catalog::Role* role = state_.catalog->FindRole(catalog::kBootstrapRoleId);
+  if (role == nullptr) return;
+  std::string& verifier = admin_password_verifier_;
+  const bool is_first_attempt = verifier.empty();
+  if (is_first_attempt) verifier = admin_password_.make_verifier(state_.cluster_id);
+  renewal.set_admin_password_verifier(verifier);
+  if (role->password_verifier() == verifier) return;
+  renewal.set_sets_admin_password(
+      role->password_verifier().starts_with(admin_password_.obsolete_verifier_prefix) ||
+      (!node.admin_password_verifier.empty() && node.admin_password_verifier != verifier));
+  if (!is_first_attempt) return;
+  LOG_INFO(renewal.sets_admin_password()
+               ? "setting the role's password from admin_password"
+               : "admin_password is not in effect: the role's password was set elsewhere",
+           "role", role->name());
 }
 
 void SessionKeeper::Tick() {

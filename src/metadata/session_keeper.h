@@ -5,6 +5,7 @@
 
 #include "common/config.h"
 #include "io/event_loop.h"
+#include "metadata/admin_password.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -22,7 +23,7 @@ class SessionKeeper {
   using Forwarder = Function<void(CommandBatch batch)>;
 
   SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id, const State& state,
-                Forwarder forward);
+                AdminPassword& admin_password, Forwarder forward);
 
   SessionId session_id() const { return session_id_; }
   int64_t lease_expiry_us() const { return lease_expiry_us_; }
@@ -45,6 +46,7 @@ class SessionKeeper {
   };
 
   void SendRenewal();
+  void AddAdminPassword(const Node& node, SessionRenewal& renewal);
   void SendCommands();
   void FinishOldestCommand(Result<CommandResult> result);
 
@@ -52,6 +54,8 @@ class SessionKeeper {
   const NodeConfig& config_;
   const NodeId node_id_;
   const State& state_;
+  AdminPassword& admin_password_;
+  std::string admin_password_verifier_;  // Empty until the cluster id is known.
   Forwarder forward_;
 
   uint64_t nonce_;

@@ -98,6 +98,37 @@ uint64_t Snapshot::GetRepairConcurrency(const NodeConfig& config) const {
                                            : config.repair_concurrency;
 }
 
+std::string_view Snapshot::GetPlacementFault(ShardId shard_id, NodeId node_id) const {
+  const rpc::WorkerFaults* faults = observations.faults.Find(node_id);
+  if (faults == nullptr) return "";
+  const auto& placements = faults->placements();
+  const auto found = std::partition_point(
+      placements.begin(), placements.end(),
+      [&](const rpc::PlacementFault& fault) { return fault.shard_id() < shard_id; });
+  if (found == placements.end() || found->shard_id() != shard_id) return "";
+  return found->reason();
+}
+
+std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement& placement) const {
+  const Node& node = *FindNode(placement.node_id);
+  if (!node.is_up) return node.name + " is down";
+  if (shard.is_distrusted) return node.name + " came back with an old or empty disk";
+  if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
+    return fmt::format("{} cannot recover its placement: {}", node.name, fault);
+  }
+  if (node.incarnation == placement.incarnation) return "";
+  return node.name + (shard.GetActiveCount() == 2 ? " has restarted, and waits for its peer"
+                                                  : " is loading its placement");
+}
+
+std::string Snapshot::DescribeUnavailability(const Shard& shard) const {
+  if (shard.epoch == 0) return "no worker has registered";
+  std::string reason = DescribeUnavailability(shard, shard.leader);
+  if (reason.empty() || shard.follower.node_id == 0) return reason;
+  const std::string follower_reason = DescribeUnavailability(shard, shard.follower);
+  return follower_reason.empty() ? "" : reason + "; " + follower_reason;
+}
+
 uint64_t Snapshot::GetShardSize(ShardId id) const {
   const Observations::ShardSize* size = observations.shard_sizes.Find(id);
   return size != nullptr ? size->size_bytes : 0;

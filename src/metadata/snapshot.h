@@ -43,7 +43,8 @@ struct Node {
   Membership membership = MEMBER;
   uint64_t disk_id = 0;
   uint64_t process_id = 0;
-  uint64_t durable_position = 0;  // The highest that Raft has stored.
+  uint64_t durable_position = 0;        // The highest that Raft has stored.
+  std::string admin_password_verifier;  // Of a coordinator's setting in its latest session.
 };
 
 // An active placement, with its worker's incarnation when it was last confirmed.
@@ -195,6 +196,7 @@ struct Observations {
   IdTable<ShardSize, 512> shard_sizes;
   IdTable<RepairProgress> repairs;
   IdTable<FreeDisk> free_disk;
+  IdTable<rpc::WorkerFaults, 32> faults;  // By node id.
 };
 
 // The cluster's metadata as of one Raft index. A published snapshot is immutable and thread-safe;
@@ -219,6 +221,13 @@ struct Snapshot {
   // The limits that an operator has set at run time, or else the configured ones.
   uint64_t GetRepairBytesPerSecond(const NodeConfig& config) const;
   uint64_t GetRepairConcurrency(const NodeConfig& config) const;
+
+  // Why the placement cannot load its file or replay its log, or "".
+  std::string_view GetPlacementFault(ShardId shard_id, NodeId node_id) const;
+  // Why the active `placement` of `shard` cannot serve, or "" if it can.
+  std::string DescribeUnavailability(const Shard& shard, const Placement& placement) const;
+  // Why no active placement of `shard` can serve, or "" if one can.
+  std::string DescribeUnavailability(const Shard& shard) const;
 
   // For the system views.
   uint64_t GetShardSize(ShardId id) const;

@@ -20,6 +20,7 @@ void Encode(const Node& node, image::Node& output) {
   output.set_disk_id(node.disk_id);
   output.set_process_id(node.process_id);
   output.set_durable_position(node.durable_position);
+  output.set_admin_password_verifier(node.admin_password_verifier);
 }
 
 Node Decode(const image::Node& input) {
@@ -34,7 +35,8 @@ Node Decode(const image::Node& input) {
           .membership = input.membership(),
           .disk_id = input.disk_id(),
           .process_id = input.process_id(),
-          .durable_position = input.durable_position()};
+          .durable_position = input.durable_position(),
+          .admin_password_verifier = input.admin_password_verifier()};
 }
 
 void Encode(const Shard& shard, image::Shard& output) {

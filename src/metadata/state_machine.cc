@@ -4,6 +4,19 @@
 #include <algorithm>
 
 namespace kintsugi::metadata {
+namespace {
+
+catalog::CatalogPtr ReplaceAdminPassword(const catalog::Catalog& catalog,
+                                         const std::string& verifier) {
+  catalog::CatalogData data = catalog.data();
+  data.set_version(data.version() + 1);
+  for (catalog::Role& role : *data.mutable_roles()) {
+    if (role.id() == catalog::kBootstrapRoleId) role.set_password_verifier(verifier);
+  }
+  return std::make_shared<const catalog::Catalog>(std::move(data));
+}
+
+}  // namespace
 
 bool IsPrimaryCommand(const Command& command) {
   return command.session_id() == 0 && !command.has_session_renewal() &&
@@ -143,6 +156,10 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
     opener.address = renewal.address();
     opener.is_up = true;
     opener.membership = MEMBER;
+    opener.admin_password_verifier = renewal.admin_password_verifier();
+    if (renewal.sets_admin_password()) {
+      state_.catalog = ReplaceAdminPassword(*state_.catalog, renewal.admin_password_verifier());
+    }
   }
   for (Session& session : state_.sessions) {
     if (session.node_id != renewal.node_id() || session.nonce != renewal.nonce()) continue;

@@ -59,10 +59,12 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
                                             NodeId target_id) {
   const Snapshot& snapshot = *call.context.snapshot();
   const Node& source = *snapshot.FindNode(shard.leader.node_id);
-  if (shard.is_distrusted || (!source.is_up && shard.GetActiveCount() == 1)) {
+  if (shard.is_distrusted ||
+      (shard.GetActiveCount() == 1 &&
+       (!source.is_up || !snapshot.GetPlacementFault(shard.id, source.id).empty()))) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                     "shard {} has no healthy placement to copy: {} {}", shard.id, source.name,
-                     shard.is_distrusted ? "came back with an old or empty disk" : "is down");
+                     "shard {} has no healthy placement to copy: {}", shard.id,
+                     snapshot.DescribeUnavailability(shard));
   }
   metadata::PlacementPolicy policy(snapshot, call.context.config());
   if (target_id != 0 && !policy.CanReceive(snapshot, target_id, snapshot.GetShardSize(shard.id))) {
@@ -175,7 +177,10 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   }
   for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
     const Node* holder = snapshot.FindNode(placement.node_id);
-    if (holder == nullptr || !holder->is_up || shard.is_distrusted) continue;
+    if (holder == nullptr || !holder->is_up || shard.is_distrusted ||
+        !snapshot.GetPlacementFault(shard.id, holder->id).empty()) {
+      continue;
+    }
     bool awaits_peer = shard.GetActiveCount() == 2 && holder->incarnation != placement.incarnation;
     if (holder->id != node.id || !awaits_peer) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
@@ -188,6 +193,8 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
   if (shard.IsActiveOn(node.id) && shard.is_distrusted) {
     loss = "its disk is old or empty, so every acknowledged write that the disk lacks is lost";
+  } else if (shard.IsActiveOn(node.id) && !snapshot.GetPlacementFault(shard.id, node.id).empty()) {
+    loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";
   } else if (shard.IsActiveOn(node.id)) {
     loss = "it has restarted, so if its disk is old, every write that the disk lacks is lost";
   } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0) {

@@ -154,9 +154,11 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
 
   std::string nonce(pgwire::kScramNonceBytes, '\0');
   context.loop().FillSecureRandom(nonce);
+  // Anyone can ask for a salt, so it must not derive from a secret that a person has chosen.
+  const std::string salt_key = std::to_string(context.snapshot()->cluster_id);
   pgwire::ScramExchange exchange(
       pgwire::ParseScramVerifier(login.role.password_verifier())
-          .value_or(pgwire::MakeMockScramVerifier(request.user_name, config.cluster_secret)),
+          .value_or(pgwire::MakeMockScramVerifier(request.user_name, salt_key)),
       nonce, startup.has_tls ? tls_context->certificate_hash() : "");
   const Status status = co_await RunScramExchange(stream, std::move(exchange));
   if (status.HasCode(sqlstate::kInvalidPassword)) {

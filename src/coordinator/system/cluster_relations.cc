@@ -29,20 +29,25 @@ void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
 
 void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    const std::string reason = snapshot.DescribeUnavailability(shard);
     rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
-              snapshot.GetShardSize(shard.id), shard.is_distrusted});
+              snapshot.GetShardSize(shard.id), shard.is_distrusted, reason.empty(),
+              KeepIfNotEmpty(reason)});
   });
 }
 
 void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
-    for (const NodeId node_id : {shard.leader.node_id, shard.follower.node_id}) {
-      if (node_id == 0) continue;
-      rows.Add({shard.id, snapshot.GetNodeName(node_id), "active", shard.epoch,
-                node_id == shard.leader.node_id, shard.is_distrusted});
+    for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
+      if (placement.node_id == 0) continue;
+      const std::string reason = snapshot.DescribeUnavailability(shard, placement);
+      rows.Add({shard.id, snapshot.GetNodeName(placement.node_id), "active", shard.epoch,
+                placement.node_id == shard.leader.node_id, shard.is_distrusted, reason.empty(),
+                KeepIfNotEmpty(reason)});
     }
     for (const NodeId node_id : snapshot.ListInactiveNodeIds(shard)) {
-      rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false, false});
+      rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false, false,
+                false, nullptr});
     }
   });
 }
@@ -88,10 +93,11 @@ constexpr RelationDefinition kRelations[] = {
      nullptr, ReadNodes},
     {13101, "shards",
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "
-     "is_distrusted bool",
+     "is_distrusted bool, is_available bool, unavailable_reason text",
      nullptr, ReadShards},
     {13102, "placements",
-     "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool",
+     "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool, "
+     "is_available bool, unavailable_reason text",
      nullptr, ReadPlacements},
     {13103, "repairs",
      "repair_id int8, shard_id int8, source_node_name text, target_node_name text, phase text, "

@@ -44,7 +44,7 @@ Primary::Primary(EventLoop& loop, const NodeConfig& config, NodeId node_id, Repl
 
 Primary::~Primary() { context_.metrics.ClearGauges(); }
 
-void Primary::Start(SnapshotPtr snapshot, const std::string& admin_password_verifier) {
+void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
   snapshot_ = std::move(snapshot);
   context_.index.Build(*snapshot_);
   context_.metrics.is_primary.Set(1);
@@ -56,8 +56,8 @@ void Primary::Start(SnapshotPtr snapshot, const std::string& admin_password_veri
       bootstrap.add_coordinator_addresses(coordinator.address);
     }
     bootstrap.set_cluster_id(context_.loop.GetRandom() | 1);
-    *bootstrap.mutable_catalog() =
-        catalog::MakeInitialCatalog(context_.config.admin_user, admin_password_verifier);
+    *bootstrap.mutable_catalog() = catalog::MakeInitialCatalog(
+        context_.config.admin_user, admin_password.make_verifier(bootstrap.cluster_id()));
     context_.Propose(std::move(command));
   }
   Command command;
@@ -179,6 +179,14 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
     scheduler_->HandleReport(node_id, report);
     if (report.phase() <= rpc::CUTOVER) *new_observations_.add_repairs() = report;
   }
+  if (message.has_faults()) {
+    const rpc::WorkerFaults* known_faults = state.observations.faults.Find(node_id);
+    if (known_faults == nullptr
+            ? !message.faults().placements().empty()
+            : known_faults->SerializeAsString() != message.faults().SerializeAsString()) {
+      *new_observations_.add_faults() = message.faults();
+    }
+  }
   const Observations::FreeDisk* known = state.observations.free_disk.Find(node_id);
   const uint64_t free_bytes = message.free_disk_bytes();
   if (free_bytes != 0 && (known == nullptr || known->free_bytes / kFreeDiskResolutionBytes !=
@@ -221,18 +229,14 @@ void Primary::UpdateGauges() {
   const State& state = context_.state();
   int64_t down_count = 0;
   int64_t unavailable_count = 0;
-  auto is_up = [&](NodeId id) { return id != 0 && state.FindNode(id)->is_up; };
   state.nodes.Visit([&](const Node& node) {
-    if (node.role != NodeRole::kWorker || node.membership == REMOVED || node.is_up) return;
-    ++down_count;
-    for (ShardId id : context_.index.GetShardIds(node.id)) {
-      const Shard& shard = *state.FindShard(id);
-      unavailable_count +=
-          shard.leader.node_id == node.id && !is_up(shard.follower.node_id) && !shard.is_distrusted;
-    }
+    down_count += node.role == NodeRole::kWorker && node.membership != REMOVED && !node.is_up;
+  });
+  state.shards.Visit([&](const Shard& shard) {
+    unavailable_count += !state.DescribeUnavailability(shard).empty();
   });
   context_.metrics.workers_down.Set(down_count);
-  context_.metrics.shards_unavailable.Set(unavailable_count + planner_->CountDistrustedShards());
+  context_.metrics.shards_unavailable.Set(unavailable_count);
   context_.metrics.shards_degraded.Set(static_cast<int64_t>(planner_->degraded_count()));
 }
 
@@ -240,6 +244,7 @@ void Primary::BroadcastState() {
   UpdateClusterReport(/*is_forced=*/true);
   if (planner_ && std::exchange(are_gauges_stale_, false)) UpdateGauges();
   if (new_observations_.ByteSizeLong() == 0) return;
+  are_gauges_stale_ |= !new_observations_.faults().empty();
   CoordinatorMessage message;
   *message.mutable_observations() = std::exchange(new_observations_, {});
   for (NodeId id = 1; id <= context_.config.coordinators.size(); ++id) context_.send(id, message);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "metadata/admin_password.h"
 #include "metadata/primary/balancer.h"
 #include "metadata/primary/context.h"
 #include "metadata/primary/repair_planner.h"
@@ -32,7 +33,7 @@ class Primary {
   ~Primary();
 
   // `snapshot` is a copy of the log's state, here and in OnApplied.
-  void Start(SnapshotPtr snapshot, const std::string& admin_password_verifier);
+  void Start(SnapshotPtr snapshot, AdminPassword& admin_password);
   void OnApplied(SnapshotPtr snapshot, Changes changes);
   void Tick();
   // Sends all coordinators what bypasses the log.

@@ -24,12 +24,6 @@ RepairPlanner::RepairPlanner(PrimaryContext& context) : context_(context) {
   });
 }
 
-int64_t RepairPlanner::CountDistrustedShards() const {
-  return std::count_if(needs_.begin(), needs_.end(), [&](const auto& entry) {
-    return context_.state().FindShard(entry.first)->is_distrusted;
-  });
-}
-
 // A `due_at_us` of 0 only unschedules.
 void RepairPlanner::Schedule(ShardId id, Need& need, int64_t due_at_us) {
   parked_shard_ids_.erase(id);

@@ -19,7 +19,6 @@ class RepairPlanner {
   void OnApplied(const Snapshot& previous, const Changes& changes);
 
   size_t degraded_count() const { return needs_.size(); }
-  int64_t CountDistrustedShards() const;
   // Whether any degraded shard could be repaired.
   bool is_busy() const { return needs_.size() > parked_shard_ids_.size(); }
 
