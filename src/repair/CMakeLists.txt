@@ -1,1 +1,1 @@
-kintsugi_library(repair kintsugi_replication third_party::lz4)
+kintsugi_library(repair kintsugi_shard third_party::lz4)

@@ -23,7 +23,7 @@ constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-Source::Source(replication::Host& host, replication::Placement& placement, CopyService& copies,
+Source::Source(replication::Host& host, shard::Placement& placement, CopyService& copies,
                const rpc::NodeState& target)
     : host_(host),
       placement_(placement),
@@ -52,7 +52,7 @@ Source::Source(replication::Host& host, replication::Placement& placement, CopyS
 
 void Source::Poll() {
   if (stage_ == Stage::kEnded) return;
-  replication::Leader* leader = placement_.leader();
+  shard::Leader* leader = placement_.leader();
   if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");
   if (host_.log().GetSizeBytes() > host_.config().log_retention_bytes + kMaxPinnedLogBytes) {
@@ -103,7 +103,7 @@ void Source::HandleReply(const rpc::CopyReply& reply) {
   }
 }
 
-void Source::ChooseMethod(replication::Leader& leader) {
+void Source::ChooseMethod(shard::Leader& leader) {
   if (!store_.is_state_current()) return;
   if (CanReplayFrom(target_position_.last_lsn(), target_position_.last_epoch())) {
     KINTSUGI_PROBE("repair.skips_copy");
@@ -153,7 +153,7 @@ void Source::StartCatchUp(Lsn lsn) {
   SetStage(Stage::kCatchingUp, rpc::CATCH_UP);
 }
 
-void Source::CatchUp(replication::Leader& leader, replication::Replica& target) {
+void Source::CatchUp(shard::Leader& leader, replication::Replica& target) {
   const Lsn last_lsn = store_.last_lsn();
   const bool is_near = target.is_established && target.durable_lsn >= start_lsn_ &&
                        last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
@@ -211,7 +211,7 @@ void Source::ReleaseTarget() {
   lifetime_.Reset();
   sender_.reset();
   store_.PinLog(replication::ShardStore::kNoPin);
-  replication::Leader* leader = placement_.leader();
+  shard::Leader* leader = placement_.leader();
   const rpc::ShardConfig& config = placement_.config();
   if (leader == nullptr) return;
   leader->set_throttled(false);

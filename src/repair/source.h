@@ -5,7 +5,7 @@
 #include <string>
 
 #include "repair/copy_service.h"
-#include "replication/placement.h"
+#include "shard/placement.h"
 
 namespace kintsugi::repair {
 
@@ -20,7 +20,7 @@ namespace kintsugi::repair {
 class Source {
  public:
   // `placement` and `copies` outlive this object.
-  Source(replication::Host& host, replication::Placement& placement, CopyService& copies,
+  Source(replication::Host& host, shard::Placement& placement, CopyService& copies,
          const rpc::NodeState& target);
 
   RepairId repair_id() const { return report_.repair_id(); }
@@ -39,11 +39,11 @@ class Source {
 
   void SendOpen();
   void HandleReply(const rpc::CopyReply& reply);
-  void ChooseMethod(replication::Leader& leader);
+  void ChooseMethod(shard::Leader& leader);
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
   void UpdateProgress();
   void StartCatchUp(Lsn lsn);
-  void CatchUp(replication::Leader& leader, replication::Replica& target);
+  void CatchUp(shard::Leader& leader, replication::Replica& target);
   void CutOver(replication::Replica& target);
   void Abandon(const std::string& reason);
   void ReleaseTarget();
@@ -51,7 +51,7 @@ class Source {
   rpc::CopyRequest MakeRequest(rpc::CopyRequest::Kind kind) const;
 
   replication::Host& host_;
-  replication::Placement& placement_;
+  shard::Placement& placement_;
   replication::ShardStore& store_;
   const rpc::RepairOrder order_;
   const Epoch epoch_;

@@ -28,7 +28,7 @@ void Target::HandleRequest(rpc::CopyRequest request, std::unique_ptr<storage::Im
 }
 
 void Target::RunRequest() {
-  replication::Placement* placement = FindOrderedPlacement();
+  shard::Placement* placement = FindOrderedPlacement();
   if (placement != nullptr) {
     placement->StopFollowing();
     if (!placement->store().is_busy()) return ReplaceFile(*placement);
@@ -42,8 +42,8 @@ void Target::RunRequest() {
                   request_.repair_id()));
 }
 
-replication::Placement* Target::FindOrderedPlacement() {
-  replication::Placement* placement = find_placement_(request_.shard_id());
+shard::Placement* Target::FindOrderedPlacement() {
+  shard::Placement* placement = find_placement_(request_.shard_id());
   if (placement == nullptr || placement->is_active()) return nullptr;
   const rpc::RepairOrder& order = placement->config().repair();
   const bool is_ordered = order.repair_id() == request_.repair_id() &&
@@ -52,7 +52,7 @@ replication::Placement* Target::FindOrderedPlacement() {
   return is_ordered ? placement : nullptr;
 }
 
-void Target::ReplaceFile(replication::Placement& placement) {
+void Target::ReplaceFile(shard::Placement& placement) {
   replication::ShardStore& store = placement.store();
   const bool had_entries = store.last_lsn() != 0 && store.fault().ok();
   auto finish = lifetime_.Guard([this, &placement, had_entries](const Status& status) {

@@ -4,7 +4,7 @@
 
 #include "repair/image_receiver.h"
 #include "repair/loop_bound.h"
-#include "replication/placement.h"
+#include "shard/placement.h"
 
 namespace kintsugi::repair {
 
@@ -13,7 +13,7 @@ namespace kintsugi::repair {
 // the placement's current repair order.
 class Target {
  public:
-  using PlacementFinder = Function<replication::Placement*(ShardId)>;
+  using PlacementFinder = Function<shard::Placement*(ShardId)>;
 
   // `on_finish` runs last, and may destroy this object.
   Target(replication::Host& host, PlacementFinder& find_placement,
@@ -24,8 +24,8 @@ class Target {
 
  private:
   void RunRequest();
-  replication::Placement* FindOrderedPlacement();
-  void ReplaceFile(replication::Placement& placement);
+  shard::Placement* FindOrderedPlacement();
+  void ReplaceFile(shard::Placement& placement);
   void Reply(Status status, rpc::CopyReply reply = {});
   // Finishes when the order of the last request is gone, even if the source is silent.
   void WatchOrder();

@@ -66,12 +66,12 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
-    replication::Placement* placement = placements_.FindAndPoll(request.shard_id());
+    shard::Placement* placement = placements_.FindAndPoll(request.shard_id());
     if (placement == nullptr) {
       Respond(connection_id, replication::MakeResponse(request.sequence(), rpc::WRONG_LEADER));
       continue;
     }
-    auto pending = std::make_shared<replication::PendingRequest>();
+    auto pending = std::make_shared<shard::PendingRequest>();
     pending->request = std::move(request);
     pending->connection_id = connection_id;
     pending->origin = received_batch_.origin();
@@ -92,25 +92,25 @@ bool DataService::AdoptConnection(replication::ConnectionId connection_id) {
 
 void DataService::HandleNotices(replication::ConnectionId connection_id) {
   for (const rpc::RequestReference& reference : received_batch_.cancellations()) {
-    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+    if (shard::Leader* leader = FindLeader(reference.shard_id())) {
       leader->Cancel(connection_id, reference.sequence());
     }
   }
   for (const rpc::RequestReference& reference : received_batch_.continuations()) {
-    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+    if (shard::Leader* leader = FindLeader(reference.shard_id())) {
       leader->Continue(connection_id, reference.sequence());
     }
   }
   for (const rpc::DeadlockProbe& probe : received_batch_.deadlock_probes()) {
-    if (replication::Leader* leader = FindLeader(probe.shard_id())) leader->HandleProbe(probe);
+    if (shard::Leader* leader = FindLeader(probe.shard_id())) leader->HandleProbe(probe);
   }
   for (const rpc::TransactionReference& reference : received_batch_.keep_alives()) {
-    if (replication::Leader* leader = FindLeader(reference.shard_id())) {
+    if (shard::Leader* leader = FindLeader(reference.shard_id())) {
       leader->KeepAlive(reference.transaction());
     }
   }
   for (const rpc::Confirmation& confirmation : received_batch_.confirmations()) {
-    const replication::Placement* placement = placements_.Find(confirmation.shard_id());
+    const shard::Placement* placement = placements_.Find(confirmation.shard_id());
     rpc::ResponseBatch& batch = FindClientForOutput(connection_id)->batch;
     if (placement != nullptr && placement->IsFollowing(confirmation.epoch())) {
       batch.add_confirmed_sequences(confirmation.sequence());
@@ -122,14 +122,14 @@ void DataService::HandleNotices(replication::ConnectionId connection_id) {
   if (received_batch_.is_ping()) FindClientForOutput(connection_id);
 }
 
-replication::Leader* DataService::FindLeader(ShardId shard_id) {
-  replication::Placement* placement = placements_.FindAndPoll(shard_id);
+shard::Leader* DataService::FindLeader(ShardId shard_id) {
+  shard::Placement* placement = placements_.FindAndPoll(shard_id);
   return placement == nullptr ? nullptr : placement->leader();
 }
 
 void DataService::Close(replication::ConnectionId connection_id) {
   if (clients_.erase(connection_id) == 0) return;
-  placements_.VisitAll([connection_id](replication::Placement& placement) {
+  placements_.VisitAll([connection_id](shard::Placement& placement) {
     placement.DropConnection(connection_id);
     return false;
   });

@@ -41,7 +41,7 @@ class DataService : public replication::ClientTransport {
   // Makes the connection its origin's current one. Returns false if a newer one has been seen.
   bool AdoptConnection(replication::ConnectionId connection_id);
   void HandleNotices(replication::ConnectionId connection_id);
-  replication::Leader* FindLeader(ShardId shard_id);
+  shard::Leader* FindLeader(ShardId shard_id);
   void Close(replication::ConnectionId connection_id);
   Client* FindClientForOutput(replication::ConnectionId connection_id);
   void SendBatch(Client& client);

@@ -170,7 +170,7 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
     return FailLink(link, "its reply is malformed");
   }
   for (const rpc::AppendResult& result : received_reply_.results()) {
-    replication::Placement* placement = placements_.FindAndPoll(result.shard_id());
+    shard::Placement* placement = placements_.FindAndPoll(result.shard_id());
     if (placement == nullptr || placement->leader() == nullptr) continue;
     placement->leader()->replicator().HandleResult(link.node_id, result);
   }
@@ -198,7 +198,7 @@ void PeerNetwork::FailLink(Link& link, const std::string& reason) {
   link.waiters.clear();
   link.lease_round = 0;
   link.lease_expiry_us = 0;
-  placements_.VisitAll([&](replication::Placement& placement) {
+  placements_.VisitAll([&](shard::Placement& placement) {
     placement.HandlePeerFailure(link.node_id, cause);
     return placement.GetPeerNodeId() == link.node_id ||
            placement.config().repair().target_node_id() == link.node_id;
@@ -212,14 +212,14 @@ void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::stri
   }
   const NodeId sender_node_id = received_batch_.sender_node_id();
   for (const rpc::Append& append : received_batch_.appends()) {
-    if (replication::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
+    if (shard::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
       placement->HandleAppend(sender_node_id, connection_id, append);
     } else {
       SendAppendResult(connection_id, replication::MakeRefusal(append));
     }
   }
   for (const rpc::PlacementReport& report : received_batch_.reports()) {
-    if (replication::Placement* placement = placements_.FindAndPoll(report.shard_id())) {
+    if (shard::Placement* placement = placements_.FindAndPoll(report.shard_id())) {
       placement->HandleReport(sender_node_id, report);
     }
   }

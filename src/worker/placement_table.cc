@@ -22,22 +22,22 @@ PlacementTable::PlacementTable(replication::Host& host, Scheduler& scheduler,
       unclaimed_file_shard_ids_(directory_->initial_shard_ids().begin(),
                                 directory_->initial_shard_ids().end()) {}
 
-replication::Placement* PlacementTable::Find(ShardId shard_id) {
+shard::Placement* PlacementTable::Find(ShardId shard_id) {
   Slot* slot = FindSlot(shard_id);
   return slot == nullptr ? nullptr : &slot->placement;
 }
 
-replication::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
+shard::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
   SchedulePoll(shard_id);
   return Find(shard_id);
 }
 
-replication::Placement* PlacementTable::FindNext(ShardId shard_id) {
+shard::Placement* PlacementTable::FindNext(ShardId shard_id) {
   const auto next = slots_.upper_bound(shard_id);
   return next == slots_.end() ? nullptr : &next->second->placement;
 }
 
-replication::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
+shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
   const ShardId shard_id = config.shard_id();
   Slot& slot = GetSlot(shard_id);
   slot.is_removed = slot.is_erased = false;
@@ -168,7 +168,7 @@ void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
 
 void PlacementTable::AddShardSizes(rpc::WorkerMessage& message) {
   std::erase_if(resized_shard_ids_, [&](ShardId shard_id) {
-    replication::Placement* placement = Find(shard_id);
+    shard::Placement* placement = Find(shard_id);
     if (placement == nullptr) return true;
     if (!placement->store().is_loaded()) return false;
     if (placement->leader() != nullptr && placement->store().file_lsn() != 0) {
@@ -239,7 +239,7 @@ void PlacementTable::CloseUnusedFiles() {
     open_shard_ids_.pop_front();
     Slot* slot = FindSlot(shard_id);
     if (slot == nullptr) continue;
-    const replication::Leader* leader = slot->placement.leader();
+    const shard::Leader* leader = slot->placement.leader();
     if ((leader == nullptr || !leader->UsesConnection()) && slot->placement.store().TryClose()) {
       slot->is_listed_as_open = false;
     } else {

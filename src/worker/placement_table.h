@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "repair/source.h"
-#include "replication/placement.h"
+#include "shard/placement.h"
 #include "worker/decaying_peak.h"
 #include "worker/scheduler.h"
 
@@ -20,18 +20,18 @@ namespace kintsugi::worker {
 class PlacementTable {
  public:
   struct Handlers {
-    Function<std::unique_ptr<repair::Source>(replication::Placement&)> create_source;
+    Function<std::unique_ptr<repair::Source>(shard::Placement&)> create_source;
     Function<void(const rpc::RepairReport&)> on_repair_report;
   };
 
   PlacementTable(replication::Host& host, Scheduler& scheduler,
                  std::shared_ptr<storage::ShardDirectory> directory, Handlers handlers);
 
-  replication::Placement* Find(ShardId shard_id);
+  shard::Placement* Find(ShardId shard_id);
   // Returns the placement, if there is one, and schedules its poll.
-  replication::Placement* FindAndPoll(ShardId shard_id);
+  shard::Placement* FindAndPoll(ShardId shard_id);
   // Returns the placement with the lowest shard id above `shard_id`, or null.
-  replication::Placement* FindNext(ShardId shard_id);
+  shard::Placement* FindNext(ShardId shard_id);
   size_t size() const { return slots_.size(); }
 
   // Calls `visit` for each placement in shard order, and polls those for which it returns true.
@@ -42,7 +42,7 @@ class PlacementTable {
     }
   }
 
-  replication::Placement& Configure(const rpc::ShardConfig& config);
+  shard::Placement& Configure(const rpc::ShardConfig& config);
   // Ends the placement's role, and deletes its file and log records.
   void Remove(ShardId shard_id);
   // Removes the placements, files and log records of all other shards.
@@ -77,7 +77,7 @@ class PlacementTable {
          ShardId shard_id, bool has_file)
         : placement(host, std::move(directory), shard_id, has_file) {}
 
-    replication::Placement placement;
+    shard::Placement placement;
     std::unique_ptr<repair::Source> source;
     bool is_poll_scheduled = false;
     bool is_tick_scheduled = false;

@@ -26,7 +26,7 @@ void Scrubber::StartPass() {
 }
 
 void Scrubber::StartNextShard(int64_t delay_us) {
-  replication::Placement* placement = placements_.FindNext(shard_id_);
+  shard::Placement* placement = placements_.FindNext(shard_id_);
   while (placement != nullptr && (!placement->is_active() || placement->store().file_lsn() == 0)) {
     placement = placements_.FindNext(placement->store().shard_id());
   }
@@ -39,7 +39,7 @@ void Scrubber::StartNextShard(int64_t delay_us) {
 void Scrubber::ScrubNextChunk() {
   const int64_t delay_us = static_cast<int64_t>(kChunkSizeBytes) * kMicrosecondsPerSecond /
                            host_.config().scrub_bytes_per_second;
-  replication::Placement* placement = placements_.Find(shard_id_);
+  shard::Placement* placement = placements_.Find(shard_id_);
   if (placement == nullptr || !placement->is_active() || !placement->store().fault().ok()) {
     return StartNextShard(delay_us);
   }
@@ -57,7 +57,7 @@ void Scrubber::ScrubNextChunk() {
       lifetime_.Guard([this, status, delay_us, size_bytes] {
         scrubbed_bytes_.Add(static_cast<int64_t>(std::min(kChunkSizeBytes, size_bytes - offset_)));
         offset_ += kChunkSizeBytes;
-        replication::Placement* scrubbed = placements_.Find(shard_id_);
+        shard::Placement* scrubbed = placements_.Find(shard_id_);
         if (!status->ok() && scrubbed != nullptr) {
           KINTSUGI_PROBE("scrub.found_damage");
           scrubbed->store().ReportFault(*status);

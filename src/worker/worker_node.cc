@@ -47,7 +47,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       checkpoints_(
           *this, directory_,
           [this](ShardId shard_id) {
-            replication::Placement* placement = placements_.Find(shard_id);
+            shard::Placement* placement = placements_.Find(shard_id);
             return placement == nullptr ? nullptr : &placement->store();
           },
           [this] { return clients_.GetRequestCount(); }),
@@ -83,7 +83,7 @@ Status WorkerNode::Start() {
 void WorkerNode::Shutdown(Callback done) {
   shutdown_done_ = std::move(done);
   control_.StartStopping();
-  placements_.VisitAll([](replication::Placement& placement) {
+  placements_.VisitAll([](shard::Placement& placement) {
     placement.StartStopping();
     return true;
   });
@@ -147,7 +147,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   std::set<ShardId> shard_ids;
   for (const rpc::ShardConfig& config : update.shards()) {
     control_.DropObsoleteProposal(config.shard_id(), config.epoch());
-    replication::Placement& placement = placements_.Configure(config);
+    shard::Placement& placement = placements_.Configure(config);
     if (shutdown_done_) placement.StartStopping();
     if (update.is_complete()) shard_ids.insert(config.shard_id());
   }
@@ -200,7 +200,7 @@ void WorkerNode::SendHeartbeat() {
 
 void WorkerNode::WaitForHandover(int64_t deadline_us) {
   bool can_hand_over = false;
-  placements_.VisitAll([&](replication::Placement& placement) {
+  placements_.VisitAll([&](shard::Placement& placement) {
     can_hand_over |= placement.leader() != nullptr && placement.GetPeerNodeId() != 0;
     return false;
   });
@@ -211,7 +211,7 @@ void WorkerNode::WaitForHandover(int64_t deadline_us) {
   });
 }
 
-std::unique_ptr<repair::Source> WorkerNode::CreateSource(replication::Placement& placement) {
+std::unique_ptr<repair::Source> WorkerNode::CreateSource(shard::Placement& placement) {
   const rpc::NodeState* target = cluster_.FindNode(placement.config().repair().target_node_id());
   KINTSUGI_CHECK(target != nullptr);
   return std::make_unique<repair::Source>(*this, placement, copies_, *target);

@@ -66,7 +66,7 @@ class WorkerNode : public replication::Host {
   void ApplyNodeState(const rpc::NodeState& node);
   void SendHeartbeat();
   void WaitForHandover(int64_t deadline_us);
-  std::unique_ptr<repair::Source> CreateSource(replication::Placement& placement);
+  std::unique_ptr<repair::Source> CreateSource(shard::Placement& placement);
   void Fail(const Status& status);
 
   const NodeConfig& config_;

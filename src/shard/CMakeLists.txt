@@ -1,0 +1,1 @@
+kintsugi_library(shard kintsugi_replication)

@@ -1,0 +1,113 @@
+#include "shard/connection_scheduler.h"
+
+#include "common/probe.h"
+#include "replication/replay.h"
+
+namespace kintsugi::shard {
+
+storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transaction>& transaction,
+                                                bool is_long) {
+  storage::Database* database = store_.GetDatabase();
+  if (database == nullptr) return nullptr;
+  if (transaction && transaction->is_long) is_long = true;
+  if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
+  if (resident_ && (resident_ != transaction || is_resident_stale_) && !Evict()) return nullptr;
+  if (transaction && !resident_ && !Admit(*database, transaction)) return nullptr;
+  return database;
+}
+
+bool ConnectionScheduler::KeepResident() {
+  resident_ = nullptr;
+  storage::Database* database = store_.GetDatabase();
+  return database != nullptr && CheckStatus(database->ReleaseSavepoint());
+}
+
+void ConnectionScheduler::Invalidate(const Transaction& transaction) {
+  if (resident_.get() == &transaction) is_resident_stale_ = true;
+}
+
+void ConnectionScheduler::HandleFailure(const storage::ExecuteResult& result) {
+  if (result.outcome == storage::ExecuteOutcome::kStorageFault) {
+    store_.ReportFault(result.status);
+  } else if (result.is_transaction_rolled_back) {
+    Revert();
+  }
+}
+
+bool ConnectionScheduler::CommitFile() {
+  holds_writes_ = true;
+  if (store_.is_busy() || replicator_.commit_lsn() < store_.applied_lsn()) return false;
+  if (resident_ && !Evict()) return false;
+  holds_writes_ = false;
+  store_.Commit();
+  return !store_.is_busy() && store_.file_lsn() == store_.applied_lsn();
+}
+
+void ConnectionScheduler::Poll() {
+  if (store_.is_busy()) return;
+  if (resident_ && resident_->has_ended && !Evict()) return;
+  if (!holds_writes_ && IsOccupied()) {
+    // A transaction that has just become long must not keep reads from a current snapshot.
+    if (store_.has_uncommitted_rows()) CommitFile();
+    return;
+  }
+  // A commit needs a moment with no entry in flight. Writes wait for one only when it is overdue.
+  const int needed_urgency = replicator_.commit_lsn() < store_.applied_lsn() ? 2 : 1;
+  if (holds_writes_ || store_.GetCommitUrgency() >= needed_urgency) CommitFile();
+}
+
+bool ConnectionScheduler::Evict() {
+  KINTSUGI_PROBE("transaction.evicted");
+  storage::Database* database = store_.GetDatabase();
+  if (database == nullptr) return false;
+  if (has_skipped_undo_) {
+    Revert();
+    return false;
+  }
+  const bool is_long = std::exchange(resident_, nullptr)->is_long;
+  if (!is_long) return CheckStatus(database->RollBackSavepoint());
+  auto status = std::make_shared<Status>();
+  store_.RunInBackground(
+      [status](storage::Database& connection) { *status = connection.RollBackSavepoint(); },
+      lifetime_.Guard([this, status] { CheckStatus(*status); }));
+  return false;
+}
+
+bool ConnectionScheduler::Admit(storage::Database& database,
+                                const std::shared_ptr<Transaction>& transaction) {
+  if (!CheckStatus(database.PushSavepoint())) return false;
+  resident_ = transaction;
+  is_resident_stale_ = has_skipped_undo_ = false;
+  if (transaction->writes.size() == 0) return true;
+
+  auto is_repeated = std::make_shared<bool>(false);
+  auto repeat = [transaction, is_repeated, shard_id = store_.shard_id()](auto& connection) {
+    *is_repeated = replication::ReplayStatements(connection, shard_id, transaction->writes).ok();
+  };
+  auto finish = [this, transaction, is_repeated] {
+    if (*is_repeated) return;
+    // Only a schema change can get past the transaction's locks.
+    KINTSUGI_PROBE("transaction.repeat_failed");
+    transactions_.End(*transaction);
+    Revert();
+  };
+  if (transaction->is_long) {
+    store_.RunInBackground(repeat, lifetime_.Guard(finish));
+    return false;
+  }
+  repeat(database);
+  finish();
+  return *is_repeated;
+}
+
+bool ConnectionScheduler::CheckStatus(const Status& status) {
+  if (!status.ok()) store_.ReportFault(status);
+  return status.ok();
+}
+
+void ConnectionScheduler::Revert() {
+  resident_ = nullptr;
+  store_.Revert();
+}
+
+}  // namespace kintsugi::shard

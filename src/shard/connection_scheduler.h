@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/replicator.h"
+#include "replication/shard_store.h"
+#include "shard/transaction_table.h"
+
+namespace kintsugi::shard {
+
+// Shares a leader's one SQLite connection among its transactions. At most one is resident: its
+// writes are in the connection, under a savepoint. It is evicted when another request needs the
+// connection, and its writes are repeated when it returns.
+//
+// Long work starts only when all logged rows are committed, so that reads can use a snapshot of the
+// file in the meantime.
+class ConnectionScheduler {
+ public:
+  ConnectionScheduler(ShardStore& store, const Replicator& replicator,
+                      TransactionTable& transactions)
+      : store_(store), replicator_(replicator), transactions_(transactions) {}
+
+  // Returns the connection with the writes of `transaction`, which may be null, and of no other.
+  // Returns null if the caller must try again in a later poll; by then `transaction` may have
+  // ended, because its writes had another effect when they were repeated.
+  storage::Database* Acquire(const std::shared_ptr<Transaction>& transaction, bool is_long);
+
+  bool IsResident(const Transaction& transaction) const {
+    return resident_.get() == &transaction && !is_resident_stale_;
+  }
+  bool has_resident() const { return resident_ != nullptr; }
+  // Whether a read outside a transaction should leave the connection alone.
+  bool IsOccupied() const { return store_.is_busy() || (resident_ && resident_->is_long); }
+
+  // Keeps the resident's writes. The caller logs them next. Returns false after a fault.
+  bool KeepResident();
+  // Notes that the writes of `transaction` no longer match the connection.
+  void Invalidate(const Transaction& transaction);
+  // Notes that the resident's savepoint cannot be rolled back: see ExecuteOptions::skips_undo.
+  void NoteSkippedUndo() { has_skipped_undo_ = true; }
+  // Drops the resident's writes, by returning to the file's last commit and replaying the log.
+  void Revert();
+  // Recovers the connection from a failed statement.
+  void HandleFailure(const storage::ExecuteResult& result);
+
+  // Commits the file now and returns true, or else holds writes until it has.
+  bool CommitFile();
+  bool holds_writes() const { return holds_writes_; }
+  // Evicts a transaction that has ended, and commits the file when that is due.
+  void Poll();
+
+ private:
+  bool Evict();
+  bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction);
+  bool CheckStatus(const Status& status);
+
+  ShardStore& store_;
+  const Replicator& replicator_;
+  TransactionTable& transactions_;
+  std::shared_ptr<Transaction> resident_;
+  bool is_resident_stale_ = false;
+  bool has_skipped_undo_ = false;
+  bool holds_writes_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

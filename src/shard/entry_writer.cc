@@ -1,0 +1,139 @@
+#include "shard/entry_writer.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+#include "replication/entry_fragments.h"
+#include "replication/responses.h"
+
+namespace kintsugi::shard {
+namespace {
+
+// All shards of a worker may hold this many at once.
+constexpr size_t kFragmentsPerJob = 2;
+// Other shards' entries share the log's syncs, so fragments must not make those slow.
+constexpr uint64_t kMaxUnsyncedBytes = 2 << 20;
+
+}  // namespace
+
+struct EntryWriter::PendingEntry {
+  rpc::LogEntry entry;
+  Reply reply;
+  WriteResult result;
+  StatementList statements;  // Their head is in `entry`.
+};
+
+struct EntryWriter::LargeEntry : PendingEntry {
+  Status SplitNextFragments() {
+    if (!splitter)
+      splitter = std::make_unique<replication::EntrySplitter>(entry, statements.tail());
+    while (splitter->has_more() && fragments.size() < kFragmentsPerJob) {
+      ASSIGN_OR_RETURN(fragments.emplace_back(), splitter->TakeFragment());
+    }
+    return {};
+  }
+
+  // A background job owns the other members meanwhile.
+  bool is_splitting = false;
+  std::unique_ptr<replication::EntrySplitter> splitter;
+  std::vector<std::string> fragments;
+  Status status;
+};
+
+EntryWriter::~EntryWriter() {
+  if (!large_entry_) return;
+  const Reply& reply = large_entry_->reply;
+  host_.clients().Respond(reply.connection_id, MakeResponse(reply.sequence, rpc::WRONG_LEADER));
+}
+
+void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result) {
+  PendingEntry pending{.entry = std::move(entry), .result = std::move(result)};
+  if (request != nullptr) pending.reply = {request->connection_id, request->request.sequence()};
+  Start(pending);
+}
+
+void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
+                                   StatementList statements) {
+  statements.SwapHead(replication::GetStatements(entry));
+  PendingEntry pending{.entry = std::move(entry),
+                       .reply = {request.connection_id, request.request.sequence()},
+                       .statements = std::move(statements)};
+  Start(pending);
+}
+
+void EntryWriter::Start(PendingEntry& pending) {
+  KINTSUGI_CHECK(!is_busy());
+  rpc::LogEntry& entry = pending.entry;
+  entry.set_epoch(epoch_);
+  const size_t size_bytes = entry.ByteSizeLong();
+  if (size_bytes <= replication::kFragmentSizeBytes && pending.statements.tail() == nullptr) {
+    buffer_.resize(size_bytes);
+    entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data()));
+    store_.Append(epoch_, buffer_);
+    if (buffer_.capacity() > replication::kFragmentSizeBytes / 64) buffer_ = std::string();
+    return Finish(pending);
+  }
+  KINTSUGI_PROBE("leader.fragmented_entry");
+  large_entry_ = std::make_shared<LargeEntry>(LargeEntry{std::move(pending)});
+  PrepareFragments();
+}
+
+void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
+  if (key_hashes.empty()) all_keys_lsn_ = store_.last_lsn();
+  for (const uint64_t key_hash : key_hashes)
+    changed_keys_.emplace_back(store_.last_lsn(), key_hash);
+}
+
+Lsn EntryWriter::GetVisibleLsn(std::span<const uint64_t> key_hashes) const {
+  if (key_hashes.size() != 1) {
+    return std::max(all_keys_lsn_, changed_keys_.empty() ? 0 : changed_keys_.back().first);
+  }
+  for (auto changed = changed_keys_.rbegin(); changed != changed_keys_.rend(); ++changed) {
+    if (changed->second == key_hashes.front()) return std::max(all_keys_lsn_, changed->first);
+  }
+  return all_keys_lsn_;
+}
+
+void EntryWriter::Poll() {
+  changed_keys_.erase(
+      changed_keys_.begin(),
+      std::find_if(changed_keys_.begin(), changed_keys_.end(),
+                   [this](auto changed) { return changed.first > replicator_.commit_lsn(); }));
+  if (large_entry_ && !large_entry_->is_splitting) WriteFragments();
+}
+
+void EntryWriter::Finish(PendingEntry& pending) {
+  if (const Reply& reply = pending.reply; reply.connection_id != 0) {
+    replicator_.Respond(reply.connection_id, MakeResultResponse(reply.sequence, pending.result),
+                        store_.last_lsn(), /*needs_proof=*/false);
+  }
+  pending.statements.SwapHead(replication::GetStatements(pending.entry));
+  store_.Record(std::move(pending.entry), std::move(pending.result), std::move(pending.statements));
+}
+
+void EntryWriter::PrepareFragments() {
+  large_entry_->is_splitting = true;
+  host_.loop().RunInBackground(
+      Lane::kGeneral, [large = large_entry_] { large->status = large->SplitNextFragments(); },
+      lifetime_.Guard([this] {
+        // The fault ends this leadership.
+        if (!large_entry_->status.ok()) return store_.ReportFault(large_entry_->status);
+        large_entry_->is_splitting = false;
+        host_.SchedulePoll(store_.shard_id());
+      }));
+}
+
+void EntryWriter::WriteFragments() {
+  if (host_.log().GetUnsyncedBytes() > kMaxUnsyncedBytes) {
+    return host_.SchedulePollAfterSync(store_.shard_id());
+  }
+  for (const std::string& fragment : std::exchange(large_entry_->fragments, {})) {
+    store_.Append(large_entry_->entry.epoch(), fragment);
+  }
+  if (large_entry_->splitter->has_more()) return PrepareFragments();
+  const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
+  all_keys_lsn_ = store_.last_lsn();
+  Finish(*finished);
+}
+
+}  // namespace kintsugi::shard

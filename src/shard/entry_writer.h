@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replication/replicator.h"
+#include "replication/shard_store.h"
+#include "shard/request.h"
+
+namespace kintsugi::shard {
+
+// Logs the entries that a leader has executed, and remembers which keys they changed until they are
+// committed. A large entry is logged in fragments over several polls, so that it stalls neither the
+// event loop nor a connection; no other entry may be written meanwhile.
+class EntryWriter {
+ public:
+  EntryWriter(Host& host, ShardStore& store, Replicator& replicator)
+      : host_(host), store_(store), replicator_(replicator), all_keys_lsn_(store.last_lsn()) {}
+  // Answers the request of an unfinished entry with WRONG_LEADER.
+  ~EntryWriter();
+
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
+  bool is_busy() const { return large_entry_ != nullptr; }
+
+  // Logs `entry`, and answers `request`, if not null, with `result` once it is committed.
+  void Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result = {});
+  // The same for an entry that gets the `statements` of a transaction.
+  void WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
+                        StatementList statements);
+  // Notes that the entry just written changes these keys' rows; without keys, any rows.
+  void NoteChangedKeys(std::span<const uint64_t> key_hashes);
+  // Returns the last LSN that a statement on these keys may reflect; without keys, on any rows.
+  Lsn GetVisibleLsn(std::span<const uint64_t> key_hashes) const;
+
+  void Poll();
+
+ private:
+  struct Reply {
+    ConnectionId connection_id = 0;
+    uint64_t sequence = 0;
+  };
+  struct PendingEntry;
+  struct LargeEntry;
+
+  void Start(PendingEntry& pending);
+  void Finish(PendingEntry& pending);
+  void PrepareFragments();
+  void WriteFragments();
+
+  Host& host_;
+  ShardStore& store_;
+  Replicator& replicator_;
+  Epoch epoch_ = 0;
+  std::string buffer_;
+  std::shared_ptr<LargeEntry> large_entry_;
+
+  Lsn all_keys_lsn_;
+  std::vector<std::pair<Lsn, uint64_t>> changed_keys_;  // (LSN, key hash), ascending.
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

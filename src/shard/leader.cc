@@ -1,0 +1,345 @@
+#include "shard/leader.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr size_t kMaxRequestCount = 32768;
+// Bounds the time for which one shard holds the event loop.
+constexpr int kRequestsPerPoll = 64;
+constexpr uint64_t kMaxUnsyncedLogBytes = 32 << 20;
+constexpr int64_t kDrainTimeoutUs = 40 * kMicrosecondsPerMillisecond;
+constexpr int64_t kUrgentDrainTimeoutUs = kMicrosecondsPerSecond;
+constexpr int64_t kDrainRetryIntervalUs = kMicrosecondsPerSecond;
+
+}  // namespace
+
+Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config)
+    : context_{host, store, config.colocation_id(), config.leader_epoch()} {
+  if (host.config().read_proof == ReadProof::kLease) {
+    lease_expiry_us_ = host.loop().GetMonotonicTimeUs() + replication::kLeaseDurationUs;
+  }
+  Configure(config);
+}
+
+Leader::~Leader() {
+  auto refuse = [this](const RequestPointer& request) {
+    host_.clients().Respond(request->connection_id,
+                            MakeResponse(request->request.sequence(), rpc::WRONG_LEADER));
+  };
+  queues_.VisitWaitingRequests(refuse);
+  for (const RequestPointer& request : queues_.ListRunningRequests()) {
+    request->is_cancelled = true;
+    refuse(request);
+  }
+  if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
+    store_.Revert();
+  }
+}
+
+void Leader::Configure(const rpc::ShardConfig& config) {
+  if (std::exchange(context_.epoch, config.epoch()) != config.epoch()) {
+    context_.is_log_final = false;
+    verifier_ = nullptr;
+  }
+  writer_.set_epoch(context_.epoch);
+  replicator_.Configure(config);
+  is_blocked_by_repair_ = config.repair().blocks_writes();
+  // A request to drain may have been withdrawn.
+  if (!context_.is_log_final) SetDrainDeadline(0);
+  queues_.RequestWake();
+}
+
+void Leader::Drain(bool is_urgent) {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (context_.is_log_final || (now_us < next_drain_time_us_ && !is_urgent)) return;
+  if (drain_deadline_us_ == 0) {
+    SetDrainDeadline(now_us + (is_urgent ? kUrgentDrainTimeoutUs : kDrainTimeoutUs));
+  }
+  const bool is_overdue = now_us >= drain_deadline_us_;
+  // The follower must replay its backlog before it can serve.
+  const bool is_quiet = !participant_.HasOpenTransactions() &&
+                        reader_.GetSnapshotReadCount() == 0 && !verifier_ &&
+                        !replicator_.IsBacklogged();
+  if (context_.MayLog() && !store_.is_busy() && (is_quiet || (is_overdue && is_urgent))) {
+    context_.is_log_final = true;
+  } else if (is_overdue && !is_urgent) {
+    SetDrainDeadline(0);
+    next_drain_time_us_ = now_us + kDrainRetryIntervalUs;
+  }
+}
+
+bool Leader::IsDrained() const {
+  return context_.is_log_final && replicator_.commit_lsn() == store_.last_lsn();
+}
+
+void Leader::Submit(RequestPointer request) {
+  if (GetRequestCount() >= kMaxRequestCount && request->request.operation() <= rpc::WRITE &&
+      !request->request.has_transaction()) {
+    KINTSUGI_PROBE("leader.busy");
+    return host_.clients().Respond(request->connection_id,
+                                   MakeResponse(request->request.sequence(), rpc::BUSY));
+  }
+  if (request->request.is_cancelled()) request->is_cancelled = has_cancellations_ = true;
+  if (request->request.has_transaction() && request->request.operation() != rpc::RESOLVE) {
+    participant_.KeepAlive(request->request.transaction());
+  }
+  RequestQueues::Queue& queue = queues_.GetQueue(*request);
+  queue.push_back(std::move(request));
+}
+
+void Leader::Cancel(ConnectionId connection_id, uint64_t sequence) {
+  auto cancel = [&](const RequestPointer& request) {
+    if (request->connection_id != connection_id || request->request.sequence() != sequence) return;
+    request->is_cancelled = has_cancellations_ = true;
+  };
+  queues_.VisitWaitingRequests(cancel);
+  std::ranges::for_each(queues_.ListRunningRequests(), cancel);
+  reader_.snapshot_reads().Cancel(connection_id, sequence);
+}
+
+void Leader::Continue(ConnectionId connection_id, uint64_t sequence) {
+  reader_.snapshot_reads().Continue(connection_id, sequence);
+}
+
+void Leader::DropConnection(ConnectionId connection_id) {
+  auto is_dropped = [connection_id](const RequestPointer& request) {
+    return request->connection_id == connection_id;
+  };
+  queues_.EraseWaitingRequests(is_dropped);
+  for (const RequestPointer& request : queues_.ListRunningRequests()) {
+    if (is_dropped(request)) request->is_cancelled = true;
+  }
+  reader_.snapshot_reads().DropConnection(connection_id);
+  participant_.DropConnection(connection_id);
+}
+
+NextPoll Leader::Poll() {
+  replicator_.ReleaseResponses();
+  writer_.Poll();
+  bool needs_tick = !PrepareState();
+  bool is_resolving = false;
+  if (!needs_tick) {
+    const int64_t now_us = host_.GetRunningTimeUs();
+    if (std::exchange(last_tick_time_us_, now_us) != now_us) {
+      queues_.RequestWake();
+      participant_.AbortIdleTransactions();
+    }
+    const uint64_t reference_version = host_.cluster().reference_version;
+    if (std::exchange(last_reference_version_, reference_version) != reference_version)
+      queues_.RequestWake();
+    if (!writer_.is_busy()) {
+      if (has_cancellations_) AnswerCancelledRequests();
+      scheduler_.Poll();
+    }
+    if (queues_.needs_wake()) WakeBlockedRequests();
+    if (ShouldCollectBatch()) queues_.batch() = std::make_shared<StatementBatch>();
+    RunQueue(queues_.reads(), &Leader::MayRunReads);
+    RunQueue(queues_.writes(), &Leader::MayRunWrites);
+    if (queues_.needs_wake() && !queues_.blocked().empty()) host_.SchedulePoll(store_.shard_id());
+    if (store_.is_state_current()) is_resolving = participant_.PollResolver();
+  }
+  if (verifier_ && verifier_->Poll()) {
+    verifier_ = nullptr;
+    queues_.RequestWake();
+  }
+  reader_.CloseUnusedSnapshot();
+  if (queues_.batch() && !store_.is_busy()) StartBatch();
+  const NextPoll next_poll = replicator_.Flush();
+  needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
+                drain_deadline_us_ != 0;
+  if (needs_tick) return NextPoll::kOnTick;
+  const bool has_deferred_work = is_resolving || !context_.transactions.transactions().empty() ||
+                                 UsesConnection() || store_.file_lsn() != store_.last_lsn();
+  return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
+}
+
+std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn& lsn) {
+  // The log must reach back to the image, which it does unless a fragmented entry is half written.
+  if (writer_.is_busy() || !store_.is_state_current()) return nullptr;
+  // Later entries are left to catch-up, because continuous writes always leave some uncommitted.
+  if (store_.file_lsn() < std::max<Lsn>(min_lsn, 1) && store_.has_uncommitted_rows() &&
+      !scheduler_.CommitFile()) {
+    return nullptr;
+  }
+  lsn = store_.file_lsn();
+  return store_.CreateSnapshot();
+}
+
+// Replays the log after a start, a promotion or a revert. Returns whether requests may run.
+bool Leader::PrepareState() {
+  if (!store_.fault().ok()) return false;
+  if (!writer_.is_busy() && !store_.is_state_current()) {
+    store_.Replay(store_.last_lsn(), replicator_.commit_lsn());
+    return false;
+  }
+  if (lease_expiry_us_ != 0) {
+    if (host_.loop().GetMonotonicTimeUs() < lease_expiry_us_) return false;
+    lease_expiry_us_ = 0;
+  }
+  if (!std::exchange(has_loaded_transactions_, true)) participant_.LoadPreparedTransactions();
+  if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
+    if (store_.GetDatabase() == nullptr) return false;
+    needs_epoch_mark_ = false;
+    writer_.Write({}, nullptr);
+  }
+  return true;
+}
+
+void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const) {
+  for (int count = 0; !queue.empty() && (this->*may_run)(); ++count) {
+    if (count == kRequestsPerPoll || (queues_.batch() && !CanJoinBatch(*queue.front()))) {
+      return host_.SchedulePoll(store_.shard_id());
+    }
+    const Step step = Run(queue.front());
+    if (step == Step::kStalled) return;
+    if (step == Step::kBlocked) queues_.Block(std::move(queue.front()));
+    queue.pop_front();
+    // Waiters take released locks before later requests do.
+    if (queues_.needs_wake()) WakeBlockedRequests();
+  }
+}
+
+Step Leader::Run(const RequestPointer& request) {
+  switch (request->request.operation()) {
+    case rpc::READ:
+      if (!request->is_cancelled && participant_.MayMissCommit(*request)) return Step::kBlocked;
+      return request->request.has_transaction() ? executor_.RunStatement(request)
+                                                : reader_.RunRead(request);
+    case rpc::WRITE:
+      return executor_.RunStatement(request);
+    case rpc::COMMIT:
+      return participant_.RunCommit(*request);
+    case rpc::PREPARE:
+      return participant_.RunPrepare(*request);
+    case rpc::COMMIT_PREPARED:
+      return participant_.RunCommitPrepared(request);
+    case rpc::ABORT:
+      return participant_.RunAbort(*request);
+    case rpc::RESOLVE:
+      return participant_.RunResolve(*request);
+    case rpc::FORGET:
+      return participant_.RunForget(*request);
+    case rpc::ROLLBACK_TO:
+      return participant_.RunRollbackTo(*request);
+    case rpc::VERIFY:
+      return RunVerify(request);
+    default:
+      return responder_.Fail(*request,
+                             MakeError(sqlstate::kProtocolViolation, "unknown operation {}",
+                                       static_cast<int>(request->request.operation())));
+  }
+}
+
+Step Leader::RunVerify(const RequestPointer& request) {
+  if (store_.last_lsn() == 0 || !replicator_.HasFollower()) {
+    rpc::Response response = MakeResponse(request->request.sequence());
+    response.set_is_consistent(true);
+    return responder_.Answer(*request, std::move(response));
+  }
+  if (verifier_) return Step::kBlocked;
+  if (store_.has_uncommitted_rows() && !scheduler_.CommitFile()) return Step::kStalled;
+  auto snapshot = store_.CreateSnapshot();
+  if (!snapshot) return Step::kStalled;
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::VERIFY);
+  writer_.Write(std::move(entry), nullptr);
+  replicator_.AwaitReplay();
+  verifier_ = std::make_unique<Verifier>(host_, store_, replicator_, request, store_.last_lsn(),
+                                         std::move(snapshot));
+  return Step::kDone;
+}
+
+bool Leader::MayRunReads() const {
+  if (queues_.batch() && store_.is_busy()) return false;
+  return store_.fault().ok() && (writer_.is_busy() || store_.is_state_current());
+}
+
+bool Leader::MayRunWrites() const {
+  return context_.MayLog() && !store_.is_busy() && !scheduler_.holds_writes() &&
+         !is_blocked_by_repair_ && !is_throttled_ && !replicator_.IsBacklogged() &&
+         host_.log().GetUnsyncedBytes() < kMaxUnsyncedLogBytes;
+}
+
+void Leader::WakeBlockedRequests() {
+  participant_.StartLockPass();
+  queues_.WakeBlockedRequests();
+}
+
+// Lets cancelled statements pass a stalled queue. They need the state, but not the connection.
+void Leader::AnswerCancelledRequests() {
+  has_cancellations_ = false;
+  auto answer = [this](const RequestPointer& request) {
+    if (!request->is_cancelled || request->request.operation() > rpc::WRITE) return false;
+    // The earlier attempt of a repeated write may be the one that is running.
+    for (const RequestPointer& running : queues_.ListRunningRequests()) {
+      if (running->origin == request->origin &&
+          running->request.sequence() == request->request.sequence()) {
+        return false;
+      }
+    }
+    Run(request);
+    return true;
+  };
+  queues_.EraseWaitingRequests(answer);
+}
+
+size_t Leader::GetRequestCount() const {
+  return queues_.GetRequestCount() + (verifier_ ? 1 : 0) + reader_.GetSnapshotReadCount() +
+         replicator_.held_response_count();
+}
+
+void Leader::SetDrainDeadline(int64_t deadline_us) {
+  drain_deadline_us_ = deadline_us;
+  participant_.set_holds_new_transactions(deadline_us != 0);
+}
+
+bool Leader::ShouldCollectBatch() const {
+  if (queues_.reads().size() + queues_.writes().size() < host_.GetMinBatchSize()) return false;
+  // Draining, and requests that cannot join, need a poll that leaves the connection free.
+  if (!MayRunWrites() || scheduler_.has_resident() || drain_deadline_us_ != 0) return false;
+  return (queues_.reads().empty() || CanJoinBatch(*queues_.reads().front())) &&
+         (queues_.writes().empty() || CanJoinBatch(*queues_.writes().front()));
+}
+
+bool Leader::CanJoinBatch(const PendingRequest& request) const {
+  const rpc::Request& message = request.request;
+  if (message.operation() != rpc::READ && message.operation() != rpc::WRITE) return false;
+  if (message.has_transaction() || message.statement().sql().empty()) return false;
+  if (request.is_long || request.HasLargeInput()) return false;
+  const uint64_t schema_version = store_.state().schema_version();
+  if (schema_version == 0 || message.schema_version() != schema_version) return false;
+  return message.operation() == rpc::READ || !queues_.batch() ||
+         !queues_.batch()->Supersedes(request);
+}
+
+void Leader::StartBatch() {
+  if (queues_.batch()->items().empty()) {
+    queues_.batch() = nullptr;
+    return;
+  }
+  KINTSUGI_PROBE("leader.batch");
+  store_.RunInBackground([batch = queues_.batch(), references = host_.cluster().references](
+                             storage::Database& database) { batch->Execute(database); },
+                         lifetime_.Guard([this] { FinishBatch(); }), Lane::kStatements);
+}
+
+void Leader::FinishBatch() {
+  const std::shared_ptr<StatementBatch> batch = std::exchange(queues_.batch(), nullptr);
+  for (auto& [request, options, result] : batch->items()) {
+    Step step = Step::kStalled;
+    if (result && options.is_read_only) {
+      step = reader_.FinishRead(request, *std::move(result),
+                                writer_.GetVisibleLsn(request->key_hashes()));
+    } else if (result) {
+      step = executor_.FinishShortStatement(request, nullptr, *std::move(result));
+    }
+    if (step != Step::kDone) queues_.Block(request);
+    if (step == Step::kStalled) queues_.RequestWake();
+  }
+}
+
+}  // namespace kintsugi::shard

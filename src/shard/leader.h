@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+
+#include "shard/leader_context.h"
+#include "shard/schema_upgrader.h"
+#include "shard/shard_executor.h"
+#include "shard/shard_reader.h"
+#include "shard/transaction_participant.h"
+#include "shard/verifier.h"
+
+namespace kintsugi::shard {
+
+// Serves a shard for one uninterrupted leadership. It decides when each request runs, and passes it
+// to the ShardReader, the ShardExecutor or the TransactionParticipant, none of which calls back.
+// The Replicator holds each response until what it reveals is durable.
+class Leader {
+ public:
+  Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config);
+  // Answers every request with WRONG_LEADER, and reverts what is not committed.
+  ~Leader();
+
+  Epoch leader_epoch() const { return context_.leader_epoch; }
+  Replicator& replicator() { return replicator_; }
+
+  void Configure(const rpc::ShardConfig& config);
+  // Logs an entry of this epoch before any other, which makes this log the newer one in any later
+  // comparison with a former placement's.
+  void MarkEpoch() { needs_epoch_mark_ = true; }
+  // Lets a repair target gain on the writers.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // Holds new transactions until the open ones have finished, and then logs nothing more in this
+  // epoch. If that takes too long, it aborts them if `is_urgent`, and else tries again later.
+  // Call it on every tick until IsDrained().
+  void Drain(bool is_urgent);
+  bool is_log_final() const { return context_.is_log_final; }
+  // Whether both logs are equal and final, so that the follower can take over as they are.
+  bool IsDrained() const;
+
+  void Submit(RequestPointer request);
+  void Cancel(ConnectionId connection_id, uint64_t sequence);
+  void Continue(ConnectionId connection_id, uint64_t sequence);
+  void KeepAlive(const rpc::TransactionId& id) { participant_.KeepAlive(id); }
+  void HandleProbe(const rpc::DeadlockProbe& probe) { participant_.HandleProbe(probe); }
+  // Drops the connection's requests and aborts its unprepared transactions.
+  void DropConnection(ConnectionId connection_id);
+
+  // Makes all possible progress.
+  NextPoll Poll();
+
+  // Returns the file as of a commit that has the rows of entries up to `min_lsn`, and its LSN.
+  // Returns null if the caller must try again after the next poll.
+  std::shared_ptr<const storage::ShardSnapshot> TakeImage(Lsn min_lsn, Lsn& lsn);
+  bool UsesConnection() const { return scheduler_.has_resident() || writer_.is_busy(); }
+
+ private:
+  bool PrepareState();
+  void RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const);
+  Step Run(const RequestPointer& request);
+  Step RunVerify(const RequestPointer& request);
+  bool MayRunReads() const;
+  bool MayRunWrites() const;
+  void WakeBlockedRequests();
+  void AnswerCancelledRequests();
+  size_t GetRequestCount() const;
+  // Zero ends the attempt to drain.
+  void SetDrainDeadline(int64_t deadline_us);
+
+  // Batches move short statements off a busy event loop. They pass the usual checks on the loop,
+  // execute together in the background, and are logged and answered on the loop in that order.
+  // Nothing else uses the shard's connection or log meanwhile.
+  bool ShouldCollectBatch() const;
+  bool CanJoinBatch(const PendingRequest& request) const;
+  void StartBatch();
+  void FinishBatch();
+
+  LeaderContext context_;
+  Host& host_ = context_.host;
+  ShardStore& store_ = context_.store;
+  Replicator& replicator_ = context_.replicator;
+  ConnectionScheduler& scheduler_ = context_.scheduler;
+  EntryWriter& writer_ = context_.writer;
+  RequestQueues& queues_ = context_.queues;
+  Responder& responder_ = context_.responder;
+
+  SchemaUpgrader schema_upgrader_{context_};
+  TransactionParticipant participant_{context_};
+  ShardReader reader_{context_, schema_upgrader_};
+  ShardExecutor executor_{context_, schema_upgrader_, participant_};
+  std::unique_ptr<Verifier> verifier_;
+
+  bool has_loaded_transactions_ = false;
+  bool needs_epoch_mark_ = false;
+  bool has_cancellations_ = false;
+  bool is_blocked_by_repair_ = false;
+  bool is_throttled_ = false;
+  int64_t drain_deadline_us_ = 0;
+  int64_t next_drain_time_us_ = 0;
+  int64_t lease_expiry_us_ = 0;  // Of the previous leader.
+  int64_t last_tick_time_us_ = 0;
+  uint64_t last_reference_version_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

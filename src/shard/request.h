@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "replication/host.h"
+#include "shard/transaction_table.h"
+
+namespace kintsugi::shard {
+
+// A client's request from its arrival to its response.
+struct PendingRequest {
+  std::span<const uint64_t> key_hashes() const {
+    return {request.key_hashes().data(), static_cast<size_t>(request.key_hashes_size())};
+  }
+
+  bool IsPlainRead() const {
+    return request.operation() == rpc::READ && !request.has_transaction();
+  }
+
+  // A fence is a WRITE that does nothing but wait for the transactions that are open.
+  bool IsFence() const {
+    return !request.has_transaction() && request.key_hashes().empty() &&
+           request.statement().sql().empty();
+  }
+
+  bool HasLargeInput() const {
+    constexpr uint64_t kMaxShortInputRowCount = 256;
+    uint64_t row_count = 0;
+    for (const rpc::RowSet& input : request.statement().inputs()) row_count += input.row_count();
+    return row_count > kMaxShortInputRowCount;
+  }
+
+  rpc::Request request;
+  ConnectionId connection_id = 0;
+  uint32_t origin = 0;
+  uint64_t sequence_floor = 0;
+
+  bool is_long = false;          // It exceeded the event loop's work budget.
+  bool needs_migration = false;  // It may not run on an older schema.
+  bool is_waiting_for_page = false;
+  int page_wait_count = 0;
+  std::atomic<bool> is_cancelled = false;
+  int64_t blocked_since_us = 0;  // When it first waited for a lock, or zero.
+  int64_t last_probe_time_us = 0;
+  TransactionKey last_probe_initiator;
+  // For a fence: the transactions that were open when it first ran.
+  std::optional<std::vector<std::shared_ptr<Transaction>>> earlier_transactions;
+};
+
+// Shared with the background job that runs it.
+using RequestPointer = std::shared_ptr<PendingRequest>;
+
+// The result of one attempt to run a request.
+enum class Step {
+  kDone,     // Answered, or handed to a background job.
+  kBlocked,  // Waits for locks or metadata, and later requests pass it.
+  kStalled,  // Waits for the connection or the log, and so do later requests.
+};
+
+}  // namespace kintsugi::shard

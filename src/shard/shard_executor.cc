@@ -1,0 +1,152 @@
+#include "shard/shard_executor.h"
+
+#include "common/probe.h"
+#include "shard/statement_results.h"
+
+namespace kintsugi::shard {
+namespace {
+
+// For results that cannot stream: those of writes, and of reads that see a transaction's writes.
+constexpr uint64_t kMaxResultBytes = 256 << 20;
+
+}  // namespace
+
+ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgrader,
+                             TransactionParticipant& participant)
+    : host_(context.host),
+      store_(context.store),
+      replicator_(context.replicator),
+      scheduler_(context.scheduler),
+      writer_(context.writer),
+      queues_(context.queues),
+      responder_(context.responder),
+      schema_upgrader_(schema_upgrader),
+      participant_(participant) {}
+
+Step ShardExecutor::RunStatement(const RequestPointer& request) {
+  const rpc::Request& message = request->request;
+  std::shared_ptr<Transaction> transaction;
+  if (!message.has_transaction()) {
+    if (const auto step = responder_.AnswerRepeatedRequest(*request)) return *step;
+  }
+  if (request->is_cancelled) return responder_.FailCancelled(*request);
+  if (request->is_waiting_for_page) return Step::kBlocked;
+  if (message.has_transaction()) {
+    if (const auto step = participant_.JoinTransaction(*request, transaction)) return *step;
+  }
+  if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
+  if (message.operation() == rpc::WRITE) {
+    if (const auto step = participant_.AcquireLocks(*request, transaction.get())) return *step;
+    if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
+  }
+  return Execute(request, transaction);
+}
+
+Step ShardExecutor::Execute(const RequestPointer& request,
+                            const std::shared_ptr<Transaction>& transaction) {
+  const bool is_long = request->is_long |= request->HasLargeInput();
+  const bool is_write = request->request.operation() == rpc::WRITE;
+  storage::Database* database = scheduler_.Acquire(transaction, is_long);
+  if (database == nullptr) return Step::kStalled;
+  storage::ExecuteOptions options = {.reference_snapshot = host_.cluster().references.get(),
+                                     .records_reference_rows = is_write,
+                                     .is_read_only = !is_write,
+                                     .max_result_bytes = kMaxResultBytes,
+                                     .random_salt = store_.shard_id()};
+  if (!is_long) {
+    options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
+    // A transaction that waited would be evicted, and its earlier writes repeated.
+    options.avoids_disk_reads = !transaction;
+    if (queues_.batch()) return queues_.AddToBatch(request, options);
+    return FinishShortStatement(request, transaction.get(),
+                                database->Execute(request->request.statement(), options));
+  }
+
+  queues_.running() = request;
+  options.is_cancelled = &request->is_cancelled;
+  // Each batch of a bulk load would copy most pages of an index, for a failure that is rare.
+  options.skips_undo = is_write && transaction && transaction->is_long &&
+                       transaction->locks_shard && !transaction->needs_undo;
+  if (options.skips_undo) scheduler_.NoteSkippedUndo();
+  auto result = std::make_shared<storage::ExecuteResult>();
+  store_.RunInBackground(
+      [request, options, result, references = host_.cluster().references](auto& connection) {
+        *result = connection.Execute(request->request.statement(), options);
+      },
+      lifetime_.Guard([this, transaction, result, skips_undo = options.skips_undo] {
+        const RequestPointer finished = std::move(queues_.running());
+        if (transaction) transaction->last_active_time_us = host_.GetRunningTimeUs();
+        if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
+        FinishStatement(*finished, transaction.get(), std::move(*result));
+      }));
+  return Step::kDone;
+}
+
+Step ShardExecutor::FinishShortStatement(const RequestPointer& request, Transaction* transaction,
+                                         storage::ExecuteResult result) {
+  if (NeedsPage(result)) return queues_.WaitForPage(request, result);
+  if (result.outcome == storage::ExecuteOutcome::kUserError &&
+      request->request.schema_version() > store_.state().schema_version()) {
+    scheduler_.HandleFailure(result);
+    request->needs_migration = true;
+    host_.SchedulePoll(store_.shard_id());
+    return Step::kStalled;
+  }
+  if (result.outcome != storage::ExecuteOutcome::kBudgetExceeded) {
+    return FinishStatement(*request, transaction, std::move(result));
+  }
+  KINTSUGI_PROBE("leader.work_budget_exceeded");
+  scheduler_.HandleFailure(result);
+  request->is_long = true;
+  host_.SchedulePoll(store_.shard_id());
+  return Step::kStalled;
+}
+
+void ShardExecutor::RepeatWithUndo(const RequestPointer& request, Transaction& transaction) {
+  transaction.needs_undo = true;
+  scheduler_.Revert();
+  queues_.writes().push_front(request);
+}
+
+Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transaction,
+                                    storage::ExecuteResult result) {
+  if (!result.ok()) return responder_.FailStatement(request, result);
+  rpc::Request& message = request.request;
+  rpc::LoggedStatement logged;
+  if (result.effect_digest != 0) {
+    logged.set_allocated_statement(message.release_statement());
+    logged.mutable_reference_rows()->Swap(&result.reference_rows);
+    logged.set_effect_digest(result.effect_digest);
+    logged.set_is_long(request.is_long);
+    logged.set_may_skip_triggers(result.may_skip_triggers);
+  }
+
+  if (transaction == nullptr && result.effect_digest != 0) {
+    rpc::LogEntry entry;
+    entry.set_kind(rpc::LogEntry::WRITE);
+    entry.set_origin(request.origin);
+    entry.set_sequence(message.sequence());
+    entry.set_sequence_floor(request.sequence_floor);
+    *entry.add_statements() = std::move(logged);
+    writer_.Write(std::move(entry), &request, TakeResult(result));
+    writer_.NoteChangedKeys(request.key_hashes());
+    return Step::kDone;
+  }
+  if (transaction != nullptr && message.operation() == rpc::WRITE) {
+    transaction->is_long |= logged.is_long();
+    if (transaction->has_ended) return responder_.FailLostTransaction(request);
+    if (const Status status = participant_.AddWrite(*transaction, std::move(logged));
+        !status.ok()) {
+      participant_.EndTransaction(*transaction);
+      return responder_.Fail(request, status);
+    }
+  }
+  // A change that reveals no rows needs no proof, because a deposed leader cannot commit it.
+  const bool needs_proof = result.effect_digest == 0 || result.row_count != 0;
+  replicator_.Respond(request.connection_id,
+                      MakeResultResponse(message.sequence(), TakeResult(result)),
+                      writer_.GetVisibleLsn(request.key_hashes()), needs_proof);
+  return Step::kDone;
+}
+
+}  // namespace kintsugi::shard

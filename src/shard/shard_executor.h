@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "shard/leader_context.h"
+#include "shard/schema_upgrader.h"
+#include "shard/transaction_participant.h"
+
+namespace kintsugi::shard {
+
+// Runs WRITE requests, and the READ requests that must see a transaction's writes. It executes a
+// write first and logs it after, in a SQLite transaction that stays open across many writes.
+class ShardExecutor {
+ public:
+  ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgrader,
+                TransactionParticipant& participant);
+
+  Step RunStatement(const RequestPointer& request);
+  // Handles the `result` of a statement that ran with a work budget. `transaction` may be null.
+  Step FinishShortStatement(const RequestPointer& request, Transaction* transaction,
+                            storage::ExecuteResult result);
+
+ private:
+  Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
+  Step FinishStatement(PendingRequest& request, Transaction* transaction,
+                       storage::ExecuteResult result);
+  void RepeatWithUndo(const RequestPointer& request, Transaction& transaction);
+
+  Host& host_;
+  ShardStore& store_;
+  Replicator& replicator_;
+  ConnectionScheduler& scheduler_;
+  EntryWriter& writer_;
+  RequestQueues& queues_;
+  Responder& responder_;
+  SchemaUpgrader& schema_upgrader_;
+  TransactionParticipant& participant_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,116 @@
+#include "shard/shard_reader.h"
+
+#include "replication/empty_shard_cache.h"
+#include "shard/statement_results.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr uint64_t kMaxShortResultBytes = 256 << 10;
+constexpr size_t kMaxSnapshotReadCount = 256;
+
+bool NeedsBackground(const storage::ExecuteResult& result) {
+  return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
+         result.outcome == storage::ExecuteOutcome::kResultTooLarge;
+}
+
+}  // namespace
+
+ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader)
+    : context_(context),
+      host_(context.host),
+      store_(context.store),
+      replicator_(context.replicator),
+      scheduler_(context.scheduler),
+      writer_(context.writer),
+      queues_(context.queues),
+      responder_(context.responder),
+      schema_upgrader_(schema_upgrader),
+      snapshot_reads_(host_, store_, replicator_) {}
+
+Step ShardReader::RunRead(const RequestPointer& request) {
+  if (request->is_cancelled) return responder_.FailCancelled(*request);
+  if (storage::Database* empty_shard = FindEmptyShard(*request)) {
+    return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
+  }
+  if (request->is_waiting_for_page) return Step::kBlocked;
+  if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
+  if (request->is_long) return RunSnapshotRead(request);
+
+  storage::Database* database = nullptr;
+  Lsn visible_lsn = 0;
+  if (!scheduler_.IsOccupied() && !writer_.is_busy()) {
+    database = scheduler_.Acquire(nullptr, /*is_long=*/false);
+    visible_lsn = writer_.GetVisibleLsn(request->key_hashes());
+  } else if (!store_.has_uncommitted_rows()) {
+    if (!reader_ || reader_lsn_ != store_.file_lsn()) {
+      const auto snapshot = store_.CreateSnapshot();
+      if (!snapshot) return Step::kStalled;
+      auto reader = snapshot->OpenReader();
+      if (!reader.ok()) return RunSnapshotRead(request);
+      reader_ = *std::move(reader);
+      reader_lsn_ = store_.file_lsn();
+    }
+    database = reader_.get();
+  }
+  return database == nullptr ? Step::kStalled : ExecuteRead(request, *database, visible_lsn);
+}
+
+storage::Database* ShardReader::FindEmptyShard(const PendingRequest& request) {
+  // A write logs the schema first, so a shard at version 0 has no rows.
+  if (store_.state().schema_version() != 0 || request.is_long ||
+      request.request.reference_version() > host_.cluster().reference_version) {
+    return nullptr;
+  }
+  return host_.empty_shards().GetDatabase(context_.colocation_id, request.request.schema_version());
+}
+
+Step ShardReader::ExecuteRead(const RequestPointer& request, storage::Database& database,
+                              Lsn visible_lsn) {
+  const storage::ExecuteOptions options = {.reference_snapshot = host_.cluster().references.get(),
+                                           .is_read_only = true,
+                                           .work_budget = kReadWorkBudget,
+                                           .max_result_bytes = kMaxShortResultBytes,
+                                           .avoids_disk_reads = true,
+                                           .random_salt = store_.shard_id()};
+  if (queues_.batch()) return queues_.AddToBatch(request, options);
+  return FinishRead(request, database.Execute(request->request.statement(), options), visible_lsn);
+}
+
+Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResult result,
+                             Lsn visible_lsn) {
+  if (NeedsPage(result)) return queues_.WaitForPage(request, result);
+  if (NeedsBackground(result)) {
+    request->is_long = true;
+    host_.SchedulePoll(store_.shard_id());
+    return Step::kStalled;
+  }
+  if (!result.ok()) return responder_.FailStatement(*request, result);
+  // The sender's confirmation stands for the proof only if the follower is the one replica that
+  // counts.
+  const bool is_confirmed_by_sender =
+      request->request.is_confirmed_by_sender() && request->request.epoch() == context_.epoch &&
+      replicator_.HasFollower() && replicator_.replicas().size() == 1;
+  rpc::Response response = MakeResultResponse(request->request.sequence(), TakeResult(result));
+  response.set_needs_confirmation(is_confirmed_by_sender);
+  replicator_.Respond(request->connection_id, std::move(response), visible_lsn,
+                      !is_confirmed_by_sender);
+  return Step::kDone;
+}
+
+Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
+  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  if (store_.has_uncommitted_rows() && (writer_.is_busy() || !scheduler_.CommitFile())) {
+    return Step::kStalled;
+  }
+  auto snapshot = store_.CreateSnapshot();
+  if (!snapshot) return Step::kStalled;
+  snapshot_reads_.Start(request, std::move(snapshot));
+  return Step::kDone;
+}
+
+void ShardReader::CloseUnusedSnapshot() {
+  if (reader_ && !scheduler_.IsOccupied() && !writer_.is_busy()) reader_ = nullptr;
+}
+
+}  // namespace kintsugi::shard

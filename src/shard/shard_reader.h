@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "shard/leader_context.h"
+#include "shard/schema_upgrader.h"
+#include "shard/snapshot_reads.h"
+
+namespace kintsugi::shard {
+
+// Runs the READ requests outside transactions: a short one on the shard's connection, or on a
+// snapshot while that is occupied, and a long one on a snapshot in the background.
+class ShardReader {
+ public:
+  ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader);
+
+  SnapshotReads& snapshot_reads() { return snapshot_reads_; }
+  size_t GetSnapshotReadCount() const { return snapshot_reads_.size(); }
+
+  Step RunRead(const RequestPointer& request);
+  // Handles the `result` of a short read, which may reflect the entries up to `visible_lsn`.
+  Step FinishRead(const RequestPointer& request, storage::ExecuteResult result, Lsn visible_lsn);
+  void CloseUnusedSnapshot();
+
+ private:
+  // Returns the shared empty database if it can answer the read, or null.
+  storage::Database* FindEmptyShard(const PendingRequest& request);
+  Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
+  Step RunSnapshotRead(const RequestPointer& request);
+
+  const LeaderContext& context_;
+  Host& host_;
+  ShardStore& store_;
+  Replicator& replicator_;
+  ConnectionScheduler& scheduler_;
+  EntryWriter& writer_;
+  RequestQueues& queues_;
+  Responder& responder_;
+  SchemaUpgrader& schema_upgrader_;
+  SnapshotReads snapshot_reads_;
+  // Serves short reads while the connection is occupied.
+  std::unique_ptr<storage::Database> reader_;
+  Lsn reader_lsn_ = 0;
+};
+
+}  // namespace kintsugi::shard

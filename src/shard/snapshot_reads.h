@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "replication/replicator.h"
+#include "replication/shard_store.h"
+#include "shard/request.h"
+
+namespace kintsugi::shard {
+
+// Runs long reads in the background on snapshots of a shard, and streams their rows: one partial
+// response for each continuation that the client sends.
+class SnapshotReads {
+ public:
+  SnapshotReads(Host& host, ShardStore& store, Replicator& replicator);
+  // Answers unfinished reads with WRONG_LEADER.
+  ~SnapshotReads();
+
+  size_t size() const { return reads_.size(); }
+
+  // `snapshot` must hold every write that was acknowledged before `request` arrived.
+  void Start(RequestPointer request, std::shared_ptr<const storage::ShardSnapshot> snapshot);
+  void Continue(ConnectionId connection_id, uint64_t sequence);
+  void Cancel(ConnectionId connection_id, uint64_t sequence);
+  void DropConnection(ConnectionId connection_id);
+
+ private:
+  struct Read;
+  using Key = std::pair<ConnectionId, uint64_t>;
+
+  void Fetch(const std::shared_ptr<Read>& read);
+  void SendPart(Read& read);
+
+  Host& host_;
+  ShardStore& store_;
+  Replicator& replicator_;
+  std::map<Key, std::shared_ptr<Read>> reads_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "shard/replication_names.h"
+#include "storage/database.h"
+
+namespace kintsugi::shard {
+
+// The work that a statement may do on the event loop: about 1 ms for a read. A write that overruns
+// costs a replay, so it gets more.
+inline constexpr uint64_t kReadWorkBudget = 50'000;
+inline constexpr uint64_t kWriteWorkBudget = 150'000;
+
+inline bool NeedsPage(const storage::ExecuteResult& result) {
+  return result.outcome == storage::ExecuteOutcome::kPageNotInMemory;
+}
+
+inline WriteResult TakeResult(storage::ExecuteResult& result) {
+  return {std::move(result.rows), result.row_count, result.changed_row_count};
+}
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,336 @@
+#include "shard/transaction_participant.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+#include "replication/replay.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr uint64_t kMaxTransactionBytes = 900 << 20;
+// Repeating more writes than this after each eviction would take quadratic time.
+constexpr size_t kLockEscalationWriteCount = 512;
+constexpr uint32_t kPreciseLockTimeoutMs = 50;
+constexpr int64_t kIdleTransactionTimeoutUs = 600 * kMicrosecondsPerSecond;
+
+rpc::LogEntry MakeEntry(rpc::LogEntry::Kind kind, const rpc::TransactionId& id) {
+  rpc::LogEntry entry;
+  entry.set_kind(kind);
+  *entry.mutable_transaction() = id;
+  return entry;
+}
+
+std::span<const uint64_t> GetLockedKeys(const Transaction& transaction) {
+  return transaction.locks_shard ? std::span<const uint64_t>() : transaction.key_hashes;
+}
+
+}  // namespace
+
+TransactionParticipant::TransactionParticipant(LeaderContext& context)
+    : host_(context.host),
+      store_(context.store),
+      transactions_(context.transactions),
+      scheduler_(context.scheduler),
+      writer_(context.writer),
+      queues_(context.queues),
+      responder_(context.responder),
+      lock_waits_(host_, transactions_),
+      resolver_(host_, store_, transactions_,
+                [this](rpc::Request message) { SubmitOwnRequest(std::move(message)); }),
+      wake_timer_(host_.loop()) {}
+
+void TransactionParticipant::LoadPreparedTransactions() {
+  for (const auto& [key, recovered] : store_.state().prepared()) {
+    const rpc::PreparedTransaction& prepared = recovered.header;
+    KINTSUGI_PROBE("transaction.recovered");
+    const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
+    transaction->is_prepared = transaction->is_recovered = true;
+    transaction->is_long = recovered.statements.is_long();
+    transaction->last_active_time_us = host_.GetRunningTimeUs();
+    const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
+                                           prepared.key_hashes().end());
+    if (!key_hashes.empty()) transactions_.Lock(*transaction, key_hashes);
+    if (prepared.locks_shard()) transactions_.Lock(*transaction, {});
+  }
+}
+
+std::optional<Step> TransactionParticipant::JoinTransaction(
+    PendingRequest& request, std::shared_ptr<Transaction>& transaction) {
+  rpc::Request& message = request.request;
+  transaction = transactions_.Find(message.transaction());
+  if (transaction ? transaction->is_prepared : !message.begins_transaction()) {
+    return responder_.FailLostTransaction(request);
+  }
+  if (!transaction && holds_new_transactions_) return Step::kBlocked;
+  if (!transaction) {
+    transaction = transactions_.Begin(message.transaction(), request.connection_id);
+    // Only messages count as activity later, so a paused coordinator's waiters expire together.
+    transaction->last_active_time_us = host_.GetRunningTimeUs();
+  }
+  // An abort while this request waits must not look like a new beginning.
+  message.set_begins_transaction(false);
+  return std::nullopt;
+}
+
+std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request,
+                                                         Transaction* transaction) {
+  const size_t transaction_count = transactions_.transactions().size();
+  const LockWaits::Verdict verdict = lock_waits_.Check(request, transaction);
+  if (transactions_.transactions().size() != transaction_count) queues_.RequestWake();
+  if (verdict == LockWaits::Verdict::kTimedOut) {
+    return responder_.Fail(request, MakeLockTimeoutError());
+  }
+  if (verdict == LockWaits::Verdict::kGranted) {
+    if (transaction != nullptr) transactions_.Lock(*transaction, request.key_hashes());
+    return std::nullopt;
+  }
+  // Ticks are precise enough for longer timeouts.
+  const uint32_t timeout_ms = request.request.lock_timeout_ms();
+  if (timeout_ms != 0 && timeout_ms < kPreciseLockTimeoutMs && !wake_timer_.is_pending()) {
+    wake_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
+      queues_.RequestWake();
+      host_.SchedulePoll(store_.shard_id());
+    });
+  }
+  return Step::kBlocked;
+}
+
+Status TransactionParticipant::AddWrite(Transaction& transaction, rpc::LoggedStatement logged) {
+  transaction.size_bytes += logged.ByteSizeLong();
+  if (transaction.size_bytes > kMaxTransactionBytes) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "the transaction exceeds the limit of {} MiB on shard {}",
+                     kMaxTransactionBytes >> 20, store_.shard_id());
+  }
+  RETURN_IF_ERROR(transaction.writes.Add(std::move(logged), store_.pool()));
+  transaction.is_long |= transaction.writes.is_long();
+  if (transaction.writes.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
+      transactions_.FindBlockers(&transaction, {}).empty()) {
+    transactions_.Lock(transaction, {});
+  }
+  return {};
+}
+
+void TransactionParticipant::EndTransaction(Transaction& transaction) {
+  transactions_.End(transaction);
+  queues_.RequestWake();
+}
+
+Step TransactionParticipant::RunCommit(const PendingRequest& request) {
+  if (const auto step = responder_.AnswerRepeatedRequest(request)) return *step;
+  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  if (!transaction) return responder_.FailLostTransaction(request);
+  if (request.request.schema_version() < store_.state().schema_version()) {
+    return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
+  }
+  if (!scheduler_.Acquire(transaction, /*is_long=*/false) || !scheduler_.KeepResident()) {
+    return Step::kStalled;
+  }
+  const rpc::Request& message = request.request;
+  rpc::LogEntry entry = MakeEntry(rpc::LogEntry::WRITE, transaction->id);
+  entry.set_origin(request.origin);
+  entry.set_sequence(message.sequence());
+  entry.set_sequence_floor(request.sequence_floor);
+  if (!message.participant_shard_ids().empty()) {
+    *entry.mutable_decision()->mutable_id() = transaction->id;
+    *entry.mutable_decision()->mutable_participant_shard_ids() = message.participant_shard_ids();
+  }
+  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
+  writer_.NoteChangedKeys(GetLockedKeys(*transaction));
+  EndTransaction(*transaction);
+  return Step::kDone;
+}
+
+Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> known = transactions_.Find(request.request.transaction());
+  if (known && known->is_prepared) {
+    known->connection_id = request.connection_id;
+    return responder_.Succeed(request);
+  }
+  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  if (!transaction) return responder_.FailLostTransaction(request);
+  if (request.request.schema_version() < store_.state().schema_version()) {
+    return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
+  }
+  // Running the writes under the current schema proves that they can commit.
+  if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
+  rpc::LogEntry entry;
+  entry.set_kind(rpc::LogEntry::PREPARE);
+  rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
+  *prepared.mutable_id() = transaction->id;
+  prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
+                                     transaction->key_hashes.end());
+  prepared.set_locks_shard(transaction->locks_shard);
+  prepared.set_deciding_shard_id(request.request.deciding_shard_id());
+  transaction->is_prepared = true;
+  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
+  return Step::kDone;
+}
+
+Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request->request.transaction());
+  if (!transaction || !transaction->is_prepared) return responder_.Succeed(*request);
+  if (scheduler_.IsResident(*transaction)) {
+    return scheduler_.KeepResident() ? LogCommitPrepared(*request, *transaction, {})
+                                     : Step::kStalled;
+  }
+  storage::Database* database = scheduler_.Acquire(nullptr, transaction->is_long);
+  if (database == nullptr) return Step::kStalled;
+  // The state keeps these statements until this request logs its entry.
+  auto replay = [statements = &store_.state().prepared().at(transaction->key()).statements,
+                 shard_id = store_.shard_id()](storage::Database& connection) {
+    return replication::ReplayStatements(connection, shard_id, *statements).status();
+  };
+  if (!transaction->is_long) return LogCommitPrepared(*request, *transaction, replay(*database));
+
+  KINTSUGI_PROBE("transaction.long_commit_replayed");
+  queues_.running() = request;
+  auto status = std::make_shared<Status>();
+  store_.RunInBackground(
+      [replay, status](auto& connection) { *status = replay(connection); },
+      lifetime_.Guard([this, transaction, status] {
+        // After a fault, the destructor answers the request.
+        if (LogCommitPrepared(*queues_.running(), *transaction, *status) == Step::kDone)
+          queues_.running() = nullptr;
+      }));
+  return Step::kDone;
+}
+
+Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
+                                               Transaction& transaction,
+                                               const Status& replay_status) {
+  if (!replay_status.ok()) {
+    store_.ReportFault(replay_status);
+    return Step::kStalled;
+  }
+  // A later leader that lacks the entry holds reads instead: see MayMissCommit().
+  const bool skips_sync = request.request.skips_sync() && !transaction.is_long;
+  writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id),
+                skips_sync ? nullptr : &request);
+  if (skips_sync) {
+    KINTSUGI_PROBE("transaction.answered_before_sync");
+    host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  }
+  writer_.NoteChangedKeys(GetLockedKeys(transaction));
+  EndTransaction(transaction);
+  return Step::kDone;
+}
+
+Step TransactionParticipant::RunAbort(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction) return responder_.Succeed(request);
+  if (transaction->is_prepared && store_.GetDatabase() == nullptr) return Step::kStalled;
+  EndTransaction(*transaction);
+  if (transaction->is_prepared) {
+    writer_.Write(MakeEntry(rpc::LogEntry::ABORT_PREPARED, transaction->id), &request);
+    return Step::kDone;
+  }
+  host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  return Step::kDone;
+}
+
+Step TransactionParticipant::RunResolve(const PendingRequest& request) {
+  const rpc::TransactionId& id = request.request.transaction();
+  const std::shared_ptr<Transaction> transaction = transactions_.Find(id);
+  if (transaction && !transaction->is_prepared) EndTransaction(*transaction);
+  rpc::Response response = MakeResponse(request.request.sequence());
+  response.set_is_committed(store_.state().decisions().contains(MakeTransactionKey(id)));
+  return responder_.Answer(request, std::move(response));
+}
+
+Step TransactionParticipant::RunForget(const PendingRequest& request) {
+  const rpc::TransactionId& id = request.request.transaction();
+  if (!store_.state().decisions().contains(MakeTransactionKey(id)))
+    return responder_.Succeed(request);
+  if (store_.GetDatabase() == nullptr) return Step::kStalled;
+  writer_.Write(MakeEntry(rpc::LogEntry::FORGET_DECISION, id), &request);
+  return Step::kDone;
+}
+
+Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction || transaction->is_prepared) return responder_.FailLostTransaction(request);
+  while (transaction->writes.size() > request.request.write_count()) {
+    const Result<rpc::LoggedStatement> last = transaction->writes.RemoveLast();
+    if (!last.ok()) {
+      EndTransaction(*transaction);
+      return responder_.Fail(request, last.status());
+    }
+    if (last->effect_digest() != 0) scheduler_.Invalidate(*transaction);
+    transaction->size_bytes -= last->ByteSizeLong();
+  }
+  host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
+  return Step::kDone;
+}
+
+std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
+    const PendingRequest& request) {
+  std::shared_ptr<Transaction> transaction = transactions_.Find(request.request.transaction());
+  if (!transaction || transaction->is_prepared) return nullptr;
+  if (transaction->writes.size() == request.request.write_count()) {
+    return transaction;
+  }
+  EndTransaction(*transaction);
+  return nullptr;
+}
+
+bool TransactionParticipant::MayMissCommit(const PendingRequest& request) const {
+  if (transactions_.transactions().empty()) return false;
+  const std::vector<Transaction*> holders =
+      transactions_.FindBlockers(nullptr, request.key_hashes());
+  return std::any_of(holders.begin(), holders.end(), [](const Transaction* holder) {
+    return holder->is_recovered && !holder->is_long &&
+           KINTSUGI_SAFETY_RULE("reads_wait_for_recovered");
+  });
+}
+
+bool TransactionParticipant::HasOpenTransactions() const {
+  return std::any_of(transactions_.transactions().begin(), transactions_.transactions().end(),
+                     [](const auto& entry) { return !entry.second->is_prepared; });
+}
+
+void TransactionParticipant::KeepAlive(const rpc::TransactionId& id) {
+  if (auto transaction = transactions_.Find(id)) {
+    transaction->last_active_time_us = host_.GetRunningTimeUs();
+  }
+}
+
+void TransactionParticipant::HandleProbe(const rpc::DeadlockProbe& probe) {
+  for (const RequestPointer& request : queues_.blocked()) {
+    if (MakeTransactionKey(request->request.transaction()) == MakeTransactionKey(probe.target())) {
+      return lock_waits_.ForwardProbe(probe, *request);
+    }
+  }
+}
+
+void TransactionParticipant::AbortIdleTransactions() {
+  for (const auto& [key, transaction] : transactions_.transactions()) {
+    const int64_t idle_us = host_.GetRunningTimeUs() - transaction->last_active_time_us;
+    if (!transaction->is_prepared && idle_us >= kIdleTransactionTimeoutUs && !queues_.running()) {
+      return EndTransaction(*std::shared_ptr(transaction));
+    }
+  }
+}
+
+void TransactionParticipant::DropConnection(ConnectionId connection_id) {
+  const TransactionTable::Map transactions = transactions_.transactions();
+  for (const auto& [key, transaction] : transactions) {
+    if (transaction->connection_id != connection_id) continue;
+    transaction->connection_id = 0;
+    if (!transaction->is_prepared) EndTransaction(*transaction);
+  }
+}
+
+void TransactionParticipant::SubmitOwnRequest(rpc::Request message) {
+  KeepAlive(message.transaction());
+  auto request = std::make_shared<PendingRequest>();
+  request->request = std::move(message);
+  queues_.writes().push_back(std::move(request));
+  host_.SchedulePoll(store_.shard_id());
+}
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "shard/leader_context.h"
+#include "shard/lock_waits.h"
+#include "shard/transaction_resolver.h"
+
+namespace kintsugi::shard {
+
+// A shard's part in transactions: it begins and ends them, grants their locks, and runs the
+// operations of two-phase commit. Unprepared transactions exist only on the leader.
+class TransactionParticipant {
+ public:
+  explicit TransactionParticipant(LeaderContext& context);
+
+  // Takes over the transactions that earlier leaders prepared. Call it once, before any request.
+  void LoadPreparedTransactions();
+
+  // These return a Step if the statement cannot go on.
+
+  // Sets `transaction` to that of `request`, which may begin it.
+  std::optional<Step> JoinTransaction(PendingRequest& request,
+                                      std::shared_ptr<Transaction>& transaction);
+  // `transaction` is null for a request outside one.
+  std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
+
+  Status AddWrite(Transaction& transaction, rpc::LoggedStatement logged);
+  void EndTransaction(Transaction& transaction);
+
+  Step RunCommit(const PendingRequest& request);
+  Step RunPrepare(const PendingRequest& request);
+  Step RunCommitPrepared(const RequestPointer& request);
+  Step RunAbort(const PendingRequest& request);
+  Step RunResolve(const PendingRequest& request);
+  Step RunForget(const PendingRequest& request);
+  Step RunRollbackTo(const PendingRequest& request);
+
+  // Whether the READ covers a prepared transaction whose commit an earlier leader may have
+  // answered.
+  bool MayMissCommit(const PendingRequest& request) const;
+  bool HasOpenTransactions() const;
+  void set_holds_new_transactions(bool holds) { holds_new_transactions_ = holds; }
+
+  void KeepAlive(const rpc::TransactionId& id);
+  void HandleProbe(const rpc::DeadlockProbe& probe);
+  // Aborts the connection's unprepared transactions.
+  void DropConnection(ConnectionId connection_id);
+  void AbortIdleTransactions();
+  // Call it before the blocked requests run again.
+  void StartLockPass() { lock_waits_.StartPass(); }
+  // See TransactionResolver::Poll().
+  bool PollResolver() { return resolver_.Poll(); }
+
+ private:
+  Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
+                         const Status& replay_status);
+  // Returns the request's transaction if it is open and has the expected number of writes.
+  std::shared_ptr<Transaction> FindCommittableTransaction(const PendingRequest& request);
+  void SubmitOwnRequest(rpc::Request message);
+
+  Host& host_;
+  ShardStore& store_;
+  TransactionTable& transactions_;
+  ConnectionScheduler& scheduler_;
+  EntryWriter& writer_;
+  RequestQueues& queues_;
+  Responder& responder_;
+  LockWaits lock_waits_;
+  TransactionResolver resolver_;
+  bool holds_new_transactions_ = false;
+  Timer wake_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard

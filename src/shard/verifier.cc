@@ -1,0 +1,40 @@
+#include "shard/verifier.h"
+
+#include "common/log.h"
+#include "replication/responses.h"
+
+namespace kintsugi::shard {
+
+Verifier::Verifier(Host& host, ShardStore& store, Replicator& replicator, RequestPointer request,
+                   Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot)
+    : host_(host), replicator_(replicator), request_(std::move(request)), lsn_(lsn) {
+  store.ComputeDigest(std::move(snapshot), lifetime_, [this, &store](uint64_t digest) {
+    digest_ = digest;
+    host_.SchedulePoll(store.shard_id());
+  });
+}
+
+Verifier::~Verifier() {
+  if (!request_) return;
+  host_.clients().Respond(request_->connection_id,
+                          MakeResponse(request_->request.sequence(), rpc::WRONG_LEADER));
+}
+
+bool Verifier::Poll() {
+  if (!digest_) return false;
+  rpc::Response response = MakeResponse(request_->request.sequence());
+  response.set_is_consistent(true);
+  for (const Replica& replica : replicator_.replicas()) {
+    if (replica.repair_id != 0) continue;
+    if (replica.verified_lsn != lsn_) return false;
+    if (replica.content_digest == *digest_) continue;
+    response.set_is_consistent(false);
+    LOG_ERROR("placements differ", "shard_id", request_->request.shard_id(), "lsn", lsn_,
+              "follower_node_id", replica.node_id);
+  }
+  replicator_.Respond(request_->connection_id, std::move(response), lsn_, /*needs_proof=*/false);
+  request_ = nullptr;
+  return true;
+}
+
+}  // namespace kintsugi::shard
