@@ -190,6 +190,9 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("max_open_shard_count", &C::max_open_shard_count, 1, 1000000,
                     "The most shards that a worker keeps open. About as many closed ones may hold "
                     "a descriptor until their checkpoint."),
+      DefineInteger("snapshot_retention_bytes", &C::snapshot_retention_bytes, 0, kUnlimited,
+                    "Old pages and log that a worker keeps for one snapshot. Beyond this, the "
+                    "snapshot's reads fail with 72000."),
       DefineInteger("log_retention_bytes", &C::log_retention_bytes, 0, kUnlimited,
                     "Statement log that a worker keeps so that a returning placement can catch up "
                     "without a copy."),

@@ -63,6 +63,7 @@ struct NodeConfig {
   int64_t huge_page_threshold_bytes = 64 << 20;
   int64_t max_open_shard_count = 1024;
   int64_t log_retention_bytes = int64_t{1} << 30;
+  int64_t snapshot_retention_bytes = int64_t{4} << 30;
   int64_t scrub_bytes_per_second = int64_t{4} << 20;
   int64_t scrub_interval_ms = 600000;
   int64_t min_free_disk_bytes = int64_t{256} << 20;

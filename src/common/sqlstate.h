@@ -104,6 +104,7 @@ inline constexpr std::string_view kQueryCanceled = "57014";
 inline constexpr std::string_view kAdminShutdown = "57P01";
 inline constexpr std::string_view kIoError = "58030";
 inline constexpr std::string_view kUndefinedFile = "58P01";
+inline constexpr std::string_view kSnapshotTooOld = "72000";
 inline constexpr std::string_view kConfigFileError = "F0000";
 inline constexpr std::string_view kInternalError = "XX000";
 inline constexpr std::string_view kDataCorrupted = "XX001";
