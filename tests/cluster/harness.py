@@ -81,9 +81,9 @@ class PortBlock:
 class Cluster:
     """A cluster of `kintsugi cluster start`. Fault methods take node names or rack names."""
 
-    def __init__(self, coordinators=3, workers=6, racks=3, **settings):
+    def __init__(self, coordinators=3, workers=6, racks=3, ports=None, **settings):
         self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-test-"))
-        self._ports = PortBlock()
+        self._ports = ports or PortBlock()
         self._topology = ["--coordinators", coordinators, "--workers", workers, "--racks", racks,
                           "--base-port", self._ports.base_port]
         self._initial_settings = {"sql_thread_count": 2, **settings}
