@@ -1,6 +1,7 @@
 #include "simulator/cluster.h"
 
 #include "common/log.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/coordinator.h"
 #include "simulator/sql_client.h"
 #include "worker/worker.h"
@@ -37,6 +38,15 @@ NodeConfig DrawCommonConfig(Random& random) {
   config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
   if (random.DrawPercent(50)) config.loop_utilization_percent = 0;
   return config;
+}
+
+void DrawShrunkLimits(Random& random) {
+  const int percent = random.DrawElement<int>({0, 25, 25, 75});
+  const uint64_t salt = random.DrawBits();
+  for (const auto& [name, limit] : GetShrinkableLimits()) {
+    limit->set_shrunk(Random(salt, name).DrawPercent(percent));
+    if (limit->is_shrunk()) LOG_INFO("limit shrunk", "name", name);
+  }
 }
 
 }  // namespace
@@ -151,6 +161,7 @@ Cluster::Cluster(Scheduler* scheduler, Verdict* verdict)
       network_(scheduler),
       client_process_(scheduler, &network_, "client", 1) {
   Random& random = scheduler->random();
+  DrawShrunkLimits(random);
   const NodeConfig config = DrawCommonConfig(random);
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     AddMachine(config, NodeRole::kCoordinator, coordinator.name, 1 + coordinators_.size());

@@ -29,18 +29,19 @@ Task<> SendRepairRequest(Session* session, std::string shard_id, std::string nod
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed) : scheduler_(Random(seed).DrawBits()) {
+Simulation::Simulation(uint64_t seed, std::string_view scenario_name)
+    : scenario_name_(scenario_name), scheduler_(Random(seed).DrawBits()) {
   for (const auto& [name, probe] : GetProbes()) {
     counters_[fmt::format("probe/{}", name)] -= probe->hit_count();
   }
 }
 
-SimulationReport Simulation::Run(std::string_view scenario_name) {
+SimulationReport Simulation::Run() {
   if (SetUp()) {
     TakeBackups();
     workload_.Start();
-    int64_t episode_count = scenario_name.empty() ? random_.DrawBetween(1, 3) : 1;
-    while (episode_count-- > 0 && !is_ended()) RunEpisode(scenario_name);
+    int64_t episode_count = scenario_name_.empty() ? random_.DrawBetween(1, 3) : 1;
+    while (episode_count-- > 0 && !is_ended()) RunEpisode();
     if (!is_ended()) RequireAudit();
   }
   for (const auto& [name, probe] : GetProbes()) {
@@ -91,14 +92,14 @@ void Simulation::TakeBackups() {
   }
 }
 
-void Simulation::RunEpisode(std::string_view scenario_name) {
+void Simulation::RunEpisode() {
   RunFor(random_.DrawLogarithmic(kSecondUs / 10, 2 * kSecondUs));
   TakeBackups();
   RunFor(random_.DrawLogarithmic(1000, kSecondUs));
   const int64_t percentile = random_.DrawBetween(1, 100);
-  if (!scenario_name.empty()) {
+  if (!scenario_name_.empty()) {
     for (const Scenario& scenario : GetScenarios()) {
-      if (scenario.name == scenario_name) RunScenario(scenario);
+      if (scenario.name == scenario_name_) RunScenario(scenario);
     }
   } else if (percentile > 82) {
     RunScenario(random_.DrawElement(GetScenarios()));
@@ -232,11 +233,9 @@ std::string Simulation::WaitForTrigger(bool is_repair_phase) {
     uint64_t old_hit_count;
   };
   std::vector<Trigger> triggers;
-  // Hashing each name keeps a seed's choices when probes are added.
   const uint64_t salt = random_.DrawBits();
   for (const auto& [name, probe] : GetProbes()) {
-    Random choice(salt);
-    for (const char character : name) choice = Random(choice.DrawBits() + character);
+    Random choice(salt, name);
     if (is_repair_phase ? name.starts_with(kRepairPhasePrefix) && choice.DrawPercent(40)
                         : choice.DrawPercent(15)) {
       triggers.push_back({name, probe, probe->hit_count()});
@@ -382,7 +381,7 @@ std::vector<std::string> ListScenarioNames() {
 }
 
 SimulationReport RunSimulation(uint64_t seed, std::string_view scenario_name) {
-  return Simulation(seed).Run(scenario_name);
+  return Simulation(seed, scenario_name).Run();
 }
 
 }  // namespace kintsugi::simulator

@@ -27,7 +27,8 @@ class Simulation {
     Machine& secondary;  // Another coordinator.
   };
 
-  explicit Simulation(uint64_t seed);
+  // With a `scenario_name`, the run has that one episode.
+  Simulation(uint64_t seed, std::string_view scenario_name);
 
   struct Scenario {
     std::string_view name;
@@ -35,12 +36,11 @@ class Simulation {
   };
   static const std::vector<Scenario>& GetScenarios();
 
-  // With a `scenario_name`, the run has that one episode.
-  SimulationReport Run(std::string_view scenario_name);
+  SimulationReport Run();
 
  private:
   bool SetUp();
-  void RunEpisode(std::string_view scenario_name);
+  void RunEpisode();
   void InjectOverlappingFaults();
   void InjectFaultsDuringDrain();
   void InjectSingleDiskLoss();
@@ -96,11 +96,12 @@ class Simulation {
   void RunFor(int64_t duration_us);
   bool is_ended() const { return verdict_.has_violation() || has_lost_data_; }
 
+  const std::string scenario_name_;
   Scheduler scheduler_;
   Random& random_ = scheduler_.random();
   Verdict verdict_;
   Cluster cluster_{&scheduler_, &verdict_};
-  Workload workload_{&cluster_, &verdict_};
+  Workload workload_{&cluster_, &verdict_, scenario_name_};
   Session operator_session_{&cluster_, &verdict_, "operator"};
   Session repair_session_{&cluster_, &verdict_, "repair"};
   Counters counters_;

@@ -29,7 +29,7 @@ void CheckPlacementsMatch(const QueryResult& result, Verdict* verdict) {
   }
 }
 
-Workload::Workload(Cluster* cluster, Verdict* verdict)
+Workload::Workload(Cluster* cluster, Verdict* verdict, std::string_view scenario_name)
     : cluster_(cluster),
       verdict_(verdict),
       random_(cluster->scheduler().random()),
@@ -38,7 +38,8 @@ Workload::Workload(Cluster* cluster, Verdict* verdict)
       shard_count_(random_.DrawBetween(1, 5)),
       max_think_time_us_(random_.DrawLogarithmic(30'000, 300'000)),
       has_long_statements_(random_.DrawPercent(25)),
-      has_cascade_(random_.DrawPercent(40)) {
+      has_cascade_(random_.DrawPercent(40)),
+      modules_(DrawWorkloadModules({cluster, verdict, &history_, &random_}, scenario_name)) {
   const std::vector<Operation> optional_operations = {
       {&Workload::ReadAllLists, 5},     {&Workload::ReadReferenceListOnWorker, 5},
       {&Workload::AppendToTwoLists, 8}, {&Workload::RunTransaction, 12},
@@ -47,8 +48,14 @@ Workload::Workload(Cluster* cluster, Verdict* verdict)
       {&Workload::AddColumn, 1},        {&Workload::ChangeIndex, 1},
       {&Workload::VerifyPlacements, 1}};
   const auto add = [this](const Operation& operation) {
-    operations_.insert(operations_.end(), operation.weight, operation);
+    operations_.insert(operations_.end(), operation.weight,
+                       {std::bind_front(operation.run, this), operation.weight});
   };
+  for (const auto& module : modules_) {
+    for (const WorkloadOperation& operation : module->ListOperations()) {
+      operations_.insert(operations_.end(), operation.weight, operation);
+    }
+  }
   add({&Workload::ReadList, 40});
   add({&Workload::AppendToList, 25});
   if (has_long_statements_ && random_.DrawPercent(40)) add({&Workload::WriteLargeReferenceRow, 1});
@@ -61,7 +68,7 @@ Workload::Workload(Cluster* cluster, Verdict* verdict)
 std::vector<std::string> Workload::ListSetupStatements() const {
   std::string rows = "(0, '')";
   for (int64_t key = 1; key < key_count_; ++key) rows += fmt::format(", ({}, '')", key);
-  return {
+  std::vector<std::string> statements = {
       "CREATE TABLE depots (depot_id bigint PRIMARY KEY)",
       "SELECT create_reference_table('depots')",
       "CREATE TABLE reference_lists (key bigint PRIMARY KEY, items text NOT NULL)",
@@ -86,6 +93,10 @@ std::vector<std::string> Workload::ListSetupStatements() const {
       "INSERT INTO plain_lists VALUES (0, '')",
       "INSERT INTO lists (key, items) VALUES " + rows,
   };
+  for (const auto& module : modules_) {
+    for (std::string& sql : module->ListSetupStatements()) statements.push_back(std::move(sql));
+  }
+  return statements;
 }
 
 std::string Workload::GetProbeStatement() const {
@@ -108,7 +119,7 @@ Task<> Workload::RunClient(Session* session) {
     co_await session->EnsureConnected();
     // Short timeouts keep clients active while one of the nodes hangs.
     session->set_timeout_us(random_.DrawLogarithmic(200'000, 8'000'000));
-    Task<> operation = (this->*random_.DrawElement(operations_).run)(*session);
+    Task<> operation = random_.DrawElement(operations_).run(*session);
     co_await operation;
   }
   session->Disconnect();

@@ -8,13 +8,14 @@
 
 #include "simulator/history.h"
 #include "simulator/session.h"
+#include "simulator/workload_module.h"
 
 namespace kintsugi::simulator {
 
 // The clients of a run, and the checks of their answers.
 class Workload {
  public:
-  Workload(Cluster* cluster, Verdict* verdict);
+  Workload(Cluster* cluster, Verdict* verdict, std::string_view scenario_name);
 
   std::vector<std::string> ListSetupStatements() const;
   // A statement that succeeds only if every shard takes writes.
@@ -35,6 +36,15 @@ class Workload {
   // Reads everything, and checks it against the history. Returns false if a query failed.
   bool AuditData(Session& session);
   const History& history() const { return history_; }
+
+  // Returns null if this run lacks the module.
+  template <typename Module>
+  Module* FindModule() const {
+    for (const auto& module : modules_) {
+      if (auto* match = dynamic_cast<Module*>(module.get())) return match;
+    }
+    return nullptr;
+  }
 
  private:
   // A row whose `items` column is a list of History.
@@ -103,8 +113,9 @@ class Workload {
   const int64_t max_think_time_us_;
   const bool has_long_statements_;
   const bool has_cascade_;
+  const std::vector<std::unique_ptr<WorkloadModule>> modules_;
   // Each operation appears as often as its weight in this run.
-  std::vector<Operation> operations_;
+  std::vector<WorkloadOperation> operations_;
   std::vector<WriteId> column_write_ids_;
   std::vector<Interval> scratch_inserts_;  // By the row's key.
   std::vector<Interval> truncations_;

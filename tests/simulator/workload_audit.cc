@@ -10,6 +10,9 @@ bool Workload::AuditData(Session& session) {
       !AuditEvents(session) || !AuditColumns(session) || !AuditScratch(session)) {
     return false;
   }
+  for (const auto& module : modules_) {
+    if (!module->AuditData(session)) return false;
+  }
   history_.CheckCompleteness();
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 namespace kintsugi::simulator {
@@ -10,6 +11,10 @@ namespace kintsugi::simulator {
 class Random {
  public:
   explicit Random(uint64_t seed) : state_(seed) {}
+  // A generator for the choices about `name`, which stay the same when other names are added.
+  Random(uint64_t salt, std::string_view name) : state_(salt) {
+    for (const char character : name) state_ = DrawBits() + character;
+  }
 
   uint64_t DrawBits() {
     uint64_t bits = state_ += 0x9e3779b97f4a7c15;

@@ -1,0 +1,41 @@
+#include "simulator/workload_module.h"
+
+#include <algorithm>
+
+namespace kintsugi::simulator {
+namespace {
+
+struct ModuleDefinition {
+  std::unique_ptr<WorkloadModule> (*create)(const WorkloadContext&);
+  // The share of runs that have the module.
+  int percent;
+  // A run of one of these scenarios alone always has it.
+  std::vector<std::string_view> scenario_names;
+};
+
+template <typename Module>
+std::unique_ptr<WorkloadModule> CreateModule(const WorkloadContext& context) {
+  return std::make_unique<Module>(context);
+}
+
+const std::vector<ModuleDefinition>& GetModuleDefinitions() {
+  static const std::vector<ModuleDefinition> definitions = {};
+  return definitions;
+}
+
+}  // namespace
+
+std::vector<std::unique_ptr<WorkloadModule>> DrawWorkloadModules(const WorkloadContext& context,
+                                                                 std::string_view scenario_name) {
+  std::vector<std::unique_ptr<WorkloadModule>> modules;
+  for (const ModuleDefinition& definition : GetModuleDefinitions()) {
+    const auto& names = definition.scenario_names;
+    if (context.random->DrawPercent(definition.percent) ||
+        std::count(names.begin(), names.end(), scenario_name) != 0) {
+      modules.push_back(definition.create(context));
+    }
+  }
+  return modules;
+}
+
+}  // namespace kintsugi::simulator
