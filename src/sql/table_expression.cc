@@ -6,6 +6,7 @@
 #include "sql/generator/deparse.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/planner/normalize.h"
+#include "types/index_functions.h"
 #include "types/io.h"
 
 namespace kintsugi::sql {
@@ -59,7 +60,20 @@ Status CheckIndexable(const Expression& expression, const TableExpression& compi
   };
   if (ContainsNode(expression, compares_elements))
     return MakeUnsupportedError("ANY or ALL in an index");
-  return {};
+  Status status;
+  ContainsNode(expression, [&](const Expression& node) {
+    if (node.kind != Expression::Kind::kCall) return false;
+    const types::Function& function = *node.call.function;
+    if (types::IsMachineDependent(function)) {
+      status = MakeUnsupportedError(
+          fmt::format("{} on floating-point values in an index", function.name));
+    } else if (types::TakesZoneName(function) &&
+               node.arguments[0]->kind != Expression::Kind::kConstant) {
+      status = MakeUnsupportedError("a time zone name that is not a constant in an index");
+    }
+    return !status.ok();
+  });
+  return status;
 }
 
 }  // namespace
@@ -127,12 +141,13 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   // A constant expression that fails does so when a row is written, as in PostgreSQL.
   const Result<ExpressionPtr> simplified = SimplifyExpression(bound, &context);
   const ExpressionPtr& evaluated = simplified.ok() ? *simplified : bound;
+  SqlGenerator generator(&context, nullptr);
   if (options.kind == TableExpressionKind::kIndexExpression ||
       options.kind == TableExpressionKind::kIndexPredicate) {
+    generator.set_is_index_definition(true);
     RETURN_IF_ERROR(CheckIndexable(*evaluated, result, options.kind));
   }
-  ASSIGN_OR_RETURN(result.sql,
-                   SqlGenerator(&context, nullptr).GenerateExpression(evaluated, physical_names));
+  ASSIGN_OR_RETURN(result.sql, generator.GenerateExpression(evaluated, physical_names));
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
+#include "types/index_functions.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -171,6 +172,17 @@ std::string SqlGenerator::RenderParameter(const ExpressionPtr& expression) {
 }
 
 std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
+  // An index keeps the zone's rules as of its creation. A condition matches it only while this
+  // machine has the same ones.
+  if ((is_index_definition_ || inlines_literals_) &&
+      types::TakesZoneName(*expression->call.function) &&
+      expression->arguments[0]->kind == Kind::kConstant) {
+    const types::ValueView zone_name = context_->ReadConstant(*expression->arguments[0]);
+    const std::vector<std::string> arguments = RenderList(expression->arguments);
+    return types::RenderCallWithZoneRules(*expression->call.function, zone_name.bytes(),
+                                          arguments[1])
+        .value_or(types::RenderCall(expression->call, arguments));
+  }
   std::vector<const Expression*> links;
   for (const Expression* link = expression.get(); IsChainLink(*link);
        link = link->arguments[0].get()) {

@@ -38,6 +38,8 @@ class SqlGenerator {
   SqlGenerator(StatementContext* context, SqlEnvironment* environment)
       : context_(context), environment_(environment) {}
 
+  void set_is_index_definition(bool value) { is_index_definition_ = value; }
+
   // A query for no columns returns one column.
   Result<std::string> GenerateQuery(const Relation& relation,
                                     const std::vector<VariableId>& columns);
@@ -157,6 +159,7 @@ class SqlGenerator {
   size_t operator_count_ = 0;
   bool is_in_condition_ = false;
   bool inlines_literals_ = false;
+  bool is_index_definition_ = false;
 };
 
 // Appends the COLLATE that comparisons of `type` need.

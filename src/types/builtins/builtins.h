@@ -15,6 +15,7 @@ void RegisterDateTimeFunctions(Registry& registry);
 void RegisterDateTimeParsing(Registry& registry);
 void RegisterEncodingFunctions(Registry& registry);
 void RegisterFloatFunctions(Registry& registry);
+void RegisterIndexFunctions(Registry& registry);
 void RegisterIntegerFunctions(Registry& registry);
 void RegisterInternalFunctions(Registry& registry);
 void RegisterJsonConstructors(Registry& registry);

@@ -8,6 +8,7 @@
 
 #include "types/context.h"
 #include "types/values/calendar.h"
+#include "types/values/zone_rules.h"
 
 namespace kintsugi::types {
 namespace {
@@ -38,9 +39,7 @@ absl::Time ConvertToTime(int64_t timestamp) {
 // Maps lower-case zone names to file names. Only these reach Abseil, which would otherwise open any
 // path and cache every name that a client sends.
 absl::flat_hash_map<std::string, std::string> ListZones() {
-  const char* configured = std::getenv("TZDIR");
-  const std::filesystem::path directory =
-      configured != nullptr ? configured : "/usr/share/zoneinfo";
+  const std::filesystem::path directory = GetZoneDirectory();
   absl::flat_hash_map<std::string, std::string> zones;
   std::error_code error;
   for (std::filesystem::recursive_directory_iterator entry(directory, error), end;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "types/functions.h"
+
+// Every placement evaluates an index's expressions for as long as the index exists, so their values
+// must depend neither on the machine nor on the time.
+namespace kintsugi::types {
+
+// Whether the last bits of the result depend on the C library and the processor.
+bool IsMachineDependent(const Function& function);
+
+// Whether the function's first argument is the name of a time zone.
+bool TakesZoneName(const Function& function);
+
+// Returns the SQLite text of such a call, with a copy of the zone's present rules in place of
+// `zone_name`. Returns nullopt if `zone_name` is a fixed offset or unknown.
+std::optional<std::string> RenderCallWithZoneRules(const Function& function,
+                                                   std::string_view zone_name,
+                                                   const std::string& timestamp_sql);
+
+}  // namespace kintsugi::types
