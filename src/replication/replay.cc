@@ -75,7 +75,7 @@ Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatemen
 }
 
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
-                                        std::string_view bytes) {
+                                        std::string_view bytes, bool skips_statements) {
   rpc::LogEntry entry;
   if (!entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeMalformedEntryError(lsn);
@@ -91,8 +91,11 @@ Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& st
   }
   const rpc::LogEntry::Kind kind = entry.kind();
   if (!rpc::LogEntry::Kind_IsValid(kind)) return MakeMalformedEntryError(lsn);
-  ASSIGN_OR_RETURN(WriteResult result,
-                   ReplayEffects(file.database(), state, file.shard_id(), entry, statements));
+  WriteResult result;
+  if (!skips_statements) {
+    ASSIGN_OR_RETURN(result,
+                     ReplayEffects(file.database(), state, file.shard_id(), entry, statements));
+  }
   state.Record(lsn, std::move(entry), std::move(result), std::move(statements));
   return kind;
 }

@@ -20,8 +20,9 @@ Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_
 // Runs a statement of a SCHEMA_CHANGE entry.
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged);
 
-// Applies the serialized entry at `lsn`, and returns its kind.
+// Applies the serialized entry at `lsn`, and returns its kind. With `skips_statements` it changes
+// only the state.
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
-                                        std::string_view bytes);
+                                        std::string_view bytes, bool skips_statements = false);
 
 }  // namespace kintsugi::replication

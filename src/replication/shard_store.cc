@@ -56,7 +56,7 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
     needs_revert_ = !status.ok();
     const Status log_status = AdoptLogRange();
     if (status.ok()) status = log_status;
-    if (!status.ok()) ReportFault(status);
+    if (!status.ok()) ReportRecoveryFault(status, /*failed_lsn=*/0);
     is_loaded_ = true;
   };
   if (has_file) {
@@ -74,6 +74,12 @@ void ShardStore::ReportFault(const Status& fault) {
   }
   needs_revert_ = true;
   host_.SchedulePoll(shard_id_);
+}
+
+void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
+  recovery_fault_ = fault;
+  failed_lsn_ = failed_lsn;
+  ReportFault(fault);
 }
 
 int64_t ShardStore::GetDeferralFactor() const {
@@ -156,17 +162,22 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
     std::shared_ptr<const storage::ShardSnapshot> verified_snapshot;
   };
   auto progress = std::make_shared<Progress>();
-  auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, kReplayBatchBytes), lsn,
-               commit_lsn, progress](Core& core) -> Status {
+  // A salvage must know exactly which record is unreadable.
+  const uint64_t batch_bytes = is_salvaging_ ? 1 : kReplayBatchBytes;
+  const bool is_skipped = is_salvaging_ && applied_lsn_ + 1 == skipped_lsn_;
+  auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, batch_bytes), lsn,
+               commit_lsn, is_skipped, progress](Core& core) -> Status {
     ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
     rpc::LogEntry::Kind kind = rpc::LogEntry::NO_OPERATION;
     for (const storage::LogRecord& record : records) {
       if (record.lsn > lsn || kind == rpc::LogEntry::VERIFY) break;
-      ASSIGN_OR_RETURN(kind, ReplayEntry(core.file, core.state, record.lsn, record.payload));
+      ASSIGN_OR_RETURN(kind,
+                       ReplayEntry(core.file, core.state, record.lsn, record.payload, is_skipped));
     }
     if (core.state.applied_lsn() > commit_lsn || core.state.has_fragments()) return {};
-    if (kind != rpc::LogEntry::VERIFY && (core.file.GetUncommittedBytes() < kCommitSizeBytes ||
-                                          HasLongPreparedTransaction(core.state))) {
+    if (kind != rpc::LogEntry::VERIFY && !is_skipped &&
+        (core.file.GetUncommittedBytes() < kCommitSizeBytes ||
+         HasLongPreparedTransaction(core.state))) {
       return {};
     }
     RETURN_IF_ERROR(core.Commit());
@@ -176,8 +187,9 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
   };
   RunJob(std::move(work),
          [this, progress, on_verify = std::move(on_verify)](const Status& status) mutable {
-           if (!status.ok()) return ReportFault(status);
+           if (!status.ok()) return ReportRecoveryFault(status, core_->state.applied_lsn() + 1);
            applied_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
+           if (applied_lsn_ >= std::min(failed_lsn_, last_lsn_)) recovery_fault_ = {};
            if (progress->committed_lsn != 0) NoteCommitted();
            if (progress->verified_snapshot && on_verify) {
              on_verify(applied_lsn_, std::move(progress->verified_snapshot));
@@ -349,7 +361,8 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
         AdoptFileState();
         checkpointed_lsn_ = file_lsn_;
         needs_revert_ = false;
-        ClearFault();
+        fault_ = recovery_fault_ = {};
+        is_salvaging_ = false;
         status.ok() && kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
         if (!status.ok()) ReportFault(status);
         done(status);
@@ -408,8 +421,9 @@ void ShardStore::StartRevert() {
   is_open_ = false;
   RunJob([](Core& core) { return core.Reload({}); },
          [this](const Status& status) {
-           if (!status.ok()) return ReportFault(status);
+           if (!status.ok()) return ReportRecoveryFault(status, /*failed_lsn=*/0);
            needs_revert_ = false;
+           if (failed_lsn_ == 0) recovery_fault_ = {};
            AdoptFileState();
            // The file was unreadable when the placement was loaded.
            if (file_lsn_ > last_lsn_) ResetLog();

@@ -39,6 +39,9 @@ class ShardStore {
   const Status& fault() const { return fault_; }
   void ReportFault(const Status& fault);
   void ClearFault() { fault_ = {}; }
+  // Why the file cannot be loaded or the log cannot be replayed. Unlike fault(), it lasts through
+  // the retries until one succeeds.
+  const Status& recovery_fault() const { return recovery_fault_; }
 
   // Multiplies the intervals of work that each written shard repeats and no request waits for, so
   // that its rate on a worker does not grow with the number of shards. At least 1.
@@ -125,6 +128,12 @@ class ShardStore {
   // Call it in each poll of the placement.
   void ContinueErasure();
 
+  // After an operator has accepted a loss: applies what it can of the log, and discards it. It
+  // skips each entry that fails, and stops at an unreadable one. Call it on every tick until it
+  // returns true, while the placement has no role.
+  bool Salvage(Epoch epoch);
+  bool is_salvaging() const { return is_salvaging_; }
+
  private:
   // Shared with background jobs.
   struct Core {
@@ -151,6 +160,7 @@ class ShardStore {
   // Keeps the log up to `kept_lsn` if that is after the file's LSN.
   void ReplaceFile(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done,
                    Lsn kept_lsn = 0);
+  void ReportRecoveryFault(const Status& fault, Lsn failed_lsn);
   void AdoptFileState();
   Status AdoptLogRange();
   void ResetLog();
@@ -167,6 +177,11 @@ class ShardStore {
   const ShardId shard_id_;
   const std::shared_ptr<Core> core_;
   Status fault_;
+  Status recovery_fault_;
+  Lsn failed_lsn_ = 0;   // The entry that caused recovery_fault_, or zero if the file did.
+  Lsn skipped_lsn_ = 0;  // The entry whose statements a salvage omits.
+  Epoch salvaged_epoch_ = 0;
+  bool is_salvaging_ = false;
   std::optional<Erasure> erasure_;
 
   bool is_loaded_ = false;

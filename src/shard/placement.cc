@@ -97,7 +97,7 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason) {
 NextPoll Placement::Poll() {
   if (!store_.is_loaded()) return waiting_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
-  if (!store_.fault().ok()) RecoverFromFault();
+  if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
   UpdateRole();
   if (!waiting_requests_.empty()) DispatchWaitingRequests();
 
@@ -250,6 +250,8 @@ bool Placement::SuperviseReplicas() {
 // both restarted compare their logs.
 bool Placement::Reconcile() {
   if (GetPeerNodeId() == 0) {
+    const bool is_loss_accepted = GetOwnConfiguredIncarnation() == 0;
+    if (is_loss_accepted && !store_.Salvage(config_.epoch())) return true;
     if (!has_proposed_ && store_.fault().ok()) {
       Propose(MakeProposal(0, 0, "the only active placement restarted"));
     }

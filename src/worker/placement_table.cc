@@ -166,6 +166,17 @@ void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
   }
 }
 
+void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
+  faults.set_node_id(host_.cluster().own_node_id);
+  for (const auto& [shard_id, slot] : slots_) {
+    const Status& status = slot->placement.store().recovery_fault();
+    if (status.ok() || !slot->placement.is_active()) continue;
+    rpc::PlacementFault& fault = *faults.add_placements();
+    fault.set_shard_id(shard_id);
+    fault.set_reason(status.ToString());
+  }
+}
+
 void PlacementTable::AddShardSizes(rpc::WorkerMessage& message) {
   std::erase_if(resized_shard_ids_, [&](ShardId shard_id) {
     shard::Placement* placement = Find(shard_id);

@@ -68,6 +68,7 @@ class PlacementTable {
   void ScheduleDeferredPolls();
 
   void AddRepairReports(rpc::WorkerMessage& message) const;
+  void AddFaults(rpc::WorkerFaults& faults) const;
   // Adds the sizes of led shards that may have changed since the last call.
   void AddShardSizes(rpc::WorkerMessage& message);
 

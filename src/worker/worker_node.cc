@@ -196,6 +196,7 @@ void WorkerNode::SendHeartbeat() {
   message.set_free_disk_bytes(free_disk_bytes_.value());
   placements_.AddRepairReports(message);
   placements_.AddShardSizes(message);
+  placements_.AddFaults(*message.mutable_faults());
 }
 
 void WorkerNode::WaitForHandover(int64_t deadline_us) {

@@ -1,0 +1,54 @@
+// Gets a last placement past a log that it cannot replay.
+#include "common/log.h"
+#include "replication/shard_store.h"
+
+namespace kintsugi::replication {
+namespace {
+
+// Whether the failure is the machine's and not the entry's: a full disk, or an I/O error.
+bool IsTransient(const Status& fault) {
+  return fault.error().sqlstate.starts_with("53") || fault.error().sqlstate.starts_with("58");
+}
+
+Status CheckpointFile(storage::ShardFile& file) { return file.Checkpoint(); }
+
+}  // namespace
+
+bool ShardStore::Salvage(Epoch epoch) {
+  if (salvaged_epoch_ == epoch) return true;
+  if (is_busy_ || is_checkpointing_) return false;
+  if (!std::exchange(is_salvaging_, true)) failed_lsn_ = skipped_lsn_ = 0;
+  if (!fault_.ok()) {
+    const bool is_caused_by_entry = failed_lsn_ != 0 && !IsTransient(fault_);
+    if (is_caused_by_entry && std::exchange(skipped_lsn_, failed_lsn_) == failed_lsn_) {
+      LOG_ERROR("discarding the end of a log", "shard_id", shard_id_, "first_lsn", failed_lsn_,
+                "last_lsn", last_lsn_, "reason", fault_.ToString());
+      ReplaceFile(
+          CheckpointFile, [](const Status& /*status*/) {}, failed_lsn_ - 1);
+      return false;
+    }
+    if (is_caused_by_entry) {
+      LOG_ERROR("skipping a log entry", "shard_id", shard_id_, "lsn", failed_lsn_, "reason",
+                fault_.ToString());
+    }
+    failed_lsn_ = 0;
+    ClearFault();
+  } else if (last_epoch_ != epoch && !needs_revert_) {
+    // No other placement has this entry, and it is discarded too. So none continues from its own
+    // file, which may hold the effect of a skipped entry.
+    rpc::LogEntry entry;
+    entry.set_epoch(epoch);
+    Append(epoch, entry.SerializeAsString());
+  } else if (!is_state_current()) {
+    Replay(last_lsn_, last_lsn_);
+  } else if (file_lsn_ < applied_lsn_) {
+    Commit();
+  } else {
+    ReplaceFile(CheckpointFile, [this, epoch](const Status& status) {
+      if (status.ok()) salvaged_epoch_ = epoch;
+    });
+  }
+  return false;
+}
+
+}  // namespace kintsugi::replication
