@@ -55,6 +55,31 @@ ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOp
   return result;
 }
 
+ExecuteResult Database::Replay(const rpc::LoggedStatement& logged, ExecuteOptions options) {
+  const SqliteConnection::Use use(*connection_);
+  const bool is_replay_safe = logged.has_resolved() || logged.statement().is_replay_safe();
+  std::atomic<int64_t> last_row_id = logged.previous_row_id();
+  options.is_replay = true;
+  options.last_row_id = &last_row_id;
+  options.recorded_reference_rows = &logged.reference_rows();
+  options.may_skip_triggers = is_replay_safe || logged.may_skip_triggers();
+  ExecuteResult result;
+  StatementRun run(*connection_, logged.statement(), options);
+  if (logged.has_resolved()) {
+    run.ExecuteResolved(logged.resolved(), logged.is_long(), &result);
+  } else {
+    run.Execute(&result, logged.statement().has_insert_checks());
+  }
+  if (result.ok() && connection_->vfs().writer() != nullptr &&
+      result.effect_digest != logged.effect_digest()) {
+    result.outcome = ExecuteOutcome::kUserError;
+    result.status = MakeError(sqlstate::kDataCorrupted,
+                              "a replayed statement has effect digest {:016x}, expected {:016x}",
+                              result.effect_digest, logged.effect_digest());
+  }
+  return result;
+}
+
 std::unique_ptr<Cursor> Database::OpenCursor(rpc::Statement statement,
                                              const ExecuteOptions& options) {
   return std::make_unique<Cursor>(connection_.get(), std::move(statement), options);

@@ -9,6 +9,10 @@
 #include "rpc/data.pb.h"
 #include "storage/execution.h"
 
+namespace kintsugi::rpc {
+class LoggedStatement;
+}  // namespace kintsugi::rpc
+
 namespace kintsugi::storage {
 
 class SqliteConnection;
@@ -52,6 +56,10 @@ class Database {
 
   // Runs one SQL statement to its end. Use the methods below to control transactions.
   ExecuteResult Execute(const rpc::Statement& statement, const ExecuteOptions& options = {});
+
+  // Applies a statement of storage/logged_write.h, or one that version 0.3 logged. On a shard, it
+  // fails with XX001 if the effect differs from the logged one, and then keeps that effect.
+  ExecuteResult Replay(const rpc::LoggedStatement& logged, ExecuteOptions options = {});
 
   // Errors are reported by the first Fetch.
   std::unique_ptr<Cursor> OpenCursor(rpc::Statement statement, const ExecuteOptions& options = {});

@@ -13,6 +13,8 @@
 
 namespace kintsugi::storage {
 
+struct LoggedWrite;
+
 using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
 
 // From this input size on, disabling triggers saves more than preparing all statements again costs.
@@ -36,6 +38,12 @@ struct ExecuteOptions {
   const ReferenceRows* recorded_reference_rows = nullptr;
   // Fills in ExecuteResult::reference_rows.
   bool records_reference_rows = false;
+  // Prepares the result for TakeLoggedWrite.
+  bool is_logged = false;
+  // Set by Database::Replay. The write has succeeded before, so no limit may fail it.
+  bool is_replay = false;
+  // The counter of kintsugi_next_row_id(). If it is null, SQLite chooses row ids.
+  std::atomic<int64_t>* last_row_id = nullptr;
 
   // A non-null element replaces the statement's input of the same index.
   std::span<const InputBatches* const> batched_inputs;
@@ -100,13 +108,17 @@ struct ExecuteResult {
 
   // Rows that the statement itself inserted, updated or deleted; those of triggers do not count.
   uint64_t changed_row_count = 0;
-  // Covers the old and new values of all changed rows, those of triggers too, but neither their
-  // rowids nor their order. Zero if no row changed.
+  // Covers the old and new values of all changed rows, those of triggers too, but not their order.
+  // Zero if no row changed.
   uint64_t effect_digest = 0;
   // Its triggers only checked rows, so the statement has the same effect without them.
   bool may_skip_triggers = false;
   // Ordered by table and row id.
   ReferenceRows reference_rows;
+  // With is_logged: the resolved statements, or null if there are none.
+  std::shared_ptr<LoggedWrite> resolved_write;
+  // The row id before the first one that the statement allocated, or zero.
+  int64_t previous_row_id = 0;
 };
 
 }  // namespace kintsugi::storage

@@ -1,5 +1,8 @@
 #include "storage/pooled_buffer.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace kintsugi::storage {
 
 Status PooledBuffer::Append(std::string_view bytes) {
@@ -13,6 +16,14 @@ Status PooledBuffer::Append(std::string_view bytes) {
   }
   partial_page_.append(bytes);
   return {};
+}
+
+Result<uint64_t> PooledBuffer::Splice(PooledBuffer other) {
+  RETURN_IF_ERROR(Append(std::string((kPageSize - partial_page_.size()) % kPageSize, '\0')));
+  const uint64_t offset = size_bytes();
+  std::ranges::move(other.pages_, std::back_inserter(pages_));
+  partial_page_ = std::move(other.partial_page_);
+  return offset;
 }
 
 Status PooledBuffer::Read(uint64_t offset, uint64_t size_bytes, std::string* output) const {

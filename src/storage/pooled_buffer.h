@@ -18,6 +18,9 @@ class PooledBuffer {
 
   // After a failure, any prefix of `bytes` may have been appended.
   Status Append(std::string_view bytes);
+  // Pads this buffer to whole pages, and moves the pages of `other` to its end. Returns their
+  // offset.
+  Result<uint64_t> Splice(PooledBuffer other);
   // Appends a range that ends at or before size_bytes() to `output`.
   Status Read(uint64_t offset, uint64_t size_bytes, std::string* output) const;
   // Only shrinks. A failure changes nothing.

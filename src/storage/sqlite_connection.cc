@@ -2,6 +2,7 @@
 
 #include "storage/distinct_counter.h"
 #include "storage/pending_triggers.h"
+#include "storage/row_identity.h"
 #include "storage/rows_module.h"
 #include "storage/statement_run.h"
 #include "types/sqlite_functions.h"
@@ -47,6 +48,16 @@ void NoteKey(sqlite3_context* call, int argument_count, sqlite3_value** argument
       .current_run()
       ->NoteKey({arguments, static_cast<size_t>(argument_count)});
   sqlite3_result_int(call, 1);
+}
+
+// Compiles the triggers of a replayed statement to nothing. Disabling them instead would make
+// SQLite prepare all statements again, each time that a leader repeats an evicted transaction.
+int AuthorizeAction(void* connection, int /*action*/, const char* /*first_name*/,
+                    const char* /*second_name*/, const char* /*database_name*/,
+                    const char* trigger_name) {
+  const StatementRun* run = GetConnection(connection).current_run();
+  return trigger_name != nullptr && run != nullptr && run->ignores_triggers() ? SQLITE_IGNORE
+                                                                              : SQLITE_OK;
 }
 
 std::string_view FindUserErrorCode(int code, std::string_view message) {
@@ -151,16 +162,18 @@ int SqliteConnection::InstallCallbacks() {
   vfs_.set_page_read_observer([this] {
     return current_run_ != nullptr ? current_run_->HandlePageRead() : ReadMode::kCached;
   });
+  sqlite3_set_authorizer(handle(), AuthorizeAction, this);
   if (vfs_.writer() != nullptr) {
     NoteSchemaChange();
     sqlite3_rollback_hook(
         handle(), [](void* connection) { GetConnection(connection).NoteSchemaChange(); }, this);
     sqlite3_preupdate_hook(
         handle(),
-        [](void* connection, sqlite3*, int operation, const char*, const char* table, sqlite3_int64,
-           sqlite3_int64) {
+        [](void* connection, sqlite3*, int operation, const char*, const char* table,
+           sqlite3_int64 old_row_id, sqlite3_int64 new_row_id) {
           if (StatementRun* run = GetConnection(connection).current_run()) {
-            run->HandleRowChange(operation, table);
+            RowChange change{operation, table, old_row_id, new_row_id};
+            run->HandleRowChange(change);
           }
         },
         this);
@@ -183,6 +196,7 @@ int SqliteConnection::InstallCallbacks() {
   code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  nullptr, ExecuteNestedQuery, nullptr, nullptr);
   if (code == SQLITE_OK) code = InstallDistinctCount(this);
+  if (code == SQLITE_OK) code = InstallRowIdentityFunctions(this);
   return code == SQLITE_OK ? InstallRowsModules(this) : code;
 }
 
@@ -224,6 +238,16 @@ Status SqliteConnection::CreatePendingTriggers() {
   ExecuteOutcome outcome{};
   if (code != SQLITE_OK) permanent_fault_ = TranslateError(code, &outcome);
   return permanent_fault_;
+}
+
+void SqliteConnection::NoteSchemaChange() {
+  may_have_pending_triggers_ = vfs_.writer() != nullptr;
+  are_table_layouts_stale_ = true;
+}
+
+TableLayouts& SqliteConnection::table_layouts() {
+  if (std::exchange(are_table_layouts_stale_, false)) table_layouts_.Clear();
+  return table_layouts_;
 }
 
 void SqliteConnection::ChooseTriggerMode(bool needs_triggers, bool is_large_write) {

@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "storage/execution.h"
 #include "storage/statement_cache.h"
+#include "storage/table_layouts.h"
 #include "storage/vfs.h"
 #include "types/context.h"
 
@@ -49,7 +50,7 @@ class SqliteConnection {
   // Creates a shard's pending triggers, without interruption. Any error is a permanent fault.
   Status CreatePendingTriggers();
   // Notes that the schema has changed, or that a change of it was undone.
-  void NoteSchemaChange() { may_have_pending_triggers_ = vfs_.writer() != nullptr; }
+  void NoteSchemaChange();
   // Translates the failure of the last SQLite call. A storage fault of a shard becomes permanent.
   Status TranslateError(int code, ExecuteOutcome* outcome);
   const Status& permanent_fault() const { return permanent_fault_; }
@@ -58,6 +59,9 @@ class SqliteConnection {
   sqlite3* handle() const { return handle_.get(); }
   Vfs& vfs() { return vfs_; }
   StatementCache& statement_cache() { return statement_cache_; }
+  // For statements that are compiled without the effects of triggers.
+  StatementCache& replay_statement_cache() { return replay_statement_cache_; }
+  TableLayouts& table_layouts();
   types::EvaluationContext& context() { return context_; }
 
   // The statement that SQLite's callbacks serve, if any.
@@ -81,6 +85,9 @@ class SqliteConnection {
   Vfs vfs_;
   std::unique_ptr<sqlite3, Closer> handle_;
   StatementCache statement_cache_;
+  StatementCache replay_statement_cache_;
+  TableLayouts table_layouts_;
+  bool are_table_layouts_stale_ = false;
   StatementRun* current_run_ = nullptr;
   Status permanent_fault_;
   // Zero while triggers are disabled.

@@ -2,8 +2,9 @@
 
 #include <absl/strings/escaping.h>
 
-#include "storage/checksum.h"
+#include "common/probe.h"
 #include "storage/pending_triggers.h"
+#include "storage/row_identity.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
 
@@ -17,16 +18,6 @@ constexpr int64_t kWorkPerPageRead = 100;
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
-// Unlike HashKeyValue, this tells apart all values that are stored differently.
-uint64_t HashStoredValue(uint64_t hash, types::ValueView value) {
-  const uint64_t seed = hash + static_cast<uint64_t>(value.storage_class());
-  if (value.storage_class() >= types::StorageClass::kText) {
-    return ComputeChecksum(value.bytes(), seed);
-  }
-  const int64_t number = value.integer();
-  return ComputeChecksum({reinterpret_cast<const char*>(&number), sizeof(number)}, seed);
-}
-
 }  // namespace
 
 StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& statement,
@@ -35,31 +26,45 @@ StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& s
       statement_(statement),
       options_(options),
       row_sources_(statement, options),
-      random_state_(statement.context().random_seed()) {
+      random_state_(statement.context().random_seed()),
+      ignores_triggers_(options.is_replay && statement.is_replay_safe()),
+      digests_row_ids_(statement.is_replay_safe() || (options.is_logged && IsResolved(statement))),
+      resolves_changes_(options.is_logged && IsResolved(statement)) {
   if (options.random_salt != 0) {
     random_state_ = HashStoredValue(random_state_, types::ValueView::Integer(options.random_salt));
   }
 }
 
 void StatementRun::Execute(ExecuteResult* result, bool uses_insert_checks) {
+  const bool is_large =
+      !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
   if (Activate(result) && PrepareConstraints(uses_insert_checks) &&
       Prepare(statement_.sql(), statement_.parameters())) {
     if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
       ReadRows(UINT64_MAX, UINT64_MAX);
     } else if (const int64_t old_change_count = sqlite3_total_changes64(connection_.handle());
-               BeginWrite() && ReadRows(UINT64_MAX, UINT64_MAX)) {
+               BeginWrite(is_large) && ReadRows(UINT64_MAX, UINT64_MAX)) {
       // A schema statement leaves the count of the last data statement.
       if (sqlite3_total_changes64(connection_.handle()) != old_change_count) {
         result->changed_row_count = sqlite3_changes64(connection_.handle());
       }
+      // Only the statement itself is replay-safe, and not its cascades.
+      resolves_changes_ |= options_.is_logged && statement_.is_replay_safe();
       if (RunInsertChecks() && RunDeferredStatements()) EndWrite();
     }
   }
   Deactivate();
 }
 
+void StatementRun::ExecuteResolved(const rpc::ResolvedStatements& resolved, bool is_large,
+                                   ExecuteResult* result) {
+  ignores_triggers_ = digests_row_ids_ = true;
+  if (Activate(result) && BeginWrite(is_large) && RunResolvedStatements(resolved)) EndWrite();
+  Deactivate();
+}
+
 void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
-  bool is_ok = Activate(result) && BeginWrite();
+  bool is_ok = Activate(result) && BeginWrite(/*is_large=*/false);
   while (is_ok && !sql.empty()) {
     int code = connection_.vfs().writer() != nullptr
                    ? DeferLeadingTriggers(connection_.handle(), &sql)
@@ -157,12 +162,21 @@ bool StatementRun::PrepareConstraints(bool uses_insert_checks) {
 }
 
 bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
-  int code = connection_.statement_cache().Acquire(connection_.handle(), sql, &prepared_);
-  if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
-  if (code != SQLITE_OK) return FailWithCode(code);
-  // Every parameter is bound anew, because the previous run's values are dangling.
-  const int parameter_count = sqlite3_bind_parameter_count(prepared_.get());
   types::RowReader reader(parameters);
+  return AcquireStatement(sql) && BindParameters(reader);
+}
+
+bool StatementRun::AcquireStatement(std::string_view sql) {
+  StatementCache& cache =
+      ignores_triggers_ ? connection_.replay_statement_cache() : connection_.statement_cache();
+  int code = cache.Acquire(connection_.handle(), sql, &prepared_);
+  if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
+  return code == SQLITE_OK || FailWithCode(code);
+}
+
+// Every parameter is bound anew, because the previous run's values are dangling.
+bool StatementRun::BindParameters(types::RowReader& reader) {
+  const int parameter_count = sqlite3_bind_parameter_count(prepared_.get());
   for (int index = 1; index <= parameter_count; ++index) {
     types::ValueView value;
     if (!reader.ReadValue(&value)) {
@@ -170,21 +184,19 @@ bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
                   MakeError(sqlstate::kInternalError, "parameter {} of {} is missing or malformed",
                             index, parameter_count));
     }
-    code = types::BindValue(prepared_.get(), index, value);
+    const int code = types::BindValue(prepared_.get(), index, value);
     if (code != SQLITE_OK) return FailWithCode(code);
   }
   return true;
 }
 
 // SQLite's own statement journal does not cover our limits, virtual tables or deferred statements.
-bool StatementRun::BeginWrite() {
+bool StatementRun::BeginWrite(bool is_large) {
   if (options_.is_read_only) {
     return Fail(ExecuteOutcome::kUserError,
                 MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
   }
   is_writing_ = true;
-  const bool is_large =
-      !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
   connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
   connection_.vfs().set_discards_statement_journal(options_.skips_undo);
   if (options_.skips_undo) return true;
@@ -194,6 +206,12 @@ bool StatementRun::BeginWrite() {
 
 bool StatementRun::EndWrite() {
   prepared_.Release();
+  if (!row_hook_status_.ok()) return FailWithStopReason();
+  if (change_resolver_) {
+    Result<LoggedWrite> write = change_resolver_->Finish();
+    if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());
+    result_->resolved_write = std::make_shared<LoggedWrite>(*std::move(write));
+  }
   return !has_savepoint_ || CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
 }
 
@@ -226,6 +244,38 @@ bool StatementRun::StepToEnd() {
   int code = SQLITE_ROW;
   while (code == SQLITE_ROW) code = sqlite3_step(prepared_.get());
   return code == SQLITE_DONE || FailWithCode(code);
+}
+
+bool StatementRun::RunResolvedStatements(const rpc::ResolvedStatements& resolved) {
+  int64_t prepared_index = -1;
+  for (types::RowReader reader(resolved.executions()); !reader.at_end();) {
+    types::ValueView index;
+    if (!reader.ReadValue(&index) || index.integer() < 0 ||
+        index.integer() >= resolved.sql_size()) {
+      return Fail(ExecuteOutcome::kUserError,
+                  MakeError(sqlstate::kDataCorrupted,
+                            "a resolved statement has a malformed index, expected one below {}",
+                            resolved.sql_size()));
+    }
+    if (std::exchange(prepared_index, index.integer()) == index.integer()) {
+      sqlite3_reset(prepared_.get());
+    } else if (!AcquireStatement(resolved.sql(static_cast<int>(prepared_index)))) {
+      return false;
+    }
+    if (!BindParameters(reader) || !StepToEnd()) return false;
+  }
+  return true;
+}
+
+std::optional<int64_t> StatementRun::AllocateRowId() {
+  if (options_.last_row_id == nullptr || !KINTSUGI_SAFETY_RULE("stable_row_ids")) {
+    return std::nullopt;
+  }
+  const int64_t previous_row_id =
+      std::max(options_.last_row_id->load(std::memory_order_relaxed), kFirstReplicatedRowId - 1);
+  if (result_->previous_row_id == 0) result_->previous_row_id = previous_row_id;
+  options_.last_row_id->store(previous_row_id + 1, std::memory_order_relaxed);
+  return previous_row_id + 1;
 }
 
 Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
@@ -294,32 +344,43 @@ ReadMode StatementRun::HandlePageRead() {
     sqlite3_interrupt(connection_.handle());
   }
   // After the first miss SQLite is undoing the statement, which must not fail.
-  const bool may_stop = options_.avoids_disk_reads && !connection_.vfs().has_missing_page();
+  // The row hook cannot stop the statement, which goes on to read the same overflow pages.
+  const bool may_stop =
+      options_.avoids_disk_reads && !connection_.vfs().has_missing_page() && !is_in_row_hook_;
   return may_stop ? ReadMode::kOnlyCached : ReadMode::kCached;
 }
 
-void StatementRun::HandleRowChange(int operation, std::string_view table_name) {
-  sqlite3* handle = connection_.handle();
-  const int column_count = sqlite3_preupdate_count(handle);
-  uint64_t hash = ComputeChecksum(table_name, operation);
-  const auto checked_row = insert_checker_ ? insert_checker_->row() : std::span<types::ValueView>();
-  const auto hash_row = [&](auto get_value) {
-    for (int column = 0; column < column_count; ++column) {
-      sqlite3_value* stored = nullptr;
-      const bool has_value = get_value(handle, column, &stored) == SQLITE_OK;
-      const types::ValueView value = has_value ? types::GetValue(stored) : types::ValueView();
-      hash = HashStoredValue(hash, value);
-      if (column < std::ssize(checked_row)) checked_row[column] = value;
-      connection_.written_row_bytes += value.bytes().size() + sizeof(int64_t);
-    }
-  };
-  if (operation != SQLITE_INSERT) hash_row(sqlite3_preupdate_old);
-  if (operation != SQLITE_DELETE) hash_row(sqlite3_preupdate_new);
-  if (insert_checker_) insert_checker_->AddRow();
-  effect_digest_ += hash;
+void StatementRun::HandleRowChange(RowChange& change) {
+  if (!row_hook_status_.ok()) return;
+  is_in_row_hook_ = KINTSUGI_SAFETY_RULE("row_hook_reads_disk");
+  row_hook_status_ = RecordRowChange(change);
+  is_in_row_hook_ = false;
+  if (!row_hook_status_.ok() && stop_reason_ == ExecuteOutcome::kOk) {
+    stop_reason_ = ExecuteOutcome::kUserError;
+  }
+}
+
+Status StatementRun::RecordRowChange(RowChange& change) {
+  const int code = change.ReadValues(connection_.handle());
+  if (ExecuteOutcome outcome{}; code != SQLITE_OK && KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) {
+    return connection_.TranslateError(code, &outcome);
+  }
+  if (change.new_row_id != 0 && digests_row_ids_) {
+    const int64_t replicated_row_id = std::max(change.new_row_id, kFirstReplicatedRowId - 1);
+    change.digest = HashStoredValue(change.digest, types::ValueView::Integer(replicated_row_id));
+  }
+  if (insert_checker_ && change.new_values.size() == insert_checker_->row().size()) {
+    std::ranges::copy(change.new_values, insert_checker_->row().begin());
+    insert_checker_->AddRow();
+  }
+  connection_.written_row_bytes += change.size_bytes;
+  effect_digest_ += change.digest;
   ++change_count_;
-  has_only_inserted_ &= operation == SQLITE_INSERT;
+  has_only_inserted_ &= change.operation == SQLITE_INSERT;
   work_ += kWorkPerRow;
+  if (!resolves_changes_) return {};
+  if (!change_resolver_) change_resolver_ = std::make_unique<ChangeResolver>(connection_);
+  return change_resolver_->AddChange(change);
 }
 
 bool StatementRun::CheckControlStatus(Status status) {
@@ -347,6 +408,8 @@ bool StatementRun::FailWithCode(int code) {
 }
 
 bool StatementRun::FailWithStopReason() {
+  if (!CheckControlStatus(connection_.permanent_fault())) return false;
+  if (stop_reason_ == ExecuteOutcome::kUserError) return Fail(stop_reason_, row_hook_status_);
   if (stop_reason_ == ExecuteOutcome::kCancelled) {
     return Fail(stop_reason_,
                 MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));

@@ -2,14 +2,17 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "storage/change_resolver.h"
 #include "storage/execution.h"
 #include "storage/insert_checker.h"
 #include "storage/row_sources.h"
 #include "storage/sqlite_connection.h"
+#include "types/row.h"
 
 namespace kintsugi::storage {
 
@@ -25,6 +28,8 @@ class StatementRun {
 
   // Call one of these once, or FetchRows repeatedly.
   void Execute(ExecuteResult* result, bool uses_insert_checks);
+  void ExecuteResolved(const rpc::ResolvedStatements& resolved, bool is_large,
+                       ExecuteResult* result);
   void ExecuteScript(std::string_view sql, ExecuteResult* result);
   void FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result);
 
@@ -34,7 +39,10 @@ class StatementRun {
   // Returns true to interrupt the statement.
   bool HandleProgress();
   ReadMode HandlePageRead();
-  void HandleRowChange(int operation, std::string_view table_name);
+  void HandleRowChange(RowChange& change);
+  bool ignores_triggers() const { return ignores_triggers_; }
+  // Implements kintsugi_next_row_id().
+  std::optional<int64_t> AllocateRowId();
   // Implements kintsugi_defer(sql, parameters...), which runs a statement after the current one.
   Status DeferStatement(std::span<sqlite3_value*> arguments);
   // Implements kintsugi_note_key(values...), whose last values a unique violation reports.
@@ -49,7 +57,10 @@ class StatementRun {
   // These return false after they have stored the failure in result_.
   bool Activate(ExecuteResult* result);
   bool Prepare(std::string_view sql, std::string_view parameters);
-  bool BeginWrite();
+  bool AcquireStatement(std::string_view sql);
+  bool BindParameters(types::RowReader& reader);
+  bool BeginWrite(bool is_large);
+  bool RunResolvedStatements(const rpc::ResolvedStatements& resolved);
   bool ReadRows(uint64_t max_bytes, uint64_t max_row_count);
   bool StepToEnd();
   bool PrepareConstraints(bool uses_insert_checks);
@@ -64,6 +75,7 @@ class StatementRun {
   // Undoes a failed statement, and detaches from the connection.
   void Deactivate();
   bool MaySkipTriggers() const;
+  Status RecordRowChange(RowChange& change);
   // Returns true if the statement must stop.
   bool ChargeWork(int64_t instruction_count);
 
@@ -85,6 +97,14 @@ class StatementRun {
   bool has_savepoint_ = false;
   int64_t work_ = 0;
   ExecuteOutcome stop_reason_ = ExecuteOutcome::kOk;
+  // Why a row change could not be recorded. SQLite's hook cannot fail the statement by itself.
+  Status row_hook_status_;
+  bool is_in_row_hook_ = false;
+  bool ignores_triggers_;
+  // Version 0.3 left row ids out of its digests.
+  bool digests_row_ids_;
+  bool resolves_changes_;
+  std::unique_ptr<ChangeResolver> change_resolver_;  // Null until it has a change.
   uint64_t effect_digest_ = 0;
   // These include the changes of triggers and deferred statements.
   uint64_t change_count_ = 0;

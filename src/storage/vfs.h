@@ -33,6 +33,7 @@ class Vfs {
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
   bool has_shard() const { return source_ != nullptr; }
   PagePool* pool() const { return pool_.get(); }
+  const std::shared_ptr<PagePool>& shared_pool() const { return pool_; }
   PageWriter* writer() const { return writer_; }
   // While set, writes of the statement journal do nothing, and its reads fail.
   void set_discards_statement_journal(bool discards) { discards_statement_journal_ = discards; }

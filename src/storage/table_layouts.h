@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <sqlite3.h>
+
+#include <string>
+#include <vector>
+
+namespace kintsugi::storage {
+
+// A table as the shard has it, which may be behind the catalog and includes dropped columns.
+struct TableLayout {
+  std::string name;
+  std::vector<std::string> column_names;
+  // The columns of a WITHOUT ROWID table's primary key. Empty if the table has row ids.
+  std::vector<int> key_indexes;
+};
+
+// The layouts of the tables of one connection.
+class TableLayouts {
+ public:
+  // Returns SQLite's result code. `*layout` is valid until Clear().
+  int Find(sqlite3* connection, const char* table_name, const TableLayout** layout);
+  // Call it after each schema change.
+  void Clear() { layouts_.clear(); }
+
+ private:
+  absl::node_hash_map<std::string, TableLayout> layouts_;
+};
+
+}  // namespace kintsugi::storage
