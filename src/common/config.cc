@@ -200,8 +200,24 @@ const std::vector<Setting>& GetSettings() {
                     "The rate at which a worker verifies page checksums. 0 disables scrubbing."),
       DefineInteger("scrub_interval_ms", &C::scrub_interval_ms, 1, 30 * kDayMs,
                     "The pause before each pass of the scrub."),
-      DefineInteger("min_free_disk_bytes", &C::min_free_disk_bytes, 0, kUnlimited,
-                    "Disk space that a worker keeps free."),
+      DefineInteger(
+          "min_free_disk_bytes", &C::min_free_disk_bytes, 0, kUnlimited,
+          "Disk space that a node keeps free. Below it, writes that enlarge a shard fail. "
+          "Temporary files stop at twice this value."),
+      DefineInteger(
+          "max_statement_memory_bytes", &C::max_statement_memory_bytes, 32 << 20, kUnlimited,
+          "The most memory for parsing or compiling a statement, or for running it on one "
+          "shard or coordinator."),
+      DefineInteger("max_node_memory_bytes", &C::max_node_memory_bytes, 0, kUnlimited,
+                    "The most memory for all statements of a node, apart from the page cache. 0 "
+                    "means a quarter of what the machine, cgroup and rlimits allow."),
+      DefineInteger("max_statement_temporary_bytes", &C::max_statement_temporary_bytes, 0,
+                    kUnlimited,
+                    "The most temporary file space for a statement on one shard or coordinator. 0 "
+                    "means half of the volume."),
+      DefineInteger("max_node_temporary_bytes", &C::max_node_temporary_bytes, 0, kUnlimited,
+                    "The most temporary file space for all statements of a node. 0 means what "
+                    "min_free_disk_bytes allows."),
       DefineInteger("failure_timeout_ms", &C::failure_timeout_ms, 10, kDayMs,
                     "How long a worker may be silent before failover starts. A machine with over 3 "
                     "runnable threads per core extends it, up to tenfold."),

@@ -67,6 +67,10 @@ struct NodeConfig {
   int64_t scrub_bytes_per_second = int64_t{4} << 20;
   int64_t scrub_interval_ms = 600000;
   int64_t min_free_disk_bytes = int64_t{256} << 20;
+  int64_t max_statement_memory_bytes = int64_t{1} << 30;
+  int64_t max_node_memory_bytes = 0;
+  int64_t max_statement_temporary_bytes = 0;
+  int64_t max_node_temporary_bytes = 0;
 
   int64_t failure_timeout_ms = 300;
   // kConfirmation moves one message per read from the coordinator to the leader, but adds a round

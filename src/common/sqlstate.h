@@ -92,6 +92,7 @@ inline constexpr std::string_view kInsufficientResources = "53000";
 inline constexpr std::string_view kDiskFull = "53100";
 inline constexpr std::string_view kOutOfMemory = "53200";
 inline constexpr std::string_view kTooManyConnections = "53300";
+inline constexpr std::string_view kConfigurationLimitExceeded = "53400";
 inline constexpr std::string_view kProgramLimitExceeded = "54000";
 inline constexpr std::string_view kStatementTooComplex = "54001";
 inline constexpr std::string_view kTooManyColumns = "54011";

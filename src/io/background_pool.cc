@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "io/thread_stacks.h"
+
 namespace kintsugi {
 namespace {
 
@@ -43,6 +45,7 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
 
 void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
+  InstallSignalStack();
   if (lane == Lane::kBulk) LowerThreadPriority();
   std::unique_lock lock(queue.mutex);
   while (true) {

@@ -56,7 +56,8 @@ class PosixFile final : public File {
           TEMP_FAILURE_RETRY(pread(direct.get(), blocks.get(), buffer.size(), offset));
       if (size >= 0) {
         std::memcpy(buffer.data(), blocks.get(), size);
-        return static_cast<size_t>(size);
+        ASSIGN_OR_RETURN(const size_t remaining_size, Read(offset + size, buffer.subspan(size)));
+        return size + remaining_size;
       }
       if (errno != EINVAL) return MakeFileError("read", path_);
     }
@@ -70,7 +71,9 @@ class PosixFile final : public File {
     const ssize_t size = preadv2(descriptor_.get(), &range, 1, offset, RWF_NOWAIT);
     if (size < 0)
       return errno == EAGAIN ? MakeError(kNotCachedCode, "not cached") : Read(offset, buffer);
-    if (size == 0 || size == std::ssize(buffer)) return static_cast<size_t>(size);
+    if (size == std::ssize(buffer)) return static_cast<size_t>(size);
+    // Linux 5.9 and 5.10 may return 0 before the end of the file (BUGS in preadv2(2)).
+    if (size == 0) return Read(offset, buffer);
     ASSIGN_OR_RETURN(const size_t remaining_size,
                      ReadIfCached(offset + size, buffer.subspan(size)));
     return size + remaining_size;

@@ -137,13 +137,13 @@ Status PageFileUpdate::WriteRun(PageMap::const_iterator end) {
     end_offset = offset + kPageSize;
   }
   buffer_.resize(end_offset - run_offset);
-  const Status status =
-      has_gaps ? file_.file_->ReadIfCached(run_offset, buffer_).status() : Status();
-  if (status.HasCode(kNotCachedCode)) {
+  const Result<size_t> read_size =
+      has_gaps ? file_.file_->ReadIfCached(run_offset, buffer_) : buffer_.size();
+  if (read_size.ok() ? *read_size < buffer_.size() : read_size.status().HasCode(kNotCachedCode)) {
     gapless_run_count_ = kGaplessRunCountAfterMiss;
     return {};
   }
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(read_size.status());
   for (; next_page_ != run_end; ++next_page_) {
     RETURN_IF_ERROR(
         next_page_->second->Read(&buffer_[GetPageOffset(next_page_->first) - run_offset]));

@@ -13,6 +13,7 @@
 
 #include "cli/node/huge_pages.h"
 #include "cli/node/memory_holder.h"
+#include "cli/node/memory_limits.h"
 #include "cli/node/metrics_server.h"
 #include "cli/polling.h"
 #include "common/log.h"
@@ -21,6 +22,7 @@
 #include "io/background_pool.h"
 #include "io/file_system.h"
 #include "io/system_event_loop.h"
+#include "io/thread_stacks.h"
 #include "storage/page_arena.h"
 #include "worker/worker.h"
 
@@ -108,6 +110,7 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
       const char* other_name = is_worker ? "copy-loop" : "sql-loop";
       pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : other_name);
       if (is_worker) i == 0 ? storage::ReservePrefaultedPagesForThread() : LowerThreadPriority();
+      InstallSignalStack();
       loop.Run();
     }).detach();
   }
@@ -157,6 +160,8 @@ Status RunNode(NodeConfig config) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Inherited by all threads.
   std::signal(SIGHUP, SIG_IGN);                   // Sent by a closed terminal, and by log rotation.
   InstallCrashHandler();
+  SetThreadStackSize();
+  EnforceMemoryLimits(config);
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
   RETURN_IF_ERROR(ArmFaultFromEnvironment());

@@ -1,0 +1,139 @@
+#include "common/memory_account.h"
+
+#include <algorithm>
+#include <atomic>
+#include <exception>
+
+namespace kintsugi {
+namespace {
+
+// Reservations are rounded down to this size, so a small statement never touches the shared total.
+constexpr int64_t kReservationUnitBytes = 1 << 20;
+// A statement above this share of the node's limit must leave as much for the others.
+constexpr int64_t kLargeStatementDivisor = 8;
+// A small allocation throws only in a scope that has grown by kMinThrowingGrowthBytes, which spares
+// the lazy initialization of tables that are not exception-safe.
+constexpr size_t kMinThrowingAllocationBytes = 256 << 10;
+constexpr int64_t kMinThrowingGrowthBytes = 4 << 20;
+constexpr int64_t kNeverThrow = INT64_MAX;
+
+constexpr uint64_t kZeroBytes = 0;
+
+struct ThreadState {
+  int64_t GetNetBytes() const {
+    return static_cast<int64_t>(*counters.allocated_bytes - *counters.freed_bytes);
+  }
+
+  AllocationCounters counters;
+  MemoryAccount* account = nullptr;
+  // The net allocation above which small allocations may throw.
+  int64_t throw_threshold_bytes = kNeverThrow;
+};
+
+constinit MemoryLimits process_limits;
+constinit std::atomic<int64_t> total_reserved_bytes = 0;
+constinit thread_local ThreadState thread_state;
+
+}  // namespace
+
+void SetMemoryLimits(const MemoryLimits& limits) {
+  process_limits = limits;
+  thread_state.counters = {};
+}
+
+int64_t GetStatementMemoryBytes() { return total_reserved_bytes; }
+
+MemoryAccount::~MemoryAccount() {
+  Detach();
+  if (reserved_bytes_ != 0) total_reserved_bytes -= reserved_bytes_;
+}
+
+MemoryAccount* MemoryAccount::GetCurrent() { return thread_state.account; }
+
+void MemoryAccount::Exempt(int64_t size_bytes) {
+  if (thread_state.account != nullptr) thread_state.account->offset_bytes_ -= size_bytes;
+}
+
+void MemoryAccount::Attach() {
+  KINTSUGI_CHECK(!is_attached_);
+  if (thread_state.counters.allocated_bytes == nullptr) {
+    thread_state.counters = process_limits.get_counters != nullptr
+                                ? process_limits.get_counters()
+                                : AllocationCounters{&kZeroBytes, &kZeroBytes};
+  }
+  is_attached_ = true;
+  outer_account_ = std::exchange(thread_state.account, this);
+  offset_bytes_ -= thread_state.GetNetBytes();
+}
+
+void MemoryAccount::Detach() {
+  if (!std::exchange(is_attached_, false)) return;
+  KINTSUGI_CHECK(thread_state.account == this);
+  thread_state.account = outer_account_;
+  offset_bytes_ = std::max<int64_t>(offset_bytes_ + thread_state.GetNetBytes(), 0);
+  if (offset_bytes_ < reserved_bytes_) {
+    Reserve(offset_bytes_ / kReservationUnitBytes * kReservationUnitBytes);
+  }
+}
+
+bool MemoryAccount::Admit(size_t size_bytes) {
+  if (!failure_.ok()) return false;
+  const int64_t used_bytes = std::max<int64_t>(offset_bytes_ + thread_state.GetNetBytes(), 0) +
+                             static_cast<int64_t>(std::min<size_t>(size_bytes, INT64_MAX / 4));
+  const int64_t needed_bytes = used_bytes / kReservationUnitBytes * kReservationUnitBytes;
+  return needed_bytes == reserved_bytes_ || Reserve(needed_bytes);
+}
+
+bool MemoryAccount::Reserve(int64_t size_bytes) {
+  if (size_bytes > process_limits.statement_bytes) {
+    failure_ = MakeError(sqlstate::kOutOfMemory,
+                         "out of memory: the statement exceeds max_statement_memory_bytes ({})",
+                         process_limits.statement_bytes);
+    return false;
+  }
+  const int64_t share_bytes = process_limits.node_bytes / kLargeStatementDivisor;
+  const int64_t limit_bytes =
+      process_limits.node_bytes - (size_bytes > share_bytes ? share_bytes : 0);
+  const int64_t growth_bytes = size_bytes - reserved_bytes_;
+  int64_t total_bytes = total_reserved_bytes;
+  do {
+    if (growth_bytes > 0 && total_bytes + growth_bytes > limit_bytes) {
+      failure_ = MakeError(sqlstate::kOutOfMemory,
+                           "out of memory: the node's statements exceed max_node_memory_bytes ({})",
+                           process_limits.node_bytes);
+      return false;
+    }
+  } while (!total_reserved_bytes.compare_exchange_weak(total_bytes, total_bytes + growth_bytes));
+  reserved_bytes_ = size_bytes;
+  return true;
+}
+
+ThrowingAllocationScope::ThrowingAllocationScope(bool may_throw)
+    : outer_threshold_bytes_(thread_state.throw_threshold_bytes) {
+  thread_state.throw_threshold_bytes = may_throw && thread_state.account != nullptr
+                                           ? thread_state.GetNetBytes() + kMinThrowingGrowthBytes
+                                           : kNeverThrow;
+}
+
+ThrowingAllocationScope::~ThrowingAllocationScope() {
+  thread_state.throw_threshold_bytes = outer_threshold_bytes_;
+}
+
+void CheckAllocation(size_t size_bytes) {
+  const ThreadState& state = thread_state;
+  if (state.throw_threshold_bytes == kNeverThrow) return;
+  if (size_bytes < kMinThrowingAllocationBytes && state.GetNetBytes() < state.throw_threshold_bytes)
+    return;
+  // Building the error allocates too.
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  if (state.account->Admit(size_bytes) || std::uncaught_exceptions() != 0) return;
+  throw MemoryLimitError(state.account->failure());
+}
+
+Status AdmitMemory(size_t size_bytes) {
+  MemoryAccount* account = thread_state.account;
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  return account == nullptr || account->Admit(size_bytes) ? Status() : account->failure();
+}
+
+}  // namespace kintsugi

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <new>
+
+#include "common/status.h"
+
+// The limits on the memory of statements. A statement uses what its threads allocate and do not
+// free while its account is attached, in any library. See journal/resource-limits.md.
+namespace kintsugi {
+
+// The allocator's running totals for one thread.
+struct AllocationCounters {
+  const volatile uint64_t* allocated_bytes = nullptr;
+  const volatile uint64_t* freed_bytes = nullptr;
+};
+
+struct MemoryLimits {
+  int64_t statement_bytes = INT64_MAX;
+  int64_t node_bytes = INT64_MAX;
+  // Returns the counters of the calling thread. If it is null, only estimates count.
+  AllocationCounters (*get_counters)() = nullptr;
+};
+
+// Applies to the whole process. Call it before other threads use an account.
+void SetMemoryLimits(const MemoryLimits& limits);
+// What all accounts use beyond their first MiB.
+int64_t GetStatementMemoryBytes();
+
+// One statement's memory. Only one thread at a time may use it.
+class MemoryAccount {
+ public:
+  MemoryAccount() = default;
+  MemoryAccount(const MemoryAccount&) = delete;
+  MemoryAccount& operator=(const MemoryAccount&) = delete;
+  ~MemoryAccount();
+
+  // The account that was last attached to the calling thread, or null.
+  static MemoryAccount* GetCurrent();
+  // Takes `size_bytes` off the current account, if any, because another owner limits them.
+  static void Exempt(int64_t size_bytes);
+
+  // Attachments to a thread must nest. Detach does nothing if the account is not attached.
+  void Attach();
+  void Detach();
+
+  // Returns whether the usage plus `size_bytes` is within the limits. Once false, always false.
+  // Requires that the account is attached.
+  bool Admit(size_t size_bytes = 0);
+  // 53200 with the name of the limit, after Admit has returned false.
+  const Status& failure() const { return failure_; }
+
+ private:
+  bool Reserve(int64_t size_bytes);
+
+  MemoryAccount* outer_account_ = nullptr;
+  bool is_attached_ = false;
+  // The usage. While attached, the thread's net allocation must be added to it.
+  int64_t offset_bytes_ = 0;
+  int64_t reserved_bytes_ = 0;
+  Status failure_;
+};
+
+// Thrown by operator new inside a ThrowingAllocationScope.
+struct MemoryLimitError : std::bad_alloc {
+  explicit MemoryLimitError(Status failure) : status(std::move(failure)) {}
+
+  Status status;
+};
+
+// Chooses whether operator new throws MemoryLimitError once the current account is past a limit.
+// With `may_throw`, the code inside must be exception-safe, and must not be called back from C.
+class ThrowingAllocationScope {
+ public:
+  explicit ThrowingAllocationScope(bool may_throw = true);
+  ThrowingAllocationScope(const ThrowingAllocationScope&) = delete;
+  ThrowingAllocationScope& operator=(const ThrowingAllocationScope&) = delete;
+  ~ThrowingAllocationScope();
+
+ private:
+  int64_t outer_threshold_bytes_;
+};
+
+// For operator new.
+void CheckAllocation(size_t size_bytes);
+// Returns the failure of the current account, if any, unless it admits `size_bytes`.
+Status AdmitMemory(size_t size_bytes);
+
+// Runs the exception-safe `body`, which returns a Status or Result, as a statement of its own.
+template <typename Body>
+auto RunWithMemoryLimit(Body&& body) -> decltype(body()) {
+  MemoryAccount account;
+  account.Attach();
+  try {
+    const ThrowingAllocationScope scope;
+    return body();
+  } catch (const MemoryLimitError& error) {
+    return error.status;
+  }
+}
+
+}  // namespace kintsugi

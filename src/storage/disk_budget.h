@@ -1,0 +1,106 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "common/config.h"
+#include "common/status.h"
+#include "io/file_system.h"
+
+namespace kintsugi::storage {
+
+// The settings of the same names.
+struct DiskLimits {
+  static DiskLimits FromConfig(const NodeConfig& config);
+
+  int64_t min_free_disk_bytes = 0;
+  int64_t max_statement_temporary_bytes = INT64_MAX;
+  int64_t max_node_temporary_bytes = 0;
+};
+
+// Divides the free space of a node's volume. With R = min_free_disk_bytes, each use stops at a
+// level of free space, so that the less important cannot make the more important fail:
+//
+//   2 R    temporary files
+//   R      writes that enlarge a shard
+//   R / 4  large writes that do not, such as deletes
+//   R / 8  checkpoints
+//   0      the log
+//
+// Thread-safe. See journal/resource-limits.md.
+class DiskBudget {
+ public:
+  // With a null `file_system` the volume is unlimited.
+  DiskBudget(FileSystem* file_system, std::string directory, const DiskLimits& limits);
+
+  // Measures the free space. Call it periodically; reservations call it too as they change.
+  void Refresh();
+
+  // What shards may still grow by, after all reservations. Negative if the volume is nearly full.
+  int64_t GetAvailableBytes() const {
+    return free_bytes_ - reserved_bytes_ - limits_.min_free_disk_bytes;
+  }
+  int64_t GetFreeBytes() const { return free_bytes_; }
+  int64_t GetTemporaryBytes() const { return temporary_bytes_; }
+  // Whether reserved pages should be written, and free pages returned, without delay.
+  bool IsUnderPressure() const { return GetAvailableBytes() < 3 * reserved_bytes_; }
+
+  // These fail with 53100.
+
+  // `available_bytes` is a worker's GetAvailableBytes() after the write.
+  Status CheckWrite(int64_t available_bytes, bool enlarges_shard) const;
+  Status CheckTemporaryWrite(int64_t size_bytes);
+  // The most that a checkpoint may write now.
+  int64_t MeasureCheckpointLimitBytes();
+
+ private:
+  friend class DiskReservation;
+  friend class TemporarySpaceAccount;
+
+  void NoteChange(int64_t size_bytes);
+
+  FileSystem* const file_system_;
+  const std::string directory_;
+  const DiskLimits limits_;
+  std::atomic<int64_t> free_bytes_ = INT64_MAX / 2;
+  std::atomic<int64_t> total_bytes_ = INT64_MAX / 2;
+  std::atomic<int64_t> reserved_bytes_ = 0;
+  std::atomic<int64_t> temporary_bytes_ = 0;
+  std::atomic<int64_t> unmeasured_bytes_ = 0;
+};
+
+// Space for pages that a checkpoint will have to write. It must not outlive its budget.
+class DiskReservation {
+ public:
+  explicit DiskReservation(DiskBudget& budget) : budget_(budget) {}
+  DiskReservation(const DiskReservation&) = delete;
+  DiskReservation& operator=(const DiskReservation&) = delete;
+  ~DiskReservation() { budget_.reserved_bytes_ -= size_bytes_; }
+
+  // Cannot fail, because the pages may belong to a logged entry.
+  void Resize(int64_t size_bytes);
+
+ private:
+  DiskBudget& budget_;
+  int64_t size_bytes_ = 0;
+};
+
+// The size of one statement's temporary files. Thread-safe. It must not outlive its budget.
+class TemporarySpaceAccount {
+ public:
+  // Without `has_statement_limit`, only the node's limit applies.
+  explicit TemporarySpaceAccount(DiskBudget& budget, bool has_statement_limit = true)
+      : budget_(budget), has_statement_limit_(has_statement_limit) {}
+
+  // Fails with 53400, and adds nothing, past a limit.
+  Status Add(int64_t size_bytes);
+  void Subtract(int64_t size_bytes);
+
+ private:
+  DiskBudget& budget_;
+  const bool has_statement_limit_;
+  std::atomic<int64_t> size_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage
