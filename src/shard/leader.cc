@@ -111,7 +111,9 @@ void Leader::DropConnection(ConnectionId connection_id) {
   };
   queues_.EraseWaitingRequests(is_dropped);
   for (const RequestPointer& request : queues_.ListRunningRequests()) {
-    if (is_dropped(request)) request->is_cancelled = true;
+    if (!is_dropped(request)) continue;
+    request->is_cancelled = true;
+    request->connection_id = 0;
   }
   reader_.snapshot_reads().DropConnection(connection_id);
   participant_.DropConnection(connection_id);
@@ -127,6 +129,7 @@ NextPoll Leader::Poll() {
     if (std::exchange(last_tick_time_us_, now_us) != now_us) {
       queues_.RequestWake();
       participant_.AbortIdleTransactions();
+      has_cancellations_ |= participant_.ExpireStalledLockWaits();
     }
     const uint64_t reference_version = host_.cluster().reference_version;
     if (std::exchange(last_reference_version_, reference_version) != reference_version)
@@ -277,7 +280,7 @@ void Leader::AnswerCancelledRequests() {
     // The earlier attempt of a repeated write may be the one that is running.
     for (const RequestPointer& running : queues_.ListRunningRequests()) {
       if (running->origin == request->origin &&
-          running->request.sequence() == request->request.sequence()) {
+          running->GetFirstSequence() == request->GetFirstSequence()) {
         return false;
       }
     }

@@ -1,5 +1,8 @@
 #include "shard/lock_waits.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
 #include <tuple>
 
 #include "common/probe.h"
@@ -19,6 +22,11 @@ bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) 
          std::tuple(right.start_time_us(), right.origin(), right.sequence());
 }
 
+bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
+  const int64_t timeout_us = request.request.lock_timeout_ms() * kMicrosecondsPerMillisecond;
+  return timeout_us != 0 && waited_us >= timeout_us;
+}
+
 }  // namespace
 
 LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* transaction) {
@@ -36,15 +44,13 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
     transactions_.End(*blocker);
     return true;
   });
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-  if (request.blocked_since_us == 0) request.blocked_since_us = now_us;
-  const int64_t waited_us = now_us - request.blocked_since_us;
+  const int64_t waited_us = MeasureWaitUs(request);
   if (blockers.empty()) {
     return must_yield && waited_us < kYieldDurationUs ? Verdict::kWait : Verdict::kGranted;
   }
-  const int64_t timeout_us = request.request.lock_timeout_ms() * kMicrosecondsPerMillisecond;
-  if (timeout_us != 0 && waited_us >= timeout_us) return Verdict::kTimedOut;
+  if (HasTimedOut(request, waited_us)) return Verdict::kTimedOut;
 
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
   if (transaction != nullptr && now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
@@ -52,6 +58,35 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
     SendProbes(transaction->id, blockers, 0);
   }
   return Verdict::kWait;
+}
+
+bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
+                                  const std::deque<RequestPointer>& queue) {
+  if (queue.empty()) return false;
+  const absl::flat_hash_set<uint64_t> running_keys(running.key_hashes().begin(),
+                                                   running.key_hashes().end());
+  const auto has_conflict = [&](const PendingRequest& request) {
+    const auto transaction = transactions_.Find(request.request.transaction());
+    if (!transactions_.FindBlockers(transaction.get(), request.key_hashes()).empty()) return true;
+    // The locks of a write outside a transaction are not in the table.
+    if (running.request.has_transaction()) return false;
+    return running_keys.empty() || request.key_hashes().empty() ||
+           std::ranges::any_of(request.key_hashes(),
+                               [&](uint64_t key_hash) { return running_keys.contains(key_hash); });
+  };
+  bool has_expired_wait = false;
+  for (const RequestPointer& request : queue) {
+    if (request->request.operation() != rpc::WRITE || request->is_cancelled) continue;
+    if (!has_conflict(*request) || !HasTimedOut(*request, MeasureWaitUs(*request))) continue;
+    request->is_cancelled = request->has_lock_timed_out = has_expired_wait = true;
+  }
+  return has_expired_wait;
+}
+
+int64_t LockWaits::MeasureWaitUs(PendingRequest& request) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  if (request.blocked_since_us == 0) request.blocked_since_us = now_us;
+  return now_us - request.blocked_since_us;
 }
 
 void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "shard/request.h"
@@ -24,10 +25,16 @@ class LockWaits {
   // `transaction` is null for a request outside one. It also aborts blockers that are idle too
   // long.
   Verdict Check(PendingRequest& request, const Transaction* transaction);
+  // Check() does not run while a long statement has the connection. This cancels the WRITEs of
+  // `queue` that have waited too long for a transaction or for `running`, and returns whether there
+  // is one.
+  bool ExpireWaitsBehind(const PendingRequest& running, const std::deque<RequestPointer>& queue);
   // Handles a probe whose target is the transaction of the waiting `request`.
   void ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request);
 
  private:
+  // Starts the wait of `request` if it is new, and returns its duration.
+  int64_t MeasureWaitUs(PendingRequest& request);
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   void SendProbes(const rpc::TransactionId& initiator, const std::vector<Transaction*>& blockers,
                   uint32_t hop_count);

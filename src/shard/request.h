@@ -21,6 +21,15 @@ struct PendingRequest {
     return request.operation() == rpc::READ && !request.has_transaction();
   }
 
+  bool IsExactlyOnce() const {
+    return request.operation() == rpc::COMMIT ||
+           (request.operation() == rpc::WRITE && !request.has_transaction());
+  }
+  // With `origin`, it identifies a request across its attempts.
+  uint64_t GetFirstSequence() const {
+    return request.first_sequence() != 0 ? request.first_sequence() : request.sequence();
+  }
+
   // A fence is a WRITE that does nothing but wait for the transactions that are open.
   bool IsFence() const {
     return !request.has_transaction() && request.key_hashes().empty() &&
@@ -35,7 +44,7 @@ struct PendingRequest {
   }
 
   rpc::Request request;
-  ConnectionId connection_id = 0;
+  ConnectionId connection_id = 0;  // Zero if nobody receives the answer.
   uint32_t origin = 0;
   uint64_t sequence_floor = 0;
 
@@ -44,7 +53,8 @@ struct PendingRequest {
   bool is_waiting_for_page = false;
   int page_wait_count = 0;
   std::atomic<bool> is_cancelled = false;
-  int64_t blocked_since_us = 0;  // When it first waited for a lock, or zero.
+  bool has_lock_timed_out = false;  // The cause of `is_cancelled`, if set.
+  int64_t blocked_since_us = 0;     // When it first waited for a lock, or zero.
   int64_t last_probe_time_us = 0;
   TransactionKey last_probe_initiator;
   // For a fence: the transactions that were open when it first ran.

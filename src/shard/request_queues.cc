@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::shard {
 namespace {
 
 // Each wait repeats the statement, so one that needs more pages from the disk counts as long.
-constexpr int kMaxPageWaitCount = 24;
+const ShrinkableLimit<int> kMaxPageWaitCount("leader.max_page_wait_count", 24, 2);
 
 }  // namespace
 

@@ -15,10 +15,13 @@ Step Responder::Succeed(const PendingRequest& request) {
 }
 
 Step Responder::Fail(const PendingRequest& request, const Status& status) {
-  return Answer(request, MakeErrorResponse(request.request.sequence(), status));
+  rpc::Response response = MakeErrorResponse(request.request.sequence(), status);
+  MakeAnswerFinal(request, response);
+  return Answer(request, std::move(response));
 }
 
 Step Responder::FailCancelled(const PendingRequest& request) {
+  if (request.has_lock_timed_out) return Fail(request, MakeLockTimeoutError());
   return Fail(request,
               MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
 }
@@ -27,7 +30,8 @@ Step Responder::FailLostTransaction(const PendingRequest& request) {
   return Fail(request,
               MakeError(sqlstate::kSerializationFailure,
                         "the transaction was aborted on shard {}: its leader or schema changed, or "
-                        "it was idle while other requests waited for its locks",
+                        "it was idle for idle_transaction_timeout_ms or while other requests "
+                        "waited for its locks",
                         store_.shard_id()));
 }
 
@@ -42,15 +46,33 @@ Step Responder::FailStatement(PendingRequest& request, const storage::ExecuteRes
   return Step::kDone;
 }
 
+void Responder::MakeAnswerFinal(const PendingRequest& request, const rpc::Response& response) {
+  // A closed connection cancels only its own attempt. Rows without a change come from a SELECT,
+  // which is safe to repeat.
+  if (request.IsExactlyOnce() && request.connection_id != 0 && response.row_count() == 0 &&
+      KINTSUGI_SAFETY_RULE("final_write_answers")) {
+    unlogged_answers_.Record(request, response);
+  }
+}
+
 std::optional<Step> Responder::AnswerRepeatedRequest(const PendingRequest& request) {
-  const uint64_t sequence = request.request.sequence();
+  KINTSUGI_CHECK(request.IsExactlyOnce());
+  const uint64_t sequence = request.GetFirstSequence();
   const WriteResult* result = store_.state().FindResult(request.origin, sequence);
   if (result != nullptr && !result->has_lost_rows) {
     KINTSUGI_PROBE("leader.repeated_request");
-    return Answer(request, MakeResultResponse(sequence, *result));
+    return Answer(request, MakeResultResponse(request.request.sequence(), *result));
   }
-  if (result == nullptr && !store_.state().IsBelowFloor(request.origin, sequence))
+  if (const rpc::Response* answer = unlogged_answers_.Find(request)) {
+    KINTSUGI_PROBE("leader.repeated_request_without_effect");
+    rpc::Response response = *answer;
+    response.set_sequence(request.request.sequence());
+    return Answer(request, std::move(response));
+  }
+  if (result == nullptr && !store_.state().IsBelowFloor(request.origin, sequence) &&
+      !unlogged_answers_.IsBelowFloor(request)) {
     return std::nullopt;
+  }
   return Fail(request, MakeError(sqlstate::kOutcomeUnknown,
                                  "the result of request {} is no longer stored", sequence));
 }

@@ -4,6 +4,7 @@
 
 #include "shard/connection_scheduler.h"
 #include "shard/request.h"
+#include "shard/unlogged_answers.h"
 
 namespace kintsugi::shard {
 
@@ -21,7 +22,9 @@ class Responder {
   Step FailLostTransaction(const PendingRequest& request);
   // Also recovers the connection from the failure.
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);
-  // Returns nothing if the request was not applied before.
+  // For a statement that logged no entry: gives `response` to all its other attempts too.
+  void MakeAnswerFinal(const PendingRequest& request, const rpc::Response& response);
+  // Returns nothing if no other attempt of the exactly-once `request` was answered.
   std::optional<Step> AnswerRepeatedRequest(const PendingRequest& request);
 
  private:
@@ -29,6 +32,7 @@ class Responder {
   ShardStore& store_;
   Replicator& replicator_;
   ConnectionScheduler& scheduler_;
+  UnloggedAnswers unlogged_answers_;
 };
 
 }  // namespace kintsugi::shard

@@ -125,7 +125,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     rpc::LogEntry entry;
     entry.set_kind(rpc::LogEntry::WRITE);
     entry.set_origin(request.origin);
-    entry.set_sequence(message.sequence());
+    entry.set_sequence(request.GetFirstSequence());
     entry.set_sequence_floor(request.sequence_floor);
     *entry.add_statements() = std::move(logged);
     writer_.Write(std::move(entry), &request, TakeResult(result));
@@ -143,8 +143,9 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   }
   // A change that reveals no rows needs no proof, because a deposed leader cannot commit it.
   const bool needs_proof = result.effect_digest == 0 || result.row_count != 0;
-  replicator_.Respond(request.connection_id,
-                      MakeResultResponse(message.sequence(), TakeResult(result)),
+  rpc::Response response = MakeResultResponse(message.sequence(), TakeResult(result));
+  responder_.MakeAnswerFinal(request, response);
+  replicator_.Respond(request.connection_id, std::move(response),
                       writer_.GetVisibleLsn(request.key_hashes()), needs_proof);
   return Step::kDone;
 }

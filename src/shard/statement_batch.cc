@@ -18,11 +18,11 @@ bool MayNeedFragments(const rpc::Statement& statement, const storage::ExecuteRes
 }  // namespace
 
 bool StatementBatch::Supersedes(const PendingRequest& request) const {
-  const uint64_t sequence = request.request.sequence();
+  const uint64_t sequence = request.GetFirstSequence();
   return std::ranges::any_of(items_, [&](const Item& item) {
     const PendingRequest& earlier = *item.request;
     return !item.options.is_read_only && earlier.origin == request.origin &&
-           (sequence == earlier.request.sequence() || sequence < earlier.sequence_floor);
+           (sequence == earlier.GetFirstSequence() || sequence < earlier.sequence_floor);
   });
 }
 

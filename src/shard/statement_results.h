@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "common/shrinkable_limit.h"
 #include "shard/replication_names.h"
 #include "storage/database.h"
 
@@ -9,8 +10,8 @@ namespace kintsugi::shard {
 
 // The work that a statement may do on the event loop: about 1 ms for a read. A write that overruns
 // costs a replay, so it gets more.
-inline constexpr uint64_t kReadWorkBudget = 50'000;
-inline constexpr uint64_t kWriteWorkBudget = 150'000;
+inline const ShrinkableLimit<uint64_t> kReadWorkBudget("leader.read_work_budget", 50'000, 100);
+inline const ShrinkableLimit<uint64_t> kWriteWorkBudget("leader.write_work_budget", 150'000, 300);
 
 inline bool NeedsPage(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kPageNotInMemory;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/replay.h"
 
 namespace kintsugi::shard {
@@ -10,9 +11,11 @@ namespace {
 
 constexpr uint64_t kMaxTransactionBytes = 900 << 20;
 // Repeating more writes than this after each eviction would take quadratic time.
-constexpr size_t kLockEscalationWriteCount = 512;
+const ShrinkableLimit<size_t> kLockEscalationWriteCount("transaction.lock_escalation_write_count",
+                                                        512, 3);
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
-constexpr int64_t kIdleTransactionTimeoutUs = 600 * kMicrosecondsPerSecond;
+// A transaction that is busy on other shards sends a keep-alive only each second.
+constexpr int64_t kMinIdleTimeoutMs = 2000;
 
 rpc::LogEntry MakeEntry(rpc::LogEntry::Kind kind, const rpc::TransactionId& id) {
   rpc::LogEntry entry;
@@ -130,7 +133,7 @@ Step TransactionParticipant::RunCommit(const PendingRequest& request) {
   const rpc::Request& message = request.request;
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::WRITE, transaction->id);
   entry.set_origin(request.origin);
-  entry.set_sequence(message.sequence());
+  entry.set_sequence(request.GetFirstSequence());
   entry.set_sequence_floor(request.sequence_floor);
   if (!message.participant_shard_ids().empty()) {
     *entry.mutable_decision()->mutable_id() = transaction->id;
@@ -308,12 +311,20 @@ void TransactionParticipant::HandleProbe(const rpc::DeadlockProbe& probe) {
 }
 
 void TransactionParticipant::AbortIdleTransactions() {
+  const int64_t timeout_us =
+      std::max(host_.config().idle_transaction_timeout_ms, kMinIdleTimeoutMs) *
+      kMicrosecondsPerMillisecond;
   for (const auto& [key, transaction] : transactions_.transactions()) {
     const int64_t idle_us = host_.GetRunningTimeUs() - transaction->last_active_time_us;
-    if (!transaction->is_prepared && idle_us >= kIdleTransactionTimeoutUs && !queues_.running()) {
+    if (!transaction->is_prepared && idle_us >= timeout_us && !queues_.running()) {
       return EndTransaction(*std::shared_ptr(transaction));
     }
   }
+}
+
+bool TransactionParticipant::ExpireStalledLockWaits() {
+  if (!queues_.running()) return false;
+  return lock_waits_.ExpireWaitsBehind(*queues_.running(), queues_.writes());
 }
 
 void TransactionParticipant::DropConnection(ConnectionId connection_id) {

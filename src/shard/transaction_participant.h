@@ -48,6 +48,8 @@ class TransactionParticipant {
   // Aborts the connection's unprepared transactions.
   void DropConnection(ConnectionId connection_id);
   void AbortIdleTransactions();
+  // See LockWaits::ExpireWaitsBehind().
+  bool ExpireStalledLockWaits();
   // Call it before the blocked requests run again.
   void StartLockPass() { lock_waits_.StartPass(); }
   // See TransactionResolver::Poll().
