@@ -104,10 +104,14 @@ struct Step {
   bool touches_only_keys = false;
   // A write that has the same outcome if it runs once for each of several parts of inputs[0].
   bool is_splittable = false;
+  // `sql` scans a distributed or plain table. An INSERT does not scan the table that it writes.
+  bool scans_shard_tables = false;
   // The reference tables that `sql` names. Foreign key triggers may read others.
   std::vector<TableId> reference_table_ids;
 
   bool IsWrite() const { return written_table_id != 0; }
+  bool TakesLocks() const { return IsWrite() || locks_rows; }
+  bool RunsOnShards() const { return route >= Route::kKeys && route <= Route::kPartitionedInput; }
 };
 
 struct ResultColumn {

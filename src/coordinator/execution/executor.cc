@@ -158,7 +158,7 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   RowSink* const rows_sink = plan.returns_rows ? &client_sink : nullptr;
   PlanRun run(self.session, plan, parameters);
   Status status = co_await run.RunAllSteps(rows_sink);
-  if (run.has_written()) self.control.RetainTables();
+  if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);

@@ -32,6 +32,7 @@ struct ExecutionSettings {
   int extra_float_digits = 1;
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
+  bool is_repeatable_read = false;  // The session then runs no write.
 };
 
 // The values of currval and lastval.

@@ -54,17 +54,29 @@ Task<Result<uint64_t>> FanOut::Write() {
   const std::vector<ShardTarget>& targets = statement_.targets;
   KINTSUGI_CHECK(transaction_ != nullptr || statement_.IsSingleRequest());
   // A small write travels with its lock request, at the risk of being undone after a conflict.
-  const bool is_small = targets.size() > 1 && targets.size() <= kMaxSequentialShardCount &&
+  const bool needs_locks = targets.size() > 1 && !statement_.are_targets_locked;
+  const bool is_small = needs_locks && targets.size() <= kMaxSequentialShardCount &&
                         !targets[0].key_hashes.empty() &&
                         (statement_.partitioned_input == nullptr ||
                          statement_.partitioned_input->size_bytes() <= kInputBatchSizeBytes);
   if (is_small) held_responses_.resize(targets.size());
-  if (targets.size() > 1) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
+  if (needs_locks) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
   if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::WRITE));
   for (const rpc::Response& response : held_responses_) {
     CO_RETURN_IF_ERROR(DeliverResponse(response));
   }
   co_return changed_row_count_;
+}
+
+Task<Result<bool>> FanOut::Lock() {
+  if (statement_.targets.size() > 1) {
+    CO_RETURN_IF_ERROR(co_await LockTargets(/*includes_statement=*/false));
+  } else {
+    Indexes single(1, 0);
+    CO_ASSIGN_OR_RETURN(single, co_await RequestLocks(single, /*includes_statement=*/false,
+                                                      /*is_attempt=*/false));
+  }
+  co_return has_later_changes_;
 }
 
 Task<Status> FanOut::RunStatement(rpc::Operation operation) {
@@ -147,6 +159,7 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
     transaction_->RecordWrite(*call);
     const size_t index = FindTarget(call->request().shard_id());
     if (call->status().ok()) {
+      has_later_changes_ |= call->response().has_later_changes();
       if (includes_statement) held_responses_[index].Swap(&call->response());
     } else if (is_attempt && call->status().HasCode(sqlstate::kLockNotAvailable) &&
                !call->may_be_applied()) {
@@ -190,6 +203,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   request.set_operation(operation);
   request.set_shard_id(target.shard_id);
   request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
+  if (statement_.snapshot != nullptr) *request.mutable_snapshot() = *statement_.snapshot;
   if (includes_statement && serialized_read_.empty()) {
     *request.mutable_statement() = statement_.statement;
     // Executions for the batches of one shard must not generate the same random values.

@@ -44,6 +44,8 @@ struct ShardStatement {
   bool splits_input = false;
   // The input that each target's `keys` replace.
   std::optional<int> key_input_index;
+  const rpc::Snapshot* snapshot = nullptr;  // May be null.
+  bool are_targets_locked = false;          // By an earlier FanOut::Lock().
   size_t column_count = 0;
   uint32_t lock_timeout_ms = 0;
   CallOptions call_options;
@@ -66,6 +68,9 @@ class FanOut {
   // Returns the number of changed rows. Waits for locks only in shard order, so that two statements
   // do not deadlock. After an error, the transaction must be rolled back, at least to a savepoint.
   Task<Result<uint64_t>> Write();
+  // Takes the locks as Write() does, without running the statement. Returns whether the locked rows
+  // may differ from those of the statement's snapshot, if it has one.
+  Task<Result<bool>> Lock();
   // The request whose error Write() returned, if any.
   std::optional<FailedWrite>& failed_write() { return failed_write_; }
 
@@ -112,6 +117,7 @@ class FanOut {
   std::map<size_t, RowBatch> prefetched_inputs_;  // By target.
   std::string serialized_read_;  // The statement of a read that is the same on every shard.
   uint64_t changed_row_count_ = 0;
+  bool has_later_changes_ = false;
   size_t response_count_ = 0;
   size_t max_response_bytes_ = 0;
   std::optional<FailedWrite> failed_write_;

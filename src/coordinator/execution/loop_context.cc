@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "common/probe.h"
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/local_engine.h"
 #include "coordinator/execution/sequence_cache.h"
@@ -100,6 +101,9 @@ std::string LoopContext::MakeSpillPath() {
 void LoopContext::OnMetadataChanged() {
   shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
                             metadata_.session_id());
+  if (KINTSUGI_SAFETY_RULE("coordinator_clock_follows_metadata")) {
+    shard_client_->AdvanceClock({.metadata_index = snapshot()->index});
+  }
   if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
     shard_client_->OnClusterChanged();
   }

@@ -38,11 +38,12 @@ Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellat
 }  // namespace
 
 Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
-  if (plan_.steps.size() == 1) return RunStep(plan_.steps[0], sink);
-  return [](PlanRun& run, RowSink* last_sink) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await run.RunLeadingSteps(run.plan_.steps.size() - 1));
-    co_return co_await run.RunStep(run.plan_.steps.back(), last_sink);
-  }(*this, sink);
+  const sql::Step& step = plan_.steps[0];
+  if (plan_.steps.size() == 1 && IsSingleShardStep(step) && step.reference_table_ids.empty() &&
+      !session_.UsesTransactionSnapshot()) {
+    return RunSingleShardStep(step, sink);
+  }
+  return RunWithRestarts(sink);
 }
 
 Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
@@ -77,6 +78,10 @@ Task<Status> PlanRun::RunStep(const sql::Step& step, RowSink* sink) {
 }
 
 Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
+  if (NeedsNewSnapshot(step, /*is_single_request=*/true)) {
+    const std::span<const ShardTarget> no_targets;
+    CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, no_targets));
+  }
   LocalStatement local{.host_functions = session_.host.GetHostFunctions(),
                        .extra_float_digits = session_.settings.extra_float_digits};
   FillStatement(step, local.statement);
@@ -94,7 +99,10 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
     }
   }
   local.references = session_.schema_transaction.GetPrivateReferences();
-  if (local.references == nullptr) local.references = session_.context.snapshot()->references;
+  if (local.references == nullptr) {
+    local.references = snapshot_ != nullptr ? snapshot_->metadata().references
+                                            : session_.context.snapshot()->references;
+  }
   co_return co_await session_.context.local_engine().Run(std::move(local), sink,
                                                          &session_.cancellation);
 }

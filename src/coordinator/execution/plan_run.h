@@ -8,6 +8,8 @@
 
 #include "common/status.h"
 #include "coordinator/execution/fan_out.h"
+#include "coordinator/execution/lock_set.h"
+#include "coordinator/execution/restartable_sink.h"
 #include "coordinator/execution/row_partitioner.h"
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/execution/row_spool.h"
@@ -73,7 +75,33 @@ class PlanRun final : private SchemaGuard {
   // plan_run_copy.cc.
   Task<Status> RepeatFailedWrite(RowBatchView rows);
 
+  // plan_run_snapshots.cc.
+  Task<Status> RunWithRestarts(RowSink* sink);
+  bool CanRestart() const;
+  Task<Status> PrepareRestart();
+  Task<Status> UseTransactionSnapshot();
+  // `step` and those after it.
+  std::span<const sql::Step> GetRemainingSteps(const sql::Step& step) const;
+  bool NeedsNewSnapshot(const sql::Step& step, bool is_single_request) const;
+  bool MayReadPartialCascade(const sql::Step& step) const;
+  // Opens the snapshot if there is none. If `step` scans locked rows, takes its locks, and fails
+  // with kSnapshotLost unless the rows equal the snapshot's.
+  Task<Status> PrepareSnapshot(const sql::Step& step, std::span<const ShardTarget> targets);
+  Task<Status> OpenStatementSnapshot(const sql::Step& first_step,
+                                     std::span<const ShardTarget> first_targets);
+  // Whether the steps that have run determine the targets of `step`.
+  bool AreTargetsKnown(const sql::Step& step) const;
+  // See FanOut::Lock().
+  Task<Result<bool>> AcquireLocks(std::span<const ShardTarget> targets);
+  // Returns null if the step's requests carry no snapshot.
+  const rpc::Snapshot* GetSnapshotMessage(const sql::Step& step) const;
+
   // plan_run_shards.cc.
+  // Whether plans that were compiled against `old_table` are valid for `new_table`.
+  static bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table);
+  // Whether the step is one request without inputs, whatever the parameters are.
+  static bool IsSingleShardStep(const sql::Step& step);
+  static std::vector<ShardTarget> ListAllTargets(const metadata::Group& group);
   Task<Status> RunShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
@@ -90,6 +118,14 @@ class PlanRun final : private SchemaGuard {
   const sql::Plan& plan_;
   const std::span<const types::Value> parameters_;
   std::vector<std::unique_ptr<StepResult>> results_;  // Of the leading steps.
+
+  // The statement's or the transaction's snapshot. Null until a step needs one.
+  const ClusterSnapshot* snapshot_ = nullptr;
+  std::unique_ptr<ClusterSnapshot> statement_snapshot_;
+  // The locks under which steps scan the latest rows. A restart takes them before its snapshot.
+  LockSet scan_locks_;
+  RestartableSink output_{nullptr};
+  int restart_count_ = 0;
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;

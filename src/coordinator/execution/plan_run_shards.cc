@@ -14,8 +14,6 @@ namespace {
 // A session keeps no larger messages between statements.
 constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
 
-bool TakesLocks(const sql::Step& step) { return step.IsWrite() || step.locks_rows; }
-
 std::optional<int> FindKeyInput(const sql::Step& step) {
   const auto input =
       std::ranges::find(step.inputs, sql::RowSource::Kind::kShardKeys, &sql::RowSource::kind);
@@ -23,20 +21,24 @@ std::optional<int> FindKeyInput(const sql::Step& step) {
   return input - step.inputs.begin();
 }
 
-// Whether plans that were compiled against `old_table` are valid for `new_table`.
-bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table) {
+}  // namespace
+
+bool PlanRun::HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table) {
   if (old_table == nullptr || new_table == nullptr) return old_table == new_table;
   catalog::Table comparable = *old_table;
   comparable.set_is_unwritten(new_table->is_unwritten());
   return comparable.SerializeAsString() == new_table->SerializeAsString();
 }
 
-}  // namespace
-
-Task<Status> PlanRun::RunShardStep(const sql::Step& step, RowSink* sink) {
+bool PlanRun::IsSingleShardStep(const sql::Step& step) {
   const bool has_one_key =
       step.route == sql::Route::kKeys && step.keys.size() == 1 && !step.keys[0].is_array;
-  if (step.inputs.empty() && (has_one_key || step.route == sql::Route::kPlainShard)) {
+  return step.inputs.empty() && (has_one_key || step.route == sql::Route::kPlainShard);
+}
+
+Task<Status> PlanRun::RunShardStep(const sql::Step& step, RowSink* sink) {
+  if (IsSingleShardStep(step) && snapshot_ == nullptr &&
+      !NeedsNewSnapshot(step, /*is_single_request=*/true)) {
     return RunSingleShardStep(step, sink);
   }
   return RunMultiShardStep(step, sink);
@@ -49,6 +51,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   rpc::Request& request = call.request();
   request.clear_key_hashes();
   request.clear_transaction();
+  request.clear_write_count();
   request.set_begins_transaction(false);
   request.set_shard_id(group->first_shard_id);
   if (step.route == sql::Route::kKeys) {
@@ -59,7 +62,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   FillStatement(step, *request.mutable_statement());
 
   ShardTransaction* transaction = nullptr;
-  if (TakesLocks(step)) {
+  if (step.TakesLocks()) {
     request.set_operation(rpc::WRITE);
     request.set_lock_timeout_ms(GetLockTimeoutMs(step));
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
@@ -122,6 +125,11 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
 
 Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {
   if (statement.targets.empty()) co_return Status();
+  if (snapshot_ != nullptr || NeedsNewSnapshot(step, statement.IsSingleRequest())) {
+    CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, statement.targets));
+    statement.snapshot = GetSnapshotMessage(step);
+    statement.are_targets_locked = scan_locks_.ContainsTargets(statement.targets);
+  }
   FillStatement(step, statement.statement);
   const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
   CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
@@ -130,7 +138,7 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   statement.call_options = MakeCallOptions(step);
 
   ShardClient& client = session_.context.shard_client();
-  if (!TakesLocks(step)) {
+  if (!step.TakesLocks()) {
     FanOut fan_out(client, statement, session_.shard_transaction.get(), sink);
     co_return co_await fan_out.Read();
   }
@@ -143,14 +151,16 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   co_return changed_row_count.status();
 }
 
+std::vector<ShardTarget> PlanRun::ListAllTargets(const metadata::Group& group) {
+  std::vector<ShardTarget> targets(group.shard_count);
+  for (uint32_t i = 0; i < group.shard_count; ++i) targets[i].shard_id = group.first_shard_id + i;
+  return targets;
+}
+
 std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
                                               const metadata::Group& group) const {
+  if (step.route != sql::Route::kKeys) return ListAllTargets(group);
   std::vector<ShardTarget> targets;
-  if (step.route != sql::Route::kKeys) {
-    targets.resize(group.shard_count);
-    for (uint32_t i = 0; i < group.shard_count; ++i) targets[i].shard_id = group.first_shard_id + i;
-    return targets;
-  }
   using HashedKey = std::pair<uint64_t, types::ValueView>;
   std::vector<HashedKey> keys;
   for (const sql::KeySource& key : step.keys) {
@@ -220,6 +230,9 @@ Status PlanRun::CheckSchema() {
   }
   if (!is_valid) return MakeError(kCatalogChanged, "a table changed during the statement");
   session_.published_catalog = catalog;
+  if (MayReadPartialCascade(plan_.steps[results_.size()])) {
+    return MakeError(kSnapshotLost, "a cascade from a reference table began during the statement");
+  }
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "catalog/catalog.h"
 #include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/executor.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/execution/shard_call.h"
@@ -20,6 +21,7 @@ namespace kintsugi::coordinator {
 struct SessionState {
   SessionState(LoopContext& loop_context, StatementHost& statement_host);
 
+  bool UsesTransactionSnapshot() const { return settings.is_repeatable_read && is_in_transaction; }
   // Begins the transaction on shards if necessary.
   ShardTransaction& GetShardTransaction();
   // Draws a new random seed.
@@ -39,6 +41,8 @@ struct SessionState {
   int64_t statement_start_time_us = 0;
   SchemaTransaction schema_transaction;
   std::unique_ptr<ShardTransaction> shard_transaction;  // Null before the first write.
+  // Of a REPEATABLE READ transaction, from its first query on.
+  std::unique_ptr<ClusterSnapshot> transaction_snapshot;
   // The metadata session under which the transaction took its table locks.
   metadata::SessionId lock_session_id = 0;
   // A published catalog under which the running plan is valid.

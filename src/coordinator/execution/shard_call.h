@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "common/ids.h"
@@ -21,6 +22,9 @@ class WorkerConnection;
 
 // How long a cancelled write waits to learn its outcome. It covers one failover.
 inline constexpr int64_t kCancellationGraceUs = 800 * kMicrosecondsPerMillisecond;
+
+// The SQLSTATE of an internal outcome that no client may see: the statement needs a new snapshot.
+inline constexpr std::string_view kSnapshotLost = "KS020";
 
 // Decides whether a compiled statement may be sent under the loop's current schema version.
 class SchemaGuard {
@@ -42,6 +46,8 @@ struct CallOptions {
   int64_t lock_timeout_ms = 0;
   // More fields of the request, already serialized, which many calls can share.
   std::string_view shared_fields;
+  // For a request on behalf of several shards: their followers, who are told of a silent leader.
+  std::span<const NodeId> follower_node_ids;
 };
 
 // Is told when a call has a response or has failed.
@@ -97,6 +103,8 @@ class ShardCall final : private Cancellation::Observer {
   const Status& status() const { return status_; }
   rpc::Response& response() { return response_; }
   bool has_more_rows() const { return status_.ok() && response_.is_partial(); }
+  // After a success: the worker that answered.
+  NodeId node_id() const { return node_id_; }
   // After a failure: whether the request may have been applied, or may still be.
   bool may_be_applied() const { return may_be_applied_; }
 
@@ -129,7 +137,8 @@ class ShardCall final : private Cancellation::Observer {
     return request_.operation() == rpc::WRITE && request_.has_transaction();
   }
   bool IsReadOnly() const {
-    return request_.operation() == rpc::READ || request_.operation() == rpc::VERIFY;
+    return request_.operation() == rpc::READ || request_.operation() == rpc::VERIFY ||
+           request_.operation() == rpc::OPEN_SNAPSHOT;
   }
   bool HasStatement() const {
     return request_.operation() == rpc::READ || request_.operation() == rpc::WRITE;
@@ -150,6 +159,7 @@ class ShardCall final : private Cancellation::Observer {
   Status status_;
 
   State state_ = State::kIdle;
+  NodeId node_id_ = 0;
   WorkerConnection* connection_ = nullptr;
   Epoch leader_epoch_ = 0;  // Under which the attempt in flight was sent.
   Proof proof_ = Proof::kByLeader;

@@ -11,6 +11,8 @@ namespace {
 constexpr int kSessionIdShift = 40;
 // A batch of this size is sent without waiting for the end of the loop iteration.
 constexpr size_t kMaxBatchSizeBytes = 256 << 10;
+// A snapshot may never read an unreachable worker, so it waits only long enough for a failover.
+constexpr int64_t kOpenSnapshotTimeoutUs = 2 * kMicrosecondsPerSecond;
 // An outage is observed at least every 100 ms, so after a longer gap the shard was available.
 constexpr int64_t kMaxOutageGapUs = 500 * kMicrosecondsPerMillisecond;
 
@@ -165,6 +167,7 @@ void ShardClient::DispatchCall(ShardCall& call) {
 
   call.state_ = ShardCall::State::kInFlight;
   call.connection_ = connection;
+  call.node_id_ = connection->node_id();
   call.leader_epoch_ = location->leader_epoch;
   ++connection->request_count;
   calls_in_flight_.emplace(request.sequence(), &call);
@@ -208,7 +211,8 @@ bool ShardClient::ExpireCall(ShardCall& call) {
   }
   const int64_t elapsed_us = now_us - call.unavailable_since_us_;
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
-  if (elapsed_us >= unavailable_timeout_us_) {
+  if (elapsed_us >= unavailable_timeout_us_ ||
+      (call.request_.operation() == rpc::OPEN_SNAPSHOT && elapsed_us >= kOpenSnapshotTimeoutUs)) {
     InterruptCall(call, MakeError(sqlstate::kSerializationFailure,
                                   "shard {} has had no reachable leader for {} ms",
                                   call.request_.shard_id(), elapsed_us / 1000));
@@ -261,6 +265,9 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
       call.may_be_applied_ = false;
       call.min_schema_version_ = call.request_.schema_version() + 1;
       return ResendCall(call, /*is_delayed=*/false);
+    case rpc::SNAPSHOT_LOST:
+      call.may_be_applied_ = false;
+      return FinishCall(call, MakeError(kSnapshotLost, "{}", response.error().message()));
     case rpc::BUSY:
       return ResendCall(call, /*is_delayed=*/true);
     default: {

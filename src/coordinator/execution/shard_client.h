@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -22,6 +23,7 @@
 #include "io/event_loop.h"
 #include "rpc/channel.h"
 #include "rpc/data.pb.h"
+#include "rpc/logical_time.h"
 
 namespace kintsugi::coordinator {
 
@@ -50,8 +52,15 @@ class ShardClient {
   void OnClusterChanged();
 
   rpc::TransactionId MakeTransactionId(int64_t start_time_us);
+  uint64_t MakeSnapshotId() { return next_sequence_++; }
   // Best effort.
   void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction);
+  void RenewSnapshot(NodeId node_id, uint64_t snapshot_id);
+  void ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id);
+
+  // See rpc::Timestamp. Every later write through this client is stamped with at least this time.
+  LogicalTime clock() const { return clock_; }
+  void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
 
  private:
   friend class ShardCall;
@@ -113,6 +122,7 @@ class ShardClient {
   uint32_t origin_ = 0;
   uint64_t session_id_ = 0;
   uint64_t next_sequence_ = 0;
+  LogicalTime clock_;
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;

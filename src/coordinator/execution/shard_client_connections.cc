@@ -86,6 +86,16 @@ void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& tran
   *reference.mutable_transaction() = transaction;
 }
 
+void ShardClient::RenewSnapshot(NodeId node_id, uint64_t snapshot_id) {
+  WorkerConnection* connection = OpenConnection(node_id);
+  if (connection != nullptr) GetControlFields(*connection).add_renewed_snapshot_ids(snapshot_id);
+}
+
+void ShardClient::ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id) {
+  WorkerConnection* connection = OpenConnection(node_id);
+  if (connection != nullptr) GetControlFields(*connection).add_released_snapshot_ids(snapshot_id);
+}
+
 void ShardClient::ScheduleFlush(WorkerConnection& connection) {
   if (connection.is_flush_scheduled) return;
   connection.is_flush_scheduled = true;
@@ -113,6 +123,7 @@ void ShardClient::SendBatch(WorkerConnection& connection) {
   loop_.SuggestBatchInterval(interval_us);
   connection.control_fields().set_batch_interval_us(interval_us);
   connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
+  clock_.CopyTo(connection.control_fields().mutable_clock());
   connection.SendBatch(
       origin_, exactly_once_sequences_.empty() ? next_sequence_ : *exactly_once_sequences_.begin());
 }
@@ -121,6 +132,9 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
   if (!rpc::ParseMessage(message, response_batch_)) {
     return CloseConnection(connection,
                            MakeError(sqlstate::kProtocolViolation, "malformed ResponseBatch"));
+  }
+  if (KINTSUGI_SAFETY_RULE("coordinator_merges_clocks")) {
+    AdvanceClock(LogicalTime::FromMessage(response_batch_.clock()));
   }
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());
@@ -182,6 +196,9 @@ void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& c
     const std::optional<ShardLocation> location = cluster_.LocateShard(call->request_.shard_id());
     if (location && location->leader_node_id == node_id && location->follower_node_id != 0) {
       follower_ids.insert(location->follower_node_id);
+    }
+    for (const NodeId follower_id : call->options_.follower_node_ids) {
+      if (follower_id != node_id) follower_ids.insert(follower_id);
     }
   }
   if (!follower_ids.empty()) suspicion_count_.Add();

@@ -127,8 +127,25 @@ void ShardTransaction::SendKeepAlives() {
   keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
 }
 
+uint32_t ShardTransaction::CountWritesBeforeStatement(const Participant& participant) const {
+  return participant.statement_number == statement_number_ ? participant.earlier_write_count
+                                                           : participant.write_count;
+}
+
+Task<Status> ShardTransaction::RollBackStatement(Cancellation* cancellation) {
+  Savepoint savepoint;
+  for (const auto& entry : participants_) {
+    savepoint.emplace_hint(savepoint.end(), entry.first, CountWritesBeforeStatement(entry.second));
+  }
+  co_return co_await RollBackTo(savepoint, cancellation);
+}
+
 void ShardTransaction::AttachRead(rpc::Request& request) const {
-  if (GetWriteCount(request.shard_id()) > 0) *request.mutable_transaction() = id_;
+  const auto entry = participants_.find(request.shard_id());
+  if (entry == participants_.end()) return;
+  request.set_write_count(request.has_snapshot() ? CountWritesBeforeStatement(entry->second)
+                                                 : entry->second.write_count);
+  if (request.write_count() > 0) *request.mutable_transaction() = id_;
 }
 
 Status ShardTransaction::AttachWrite(rpc::Request& request) {
@@ -139,6 +156,8 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   RETURN_IF_ERROR(CheckShardTransactionSize(request.shard_id(), size_bytes));
   participant.size_bytes = size_bytes;
   participant.has_pending_write = true;
+  participant.earlier_write_count = CountWritesBeforeStatement(participant);
+  participant.statement_number = statement_number_;
   ++pending_write_count_;
   *request.mutable_transaction() = id_;
   request.set_begins_transaction(participant.write_count == 0);
@@ -255,6 +274,7 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   KINTSUGI_PROBE("coordinator.two_phase_commit_decided");
   ShardClient& client = transaction->client_;
   rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
+  *request.mutable_commit_timestamp() = transaction->commit_timestamp_;
   const CallOptions options;
   const bool skips_sync = prepared.size() <= kMaxUnsyncedParticipantCount;
   request.set_skips_sync(skips_sync);
@@ -296,6 +316,7 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   call.Start(options);
   const Status status = co_await call.Wait();
   if (!status.ok() && !status.HasCode(sqlstate::kOutcomeUnknown)) participants_.merge(undecided);
+  commit_timestamp_ = call.response().timestamp();
   co_return status;
 }
 

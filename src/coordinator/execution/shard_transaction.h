@@ -39,7 +39,12 @@ class ShardTransaction {
   // Workers end a transaction that is not busy if it blocks others for long.
   void SetBusy(bool is_busy);
 
-  // Makes the READ see this transaction's writes to its shard.
+  // Marks the point that RollBackStatement() returns to, in constant time.
+  void BeginStatement() { ++statement_number_; }
+  Task<Status> RollBackStatement(Cancellation* cancellation);
+
+  // Makes the READ see this transaction's writes to its shard: with a snapshot, only those before
+  // BeginStatement().
   void AttachRead(rpc::Request& request) const;
   // Adds the WRITE to this transaction. Pass its finished call to RecordWrite(): a write that is
   // abandoned, or whose outcome is unknown, makes the transaction fail.
@@ -65,6 +70,9 @@ class ShardTransaction {
     uint32_t write_count = 0;
     uint64_t size_bytes = 0;
     bool has_pending_write = false;
+    // The last statement that wrote the shard, and `write_count` before it.
+    uint64_t statement_number = 0;
+    uint32_t earlier_write_count = 0;
   };
   struct CommitState;
 
@@ -74,6 +82,7 @@ class ShardTransaction {
   // only the shards that must be aborted.
   Task<Status> Decide(ShardId deciding_shard_id, Savepoint prepared, Cancellation* cancellation);
   Status CheckIntact() const;
+  uint32_t CountWritesBeforeStatement(const Participant& participant) const;
   rpc::Request MakeRequest(rpc::Operation operation) const;
   void AbortInBackground(Savepoint shards);
   void SendKeepAlives();
@@ -83,6 +92,8 @@ class ShardTransaction {
   const rpc::TransactionId id_;
   std::map<ShardId, Participant> participants_;
   size_t pending_write_count_ = 0;
+  uint64_t statement_number_ = 0;
+  rpc::Timestamp commit_timestamp_;  // Set by Decide().
   // Why the transaction cannot continue, even from a savepoint.
   Status failure_;
 

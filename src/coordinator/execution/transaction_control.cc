@@ -80,6 +80,7 @@ Task<Status> TransactionControl::CommitTransaction() {
 void TransactionControl::EndTransaction() {
   session_.is_in_transaction = false;
   session_.shard_transaction.reset();
+  session_.transaction_snapshot.reset();
   session_.schema_transaction.Reset();
   savepoints_.clear();
   ReleaseTables(0);

@@ -111,6 +111,7 @@ class ReferenceCommit {
     }
     operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
     is_cascading_ = !cascading_ids.empty();
+    operation.set_is_cascade_uncommitted(is_cascading_);
     for (const auto& [group_id, statements] : statements_) {
       operation.add_colocation_ids(group_id);
       if (!is_cascading_) continue;
@@ -134,7 +135,10 @@ class ReferenceCommit {
   Task<Status> FinishOperation() {
     KINTSUGI_PROBE("reference.keys_retiring");
     Status status = co_await interruption_.Run(ApplyActions());
-    if (status.ok() && transaction_ != nullptr) KINTSUGI_PROBE("reference.cascade_executed");
+    if (status.ok() && transaction_ != nullptr) {
+      KINTSUGI_PROBE("reference.cascade_executed");
+      status = co_await AnnounceCommit();
+    }
     // After a takeover, a failure may be only an effect of the rollback.
     if (const Status ownership = CheckOwnership(); !ownership.ok()) status = ownership;
     if (status.ok() && transaction_ != nullptr) co_return co_await CommitCascade();
@@ -143,6 +147,25 @@ class ReferenceCommit {
     // If this fails, recovery finds no record of a cascade and rolls back too.
     (void)co_await service_.EndOperation(operation_id_, false);
     co_return ConvertStageError(status);
+  }
+
+  // The commit's timestamp then follows this command, so a snapshot that may include the cascade
+  // knows to wait for the reference rows.
+  Task<Status> AnnounceCommit() {
+    while (true) {
+      CO_RETURN_IF_ERROR(CheckOwnership());
+      const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+      metadata::Command command;
+      metadata::SchemaChange& change = *command.mutable_schema_change();
+      change.set_expected_catalog_version(catalog->version());
+      *change.mutable_catalog() = catalog->data();
+      for (auto& operation : *change.mutable_catalog()->mutable_pending_operations()) {
+        if (operation.id() == operation_id_) operation.clear_is_cascade_uncommitted();
+      }
+      const Result<metadata::CommandResult> result =
+          co_await service_.metadata().Propose(std::move(command));
+      if (!result.status().HasCode(metadata::kCatalogVersionConflict)) co_return result.status();
+    }
   }
 
   Task<Status> CommitCascade() {

@@ -21,7 +21,7 @@ bool RemovesReferencedKeys(const catalog::Catalog& catalog,
 // 1. A pending operation marks the rows as retiring, which makes new references to them fail.
 // 2. Every shard is fenced, and searched for references.
 // 3. One transaction applies the referential actions on the shards that have some, and leaves a
-//    record on each. Its commit is the decision.
+//    record on each. Its commit is the decision, and snapshots wait from just before it.
 // 4. The operation ends with the row changes, or without the marks.
 Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
                                    Interruption& interruption,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/admin/functions.h"
+#include "coordinator/execution/shard_client.h"
 #include "coordinator/session/statement_runner.h"
 #include "sql/lexer.h"
 
@@ -151,7 +152,7 @@ bool Session::CanMigrate() const {
 
 PortableSessionState Session::ExportState() {
   return {std::move(state_.settings), std::move(state_.prepared_statements),
-          state_.executor.sequence_values()};
+          state_.executor.sequence_values(), state_.context.shard_client().clock()};
 }
 
 void Session::Cancel() {

@@ -1,5 +1,7 @@
 #include "coordinator/session/session_context.h"
 
+#include "coordinator/execution/shard_client.h"
+
 namespace kintsugi::coordinator {
 
 SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_stream,
@@ -17,6 +19,7 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
   evaluation.host_functions = &host;
   catalog = executor.GetCatalog();
   executor.ImportSequenceValues(std::move(state.sequences));
+  context.shard_client().AdvanceClock(state.clock);
 }
 
 void SessionContext::PrepareForStatement() {
@@ -36,6 +39,7 @@ void SessionContext::ApplySettings() {
       .extra_float_digits = effective.extra_float_digits,
       .statement_timeout_ms = effective.statement_timeout_ms,
       .lock_timeout_ms = effective.lock_timeout_ms,
+      .is_repeatable_read = effective.is_repeatable_read,
   };
   applied_settings_version = settings.version();
 }
@@ -68,9 +72,15 @@ Status SessionContext::CheckTransactionUsable(const CompiledStatement* statement
 }
 
 Status SessionContext::CheckWritable(std::string_view write_name) const {
-  if (!settings.effective().is_read_only) return {};
-  return MakeError(sqlstate::kReadOnlySqlTransaction,
-                   "cannot execute {} in a read-only transaction", write_name);
+  if (settings.effective().is_read_only) {
+    return MakeError(sqlstate::kReadOnlySqlTransaction,
+                     "cannot execute {} in a read-only transaction", write_name);
+  }
+  if (!settings.effective().is_repeatable_read) return {};
+  return Error{
+      .sqlstate = std::string(sqlstate::kFeatureNotSupported),
+      .message = fmt::format("{} is not supported at isolation level REPEATABLE READ", write_name),
+      .hint = "Use READ COMMITTED, with SELECT ... FOR UPDATE where rows must not change."};
 }
 
 void SessionContext::SendNotice(pgwire::Severity severity, const Error& notice) {

@@ -14,6 +14,7 @@
 #include "coordinator/session/session_host.h"
 #include "coordinator/session/settings.h"
 #include "coordinator/session/transaction_block.h"
+#include "rpc/logical_time.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -29,6 +30,7 @@ struct PortableSessionState {
   Settings settings;
   PreparedStatementTable prepared_statements;
   SequenceValues sequences;
+  LogicalTime clock;  // Keeps the session's writes in order.
 };
 
 // What the statements of one authenticated session act on.
@@ -47,7 +49,8 @@ struct SessionContext {
 
   // Fails with 25P02 in a failed transaction block, unless the statement can end the failure.
   Status CheckTransactionUsable(const CompiledStatement* statement) const;
-  // Fails with 25006 in a READ ONLY transaction. `write_name` is a command such as "INSERT".
+  // Fails with 25006 in a READ ONLY transaction, and else with 0A000 under REPEATABLE READ.
+  // `write_name` is a command such as "INSERT".
   Status CheckWritable(std::string_view write_name) const;
 
   // Honours client_min_messages.

@@ -133,11 +133,12 @@ Result<std::string> NormalizeIsolation(const Definition& definition, std::string
   ASSIGN_OR_RETURN(std::string level, NormalizeChoice(definition, value,
                                                       {"read uncommitted", "read committed",
                                                        "repeatable read", "serializable"}));
-  if (level.starts_with("read ")) return level;
+  if (level != "serializable") return level;
   return Error{
       .sqlstate = std::string(sqlstate::kFeatureNotSupported),
       .message = fmt::format("isolation level {} is not supported", absl::AsciiStrToUpper(level)),
-      .hint = "Use READ COMMITTED, with SELECT ... FOR UPDATE where rows must not change."};
+      .hint =
+          "Use REPEATABLE READ to read, or READ COMMITTED with SELECT ... FOR UPDATE to write."};
 }
 
 Result<std::string> NormalizeMessageLevel(const Definition& definition, std::string_view value) {

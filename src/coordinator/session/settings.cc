@@ -167,6 +167,7 @@ void Settings::Publish(State state) {
       .idle_in_transaction_timeout_ms = get_duration("idle_in_transaction_session_timeout"),
       .idle_session_timeout_ms = get_duration("idle_session_timeout"),
       .is_read_only = get_text("transaction_read_only") == "on",
+      .is_repeatable_read = get_text("transaction_isolation") == "repeatable read",
       .min_severity = level == "error"     ? pgwire::Severity::kError
                       : level == "warning" ? pgwire::Severity::kWarning
                                            : pgwire::Severity::kNotice,

@@ -24,6 +24,7 @@ struct EffectiveSettings {
   int64_t idle_in_transaction_timeout_ms = 0;
   int64_t idle_session_timeout_ms = 0;
   bool is_read_only = false;
+  bool is_repeatable_read = false;
   pgwire::Severity min_severity = pgwire::Severity::kNotice;
   catalog::RoleId role_id = 0;
 };

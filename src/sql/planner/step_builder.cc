@@ -69,6 +69,7 @@ class StepBuilder::Environment : public SqlEnvironment {
   void AddScan(const Relation& scan) override {
     step_->locks_rows |= scan.is_locked && !step_->IsWrite();
     step_->fails_if_locked |= scan.fails_if_locked;
+    step_->scans_shard_tables |= scan.table->kind() != catalog::TABLE_REFERENCE;
     std::vector<TableId>& ids = step_->reference_table_ids;
     if (scan.table->kind() == catalog::TABLE_REFERENCE &&
         std::find(ids.begin(), ids.end(), scan.table->id()) == ids.end()) {

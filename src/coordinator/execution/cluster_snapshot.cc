@@ -1,0 +1,159 @@
+#include "coordinator/execution/cluster_snapshot.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "common/probe.h"
+#include "coordinator/execution/call_group.h"
+#include "coordinator/execution/shard_client.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kRenewalIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kLockHolderTimeoutMs = 2000;
+
+struct LeaderTarget {
+  ShardId shard_id = 0;  // Any that the worker leads, or zero.
+  std::vector<NodeId> follower_node_ids;
+};
+
+// The result is indexed by node id.
+std::vector<LeaderTarget> ListLeaders(const metadata::Snapshot& metadata,
+                                      std::span<const ShardId> shard_ids) {
+  std::vector<LeaderTarget> leaders;
+  for (const ShardId shard_id : shard_ids) {
+    const metadata::Shard* shard = metadata.FindShard(shard_id);
+    const metadata::Node* node = shard ? metadata.FindNode(shard->leader.node_id) : nullptr;
+    // Only a failover is worth waiting for, since the statement may never read this shard.
+    if (node == nullptr || (!node->is_up && shard->follower.node_id == 0)) continue;
+    if (node->id >= leaders.size()) leaders.resize(node->id + 1);
+    LeaderTarget& leader = leaders[node->id];
+    const NodeId follower_id = shard->follower.node_id;
+    if (leader.shard_id == 0 || follower_id != 0) leader.shard_id = shard_id;
+    if (follower_id != 0 && !absl::c_linear_search(leader.follower_node_ids, follower_id)) {
+      leader.follower_node_ids.push_back(follower_id);
+    }
+  }
+  return leaders;
+}
+
+}  // namespace
+
+bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables,
+                CascadeStage stage) {
+  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
+    const auto is_written = [&](const sql::TableAccess& access) {
+      return absl::c_linear_search(operation.table_ids(), access.table_id);
+    };
+    return !operation.cascading_constraint_ids().empty() &&
+           (stage == CascadeStage::kPending || !operation.is_cascade_uncommitted()) &&
+           (tables.empty() || std::ranges::any_of(tables, is_written));
+  });
+}
+
+ClusterSnapshot::ClusterSnapshot(LoopContext& context)
+    : context_(context), renewal_timer_(context.loop()) {
+  message_.set_id(context.shard_client().MakeSnapshotId());
+}
+
+Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
+  KINTSUGI_CHECK(metadata_ == nullptr);
+  LogicalTime timestamp;
+  if (!options.shard_ids.empty()) {
+    ScheduleRenewal();
+    CO_ASSIGN_OR_RETURN(timestamp, co_await CollectTimestamps(options));
+    timestamp = std::max(timestamp, context_.shard_client().clock());
+    CO_RETURN_IF_ERROR(co_await WaitForMetadata(timestamp.metadata_index, options));
+  }
+  metadata_ = context_.snapshot();
+  std::max(timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
+  message_.set_reference_version(metadata_->reference_version);
+  co_return Status();
+}
+
+Task<Status> ClusterSnapshot::ExcludeLaterWrites(const OpenOptions& options) {
+  context_.shard_client().AdvanceClock(
+      LogicalTime::FromMessage(message_.timestamp()).GetSuccessor());
+  const Result<LogicalTime> timestamp = co_await CollectTimestamps(options);
+  co_return timestamp.status();
+}
+
+void ClusterSnapshot::ReleaseWorkers() {
+  renewal_timer_.Cancel();
+  for (const NodeId id : worker_ids_) context_.shard_client().ReleaseSnapshot(id, message_.id());
+  worker_ids_.clear();
+}
+
+Task<Result<LogicalTime>> ClusterSnapshot::CollectTimestamps(const OpenOptions& options) {
+  LogicalTime timestamp;
+  std::set<NodeId> called_ids;
+  // A failover during one pass gives the next pass new leaders.
+  for (metadata::LogIndex index = 0; index != context_.snapshot()->index;) {
+    index = context_.snapshot()->index;
+    const std::vector<LeaderTarget> leaders = ListLeaders(*context_.snapshot(), options.shard_ids);
+    CallGroup group(context_.shard_client());
+    for (NodeId node_id = 0; node_id < leaders.size(); ++node_id) {
+      if (leaders[node_id].shard_id == 0 || called_ids.contains(node_id)) continue;
+      worker_ids_.insert(node_id);
+      ShardCall& call = group.Acquire();
+      call.request().set_operation(rpc::OPEN_SNAPSHOT);
+      call.request().set_shard_id(leaders[node_id].shard_id);
+      call.request().mutable_snapshot()->set_id(message_.id());
+      call.Start({.cancellation = options.cancellation,
+                  .follower_node_ids = leaders[node_id].follower_node_ids});
+    }
+    while (group.active_count() > 0) {
+      ShardCall* call = co_await group.WaitForReadyCall();
+      CO_RETURN_IF_ERROR(GetCancellationStatus(options.cancellation));
+      if (call->status().ok()) {
+        timestamp = std::max(timestamp, LogicalTime::FromMessage(call->response().timestamp()));
+        called_ids.insert(call->node_id());
+        worker_ids_.insert(call->node_id());
+      } else {
+        KINTSUGI_PROBE("coordinator.snapshot_skips_worker");
+        called_ids.insert(
+            std::ranges::find(leaders, call->request().shard_id(), &LeaderTarget::shard_id) -
+            leaders.begin());
+      }
+      group.Release(*call);
+    }
+  }
+  KINTSUGI_PROBE("coordinator.snapshot_opened");
+  co_return timestamp;
+}
+
+Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,
+                                              const OpenOptions& options) {
+  const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
+  while (true) {
+    const metadata::Snapshot& metadata = *context_.snapshot();
+    const bool is_behind =
+        metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
+    const bool has_cascade =
+        HasCascade(*metadata.catalog, options.tables, CascadeStage::kCommitting) &&
+        KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
+    if (!is_behind && !has_cascade) co_return Status();
+    const int64_t timeout_ms = has_cascade && options.holds_shard_locks
+                                   ? kLockHolderTimeoutMs
+                                   : context_.config().request_timeout_ms;
+    if (context_.loop().GetMonotonicTimeUs() - start_time_us >=
+        timeout_ms * kMicrosecondsPerMillisecond) {
+      co_return MakeError(sqlstate::kSerializationFailure,
+                          "could not take a snapshot within {} ms: {}", timeout_ms,
+                          has_cascade ? "a cascade from a reference table has not been published"
+                                      : "this coordinator's metadata is behind the workers'");
+    }
+    CO_RETURN_IF_ERROR(co_await context_.WaitForMetadataChange(options.cancellation));
+  }
+}
+
+void ClusterSnapshot::ScheduleRenewal() {
+  renewal_timer_.Start(kRenewalIntervalUs, [this] {
+    for (const NodeId id : worker_ids_) context_.shard_client().RenewSnapshot(id, message_.id());
+    ScheduleRenewal();
+  });
+}
+
+}  // namespace kintsugi::coordinator

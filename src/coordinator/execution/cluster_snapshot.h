@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/loop_context.h"
+#include "io/event_loop.h"
+#include "io/task.h"
+#include "rpc/logical_time.h"
+#include "sql/plan.h"
+
+namespace kintsugi::coordinator {
+
+// A cascade commits on shards before its reference rows are published.
+enum class CascadeStage { kPending, kCommitting };
+
+// Whether a cascade from one of `tables`, or from any table if that is empty, has reached `stage`.
+bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables,
+                CascadeStage stage);
+
+// The coordinator's handle of an rpc::Snapshot. Workers retain the snapshot's data while the handle
+// renews its lease.
+class ClusterSnapshot {
+ public:
+  struct OpenOptions {
+    std::vector<ShardId> shard_ids;            // Those that may be read.
+    std::span<const sql::TableAccess> tables;  // Those that may be read. Empty means any.
+    // The recovery of an interrupted cascade waits for shard locks, so their holder waits briefly.
+    bool holds_shard_locks = false;
+    Cancellation* cancellation = nullptr;
+  };
+
+  explicit ClusterSnapshot(LoopContext& context);
+  ClusterSnapshot(const ClusterSnapshot&) = delete;
+  ClusterSnapshot& operator=(const ClusterSnapshot&) = delete;
+  ~ClusterSnapshot() { ReleaseWorkers(); }
+
+  // Chooses a timestamp that includes every acknowledged write of `options.shard_ids`.
+  Task<Status> Open(const OpenOptions& options);
+  // After Open(), a worker stamps writes within the snapshot until it first reads from it. This
+  // excludes all writes that begin later, at the cost of another round trip.
+  Task<Status> ExcludeLaterWrites(const OpenOptions& options);
+  // Afterwards only the catalog and the reference tables can be read.
+  void ReleaseWorkers();
+
+  // These require a successful Open().
+  const rpc::Snapshot& message() const { return message_; }
+  const metadata::Snapshot& metadata() const { return *metadata_; }
+
+ private:
+  // Sends OPEN_SNAPSHOT to the shards' leaders, and returns the highest timestamp. It skips
+  // unreachable workers, which is safe because those answer SNAPSHOT_LOST if they have later
+  // writes.
+  Task<Result<LogicalTime>> CollectTimestamps(const OpenOptions& options);
+  Task<Status> WaitForMetadata(metadata::LogIndex index, const OpenOptions& options);
+  void ScheduleRenewal();
+
+  LoopContext& context_;
+  rpc::Snapshot message_;
+  metadata::SnapshotPtr metadata_;
+  std::set<NodeId> worker_ids_;  // Those that may retain the snapshot.
+  Timer renewal_timer_;
+};
+
+}  // namespace kintsugi::coordinator

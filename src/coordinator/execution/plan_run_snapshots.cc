@@ -1,0 +1,206 @@
+// Makes all steps of a plan read one snapshot. See journal/statement-snapshots.md.
+//
+// Steps without locks read the snapshot. Steps with locks read the latest rows, which equal the
+// snapshot's if the locks precede it. Where the keys depend on an earlier read, the locks cannot
+// precede it, so the statement restarts with them if those rows have changed.
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/execution/plan_run.h"
+#include "io/future.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// A statement fails once it has restarted this often and has also run for request_timeout_ms.
+constexpr int kMaxRestartCount = 10;
+constexpr int64_t kRestartDelayUs = 2 * kMicrosecondsPerMillisecond;
+// A statement whose keys differ in each attempt locks all shards after this many restarts.
+constexpr int kLockEscalationRestartCount = 2;
+
+bool ReadsTables(const sql::Step& step) {
+  return step.scans_shard_tables || !step.reference_table_ids.empty();
+}
+
+bool ScansLockedRows(const sql::Step& step) { return step.scans_shard_tables && step.TakesLocks(); }
+
+// For the steps of a plan that cannot restart.
+bool HasIrreversibleEffects(const sql::Step& step) {
+  return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
+}
+
+}  // namespace
+
+Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
+  if (session_.UsesTransactionSnapshot()) CO_RETURN_IF_ERROR(co_await UseTransactionSnapshot());
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
+  while (true) {
+    output_ = RestartableSink(sink);
+    RowSink* const last_sink = sink == nullptr ? nullptr : &output_;
+    Status status;
+    if (plan_.steps.size() > 1) status = co_await RunLeadingSteps(plan_.steps.size() - 1);
+    if (statement_snapshot_ != nullptr && !plan_.steps.back().RunsOnShards()) {
+      statement_snapshot_->ReleaseWorkers();
+    }
+    if (status.ok()) status = co_await RunStep(plan_.steps.back(), last_sink);
+    if (status.ok()) co_return output_.FlushRows();
+    if (!status.HasCode(kSnapshotLost)) co_return status;
+    if (!CanRestart()) {
+      co_return Error{.sqlstate = std::string(sqlstate::kSerializationFailure),
+                      .message = "could not continue to read from the snapshot",
+                      .detail = status.error().message};
+    }
+    CO_RETURN_IF_ERROR(co_await PrepareRestart());
+  }
+}
+
+bool PlanRun::CanRestart() const {
+  const int64_t elapsed_us =
+      session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  return !session_.UsesTransactionSnapshot() && !output_.has_forwarded_rows() &&
+         std::ranges::none_of(std::span(plan_.steps).first(results_.size()),
+                              HasIrreversibleEffects) &&
+         (restart_count_ < kMaxRestartCount ||
+          elapsed_us < session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond);
+}
+
+Task<Status> PlanRun::PrepareRestart() {
+  KINTSUGI_PROBE("coordinator.statement_restarted");
+  snapshot_ = nullptr;
+  statement_snapshot_.reset();
+  changed_row_count_ = 0;
+  if (session_.shard_transaction != nullptr) {
+    CO_RETURN_IF_ERROR(
+        co_await session_.shard_transaction->RollBackStatement(&session_.cancellation));
+  }
+  co_await Sleep(session_.context.loop(),
+                 kRestartDelayUs * std::min(restart_count_++, kMaxRestartCount));
+  co_return session_.cancellation.reason();
+}
+
+Task<Status> PlanRun::UseTransactionSnapshot() {
+  // Only such a plan is admitted without a lease.
+  if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
+  if (session_.transaction_snapshot == nullptr) {
+    ClusterSnapshot::OpenOptions options{.cancellation = &session_.cancellation};
+    session_.context.snapshot()->shards.Visit(
+        [&options](const metadata::Shard& shard) { options.shard_ids.push_back(shard.id); });
+    auto snapshot = std::make_unique<ClusterSnapshot>(session_.context);
+    CO_RETURN_IF_ERROR(co_await snapshot->Open(options));
+    CO_RETURN_IF_ERROR(co_await snapshot->ExcludeLaterWrites(options));
+    session_.transaction_snapshot = std::move(snapshot);
+  }
+  snapshot_ = session_.transaction_snapshot.get();
+  for (const sql::TableAccess& access : plan_.tables) {
+    const catalog::Table* table = snapshot_->metadata().catalog->FindTable(access.table_id);
+    if (table != nullptr &&
+        !HaveSameDefinition(table, session_.published_catalog->FindTable(access.table_id))) {
+      co_return MakeError(sqlstate::kSerializationFailure,
+                          "table \"{}\" was altered after the transaction took its snapshot",
+                          table->name());
+    }
+  }
+  co_return Status();
+}
+
+std::span<const sql::Step> PlanRun::GetRemainingSteps(const sql::Step& step) const {
+  return std::span(plan_.steps).subspan(&step - plan_.steps.data());
+}
+
+bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request) const {
+  if (snapshot_ != nullptr || !ReadsTables(step)) return false;
+  if (step.TakesLocks() && step.reference_table_ids.empty()) return false;
+  return (!is_single_request || MayReadPartialCascade(step) ||
+          std::ranges::any_of(GetRemainingSteps(step).subspan(1), ReadsTables)) &&
+         KINTSUGI_SAFETY_RULE("statement_snapshot");
+}
+
+// A cascade raises the schema version before it writes, so a request that was sent before the
+// cascade became pending either precedes its writes or passes through CheckSchema() again.
+bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
+  return snapshot_ == nullptr && step.scans_shard_tables && !step.reference_table_ids.empty() &&
+         HasCascade(*session_.context.snapshot()->catalog, plan_.tables, CascadeStage::kPending) &&
+         KINTSUGI_SAFETY_RULE("cascade_needs_snapshot");
+}
+
+Task<Status> PlanRun::PrepareSnapshot(const sql::Step& step, std::span<const ShardTarget> targets) {
+  if (snapshot_ == nullptr) co_return co_await OpenStatementSnapshot(step, targets);
+  if (!ScansLockedRows(step) || scan_locks_.ContainsTargets(targets)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool has_later_changes, co_await AcquireLocks(targets));
+  scan_locks_.AddTargets(targets);
+  if (!has_later_changes || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
+  if (restart_count_ >= kLockEscalationRestartCount) {
+    KINTSUGI_PROBE("coordinator.locks_escalated");
+    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+    scan_locks_.AddTargets(ListAllTargets(*group));
+  }
+  co_return MakeError(kSnapshotLost, "rows changed between the snapshot and their locks");
+}
+
+Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
+                                            std::span<const ShardTarget> first_targets) {
+  const bool can_restart = std::ranges::none_of(plan_.steps, HasIrreversibleEffects);
+  ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
+                                       .cancellation = &session_.cancellation};
+  std::set<ColocationId> whole_group_ids;
+  for (const sql::Step& step : GetRemainingSteps(first_step)) {
+    if (!step.RunsOnShards() || !ReadsTables(step)) continue;
+    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+    const bool are_targets_known = &step == &first_step || AreTargetsKnown(step);
+    const bool locks_first = ScansLockedRows(step) && (are_targets_known || !can_restart);
+    if (!locks_first && whole_group_ids.contains(group->id)) continue;
+    std::vector<ShardTarget> listed_targets;
+    if (&step != &first_step) {
+      listed_targets = are_targets_known ? ListTargets(step, *group) : ListAllTargets(*group);
+    }
+    const std::span<const ShardTarget> targets =
+        &step == &first_step ? first_targets : listed_targets;
+    if (locks_first) scan_locks_.AddTargets(targets);
+    if (whole_group_ids.contains(group->id)) continue;
+    if (targets.size() == group->shard_count) whole_group_ids.insert(group->id);
+    for (const ShardTarget& target : targets) options.shard_ids.push_back(target.shard_id);
+  }
+  if (const std::vector<ShardTarget> targets = scan_locks_.ListTargets(); !targets.empty()) {
+    const Result<bool> result = co_await AcquireLocks(targets);
+    CO_RETURN_IF_ERROR(result.status());
+  }
+  options.holds_shard_locks = session_.shard_transaction != nullptr;
+  statement_snapshot_ = std::make_unique<ClusterSnapshot>(session_.context);
+  CO_RETURN_IF_ERROR(co_await statement_snapshot_->Open(options));
+  snapshot_ = statement_snapshot_.get();
+  output_.StartBuffering();
+  co_return Status();
+}
+
+bool PlanRun::AreTargetsKnown(const sql::Step& step) const {
+  const auto is_known = [this](const sql::KeySource& key) {
+    return key.value.kind != sql::ValueSource::Kind::kStepResult ||
+           key.value.index < results_.size();
+  };
+  return step.route != sql::Route::kPartitionedInput && std::ranges::all_of(step.keys, is_known);
+}
+
+Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
+  // NOWAIT applies to all of the plan's locks here.
+  const sql::Step& step = *std::ranges::max_element(plan_.steps, {}, &sql::Step::fails_if_locked);
+  ShardStatement statement;
+  statement.targets.assign(targets.begin(), targets.end());
+  statement.lock_timeout_ms = GetLockTimeoutMs(step);
+  statement.call_options = MakeCallOptions(step);
+  statement.call_options.reads_reference_tables = false;
+  if (snapshot_ != nullptr) statement.snapshot = &snapshot_->message();
+  has_written_ = true;
+  FanOut fan_out(session_.context.shard_client(), statement, &session_.GetShardTransaction(),
+                 nullptr);
+  co_return co_await fan_out.Lock();
+}
+
+const rpc::Snapshot* PlanRun::GetSnapshotMessage(const sql::Step& step) const {
+  const bool is_used = !step.TakesLocks() || !step.reference_table_ids.empty();
+  return snapshot_ != nullptr && is_used ? &snapshot_->message() : nullptr;
+}
+
+}  // namespace kintsugi::coordinator
