@@ -205,6 +205,8 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
                                                Transaction& transaction,
                                                const Status& replay_status) {
   if (!replay_status.ok()) {
+    // The commit is decided, so it belongs in the log, where an operator can have it skipped.
+    writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id), nullptr);
     store_.ReportFault(replay_status);
     return Step::kStalled;
   }
