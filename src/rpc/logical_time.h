@@ -9,6 +9,7 @@ namespace kintsugi {
 
 // A point in the cluster's logical time: the value of an rpc::Timestamp.
 struct LogicalTime {
+  static constexpr LogicalTime Max() { return {UINT64_MAX, UINT64_MAX}; }
   static LogicalTime FromMessage(const rpc::Timestamp& message) {
     return {message.metadata_index(), message.counter()};
   }

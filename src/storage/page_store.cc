@@ -186,6 +186,11 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
   return {};
 }
 
+uint64_t PageSnapshot::GetReplacedPageCount() const {
+  const std::lock_guard lock(store_->mutex_);
+  return replaced_pages_.size();
+}
+
 void PageSnapshot::PreservePages(const PageMap& pages) {
   std::vector<PageNumber> page_numbers;
   std::unique_lock lock(store_->mutex_);
@@ -216,11 +221,23 @@ Status PageSnapshot::PreservePage(PageNumber page_number) {
 PageWriter::PageWriter(std::shared_ptr<PageStore> store)
     : store_(std::move(store)), page_count_(store_->GetPageCount()) {}
 
+PageWriter::PageWriter(std::shared_ptr<PageSnapshot> snapshot)
+    : snapshot_(std::move(snapshot)), page_count_(snapshot_->GetPageCount()) {}
+
+Status PageWriter::ReadCommittedPage(PageNumber page_number, char* output, ReadMode mode) const {
+  return store_ ? store_->ReadPage(page_number, output, mode)
+                : snapshot_->ReadPage(page_number, output, mode);
+}
+
+PageNumber PageWriter::GetCommittedPageCount() const {
+  return store_ ? store_->GetPageCount() : snapshot_->GetPageCount();
+}
+
 Status PageWriter::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
   if (const auto entry = pages_.find(page_number); entry != pages_.end()) {
     return entry->second->Read(output);
   }
-  if (page_number <= store_->GetPageCount()) return store_->ReadPage(page_number, output, mode);
+  if (page_number <= GetCommittedPageCount()) return ReadCommittedPage(page_number, output, mode);
   std::memset(output, 0, kPageSize);
   return {};
 }
@@ -242,6 +259,7 @@ void PageWriter::Truncate(PageNumber page_count) {
 }
 
 Status PageWriter::Commit(bool needs_checkpoint) {
+  KINTSUGI_CHECK(store_ != nullptr);
   // SQLite never writes its lock-byte page, nor pages that one transaction allocates and frees.
   static constexpr char kZeroPage[kPageSize] = {};
   const PageNumber committed_page_count = store_->GetPageCount();
@@ -256,7 +274,7 @@ Status PageWriter::Commit(bool needs_checkpoint) {
 
 void PageWriter::Rollback() {
   pages_.clear();
-  page_count_ = store_->GetPageCount();
+  page_count_ = GetCommittedPageCount();
 }
 
 }  // namespace kintsugi::storage

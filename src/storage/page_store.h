@@ -93,6 +93,8 @@ class PageSnapshot : public PageSource {
   // Reads and verifies consecutive pages.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached);
+  // The number of its pages that later commits have replaced.
+  uint64_t GetReplacedPageCount() const;
 
  private:
   friend class PageStore;
@@ -110,10 +112,12 @@ class PageSnapshot : public PageSource {
   Status failure_;
 };
 
-// The store's last commit, under the main connection's uncommitted pages.
+// The store's last commit or a snapshot, under a connection's uncommitted pages.
 class PageWriter : public PageSource {
  public:
   explicit PageWriter(std::shared_ptr<PageStore> store);
+  // Such a writer must never commit.
+  explicit PageWriter(std::shared_ptr<PageSnapshot> snapshot);
 
   PageNumber GetPageCount() const override { return page_count_; }
   Status ReadPage(PageNumber page_number, char* output, ReadMode mode) override;
@@ -123,10 +127,14 @@ class PageWriter : public PageSource {
   Status Commit(bool needs_checkpoint);
   void Rollback();
   uint64_t GetUncommittedPageCount() const { return pages_.size(); }
-  const PageStore& store() const { return *store_; }
+  Status ReadCommittedPage(PageNumber page_number, char* output, ReadMode mode) const;
 
  private:
+  PageNumber GetCommittedPageCount() const;
+
+  // Exactly one of these is null.
   const std::shared_ptr<PageStore> store_;
+  const std::shared_ptr<PageSnapshot> snapshot_;
   PageMap pages_;
   PageNumber page_count_;
 };

@@ -63,7 +63,7 @@ Status RollbackJournal::LoadRecord(size_t index) {
   std::vector<char> record(kRecordSize);
   char* page = record.data() + kNumberSize;
   absl::big_endian::Store32(record.data(), page_numbers_[index]);
-  RETURN_IF_ERROR(store_.ReadPage(page_numbers_[index], page, ReadMode::kCached));
+  RETURN_IF_ERROR(writer_.ReadCommittedPage(page_numbers_[index], page, ReadMode::kCached));
   const uint32_t nonce = absl::big_endian::Load32(&header_[kNonceOffset]);
   absl::big_endian::Store32(page + kPageSize, ComputeRecordChecksum(nonce, page));
   record_ = std::move(record);

@@ -23,7 +23,7 @@ class RollbackJournal final : public VolatileFile {
  public:
   static constexpr size_t kSectorSize = 512;
 
-  explicit RollbackJournal(const PageStore& store) : store_(store) {}
+  explicit RollbackJournal(const PageWriter& writer) : writer_(writer) {}
 
   Status Read(uint64_t offset, std::span<char> output) override;
   Status Write(uint64_t offset, std::string_view bytes) override;
@@ -34,7 +34,7 @@ class RollbackJournal final : public VolatileFile {
   // Fills in `record_`.
   Status LoadRecord(size_t index);
 
-  const PageStore& store_;
+  const PageWriter& writer_;
   uint64_t size_bytes_ = 0;
   std::array<char, kSectorSize> header_{};
   std::vector<PageNumber> page_numbers_;

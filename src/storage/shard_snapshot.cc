@@ -57,9 +57,21 @@ uint64_t ShardSnapshot::GetSizeBytes() const {
   return uint64_t{pages_->GetPageCount()} * kPageSize;
 }
 
+uint64_t ShardSnapshot::GetRetainedBytes() const {
+  return pages_->GetReplacedPageCount() * kPageSize;
+}
+
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
   connection->SetCacheLimit(kReaderCacheBytes);
+  return std::make_unique<Database>(std::move(connection));
+}
+
+Result<std::unique_ptr<Database>> ShardSnapshot::OpenPrivateWriter() const {
+  const auto writer = std::make_shared<PageWriter>(pages_);
+  ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, writer, writer.get()));
+  connection->SetCacheLimit(kReaderCacheBytes);
+  RETURN_IF_ERROR(connection->RunControlStatement("BEGIN"));
   return std::make_unique<Database>(std::move(connection));
 }
 

@@ -26,9 +26,15 @@ class ShardSnapshot {
   const std::string& state() const { return *state_; }
   // The size of the image, a multiple of kPageSize.
   uint64_t GetSizeBytes() const;
+  // The size of the old pages that it keeps.
+  uint64_t GetRetainedBytes() const;
 
   // Opens a read-only connection, in about 100 us. It keeps the snapshot's pages alive.
   Result<std::unique_ptr<Database>> OpenReader() const;
+  // The same for a writable connection whose changes nothing else sees. They overflow into the
+  // pool.
+  Result<std::unique_ptr<Database>> OpenPrivateWriter() const;
+  const std::shared_ptr<PagePool>& pool() const { return pool_; }
 
   // Blocking. Returns up to `max_bytes` of the image from `offset`, both multiples of kPageSize,
   // after verifying every page's checksum.

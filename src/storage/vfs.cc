@@ -123,7 +123,7 @@ struct VfsCallbacks {
   static VolatileFile* CreateContent(const Vfs& vfs, int open_flags) {
     if ((open_flags & SQLITE_OPEN_MAIN_DB) != 0 && vfs.has_shard()) return nullptr;
     if ((open_flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 && vfs.writer_ != nullptr) {
-      return new RollbackJournal(vfs.writer_->store());
+      return new RollbackJournal(*vfs.writer_);
     }
     const bool is_journal = (open_flags & SQLITE_OPEN_SUBJOURNAL) != 0;
     return new TemporaryFile(vfs.pool_.get(),
