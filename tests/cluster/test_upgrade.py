@@ -1,0 +1,86 @@
+"""Opens the data of earlier versions: see upgrade_fixture.py."""
+
+import pytest
+from psycopg import errors
+
+from harness import Cluster
+from upgrade_fixture import FIXTURE_DIRECTORY, FixturePorts, extract_archive, read_tables
+
+
+@pytest.fixture(params=["0.3.0"])
+def old_cluster(request):
+    """A stopped cluster with a fixture's files, and the rows that it must have."""
+    cluster = Cluster(workers=3, ports=FixturePorts())
+    yield cluster, extract_archive(FIXTURE_DIRECTORY / f"{request.param}.tar.xz", cluster)
+    cluster.destroy()
+
+
+def read_cluster(cluster):
+    with cluster.connect() as connection:
+        return read_tables(connection)
+
+
+def assert_placements_are_intact(cluster):
+    """A failed replay must not go unnoticed because a repair has replaced the placement."""
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def assert_tables_are_writable(connection):
+    def count_rows(source):
+        return connection.execute(f"SELECT count(*) FROM {source}").fetchone()[0]
+
+    scan_count = count_rows("scans")
+    parcel_count = count_rows("parcels")
+    connection.execute("INSERT INTO scans SELECT id, 2, 'new' FROM parcels")
+    matching_count = count_rows("scans WHERE code = 2")
+    assert connection.execute(
+        "DELETE FROM scans s WHERE EXISTS (SELECT FROM notes n WHERE n.code = s.code "
+        "AND n.code = 2)").rowcount == matching_count > parcel_count
+    assert connection.execute("UPDATE scans SET quality = quality + 1").rowcount == (
+        scan_count + parcel_count - matching_count)
+    assert count_rows("scans WHERE code = 2 OR quality < 8") == 0
+    assert count_rows("scans WHERE sin(code) = sin(3)") == count_rows("scans WHERE code = 3") > 0
+    connection.execute("INSERT INTO notes VALUES (2, 'changed')")
+    assert connection.execute("DELETE FROM notes WHERE body = 'changed'").rowcount == 4
+    assert connection.execute("UPDATE counters SET value = 0 WHERE value > 5").rowcount == 5
+    connection.execute("INSERT INTO events (id) SELECT id FROM parcels")
+    assert count_rows("events") == count_rows("(SELECT DISTINCT event_id FROM events) e")
+    connection.execute("DELETE FROM parcels WHERE id < 20")
+    assert count_rows("events WHERE id < 20") == 0
+    connection.execute("ALTER TABLE scans ADD COLUMN device text DEFAULT 'gate'")
+    assert count_rows("scans WHERE device = 'gate'") == count_rows("scans")
+    for sql, error in [("UPDATE parcels SET weight = 0", errors.CheckViolation),
+                       ("INSERT INTO unwritten VALUES (1, 0)", errors.CheckViolation),
+                       ("INSERT INTO parcels VALUES (30)", errors.UniqueViolation),
+                       ("INSERT INTO events (id) VALUES (3)", errors.ForeignKeyViolation),
+                       ("DELETE FROM depots", errors.ForeignKeyViolation)]:
+        with pytest.raises(error):
+            connection.execute(sql)
+
+
+@pytest.mark.sanitizers
+def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
+    cluster, expected_tables = old_cluster
+    cluster.start()
+    assert read_cluster(cluster) == expected_tables
+    assert_placements_are_intact(cluster)
+    with cluster.connect(user="clerk", password="clerk-password") as connection:
+        assert connection.execute("TABLE parcels").rowcount == len(expected_tables["parcels"])
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("TABLE scans")
+
+    with cluster.connect() as connection:
+        assert_tables_are_writable(connection)
+    changed_tables = read_cluster(cluster)
+    # The logs now hold entries of both versions.
+    cluster.kill(*cluster.get_node_names())
+    cluster.start()
+    assert read_cluster(cluster) == changed_tables
+    assert_placements_are_intact(cluster)
+
+    cluster.kill("worker-1")
+    cluster.wait_for_redundancy("worker-1")
+    assert read_cluster(cluster) == changed_tables
+    assert_placements_are_intact(cluster)

@@ -1,0 +1,189 @@
+"""Archives of a cluster that a released version wrote and was killed on.
+
+Usage: /usr/bin/python3 tests/cluster/upgrade_fixture.py, with $KINTSUGI_BINARY set to that version.
+It writes upgrade_fixtures/VERSION.tar.xz, which holds the cluster directory and expected.json.
+"""
+
+import contextlib
+import json
+import socket
+import tarfile
+from pathlib import Path
+
+from harness import PORT_BLOCK_SIZE, Cluster, run_kintsugi, wait_until
+from process_status import is_stopped
+
+FIXTURE_DIRECTORY = Path(__file__).with_name("upgrade_fixtures")
+TABLES = ("depots", "documents", "parcels", "events", "scans", "notes", "counters")
+
+CHECKPOINTED_STATEMENTS = [
+    "CREATE TABLE depots (depot_id int PRIMARY KEY, name text NOT NULL UNIQUE)",
+    "SELECT create_reference_table('depots')",
+    "CREATE TABLE documents (id int PRIMARY KEY, body text)",
+    "SELECT create_reference_table('documents')",
+    "CREATE TABLE parcels (id bigint PRIMARY KEY, depot_id int, weight numeric CHECK (weight > 0), "
+    "label text, attributes jsonb, tags text[], angle float8, local_time timestamp)",
+    "SELECT create_distributed_table('parcels', 'id', shard_count => 3)",
+    "ALTER TABLE parcels ADD FOREIGN KEY (depot_id) REFERENCES depots",
+    "CREATE TABLE events (id bigint, event_id bigint GENERATED ALWAYS AS IDENTITY, "
+    "token uuid DEFAULT gen_random_uuid(), created_at timestamptz DEFAULT now(), "
+    "PRIMARY KEY (id, event_id))",
+    "SELECT create_distributed_table('events', 'id', colocate_with => 'parcels')",
+    "ALTER TABLE events ADD FOREIGN KEY (id) REFERENCES parcels ON DELETE CASCADE",
+    "CREATE INDEX ON events ((created_at AT TIME ZONE 'Europe/Berlin'))",
+    "CREATE TABLE scans (id bigint, code int, image text)",
+    "SELECT create_distributed_table('scans', 'id', colocate_with => 'parcels')",
+    "CREATE INDEX ON scans (sin(code))",
+    "CREATE TABLE notes (code int, body text)",
+    "CREATE TABLE counters (id bigint PRIMARY KEY, value bigint CHECK (value >= 0), padding text)",
+    "SELECT create_distributed_table('counters', 'id', colocate_with => 'none', shard_count => 1)",
+    "CREATE ROLE clerk LOGIN PASSWORD 'clerk-password'",
+    "GRANT SELECT ON parcels TO clerk",
+    "INSERT INTO depots SELECT n, 'depot ' || n FROM generate_series(1, 5) n",
+    # These make the coordinators replace their Raft logs with an image.
+    *["INSERT INTO documents VALUES (1, repeat('d', 900000))", "DELETE FROM documents"] * 4,
+    "INSERT INTO documents VALUES (2, 'after the image')",
+    "INSERT INTO parcels SELECT n, n % 5 + 1, n * 1.25, repeat('é', n * n), "
+    "jsonb_build_object('n', n), ARRAY['a', n::text] FROM generate_series(1, 60) n",
+    "INSERT INTO events (id) SELECT n / 2 FROM generate_series(2, 121) n",
+    "INSERT INTO scans SELECT n % 30, n % 10, repeat('s', n % 3 * 3000) "
+    "FROM generate_series(1, 90) n",
+    "INSERT INTO notes SELECT n % 5, repeat('n', 2000) FROM generate_series(1, 10) n",
+    "INSERT INTO counters SELECT n, 0 FROM generate_series(1, 10) n",
+    "CREATE TABLE unwritten (id bigint PRIMARY KEY, value int CHECK (value > 0))",
+    "SELECT create_distributed_table('unwritten', 'id', colocate_with => 'counters')",
+    "SELECT * FROM unwritten",
+]
+LOGGED_STATEMENTS = [
+    "INSERT INTO parcels (id, depot_id, weight) VALUES (61, 1, 2.5)",
+    "INSERT INTO events (id) SELECT id FROM parcels WHERE id % 4 = 1",
+    "UPDATE parcels SET angle = sin(id) + random(), local_time = now() AT TIME ZONE 'Asia/Tokyo'",
+    "UPDATE parcels p SET label = d.name FROM depots d WHERE d.depot_id = p.depot_id AND id < 9",
+    "DELETE FROM parcels WHERE id IN (50, 51, 52)",
+    "ALTER TABLE scans ADD COLUMN quality int DEFAULT 7",
+    "INSERT INTO scans (id, code) SELECT n % 30, n % 10 FROM generate_series(1, 60) n",
+    # It takes several steps, and names its rows by rowid.
+    "DELETE FROM scans s WHERE EXISTS (SELECT FROM notes n WHERE n.code = s.code AND n.code = 1)",
+    # Its log entry is split into fragments.
+    f"INSERT INTO scans VALUES (3, 9, '{'f' * 300_000}')",
+    "CREATE UNIQUE INDEX ON events (id, token)",
+    "INSERT INTO parcels (id, weight) VALUES (1, 1), (62, 1) ON CONFLICT (id) DO UPDATE "
+    "SET weight = parcels.weight + 1",
+    "UPDATE notes SET body = 'changed' WHERE code = 2",
+    "INSERT INTO notes VALUES (2, 'changed')",
+    "UPDATE counters SET value = value + id",
+]
+# Each writes all shards of `parcels`, and they share no key.
+COMMITTED_KEYS = tuple(range(1, 13))
+ABORTED_KEYS = tuple(range(13, 25))
+PREPARED_STATEMENTS = [
+    "UPDATE parcels SET weight = weight + 100 WHERE id IN {keys}",
+    "UPDATE scans s SET quality = 8 WHERE id IN {keys} "
+    "AND EXISTS (SELECT FROM notes n WHERE n.code = s.code)",
+    "INSERT INTO scans SELECT id, 77, 'prepared' FROM parcels WHERE id IN {keys}",
+    "DELETE FROM parcels WHERE id IN {keys} AND id % 3 = 0",
+]
+
+
+class FixturePorts:
+    """The ports in a fixture's files, below those of PortBlock. Waits while another test has them.
+    """
+
+    base_port = 19_980
+
+    def __init__(self):
+        def reserve_ports():
+            with contextlib.suppress(OSError):
+                return socket.create_server(("127.0.0.1", self.base_port + PORT_BLOCK_SIZE - 1))
+
+        self._reservation = wait_until(reserve_ports, timeout=200)
+
+    def release(self):
+        self._reservation.close()
+
+
+def read_tables(connection):
+    return {table: sorted(row for row, in connection.execute(
+        f"SELECT row_to_json(t)::text FROM {table} t")) for table in TABLES}
+
+
+def read_shard_files(cluster):
+    return {path: path.read_bytes() for path in cluster.directory.glob("worker-*/shards/*.db")}
+
+
+def write_checkpointed_data(cluster):
+    cluster.start(log_retention_bytes=16 << 10)
+    for sql in CHECKPOINTED_STATEMENTS:
+        cluster.query(sql)
+    placement_count = cluster.query_value("SELECT count(*) FROM kintsugi.placements")
+
+    def fill_logs_until_checkpoint():
+        cluster.query("UPDATE parcels SET depot_id = depot_id WHERE label < %s", ["ü" * 100_000])
+        return len(list(cluster.directory.glob("worker-*/shards/*.db"))) == placement_count
+
+    wait_until(fill_logs_until_checkpoint)
+    cluster.stop()
+    cluster.start(log_retention_bytes=1 << 30)
+    cluster.wait_for_redundancy()
+
+
+def kill_during_commits(cluster):
+    """Leaves a decided and an undecided transaction prepared. Returns the committed rows."""
+    names = ["coordinator-2", "coordinator-3"]
+    for name, step in zip(names, ["decided", "prepared"]):
+        cluster.terminate(name)
+        cluster.start_node(name, fault=f"pause:coordinator.two_phase_commit_{step}")
+    connections = [cluster.connect(name) for name in names]
+    for connection, keys in zip(connections, [COMMITTED_KEYS, ABORTED_KEYS]):
+        connection.execute("BEGIN")
+        for sql in PREPARED_STATEMENTS:
+            assert connection.execute(sql.format(keys=keys)).rowcount > 0
+    expected_tables = read_tables(connections[0])
+    # No shard has applied this migration.
+    cluster.query("CREATE INDEX ON counters (value)")
+    for connection in connections:
+        connection.pgconn.send_query(b"COMMIT")
+    # After 3 s the participants would resolve the transactions.
+    wait_until(lambda: all(is_stopped(cluster.get_node(name)["pid"]) for name in names),
+               timeout=1, description="the pause of both commits")
+    cluster.pause(*cluster.get_node_names())
+    cluster.kill(*cluster.get_node_names())
+    for connection in connections:
+        connection.close()
+    return expected_tables
+
+
+def write_archive(cluster, expected_tables, archive_path):
+    nodes = [node | {"pid": 0} for node in cluster.nodes]
+    (cluster.directory / "cluster.json").write_text(json.dumps({"nodes": nodes}))
+    (cluster.directory / "expected.json").write_text(json.dumps(expected_tables))
+    with tarfile.open(archive_path, "w:xz", preset=9) as archive:
+        for name in ["cluster.json", "expected.json", "config", *cluster.get_node_names()]:
+            archive.add(cluster.directory / name, name)
+
+
+def extract_archive(archive_path, cluster):
+    """Returns the expected result of read_tables."""
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(cluster.directory)
+    return json.loads((cluster.directory / "expected.json").read_text())
+
+
+def create_fixture():
+    version = run_kintsugi("--version").stdout.split()[-1]
+    cluster = Cluster(workers=3, ports=FixturePorts(), admin_password="fixture-password",
+                      cluster_secret="fixture-cluster-secret", cache_size_bytes=64 << 20)
+    try:
+        write_checkpointed_data(cluster)
+        shard_files = read_shard_files(cluster)
+        for sql in LOGGED_STATEMENTS:
+            cluster.query(sql)
+        expected_tables = kill_during_commits(cluster)
+        assert read_shard_files(cluster) == shard_files, "a checkpoint includes LOGGED_STATEMENTS"
+        write_archive(cluster, expected_tables, FIXTURE_DIRECTORY / f"{version}.tar.xz")
+    finally:
+        cluster.destroy()
+
+
+if __name__ == "__main__":
+    create_fixture()
