@@ -15,6 +15,7 @@
 namespace kintsugi::replication {
 
 class EmptyShardCache;
+class SnapshotRegistry;
 
 // Identifies an incoming connection of a worker. Never reused.
 using ConnectionId = uint64_t;
@@ -94,6 +95,7 @@ class Host {
   virtual PeerTransport& peers() = 0;
   virtual ClientTransport& clients() = 0;
   virtual EmptyShardCache& empty_shards() = 0;
+  virtual SnapshotRegistry& snapshots() = 0;
 
   // A coarse clock that stops while the process does not run, so that a worker that resumes after a
   // pause does not blame its peers for the silence.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/host.h"
+#include "replication/snapshot_registry.h"
 #include "shard/transaction_table.h"
 
 namespace kintsugi::shard {
@@ -43,10 +44,24 @@ struct PendingRequest {
     return row_count > kMaxShortInputRowCount;
   }
 
+  replication::SnapshotRegistry::Key GetSnapshotKey() const {
+    return {origin, request.snapshot().id()};
+  }
+  LogicalTime GetSnapshotTimestamp() const {
+    return LogicalTime::FromMessage(request.snapshot().timestamp());
+  }
+  const std::shared_ptr<const storage::ReferenceSnapshot>& GetReferences(
+      const replication::ClusterView& cluster) const {
+    return references ? references : cluster.references;
+  }
+
   rpc::Request request;
   ConnectionId connection_id = 0;  // Zero if nobody receives the answer.
   uint32_t origin = 0;
   uint64_t sequence_floor = 0;
+  LogicalTime sender_clock;
+  // Those of its snapshot. Null means the latest.
+  std::shared_ptr<const storage::ReferenceSnapshot> references;
 
   bool is_long = false;          // It exceeded the event loop's work budget.
   bool needs_migration = false;  // It may not run on an older schema.

@@ -15,7 +15,10 @@ constexpr int64_t kDeliveryIntervalUs = 3 * kMicrosecondsPerSecond;
 // A decision may have 64,000 participants.
 constexpr int kDeliveryConcurrency = 64;
 
-rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, const rpc::TransactionId& id) {
+}  // namespace
+
+rpc::Request MakeTransactionRequest(rpc::Operation operation, ShardId shard_id,
+                                    const rpc::TransactionId& id) {
   rpc::Request request;
   request.set_operation(operation);
   request.set_shard_id(shard_id);
@@ -23,7 +26,12 @@ rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, const rpc::
   return request;
 }
 
-}  // namespace
+rpc::Request MakeCommitPreparedRequest(ShardId shard_id, const rpc::TransactionId& id,
+                                       const rpc::Timestamp& timestamp) {
+  rpc::Request request = MakeTransactionRequest(rpc::COMMIT_PREPARED, shard_id, id);
+  *request.mutable_commit_timestamp() = timestamp;
+  return request;
+}
 
 bool TransactionResolver::Poll() {
   const ShardState& state = store_.state();
@@ -55,14 +63,15 @@ bool TransactionResolver::Poll() {
 
 void TransactionResolver::AskForOutcome(const rpc::PreparedTransaction& prepared) {
   host_.SendShardRequest(
-      MakeRequest(rpc::RESOLVE, prepared.deciding_shard_id(), prepared.id()),
+      MakeTransactionRequest(rpc::RESOLVE, prepared.deciding_shard_id(), prepared.id()),
       lifetime_.Guard([this, id = prepared.id()](const rpc::Response& response) {
         asked_keys_.erase(MakeTransactionKey(id));
         if (response.outcome() != rpc::OK) return;
         response.is_committed() ? KINTSUGI_PROBE("transaction.resolved_as_committed")
                                 : KINTSUGI_PROBE("transaction.resolved_as_aborted");
-        submit_(MakeRequest(response.is_committed() ? rpc::COMMIT_PREPARED : rpc::ABORT,
-                            store_.shard_id(), id));
+        submit_(response.is_committed()
+                    ? MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp())
+                    : MakeTransactionRequest(rpc::ABORT, store_.shard_id(), id));
       }));
 }
 
@@ -74,8 +83,9 @@ void TransactionResolver::DeliverDecision(const rpc::CommitDecision& decision, D
   }
   if (delivery.unsent_shard_ids.empty()) {
     KINTSUGI_PROBE("transaction.decision_delivered");
-    return submit_(MakeRequest(rpc::FORGET, store_.shard_id(), decision.id()));
+    return submit_(MakeTransactionRequest(rpc::FORGET, store_.shard_id(), decision.id()));
   }
+  delivery.timestamp = decision.timestamp();
   std::reverse(delivery.unsent_shard_ids.begin(), delivery.unsent_shard_ids.end());
   for (int count = 0; count < kDeliveryConcurrency; ++count)
     SendNextCommit(decision.id(), delivery);
@@ -85,7 +95,7 @@ void TransactionResolver::SendNextCommit(const rpc::TransactionId& id, Delivery&
   if (delivery.unsent_shard_ids.empty()) return;
   const ShardId shard_id = delivery.unsent_shard_ids.back();
   delivery.unsent_shard_ids.pop_back();
-  host_.SendShardRequest(MakeRequest(rpc::COMMIT_PREPARED, shard_id, id),
+  host_.SendShardRequest(MakeCommitPreparedRequest(shard_id, id, delivery.timestamp),
                          lifetime_.Guard([this, shard_id, id](const rpc::Response& response) {
                            const auto found = deliveries_.find(MakeTransactionKey(id));
                            if (found == deliveries_.end()) return;

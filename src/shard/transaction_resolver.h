@@ -9,6 +9,11 @@
 
 namespace kintsugi::shard {
 
+rpc::Request MakeTransactionRequest(rpc::Operation operation, ShardId shard_id,
+                                    const rpc::TransactionId& id);
+rpc::Request MakeCommitPreparedRequest(ShardId shard_id, const rpc::TransactionId& id,
+                                       const rpc::Timestamp& timestamp);
+
 // Finishes two-phase commits whose coordinator has gone quiet. A participant asks the deciding
 // shard for the outcome. A deciding shard commits its participants, and then forgets the decision.
 class TransactionResolver {
@@ -24,6 +29,7 @@ class TransactionResolver {
  private:
   struct Delivery {
     int64_t next_attempt_time_us = 0;
+    rpc::Timestamp timestamp;
     std::set<ShardId> committed_shard_ids;
     std::vector<ShardId> unsent_shard_ids;  // Of the current attempt, in reverse order.
   };

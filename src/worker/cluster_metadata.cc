@@ -10,12 +10,23 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   for (const rpc::SchemaChange& change : update.schema_changes()) {
     schema_changes_.try_emplace({change.colocation_id(), change.version()}, change);
   }
-  if (update.resets_references()) references = std::make_shared<storage::ReferenceSnapshot>();
-  for (const rpc::ReferenceChange& change : update.reference_changes()) {
-    references = references->Apply(change);
-  }
+  snapshots_.NoteMetadataIndex(update.metadata_index());
+  ApplyReferenceChanges(update);
   stored_position = std::max(stored_position, update.stored_position());
   reference_version = std::max(reference_version, update.reference_version());
+}
+
+// Each change is one version, and the last is the update's.
+void ClusterMetadata::ApplyReferenceChanges(const rpc::PrimaryMessage& update) {
+  // About what a version copies besides its changed rows.
+  constexpr uint64_t kVersionOverheadBytes = 16 << 10;
+  if (update.resets_references()) references = std::make_shared<storage::ReferenceSnapshot>();
+  uint64_t version = update.reference_version() - update.reference_changes_size();
+  for (const rpc::ReferenceChange& change : update.reference_changes()) {
+    references = references->Apply(change);
+    snapshots_.AddReferenceVersion(++version, references,
+                                   kVersionOverheadBytes + change.ByteSizeLong());
+  }
 }
 
 rpc::NodeState ClusterMetadata::ReplaceNode(const rpc::NodeState& node) {

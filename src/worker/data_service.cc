@@ -65,7 +65,13 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   request_count_.Add(received_batch_.requests_size());
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
+  const LogicalTime sender_clock = LogicalTime::FromMessage(received_batch_.clock());
+  host_.snapshots().RaiseClock(sender_clock);
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
+    if (request.operation() == rpc::OPEN_SNAPSHOT) {
+      OpenSnapshot(connection_id, request);
+      continue;
+    }
     shard::Placement* placement = placements_.FindAndPoll(request.shard_id());
     if (placement == nullptr) {
       Respond(connection_id, replication::MakeResponse(request.sequence(), rpc::WRONG_LEADER));
@@ -76,6 +82,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
     pending->connection_id = connection_id;
     pending->origin = received_batch_.origin();
     pending->sequence_floor = received_batch_.sequence_floor();
+    pending->sender_clock = sender_clock;
     placement->Submit(std::move(pending));
   }
   HandleNotices(connection_id);
@@ -90,7 +97,23 @@ bool DataService::AdoptConnection(replication::ConnectionId connection_id) {
   return true;
 }
 
+void DataService::OpenSnapshot(replication::ConnectionId connection_id,
+                               const rpc::Request& request) {
+  rpc::Response response = replication::MakeResponse(request.sequence());
+  const LogicalTime timestamp =
+      host_.snapshots().Open({received_batch_.origin(), request.snapshot().id()},
+                             LogicalTime::FromMessage(received_batch_.clock()));
+  timestamp.CopyTo(response.mutable_timestamp());
+  Respond(connection_id, std::move(response));
+}
+
 void DataService::HandleNotices(replication::ConnectionId connection_id) {
+  for (const uint64_t id : received_batch_.renewed_snapshot_ids()) {
+    host_.snapshots().Renew({received_batch_.origin(), id});
+  }
+  for (const uint64_t id : received_batch_.released_snapshot_ids()) {
+    host_.snapshots().Release({received_batch_.origin(), id});
+  }
   for (const rpc::RequestReference& reference : received_batch_.cancellations()) {
     if (shard::Leader* leader = FindLeader(reference.shard_id())) {
       leader->Cancel(connection_id, reference.sequence());
@@ -150,6 +173,7 @@ DataService::Client* DataService::FindClientForOutput(replication::ConnectionId 
 
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
+  host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
   client.channel->Send(client.batch);
   client.batch.Clear();
   client.batch_row_bytes = 0;

@@ -40,6 +40,7 @@ class DataService : public replication::ClientTransport {
   void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
   // Makes the connection its origin's current one. Returns false if a newer one has been seen.
   bool AdoptConnection(replication::ConnectionId connection_id);
+  void OpenSnapshot(replication::ConnectionId connection_id, const rpc::Request& request);
   void HandleNotices(replication::ConnectionId connection_id);
   shard::Leader* FindLeader(ShardId shard_id);
   void Close(replication::ConnectionId connection_id);

@@ -3,29 +3,43 @@
 #include <vector>
 
 #include "replication/responses.h"
+#include "replication/snapshot_registry.h"
 
 namespace kintsugi::worker {
 namespace {
 
 constexpr int64_t kCallTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kRouteRefreshIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kIdleTimeoutUs = 10 * kMicrosecondsPerSecond;
 
 }  // namespace
 
 void ShardClient::Send(rpc::Request request, ResponseHandler done) {
   const uint64_t sequence = DrawSequence();
   request.set_sequence(sequence);
-  control_.GetMessage().add_route_shard_ids(request.shard_id());
-  unrouted_calls_.emplace(request.shard_id(), sequence);
-  Call& call =
-      calls_.emplace(sequence, Call{std::move(request), std::move(done), 0, Timer(host_.loop())})
-          .first->second;
+  const ShardId shard_id = request.shard_id();
+  Call& call = calls_
+                   .emplace(sequence, Call{std::move(request), std::move(done), 0,
+                                           Timer(host_.loop()), Timer(host_.loop())})
+                   .first->second;
   call.timer.Start(kCallTimeoutUs, [this, sequence] {
-    connections_.erase(calls_.at(sequence).node_id);
+    HandleClose(calls_.at(sequence).node_id);
     Finish(replication::MakeResponse(sequence, rpc::WRONG_LEADER));
   });
+  const auto route = routes_.find(shard_id);
+  if (route == routes_.end()) return RequestRoute(call);
+  call.route_timer.Start(kRouteRefreshIntervalUs, [this, &call] { RequestRoute(call); });
+  SendCall(call, route->second);
+}
+
+void ShardClient::RequestRoute(Call& call) {
+  control_.GetMessage().add_route_shard_ids(call.request.shard_id());
+  unrouted_calls_.emplace(call.request.shard_id(), call.request.sequence());
+  call.route_timer.Start(kRouteRefreshIntervalUs, [this, &call] { RequestRoute(call); });
 }
 
 void ShardClient::HandleRoute(const rpc::ShardRoute& route) {
+  if (route.epoch() != 0) routes_[route.shard_id()] = route;
   std::vector<uint64_t> obsolete_sequences;
   auto next = unrouted_calls_.lower_bound({route.shard_id(), 0});
   for (; next != unrouted_calls_.end() && next->first == route.shard_id();
@@ -42,6 +56,7 @@ uint64_t ShardClient::DrawSequence() {
 }
 
 void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
+  if (route.epoch() <= call.request.epoch()) return;
   const NodeId node_id = call.node_id = route.leader_node_id();
   Connection& connection = connections_[node_id];
   if (!connection.channel) {
@@ -49,12 +64,13 @@ void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
     connection.channel = rpc::Channel::Connect(
         host_.loop(), credentials_, route.address(), route.node_name(), rpc::Service::kData,
         {.on_message = [this](auto message, auto /*payload*/) { HandleResponses(message); },
-         .on_close = [this, node_id](const Status& /*reason*/) { connections_.erase(node_id); }});
+         .on_close = [this, node_id](const Status& /*reason*/) { HandleClose(node_id); }});
   }
   call.request.set_epoch(route.epoch());
   rpc::RequestBatch batch;
   batch.set_origin(host_.cluster().own_node_id << 8);
   batch.set_connection_sequence(connection.sequence);
+  host_.snapshots().clock().CopyTo(batch.mutable_clock());
   *batch.add_requests() = call.request;
   connection.channel->Send(batch);
 }
@@ -62,14 +78,26 @@ void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
 void ShardClient::HandleResponses(std::string_view message) {
   rpc::ResponseBatch batch;
   if (!rpc::ParseMessage(message, batch)) return;
+  host_.snapshots().RaiseClock(LogicalTime::FromMessage(batch.clock()));
   for (const rpc::Response& response : batch.responses()) Finish(response);
+}
+
+void ShardClient::HandleClose(NodeId node_id) {
+  std::erase_if(routes_,
+                [node_id](const auto& route) { return route.second.leader_node_id() == node_id; });
+  connections_.erase(node_id);
 }
 
 void ShardClient::Finish(const rpc::Response& response) {
   auto call = calls_.extract(response.sequence());
   if (call.empty()) return;
-  unrouted_calls_.erase({call.mapped().request.shard_id(), response.sequence()});
-  if (calls_.empty()) connections_.clear();
+  const ShardId shard_id = call.mapped().request.shard_id();
+  unrouted_calls_.erase({shard_id, response.sequence()});
+  if (response.outcome() != rpc::OK) routes_.erase(shard_id);
+  idle_timer_.Start(kIdleTimeoutUs, [this] {
+    routes_.clear();
+    if (calls_.empty()) connections_.clear();
+  });
   call.mapped().done(response);
 }
 

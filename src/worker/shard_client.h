@@ -10,14 +10,14 @@
 
 namespace kintsugi::worker {
 
-// Sends this worker's own requests to the leaders of other shards, to resolve two-phase commits.
-// They are rare, so it asks the primary for each route, and makes one attempt.
+// Sends this worker's own requests, which are idempotent, to the leaders of other shards. It makes
+// one attempt per epoch, and keeps the primary's routes and its connections until it is idle.
 class ShardClient {
  public:
   using ResponseHandler = Function<void(const rpc::Response&)>;
 
   ShardClient(replication::Host& host, const rpc::Credentials& credentials, ControlClient& control)
-      : host_(host), credentials_(credentials), control_(control) {}
+      : host_(host), credentials_(credentials), control_(control), idle_timer_(host.loop()) {}
 
   // `done` gets WRONG_LEADER if there is no answer in time, and OK if the shard no longer exists.
   void Send(rpc::Request request, ResponseHandler done);
@@ -29,6 +29,7 @@ class ShardClient {
     ResponseHandler done;
     NodeId node_id = 0;  // Zero until it is sent.
     Timer timer;
+    Timer route_timer;
   };
   struct Connection {
     std::unique_ptr<rpc::Channel> channel;
@@ -36,8 +37,11 @@ class ShardClient {
   };
 
   uint64_t DrawSequence();
+  // Asks the primary now, and again at intervals while the call has no answer.
+  void RequestRoute(Call& call);
   void SendCall(Call& call, const rpc::ShardRoute& route);
   void HandleResponses(std::string_view message);
+  void HandleClose(NodeId node_id);
   void Finish(const rpc::Response& response);
 
   replication::Host& host_;
@@ -47,6 +51,8 @@ class ShardClient {
   std::map<uint64_t, Call> calls_;
   std::set<std::pair<ShardId, uint64_t>> unrouted_calls_;  // (shard, sequence)
   std::map<NodeId, Connection> connections_;
+  std::map<ShardId, rpc::ShardRoute> routes_;
+  Timer idle_timer_;
 };
 
 }  // namespace kintsugi::worker

@@ -24,6 +24,8 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       fatal_handler_(std::move(fatal_handler)),
       placement_count_(
           loop.metrics().AddGauge("kintsugi_worker_placements", "Placements on this worker.")),
+      snapshot_count_(loop.metrics().AddGauge("kintsugi_worker_snapshots",
+                                              "Snapshots that are open on this worker.")),
       log_size_bytes_(
           loop.metrics().AddGauge("kintsugi_worker_log_bytes", "Size of the statement log.")),
       free_disk_bytes_(loop.metrics().AddGauge("kintsugi_worker_free_disk_bytes",
@@ -181,6 +183,8 @@ void WorkerNode::SendHeartbeat() {
   scheduler_.AdvanceClock();
   placements_.ScheduleDeferredPolls();
   loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
+  snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes());
+  snapshot_count_.Set(static_cast<int64_t>(snapshots_.size()));
   if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));
   log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));

@@ -5,6 +5,7 @@
 #include "io/file_system.h"
 #include "repair/copy_service.h"
 #include "replication/empty_shard_cache.h"
+#include "replication/snapshot_registry.h"
 #include "worker/checkpoint_scheduler.h"
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
@@ -37,6 +38,7 @@ class WorkerNode : public replication::Host {
   replication::PeerTransport& peers() override { return peers_; }
   replication::ClientTransport& clients() override { return clients_; }
   replication::EmptyShardCache& empty_shards() override { return empty_shards_; }
+  replication::SnapshotRegistry& snapshots() override { return snapshots_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
   int64_t GetPeakSyncWaitUs() const override { return placements_.GetPeakSyncWaitUs(); }
   void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
@@ -81,11 +83,13 @@ class WorkerNode : public replication::Host {
   OffloadPolicy offload_policy_{config_.loop_utilization_percent};
 
   Metric& placement_count_;
+  Metric& snapshot_count_;
   Metric& log_size_bytes_;
   Metric& free_disk_bytes_;
 
   std::unique_ptr<storage::StatementLog> log_;
-  ClusterMetadata cluster_;
+  replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
+  ClusterMetadata cluster_{snapshots_};
   replication::EmptyShardCache empty_shards_{cluster_};
   Scheduler scheduler_;
   repair::CopyService copies_;

@@ -1,0 +1,122 @@
+#include "replication/snapshot_registry.h"
+
+#include "common/probe.h"
+
+namespace kintsugi::replication {
+namespace {
+
+// A pinned commit also holds its shard's state record and file descriptor.
+constexpr uint64_t kCommitOverheadBytes = 64 << 10;
+
+}  // namespace
+
+void SnapshotRegistry::NoteMetadataIndex(uint64_t metadata_index) {
+  if (!KINTSUGI_SAFETY_RULE("clock_follows_metadata")) return;
+  metadata_time_ = std::max(metadata_time_, LogicalTime{metadata_index, 0});
+  min_write_timestamp_ = std::max(min_write_timestamp_, metadata_time_);
+  RaiseClock(metadata_time_);
+}
+
+LogicalTime SnapshotRegistry::Open(Key key, LogicalTime sender_clock) {
+  const auto [entry, is_new] = snapshots_.try_emplace(key);
+  Snapshot& snapshot = entry->second;
+  snapshot.renewal_time_us = now_us_;
+  if (!is_new) {
+    min_write_timestamp_ = std::max(min_write_timestamp_, sender_clock);
+    return snapshot.open_timestamp;
+  }
+  // The clock would be enough. A later timestamp also includes the writes that follow the reads of
+  // earlier snapshots, so that fewer shards have a write to exclude.
+  last_open_timestamp_ = std::max(last_open_timestamp_, clock_).GetSuccessor();
+  snapshot.open_timestamp = last_open_timestamp_;
+  snapshot.index_entry = snapshots_by_timestamp_.emplace(snapshot.open_timestamp, &snapshot);
+  snapshot.reference_version = reference_versions_.rbegin()->first;
+  snapshot.replaced_reference_bytes = replaced_reference_bytes_;
+  return snapshot.open_timestamp;
+}
+
+void SnapshotRegistry::Renew(Key key) {
+  const auto found = snapshots_.find(key);
+  if (found != snapshots_.end()) found->second.renewal_time_us = now_us_;
+}
+
+void SnapshotRegistry::Release(Key key) {
+  const auto found = snapshots_.find(key);
+  if (found == snapshots_.end()) return;
+  if (!found->second.is_too_old) snapshots_by_timestamp_.erase(found->second.index_entry);
+  snapshots_.erase(found);
+}
+
+SnapshotRegistry::State SnapshotRegistry::Use(Key key, LogicalTime timestamp) {
+  const auto found = snapshots_.find(key);
+  if (found == snapshots_.end()) return State::kUnknown;
+  Snapshot& snapshot = found->second;
+  snapshot.renewal_time_us = now_us_;
+  if (snapshot.is_too_old) return State::kTooOld;
+  if (timestamp < snapshot.index_entry->first) return State::kUnknown;
+  if (timestamp > snapshot.index_entry->first) {
+    snapshots_by_timestamp_.erase(snapshot.index_entry);
+    snapshot.index_entry = snapshots_by_timestamp_.emplace(timestamp, &snapshot);
+  }
+  return State::kOpen;
+}
+
+bool SnapshotRegistry::HasSnapshotBetween(LogicalTime begin, LogicalTime end) const {
+  const auto first = snapshots_by_timestamp_.lower_bound(begin);
+  return first != snapshots_by_timestamp_.end() && first->first < end;
+}
+
+void SnapshotRegistry::Retain(const PinnedCommitPointer& commit, LogicalTime end) {
+  for (auto entry = snapshots_by_timestamp_.lower_bound(commit->max_timestamp);
+       entry != snapshots_by_timestamp_.end() && entry->first < end; ++entry) {
+    Snapshot& snapshot = *entry->second;
+    if (snapshot.commits.empty()) snapshot.log_size_bytes = log_size_bytes_;
+    snapshot.commits.push_back(commit);
+  }
+}
+
+void SnapshotRegistry::AddReferenceVersion(uint64_t version, References references,
+                                           uint64_t size_bytes) {
+  if (snapshots_by_timestamp_.empty()) reference_versions_.clear();
+  reference_versions_[version] = std::move(references);
+  replaced_reference_bytes_ += size_bytes;
+}
+
+SnapshotRegistry::References SnapshotRegistry::FindReferences(uint64_t version) const {
+  const auto found = reference_versions_.find(version);
+  return found == reference_versions_.end() ? nullptr : found->second;
+}
+
+void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes) {
+  now_us_ = now_us;
+  log_size_bytes_ = log_size_bytes;
+  uint64_t min_reference_version = reference_versions_.rbegin()->first;
+  for (auto next = snapshots_.begin(); next != snapshots_.end();) {
+    auto& [key, snapshot] = *next++;
+    if (now_us - snapshot.renewal_time_us > kLeaseUs) {
+      KINTSUGI_PROBE("snapshot.lease_expired");
+      Release(key);
+    } else if (!snapshot.is_too_old && GetRetainedBytes(snapshot) > retention_bytes_) {
+      snapshot.is_too_old = true;
+      snapshot.commits.clear();
+      snapshots_by_timestamp_.erase(snapshot.index_entry);
+    } else if (!snapshot.is_too_old) {
+      min_reference_version = std::min(min_reference_version, snapshot.reference_version);
+    }
+  }
+  reference_versions_.erase(reference_versions_.begin(),
+                            reference_versions_.lower_bound(min_reference_version));
+}
+
+uint64_t SnapshotRegistry::GetRetainedBytes(const Snapshot& snapshot) const {
+  uint64_t size_bytes = replaced_reference_bytes_ - snapshot.replaced_reference_bytes;
+  if (snapshot.commits.empty()) return size_bytes;
+  // The shards share the log's segments, so one pinned entry keeps all later ones.
+  size_bytes += log_size_bytes_ - std::min(log_size_bytes_, snapshot.log_size_bytes);
+  for (const PinnedCommitPointer& commit : snapshot.commits) {
+    size_bytes += kCommitOverheadBytes + commit->image->GetRetainedBytes();
+  }
+  return size_bytes;
+}
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "common/ids.h"
+#include "rpc/logical_time.h"
+#include "storage/reference_snapshot.h"
+#include "storage/shard_snapshot.h"
+
+namespace kintsugi::replication {
+
+// A commit of a shard's file. While it exists, the log keeps the shard's later entries.
+struct PinnedCommit {
+  std::shared_ptr<const storage::ShardSnapshot> image;
+  Lsn file_lsn = 0;
+  // The end of the log when it was pinned. No entry up to there is stamped above `max_timestamp`.
+  Lsn last_lsn = 0;
+  LogicalTime max_timestamp;
+};
+using PinnedCommitPointer = std::shared_ptr<const PinnedCommit>;
+
+// A worker's logical clock, its open snapshots (see rpc::Snapshot), and what it retains for them.
+// Opening one visits no shard: a shard pins its commit before the first write that a snapshot may
+// have to exclude.
+class SnapshotRegistry {
+ public:
+  using Key = std::pair<uint32_t, uint64_t>;  // (origin, id)
+  using References = std::shared_ptr<const storage::ReferenceSnapshot>;
+  enum class State { kUnknown, kOpen, kTooOld };
+
+  static constexpr int64_t kLeaseUs = 10'000'000;
+
+  explicit SnapshotRegistry(uint64_t retention_bytes) : retention_bytes_(retention_bytes) {}
+
+  // At least every timestamp that this worker has assigned or received.
+  LogicalTime clock() const { return clock_; }
+  void RaiseClock(LogicalTime time) { clock_ = std::max(clock_, time); }
+  // The lowest timestamp that follows the metadata that this worker has applied.
+  LogicalTime metadata_time() const { return metadata_time_; }
+  void NoteMetadataIndex(uint64_t metadata_index);
+  // Every shard stamps its writes at least this.
+  LogicalTime min_write_timestamp() const { return min_write_timestamp_; }
+
+  // Returns the lowest timestamp that the snapshot may have: see OPEN_SNAPSHOT.
+  LogicalTime Open(Key key, LogicalTime sender_clock);
+  void Renew(Key key);
+  void Release(Key key);
+  // Renews the snapshot and notes its `timestamp`. One that was opened too late for it is kUnknown.
+  State Use(Key key, LogicalTime timestamp);
+  bool Contains(Key key) const { return snapshots_.contains(key); }
+  size_t size() const { return snapshots_.size(); }
+
+  // Whether the lowest timestamp of any snapshot is in [`begin`, `end`).
+  bool HasSnapshotBetween(LogicalTime begin, LogicalTime end) const;
+  // Keeps `commit` for the snapshots between its `max_timestamp` and `end`.
+  void Retain(const PinnedCommitPointer& commit, LogicalTime end);
+
+  // `size_bytes` estimates what the previous version does not share with this one.
+  void AddReferenceVersion(uint64_t version, References references, uint64_t size_bytes);
+  // Returns null unless `version` is the latest, or an open snapshot may need it.
+  References FindReferences(uint64_t version) const;
+
+  // Drops the snapshots whose lease has ended, and what those beyond the retention limit hold. Call
+  // it about twice a second.
+  void Poll(int64_t now_us, uint64_t log_size_bytes);
+
+ private:
+  struct Snapshot;
+  using TimestampIndex = std::multimap<LogicalTime, Snapshot*>;
+  struct Snapshot {
+    // Its key is the snapshot's lowest possible timestamp. Invalid once `is_too_old`.
+    TimestampIndex::iterator index_entry;
+    LogicalTime open_timestamp;
+    bool is_too_old = false;
+    int64_t renewal_time_us = 0;
+    std::vector<PinnedCommitPointer> commits;
+    uint64_t log_size_bytes = 0;  // When it got its first commit.
+    // As of its opening.
+    uint64_t reference_version = 0;
+    uint64_t replaced_reference_bytes = 0;
+  };
+
+  uint64_t GetRetainedBytes(const Snapshot& snapshot) const;
+
+  const uint64_t retention_bytes_;
+  LogicalTime clock_;
+  LogicalTime metadata_time_;
+  LogicalTime min_write_timestamp_;
+  LogicalTime last_open_timestamp_;
+  std::map<Key, Snapshot> snapshots_;
+  TimestampIndex snapshots_by_timestamp_;
+  std::map<uint64_t, References> reference_versions_ = {
+      {0, std::make_shared<storage::ReferenceSnapshot>()}};
+  uint64_t replaced_reference_bytes_ = 0;
+  // As of the last Poll().
+  int64_t now_us_ = 0;
+  uint64_t log_size_bytes_ = 0;
+};
+
+}  // namespace kintsugi::replication
