@@ -28,6 +28,9 @@ class Connection {
     Function<void(Status reason)> on_close;
     // Optional. Runs after a flush that leaves no pending output.
     Callback on_drained;
+    // Optional. Runs once instead of on_close when the peer has only stopped sending. The
+    // connection then stays open for output.
+    Callback on_end_of_input;
   };
 
   virtual ~Connection() = default;

@@ -139,7 +139,11 @@ void StreamSocket::DeliverBufferedInput() {
     input_.erase(0, CallDataHandler(input_));
     if (input_.empty()) ClearBuffer(input_);
   }
-  if (has_input_ended_ && !is_paused_ && !is_delivery_scheduled_) {
+  if (!has_input_ended_ || is_paused_ || is_delivery_scheduled_ || !is_open()) return;
+  if (Callback on_end_of_input = std::exchange(handlers_.on_end_of_input, nullptr)) {
+    is_half_closed_ = true;
+    on_end_of_input();
+  } else if (!is_half_closed_) {
     Close(MakeError(sqlstate::kConnectionFailure, "{} closed the connection", peer_address_));
   }
 }

@@ -138,6 +138,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   bool is_flush_scheduled_ = false;
   bool is_delivery_scheduled_ = false;
   bool has_input_ended_ = false;
+  bool is_half_closed_ = false;  // on_end_of_input has run.
 };
 
 }  // namespace kintsugi

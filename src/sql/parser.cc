@@ -4,9 +4,9 @@
 #include <pg_query.h>
 
 #include <algorithm>
-#include <cctype>
 
 #include "sql/lexer.h"
+#include "sql/syntax_names.h"
 #include "types/values/text.h"
 
 namespace kintsugi::sql {
@@ -14,8 +14,9 @@ namespace {
 
 // libpg_query serializes its tree recursively, so the depth is bounded before it runs.
 constexpr size_t kMaxEstimatedDepth = 3000;
-// Bounds the recursion of every reader of the tree. An expression level is two messages.
-constexpr int kMaxMessageDepth = 500;
+// Bounds the recursion of every reader of the tree. An expression level is two messages, and
+// each of the 500 queries that a UNION may have is one.
+constexpr int kMaxMessageDepth = 600;
 
 // Computes an upper bound of the syntax tree's depth from the tokens. The grammar flattens lists,
 // AND, OR and WHEN. Any other token may add a level.
@@ -122,38 +123,6 @@ Status ParseTree(const std::string& query, pg_query::ParseResult* tree) {
   return status;
 }
 
-// Converts a name of pg_query.proto, such as create_trig_stmt, to words.
-std::string DescribeField(std::string_view name) {
-  static constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
-      {"create_trig_stmt", "CREATE TRIGGER"},
-      {"create_seq_stmt", "CREATE SEQUENCE"},
-      {"alter_seq_stmt", "ALTER SEQUENCE"},
-      {"view_stmt", "CREATE VIEW"},
-      {"rule_stmt", "CREATE RULE"},
-      {"createdb_stmt", "CREATE DATABASE"},
-      {"dropdb_stmt", "DROP DATABASE"},
-      {"create_enum_stmt", "CREATE TYPE"},
-      {"composite_type_stmt", "CREATE TYPE"},
-      {"into_clause", "SELECT INTO"},
-      {"grouping_set", "GROUPING SETS, ROLLUP or CUBE"},
-      {"grouping_func", "GROUPING"},
-      {"range_table_sample", "TABLESAMPLE"},
-      {"range_table_func", "XMLTABLE"},
-      {"func_variadic", "VARIADIC"},
-      {"coldeflist", "a column definition list"},
-      {"row_expr", "a row constructor in this position"},
-      {"current_of_expr", "WHERE CURRENT OF"},
-      {"indirection", "assignment to a subscript or field"},
-  };
-  for (const auto& [field, description] : kDescriptions) {
-    if (field == name) return std::string(description);
-  }
-  if (name.ends_with("_stmt")) name.remove_suffix(5);
-  std::string words(name);
-  for (char& c : words) c = c == '_' ? ' ' : static_cast<char>(std::toupper(c));
-  return words;
-}
-
 }  // namespace
 
 Result<std::vector<ParsedStatement>> ParseQuery(std::string_view query) {
@@ -183,6 +152,10 @@ Result<std::vector<ParsedStatement>> ParseQuery(std::string_view query) {
 
 Status MakeUnsupportedError(std::string_view construct) {
   return MakeError(sqlstate::kFeatureNotSupported, "{} is not supported", construct);
+}
+
+Status MakeRowTypeError(std::string_view table_name) {
+  return MakeUnsupportedError(fmt::format("the row type of table \"{}\"", table_name));
 }
 
 Status CheckHandledFields(const google::protobuf::Message& message,

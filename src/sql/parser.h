@@ -32,6 +32,8 @@ Result<std::vector<ParsedStatement>> ParseQuery(std::string_view query);
 
 // Returns 0A000 with the message "<construct> is not supported".
 Status MakeUnsupportedError(std::string_view construct);
+// Returns 0A000 for the use of a table's name as a type.
+Status MakeRowTypeError(std::string_view table_name);
 
 // Returns 0A000 if `message` has a set field that is not in `handled_fields` (field names of
 // pg_query.proto). Ignores `location` and enumerations that have their first real value.

@@ -81,6 +81,9 @@ Status CheckIndexable(const Expression& expression, const TableExpression& compi
 Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name) {
   RETURN_IF_ERROR(CheckHandledFields(type_name, {"names", "typmods", "typemod", "array_bounds"}));
   const std::vector<std::string> names = GetNames(type_name.names());
+  if (names.size() == 2 && names[0] == "information_schema") {
+    return MakeUnsupportedError("type information_schema." + names[1]);
+  }
   if (names.size() > 2 || (names.size() == 2 && names[0] != "pg_catalog")) {
     return MakeError(sqlstate::kUndefinedObject, "type \"{}.{}\" does not exist", names[0],
                      names.back());

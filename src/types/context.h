@@ -58,7 +58,8 @@ class HostFunctions {
 // Everything besides its arguments that a function's result depends on.
 struct EvaluationContext {
   int64_t transaction_timestamp = 0;  // now()
-  int64_t statement_timestamp = 0;    // statement_timestamp() and clock_timestamp()
+  int64_t statement_timestamp = 0;    // statement_timestamp()
+  int64_t clock_offset_us = 0;        // Of clock_timestamp() from statement_timestamp().
   TimeZone time_zone;
   // Set it to the statement's seed; random() and gen_random_uuid() advance it. Executions of one
   // statement on different shards need different seeds, or they generate the same UUIDs.

@@ -22,6 +22,7 @@
 //   CURRENT_DATE, ...      "current_date", "current_timestamp", "localtime", "localtimestamp"
 //   f(a) WITHIN GROUP      "f within group"(a, x), rendered with the ORDER BY x of the call
 //   LIKE, ILIKE, ~         the operators "~~", "~~*", "~" and their negations
+//   date < timestamp, ...  "comparable timestamp"(date), "comparable timestamptz"(either)
 // COALESCE, NULLIF, CASE, IN, BETWEEN, IS and the logical operators are SQLite's own.
 namespace kintsugi::types {
 
@@ -53,6 +54,8 @@ struct Function {
   std::vector<OutputColumn> output_columns;
   // For an aggregate whose result can depend on the order of its input rows.
   bool is_order_sensitive = false;
+  // Replaces a function that depends on letter case or character classes under the "C" collation.
+  const Function* c_collation_variant = nullptr;
 
   const Implementation* implementation = nullptr;
 };

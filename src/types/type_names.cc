@@ -1,7 +1,5 @@
 // Type names and modifiers: their resolution and their display.
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <vector>
 
@@ -19,11 +17,6 @@ constexpr int32_t kMaxTimePrecision = 6;
 constexpr int32_t kMaxNumericPrecision = 1000;
 // String and numeric typmods include the size of PostgreSQL's value header.
 constexpr int32_t kHeaderSize = 4;
-
-// Spellings that the SQL grammar maps to a type and that are not its display name.
-constexpr std::pair<std::string_view, Oid> kAliases[] = {
-    {"int", oid::kInt4},     {"decimal", oid::kNumeric}, {"dec", oid::kNumeric},
-    {"float", oid::kFloat8}, {"char", oid::kBpchar},     {"char varying", oid::kVarchar}};
 
 template <typename... Arguments>
 Status MakeModifierError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -126,26 +119,6 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
   }
   ASSIGN_OR_RETURN(const int32_t typmod, EncodeTypmod(*type, modifiers));
   return Type(is_array ? type->array_type : type->oid, typmod);
-}
-
-Result<Oid> ParseTypeName(std::string_view text) {
-  std::string name = absl::AsciiStrToLower(std::string(TrimSpace(text)));
-  if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
-  const bool is_array = name.ends_with("[]");
-  if (is_array) name.resize(name.size() - 2);
-  if (const size_t open = name.find('('); open != std::string::npos && name.find(')') > open) {
-    name.erase(open, name.find(')') - open + 1);
-  }
-  name = TrimSpace(name);
-  const TypeInfo* match = nullptr;
-  for (const TypeInfo& type : GetAllTypes()) {
-    if (type.display_name == name || '"' + type.name + '"' == name) match = &type;
-  }
-  for (const auto& [alias, type] : kAliases) {
-    if (alias == name) match = &GetTypeInfo(type);
-  }
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(match ? match->name : name, {}, is_array));
-  return type.oid;
 }
 
 std::string FormatType(Type type) {

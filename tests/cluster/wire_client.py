@@ -101,6 +101,9 @@ class WireClient:
     def send(self, data):
         self._socket.sendall(data)
 
+    def close_output(self):
+        self._socket.shutdown(socket.SHUT_WR)
+
     def read_message(self):
         """Returns (type, payload), or None at the end of the stream."""
         try:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "pgwire/server_messages.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
 // A request takes about ten batch intervals, so several replies can share a packet.
 constexpr int64_t kReplyDelayIntervalCount = 80;
 constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMinProbeIntervalUs = 10 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxProbeIntervalUs = kMicrosecondsPerSecond;
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -25,12 +29,45 @@ void SetSignal(std::optional<Promise<>>& signal) {
 
 ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection,
                            Callback on_close)
-    : loop_(loop), reply_timer_(loop), connection_(std::move(connection)) {
+    : loop_(loop),
+      reply_timer_(loop),
+      on_close_(std::move(on_close)),
+      end_timer_(loop),
+      connection_(std::move(connection)) {
   connection_->Start({
       .on_data = [this](std::string_view data) { return ReceiveData(data); },
-      .on_close = [on_close = std::move(on_close)](Status) mutable { on_close(); },
-      .on_drained = [this] { SetSignal(drain_signal_); },
+      .on_close = [this](const Status&) { ReportClose(); },
+      .on_drained =
+          [this] {
+            SetSignal(drain_signal_);
+            if (IsWaitingForInput()) ScheduleEndCheck();
+          },
+      .on_end_of_input =
+          [this] {
+            has_input_ended_ = true;
+            ScheduleEndCheck();
+          },
   });
+}
+
+void ClientStream::ReportClose() {
+  if (on_close_) std::exchange(on_close_, nullptr)();
+}
+
+void ClientStream::CheckEnd(int64_t waited_us) {
+  if (phase_ != Phase::kSession) return ReportClose();
+  if (IsWaitingForInput()) {
+    Flush();
+    if (connection_->GetPendingOutputSize() == 0) ReportClose();
+    return;
+  }
+  // Only output tells a half-close from a close, which must cancel the running statement: a closed
+  // socket answers it with a reset. The protocol allows this message at any time.
+  if (waited_us > 0 && connection_->GetPendingOutputSize() == 0) {
+    pgwire::AppendParameterStatus("server_encoding", "UTF8", connection_->GetOutputBuffer());
+  }
+  const int64_t delay_us = std::clamp(2 * waited_us, kMinProbeIntervalUs, kMaxProbeIntervalUs);
+  end_timer_.Start(delay_us, [this, delay_us] { CheckEnd(delay_us); });
 }
 
 void ClientStream::ResetWorkingSet() {
@@ -87,6 +124,7 @@ Task<Result<pgwire::Frame>> ClientStream::ReadFrame(Cancellation* cancellation) 
       co_return frame;
     }
     const Promise<> signal = input_signal_.emplace(loop_);
+    ScheduleEndCheck();
     CO_RETURN_IF_ERROR(co_await WaitForSignal(signal, cancellation));
   }
 }

@@ -28,14 +28,18 @@ class ClientStream {
     ~InputAwaiter() { stream_.input_waiter_ = nullptr; }
 
     bool await_ready() const { return !stream_.incoming_.empty(); }
-    void await_suspend(std::coroutine_handle<> waiter) { stream_.input_waiter_ = waiter; }
+    void await_suspend(std::coroutine_handle<> waiter) {
+      stream_.input_waiter_ = waiter;
+      stream_.ScheduleEndCheck();
+    }
     void await_resume() const {}
 
    private:
     ClientStream& stream_;
   };
 
-  // `on_close` runs when the client disconnects, and may destroy the stream.
+  // `on_close` runs when the client disconnects, and may destroy the stream. A client that has
+  // only stopped sending first gets the replies to all its messages.
   ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close);
 
   void set_phase(Phase phase) { phase_ = phase; }
@@ -81,6 +85,13 @@ class ClientStream {
   static constexpr size_t kMaxPendingBytes = size_t{512} << 10;
 
   size_t ReceiveData(std::string_view data);
+  bool IsWaitingForInput() const { return input_waiter_ || input_signal_; }
+  void ReportClose();
+  void ScheduleEndCheck() {
+    if (has_input_ended_) end_timer_.Start(0, [this] { CheckEnd(0); });
+  }
+  // Closes a stream whose input has ended, once it has nothing left to do.
+  void CheckEnd(int64_t waited_us);
   void SendDelayedReplies();
   Status DecodeFrame(pgwire::Frame& frame) const;
 
@@ -91,12 +102,15 @@ class ClientStream {
   size_t offset_ = 0;
   std::string incoming_;
   bool is_reading_paused_ = false;
+  bool has_input_ended_ = false;
   std::string output_;
   std::string delayed_replies_;  // They precede `output_`.
   Timer reply_timer_;
   std::coroutine_handle<> input_waiter_;
   std::optional<Promise<>> input_signal_;
   std::optional<Promise<>> drain_signal_;
+  Callback on_close_;
+  Timer end_timer_;
   std::unique_ptr<Connection> connection_;
   WorkingSet working_set_;
 };

@@ -9,6 +9,7 @@
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
 #include "coordinator/system/version.h"
+#include "sql/parser.h"
 #include "types/array.h"
 #include "types/io.h"
 
@@ -73,7 +74,9 @@ Result<Value> GetCurrentSchemas(Arguments arguments, Context) {
 Result<Value> GetCurrentSetting(Arguments arguments, Context context) {
   const Result<std::string> value = context.settings.GetSetting(arguments[0].bytes());
   if (value.ok()) return Value::Text(*value);
-  if (GetFlag(arguments, 1)) return Value::Null();
+  if (GetFlag(arguments, 1) && value.status().HasCode(sqlstate::kUndefinedObject)) {
+    return Value::Null();
+  }
   return value.status();
 }
 
@@ -271,10 +274,15 @@ Result<Value> WriteRegproc(Arguments arguments, Context) {
   return FormatOid(arguments[0], std::nullopt);
 }
 
-Result<Value> ConvertToRegtype(Arguments arguments, Context) {
-  Result<Value> oid = types::ParseText(types::oid::kRegtype, arguments[0].bytes(), {});
-  if (oid.status().HasCode(sqlstate::kUndefinedObject)) return Value::Null();
-  return oid;
+Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
+  const std::string_view text = arguments[0].bytes();
+  Result<Value> oid = types::ParseText(types::oid::kRegtype, text, {});
+  if (!oid.status().HasCode(sqlstate::kUndefinedObject)) return oid;
+  const Result<types::Oid> id =
+      ResolveRelationName(context.catalog, text.substr(0, text.find('[')));
+  const catalog::Table* table = id.ok() ? context.catalog.FindTable(*id) : nullptr;
+  if (table != nullptr) return sql::MakeRowTypeError(table->name());
+  return Value::Null();
 }
 
 // GetNull and GetFalse answer for the kinds of object that cannot exist.

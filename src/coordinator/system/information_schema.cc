@@ -162,13 +162,23 @@ void ReadReferentialConstraints(const SystemContext& context, RowBuilder& rows) 
   }
 }
 
+bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
+  const Table* table = catalog.FindTable(sequence.owner_table_id());
+  if (table == nullptr) return false;
+  const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
+  return column != nullptr && column->identity() != catalog::IDENTITY_NONE &&
+         column->sequence_id() == sequence.id();
+}
+
 void ReadSequences(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     if (!HasAnyPrivilege(context, sequence.access())) continue;
+    if (IsIdentitySequence(sequence, context.catalog)) continue;
+    const NumericTraits numeric = GetNumericTraits(sequence.type_oid());
     rows.Add({context.config.database_name, sequence.name(), types::FormatType(sequence.type_oid()),
-              std::to_string(sequence.start()), std::to_string(sequence.minimum()),
-              std::to_string(sequence.maximum()), std::to_string(sequence.increment()),
-              sequence.is_cyclic() ? "YES" : "NO"});
+              numeric.precision, numeric.radix, numeric.scale, std::to_string(sequence.start()),
+              std::to_string(sequence.minimum()), std::to_string(sequence.maximum()),
+              std::to_string(sequence.increment()), sequence.is_cyclic() ? "YES" : "NO"});
   }
 }
 
@@ -208,6 +218,7 @@ constexpr RelationDefinition kRelations[] = {
      ReadReferentialConstraints},
     {13207, "sequences",
      "sequence_catalog name, sequence_schema name=public, sequence_name name, data_type varchar, "
+     "numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, "
      "start_value varchar, minimum_value varchar, maximum_value varchar, increment varchar, "
      "cycle_option varchar",
      ReadSequences},

@@ -87,7 +87,7 @@ class TableAlteration {
         return {};
       default:
         return MakeUnsupportedError("the ALTER TABLE action " +
-                                    pg_query::AlterTableType_Name(command.subtype()).substr(3));
+                                    DescribeAlterTableAction(command.subtype()));
     }
   }
 

@@ -28,9 +28,15 @@ Status CheckColumnName(const std::string& name) {
                    "column name \"{}\" conflicts with a system column name", name);
 }
 
-Result<types::Type> ResolveColumnType(const pg_query::ColumnDef& definition,
+Result<types::Type> ResolveColumnType(Editor& editor, const pg_query::ColumnDef& definition,
                                       const std::string& column_name) {
-  ASSIGN_OR_RETURN(const types::Type type, ResolveTypeName(definition.type_name()));
+  const Result<types::Type> resolved = ResolveTypeName(definition.type_name());
+  if (resolved.status().HasCode(sqlstate::kUndefinedObject)) {
+    const std::string name = GetNames(definition.type_name().names()).back();
+    if (editor.FindRelation(name).table != nullptr) return MakeRowTypeError(name);
+  }
+  RETURN_IF_ERROR(resolved.status());
+  const types::Type type = *resolved;
   const types::TypeInfo& info = types::GetTypeInfo(type.oid);
   if (info.category == types::Category::kPseudo || info.category == types::Category::kUnknown) {
     return MakeError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
@@ -229,7 +235,7 @@ Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
   const std::optional<types::Oid> serial_type = FindSerialType(definition.type_name());
   types::Type type;
   if (!serial_type.has_value()) {
-    ASSIGN_OR_RETURN(type, ResolveColumnType(definition, definition.colname()));
+    ASSIGN_OR_RETURN(type, ResolveColumnType(editor, definition, definition.colname()));
   } else if (definition.type_name().array_bounds().empty()) {
     type = *serial_type;
   } else {
@@ -313,7 +319,7 @@ Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column*
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
                         const pg_query::ColumnDef& definition) {
-  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(definition, column->name()));
+  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
   if (definition.has_raw_default()) return MakeUnsupportedError("ALTER COLUMN TYPE ... USING");
   if (!types::CanCoerce(column->type_oid(), type.oid, types::CoercionContext::kAssignment)) {
     return MakeError(sqlstate::kDatatypeMismatch,

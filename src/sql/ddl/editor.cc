@@ -284,12 +284,6 @@ Status AddErrorDetail(const Status& status, std::string detail, std::string hint
   return error;
 }
 
-std::string DescribeObjectType(pg_query::ObjectType type) {
-  std::string name = absl::AsciiStrToLower(pg_query::ObjectType_Name(type));
-  std::replace(name.begin(), name.end(), '_', ' ');
-  return name.substr(name.find(' ') + 1);
-}
-
 Status CheckRelationKind(const Relation& relation, const std::string& name,
                          pg_query::ObjectType type) {
   if ((type == pg_query::OBJECT_TABLE && relation.is_table()) ||

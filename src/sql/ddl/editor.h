@@ -9,6 +9,7 @@
 #include "common/status.h"
 #include "sql/ddl/draft.h"
 #include "sql/parser.h"
+#include "sql/syntax_names.h"
 #include "sql/table_expression.h"
 #include "sql/tree/expression.h"
 #include "sql/tree/table_layout.h"
@@ -104,8 +105,6 @@ Result<QualifiedName> ParseQualifiedName(std::string_view text);
 // Returns `status`, which must have failed, with the detail and the hint set.
 Status AddErrorDetail(const Status& status, std::string detail, std::string hint = {});
 
-// Returns the kind of object in lower case, such as "foreign table".
-std::string DescribeObjectType(pg_query::ObjectType type);
 // Fails with 42809 unless the relation is of kind `type`.
 Status CheckRelationKind(const Relation& relation, const std::string& name,
                          pg_query::ObjectType type);

@@ -66,29 +66,31 @@ Status CheckWithinBounds(const catalog::Sequence& sequence, std::string_view nam
 }
 
 Status ApplyBounds(const Options& options, bool is_new, catalog::Sequence* sequence) {
-  bool resets_minimum = is_new;
-  bool resets_maximum = is_new;
+  bool resets_minimum = false;
+  bool resets_maximum = false;
   if (const auto as = options.find("as"); as != options.end()) {
     ASSIGN_OR_RETURN(const types::Type type, ResolveTypeName(as->second->arg().type_name()));
     if (!IsIntegerType(type.oid)) {
       return MakeError(sqlstate::kInvalidParameterValue,
                        "sequence type must be smallint, integer, or bigint");
     }
-    resets_minimum |= sequence->minimum() == GetTypeMinimum(sequence->type_oid());
-    resets_maximum |= sequence->maximum() == GetTypeMaximum(sequence->type_oid());
+    resets_minimum = sequence->minimum() == GetTypeMinimum(sequence->type_oid());
+    resets_maximum = sequence->maximum() == GetTypeMaximum(sequence->type_oid());
     sequence->set_type_oid(type.oid);
   }
   const int64_t type_minimum = GetTypeMinimum(sequence->type_oid());
   const int64_t type_maximum = GetTypeMaximum(sequence->type_oid());
+  if (resets_minimum) sequence->set_minimum(type_minimum);
+  if (resets_maximum) sequence->set_maximum(type_maximum);
   const int64_t default_minimum = sequence->increment() > 0 ? 1 : type_minimum;
   const int64_t default_maximum = sequence->increment() > 0 ? type_maximum : -1;
   ASSIGN_OR_RETURN(
       const int64_t minimum,
-      GetIntegerOption(options, "minvalue", resets_minimum ? default_minimum : sequence->minimum(),
+      GetIntegerOption(options, "minvalue", is_new ? default_minimum : sequence->minimum(),
                        default_minimum));
   ASSIGN_OR_RETURN(
       const int64_t maximum,
-      GetIntegerOption(options, "maxvalue", resets_maximum ? default_maximum : sequence->maximum(),
+      GetIntegerOption(options, "maxvalue", is_new ? default_maximum : sequence->maximum(),
                        default_maximum));
   if (minimum < type_minimum || maximum > type_maximum) {
     return MakeError(sqlstate::kInvalidParameterValue,

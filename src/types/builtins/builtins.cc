@@ -13,6 +13,7 @@ Registry::Registry() {
         RegisterPatternFunctions,  RegisterStatisticalAggregates, RegisterStringFunctions}) {
     register_group(*this);
   }
+  RegisterCCollationVariants(*this);
 }
 
 }  // namespace kintsugi::types

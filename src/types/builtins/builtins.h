@@ -7,6 +7,7 @@ namespace kintsugi::types {
 
 void RegisterAggregates(Registry& registry);
 void RegisterArrayFunctions(Registry& registry);
+void RegisterCCollationVariants(Registry& registry);  // After the functions that it varies.
 void RegisterCasts(Registry& registry);
 void RegisterComparisons(Registry& registry);
 void RegisterDateTimeFields(Registry& registry);

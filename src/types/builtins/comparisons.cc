@@ -51,6 +51,18 @@ ValueView SelectExtreme(const Call& call) {
   return extreme;
 }
 
+// Casts a date or timestamp. A value outside the target's range sorts between it and infinity.
+void AddComparableCast(Registry& registry, Oid source, Oid target) {
+  const auto convert = [source, target](const Call& call) {
+    Result<Value> result =
+        EvaluateCast(call[0], source, target, CoercionContext::kImplicit, *call.context);
+    if (result.ok()) return *std::move(result);
+    return Value::Integer(call[0].integer() > 0 ? INT64_MAX - 1 : INT64_MIN + 1);
+  };
+  Entry& entry = registry.Add("comparable " + GetTypeInfo(target).name, {source}, target, convert);
+  if (target == kTimestamptz) entry.SetStable();
+}
+
 int64_t CountNulls(const Call& call) {
   return std::count(call.arguments.begin(), call.arguments.end(), ValueView());
 }
@@ -65,6 +77,9 @@ void RegisterComparisons(Registry& registry) {
                    kTimestamptz, kInterval, kUuid, kJsonb, kAnyArray}) {
     AddComparisons(registry, {type});
   }
+  AddComparableCast(registry, kDate, kTimestamp);
+  AddComparableCast(registry, kDate, kTimestamptz);
+  AddComparableCast(registry, kTimestamp, kTimestamptz);
   // These compare bytes, as the C.UTF-8 collation does anyway.
   for (const Comparison& comparison : std::span(kComparisons).subspan(2)) {
     for (Oid type : {kText, kBpchar}) {

@@ -270,10 +270,17 @@ void AddCurrentTimeFunctions(Registry& registry) {
   for (const char* name : {"now", "transaction_timestamp", "current_timestamp"}) {
     add(name, kTimestamptz, [](const Call& call) { return call.context->transaction_timestamp; });
   }
-  // Both placements must compute the same value, so the clock stands still during a statement.
-  for (const char* name : {"statement_timestamp", "clock_timestamp"}) {
-    add(name, kTimestamptz, [](const Call& call) { return call.context->statement_timestamp; });
-  }
+  add("statement_timestamp", kTimestamptz,
+      [](const Call& call) { return call.context->statement_timestamp; });
+  // Both placements must compute the same value, so this is the time at which the coordinator sent
+  // the step. Where the value can vary between rows, the coordinator evaluates the call instead.
+  registry
+      .Add("clock_timestamp", {}, kTimestamptz,
+           [](const Call& call) {
+             return CheckTimestampRange(Int128{call.context->statement_timestamp} +
+                                        call.context->clock_offset_us);
+           })
+      .SetVolatile();
   add("localtimestamp", kTimestamp, GetLocalNow);
   add("localtime", kTime, [](const Call& call) { return GetTimeOfDay(GetLocalNow(call)); });
   add("current_date", kDate, [](const Call& call) { return GetDate(GetLocalNow(call)); });

@@ -25,6 +25,12 @@ constexpr Statistic kStatistics[] = {
 
 enum class Step : uint8_t { kWhole, kPartial, kCombine };
 
+// Unlike a product, the result is not rounded to the largest scale that can be stored.
+Numeric ComputeExactSquare(const Numeric& value) {
+  if (!value.is_finite()) return value * value;
+  return {value.coefficient() * value.coefficient(), 2 * value.scale()};
+}
+
 // The state is the count, the sum and the sum of squares.
 class ExactMoments : public Accumulator {
  public:
@@ -41,7 +47,7 @@ class ExactMoments : public Accumulator {
     const Numeric value =
         is_integer ? Numeric(call[0].integer()) : Numeric::Decode(call[0].bytes());
     sum_ += value;
-    if (statistic_.is_spread) sum_of_squares_ += value * value;
+    if (statistic_.is_spread) sum_of_squares_ += ComputeExactSquare(value);
   }
 
   Value Finish() const override {
@@ -54,7 +60,9 @@ class ExactMoments : public Accumulator {
     if (!statistic_.is_spread) return EncodeResult(sum / count);
     if (statistic_.is_sample && count_ <= 1) return {};
     if (!sum.is_finite()) return EncodeResult(Numeric::Nan());
-    const Numeric numerator = count * sum_of_squares_ - sum * sum;
+    const Numeric numerator =
+        Numeric(sum_of_squares_.coefficient() * count_, sum_of_squares_.scale()) -
+        ComputeExactSquare(sum);
     if (numerator.sign() <= 0) return EncodeResult(Numeric());
     const Numeric variance = numerator / (count * Numeric(count_ - (statistic_.is_sample ? 1 : 0)));
     return EncodeResult(statistic_.is_square_root ? ComputeSquareRoot(variance, variance.scale())

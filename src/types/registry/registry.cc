@@ -25,16 +25,32 @@ const Registry& Registry::Get() {
 
 Entry& Registry::Declare(std::string_view name, Parameters parameters, Oid result_type,
                          FunctionKind kind) {
+  return AddEntry(name, parameters, result_type, kind);
+}
+
+Implementation& Registry::AddCCollationVariant(const Function& original) {
+  Entry& variant = AddEntry("$c_collation " + original.name, original.parameter_types,
+                            original.result_type, original.kind);
+  variant.function = original;
+  variant.function.implementation = &variant.implementation;
+  for (Entry& entry : entries_) {
+    if (&entry.function == &original) entry.function.c_collation_variant = &variant.function;
+  }
+  return variant.implementation;
+}
+
+Entry& Registry::AddEntry(std::string_view name, std::span<const Oid> parameters, Oid result_type,
+                          FunctionKind kind) {
   Entry& entry = entries_.emplace_back();
   entry.function = {.name = std::string(name),
                     .is_operator = !IsAsciiLetter(name[0]) && name[0] != '$',
                     .kind = kind,
-                    .parameter_types = parameters,
+                    .parameter_types = {parameters.begin(), parameters.end()},
                     .result_type = result_type,
                     .implementation = &entry.implementation};
   const uint64_t name_hash = XXH3_64bits(name.data(), name.size());
   entry.implementation.id =
-      XXH3_64bits_withSeed(parameters.begin(), parameters.size() * sizeof(Oid), name_hash) >> 33;
+      XXH3_64bits_withSeed(parameters.data(), parameters.size() * sizeof(Oid), name_hash) >> 33;
   entry.implementation.needs_argument_types =
       std::any_of(parameters.begin(), parameters.end(), IsPolymorphic);
   const bool is_unique = by_id_.emplace(entry.implementation.id, &entry.function).second;

@@ -178,6 +178,8 @@ class Registry {
   // overload resolution and is then refused with 0A000.
   Entry& Declare(std::string_view name, Parameters parameters, Oid result_type,
                  FunctionKind kind = FunctionKind::kScalar);
+  // Declares `original.c_collation_variant`, and returns its empty implementation.
+  Implementation& AddCCollationVariant(const Function& original);
 
   template <typename Body>
   void AddCast(Oid source, Oid target, CoercionContext context, Body body,
@@ -194,6 +196,8 @@ class Registry {
 
  private:
   Registry();
+  Entry& AddEntry(std::string_view name, std::span<const Oid> parameters, Oid result_type,
+                  FunctionKind kind);
   Entry& AddScalar(std::string_view name, Parameters parameters, Oid result_type,
                    ScalarFunction evaluate);
 

@@ -329,7 +329,11 @@ class DateTimeParser {
     }
     const int64_t time = clock.hours * kMicrosecondsPerHour + clock.microseconds;
     if (type_ == oid::kTime) {
-      if (!time_) errors_.FailSyntax();
+      // A zone whose offset has ever changed means nothing without a date.
+      constexpr int64_t kYear1700 = -300 * 365 * kMicrosecondsPerDay;
+      const bool needs_date =
+          zone_ && zone_->GetOffsetAtInstant(kYear1700) != zone_->GetOffsetAtInstant(0);
+      if (!time_ || (needs_date && !HasDate())) errors_.FailSyntax();
       return time;
     }
     if (!HasDate()) errors_.FailSyntax();

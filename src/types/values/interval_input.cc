@@ -139,7 +139,10 @@ class IntervalParser {
   }
 
   void ParseQuantity(int sign, std::string_view text) {
-    int64_t count = TakeNumber(&text, INT64_MAX, errors_);
+    constexpr std::string_view kSmallestMagnitude = "9223372036854775808";
+    const bool is_smallest = sign < 0 && text == kSmallestMagnitude;
+    if (is_smallest) text = {};
+    Int128 count = is_smallest ? -Int128{INT64_MIN} : TakeNumber(&text, INT64_MAX, errors_);
     if (text.starts_with('-')) {
       text.remove_prefix(1);
       const int64_t months = TakeNumber(&text, 11, errors_);
@@ -149,7 +152,7 @@ class IntervalParser {
       unit_ = TimeUnit::kMonth;
     }
     const double fraction = ParseFraction(text, errors_);
-    AddQuantity(sign * count, sign * fraction, *unit_);
+    AddQuantity(static_cast<int64_t>(sign * count), sign * fraction, *unit_);
     MarkUnits(unit_ == TimeUnit::kSecond && fraction != 0 ? kSecondBits : GetUnitBit(*unit_));
     if (unit_ == TimeUnit::kHour) unit_ = TimeUnit::kDay;
   }

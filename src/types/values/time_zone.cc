@@ -8,6 +8,7 @@
 
 #include "types/context.h"
 #include "types/values/calendar.h"
+#include "types/values/zone_abbreviations.h"
 #include "types/values/zone_rules.h"
 
 namespace kintsugi::types {
@@ -15,22 +16,6 @@ namespace {
 
 constexpr int64_t kEpochUnixSeconds = kEpochUnixMicroseconds / kMicrosecondsPerSecond;
 constexpr int kMaxOffsetHours = 167;
-
-struct Abbreviation {
-  std::string_view name;
-  int offset_minutes;
-};
-
-// The widely used entries of PostgreSQL's default set whose meaning has never changed.
-constexpr Abbreviation kAbbreviations[] = {
-    {"acdt", 630},  {"acst", 570}, {"adt", -180}, {"aedt", 660}, {"aest", 600}, {"akdt", -480},
-    {"akst", -540}, {"ast", -240}, {"awst", 480}, {"brt", -180}, {"bst", 60},   {"cdt", -300},
-    {"cest", 120},  {"cet", 60},   {"cst", -360}, {"eat", 180},  {"edt", -240}, {"eest", 180},
-    {"eet", 120},   {"est", -300}, {"gmt", 0},    {"hkt", 480},  {"hst", -600}, {"idt", 180},
-    {"ist", 120},   {"jst", 540},  {"kst", 540},  {"mdt", -360}, {"mest", 120}, {"met", 60},
-    {"mst", -420},  {"ndt", -150}, {"nst", -210}, {"nzdt", 780}, {"nzst", 720}, {"pdt", -420},
-    {"pkt", 300},   {"pst", -480}, {"sast", 120}, {"uct", 0},    {"ut", 0},     {"utc", 0},
-    {"wat", 60},    {"wet", 0},    {"z", 0},      {"zulu", 0}};
 
 absl::Time ConvertToTime(int64_t timestamp) {
   return absl::FromUnixSeconds(DivideFloor(timestamp, kMicrosecondsPerSecond) + kEpochUnixSeconds);
@@ -121,15 +106,19 @@ Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name
     if (canonical_name != nullptr) *canonical_name = posix_name;
     return *zone;
   }
+  static const auto* const daylight_saving_pattern =
+      new RE2(R"((?:<[^>]*>|[a-z]+)[-+]?\d[\d:]*[a-z<].*)");
+  if (RE2::FullMatch(key, *daylight_saving_pattern)) {
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "POSIX time zone specification \"{}\" is not supported", name);
+  }
   return MakeError(sqlstate::kInvalidParameterValue,
                    "invalid value for parameter \"TimeZone\": \"{}\"", name);
 }
 
 std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name) {
   const std::string key = absl::AsciiStrToLower(std::string(name));
-  for (const Abbreviation& abbreviation : kAbbreviations) {
-    if (abbreviation.name == key) return TimeZone(abbreviation.offset_minutes * 60);
-  }
+  if (const std::optional<int> offset = FindAbbreviationOffset(key)) return TimeZone(*offset);
   if (std::optional<TimeZone> zone = FindNamedZone(key, nullptr)) return zone;
   return FindPosixZone(key);
 }
