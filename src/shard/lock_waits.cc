@@ -22,6 +22,14 @@ bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) 
          std::tuple(right.start_time_us(), right.origin(), right.sequence());
 }
 
+// A statement first asks all its shards for locks at once, with at most this timeout, and then
+// waits in shard order. The cycles of such attempts end by themselves, and need no victim.
+bool CanDeadlock(const PendingRequest& request) {
+  constexpr uint32_t kMaxAttemptTimeoutMs = 100;
+  const uint32_t timeout_ms = request.request.lock_timeout_ms();
+  return timeout_ms == 0 || timeout_ms > kMaxAttemptTimeoutMs;
+}
+
 bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
   const int64_t timeout_us = request.request.lock_timeout_ms() * kMicrosecondsPerMillisecond;
   return timeout_us != 0 && waited_us >= timeout_us;
@@ -52,7 +60,8 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
 
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
-  if (transaction != nullptr && now_us - request.last_probe_time_us >= kProbeIntervalUs) {
+  if (transaction != nullptr && CanDeadlock(request) &&
+      now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
     request.last_probe_initiator = {};
     SendProbes(transaction->id, blockers, 0);
@@ -92,6 +101,7 @@ int64_t LockWaits::MeasureWaitUs(PendingRequest& request) {
 void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request) {
   const std::shared_ptr<Transaction> target = transactions_.Find(probe.target());
   if (!target || request.blocked_since_us == 0 || probe.hop_count() >= kMaxHopCount) return;
+  if (!CanDeadlock(request)) return;
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();
   const std::vector<Transaction*> blockers =

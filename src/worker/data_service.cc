@@ -1,5 +1,7 @@
 #include "worker/data_service.h"
 
+#include "common/log.h"
+#include "common/probe.h"
 #include "replication/responses.h"
 
 namespace kintsugi::worker {
@@ -8,6 +10,8 @@ namespace {
 constexpr size_t kMaxBatchRowBytes = 1 << 20;
 // A client that does not read its responses may send no more requests.
 constexpr size_t kMaxPendingOutputBytes = 32 << 20;
+constexpr int64_t kClientCheckIntervalMs = 500;
+constexpr int kMaxSilentCheckCount = 10;
 
 }  // namespace
 
@@ -44,6 +48,7 @@ void DataService::Respond(replication::ConnectionId connection_id, rpc::Response
   Client* client = FindClientForOutput(connection_id);
   if (client == nullptr) return;
   if (client->batch_row_bytes >= kMaxBatchRowBytes) SendBatch(*client);
+  if (!response.is_partial()) --client->unanswered_request_count;
   client->batch_row_bytes += response.rows().size();
   *client->batch.add_responses() = std::move(response);
 }
@@ -63,6 +68,8 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
     return Close(connection_id);
   }
   request_count_.Add(received_batch_.requests_size());
+  clients_.at(connection_id).unanswered_request_count += received_batch_.requests_size();
+  ScheduleClientCheck();
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
   const LogicalTime sender_clock = LogicalTime::FromMessage(received_batch_.clock());
@@ -169,6 +176,37 @@ DataService::Client* DataService::FindClientForOutput(replication::ConnectionId 
     scheduler_.RequestOutput();
   }
   return &found->second;
+}
+
+void DataService::ScheduleClientCheck() {
+  if (check_timer_.is_pending()) return;
+  check_timer_.Start(kClientCheckIntervalMs * kMicrosecondsPerMillisecond,
+                     [this] { CheckClients(); });
+}
+
+void DataService::CheckClients() {
+  std::vector<replication::ConnectionId> silent_ids;
+  for (auto& [id, client] : clients_) {
+    const int64_t receive_time_us = client.channel->last_receive_time_us();
+    const size_t output_bytes = client.channel->GetPendingOutputSize();
+    // Reading may be paused while a client takes a large result.
+    const bool has_read = output_bytes < std::exchange(client.pending_output_bytes, output_bytes);
+    if (std::exchange(client.last_receive_time_us, receive_time_us) != receive_time_us ||
+        has_read) {
+      client.silent_check_count = 0;
+    } else if (client.unanswered_request_count > 0 || client.silent_check_count > 0) {
+      if (++client.silent_check_count == 1) FindClientForOutput(id)->batch.set_is_ping(true);
+      if (client.silent_check_count == kMaxSilentCheckCount) silent_ids.push_back(id);
+    }
+    if (client.unanswered_request_count > 0 || client.silent_check_count > 0) ScheduleClientCheck();
+  }
+  for (const replication::ConnectionId id : silent_ids) {
+    KINTSUGI_PROBE("worker.silent_client_closed");
+    LOG_WARNING("cancelling the requests of a silent client", "peer",
+                clients_.at(id).channel->peer_name(), "silence_ms",
+                kMaxSilentCheckCount * kClientCheckIntervalMs);
+    Close(id);
+  }
 }
 
 void DataService::SendBatch(Client& client) {

@@ -11,7 +11,9 @@
 
 namespace kintsugi::worker {
 
-// The `data` service: hands clients' requests to placements, and batches their responses.
+// The `data` service: hands clients' requests to placements, and batches their responses. It closes
+// the connection of a client that falls silent with unanswered requests, which cancels them and
+// releases its locks.
 class DataService : public replication::ClientTransport {
  public:
   DataService(replication::Host& host, Scheduler& scheduler, PlacementTable& placements,
@@ -31,6 +33,12 @@ class DataService : public replication::ClientTransport {
     rpc::ResponseBatch batch;
     size_t batch_row_bytes = 0;
     bool has_output = false;
+    int64_t unanswered_request_count = 0;
+    // As of the last CheckClients(). Counting checks and not time discounts this worker's own
+    // pauses.
+    int silent_check_count = 0;
+    int64_t last_receive_time_us = 0;
+    size_t pending_output_bytes = 0;
   };
   struct Origin {
     uint64_t connection_sequence = 0;
@@ -46,6 +54,8 @@ class DataService : public replication::ClientTransport {
   void Close(replication::ConnectionId connection_id);
   Client* FindClientForOutput(replication::ConnectionId connection_id);
   void SendBatch(Client& client);
+  void ScheduleClientCheck();
+  void CheckClients();
 
   replication::Host& host_;
   Scheduler& scheduler_;
@@ -58,6 +68,7 @@ class DataService : public replication::ClientTransport {
   std::vector<replication::ConnectionId> clients_with_output_;
   replication::ConnectionId last_connection_id_ = 0;
   rpc::RequestBatch received_batch_;
+  Timer check_timer_{host_.loop()};
 };
 
 }  // namespace kintsugi::worker

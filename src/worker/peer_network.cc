@@ -1,5 +1,7 @@
 #include "worker/peer_network.h"
 
+#include <set>
+
 #include "common/log.h"
 #include "common/probe.h"
 #include "replication/failure_timeout.h"
@@ -13,6 +15,7 @@ constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kConnectTimeoutFactor = 3;
 // The margin for the difference between two machines' clock rates.
 constexpr int64_t kUsableLeaseUs = replication::kLeaseDurationUs * 9 / 10;
+constexpr int64_t kDownNodeTimeoutUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -35,6 +38,31 @@ void PeerNetwork::HandleRestart(NodeId node_id) {
 void PeerNetwork::Suspect(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found != links_.end() && found->second.channel) ProbePeer(node_id);
+}
+
+void PeerNetwork::HandleDownNode(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found != links_.end() && found->second.channel) return ProbePeer(node_id);
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  std::erase_if(incoming_, [&](const auto& entry) {
+    return entry.second.node_id == node_id &&
+           now_us - entry.second.channel->last_receive_time_us() > kDownNodeTimeoutUs;
+  });
+}
+
+void PeerNetwork::RenewLinks() {
+  std::set<NodeId> used_node_ids;
+  placements_.VisitAll([&](shard::Placement& placement) {
+    used_node_ids.insert(placement.GetPeerNodeId());
+    if (placement.leader() == nullptr) return false;
+    for (const replication::Replica& replica : placement.leader()->replicator().replicas()) {
+      used_node_ids.insert(replica.node_id);
+    }
+    return false;
+  });
+  for (auto& [node_id, link] : links_) {
+    if (link.channel) used_node_ids.contains(node_id) ? ProbePeer(node_id) : ResetLink(link);
+  }
 }
 
 void PeerNetwork::Flush() {
@@ -186,18 +214,22 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
   }
 }
 
-void PeerNetwork::FailLink(Link& link, const std::string& reason) {
-  if (link.channel && link.channel->was_opened()) {
-    LOG_WARNING("lost a peer", "peer", link.channel->peer_name(), "reason", reason);
-  }
-  const std::string cause = reason;  // `reason` may belong to the channel.
+void PeerNetwork::ResetLink(Link& link) {
   link.channel = nullptr;
-  link.reconnect_time_us = host_.GetRunningTimeUs() + kReconnectDelayUs;
   link.batch.Clear();
   link.requested_round = link.confirmed_round;
   link.waiters.clear();
   link.lease_round = 0;
   link.lease_expiry_us = 0;
+}
+
+void PeerNetwork::FailLink(Link& link, const std::string& reason) {
+  if (link.channel && link.channel->was_opened()) {
+    LOG_WARNING("lost a peer", "peer", link.channel->peer_name(), "reason", reason);
+  }
+  const std::string cause = reason;  // `reason` may belong to the channel.
+  ResetLink(link);
+  link.reconnect_time_us = host_.GetRunningTimeUs() + kReconnectDelayUs;
   placements_.VisitAll([&](shard::Placement& placement) {
     placement.HandlePeerFailure(link.node_id, cause);
     return placement.GetPeerNodeId() == link.node_id ||
@@ -211,6 +243,7 @@ void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::stri
     return;
   }
   const NodeId sender_node_id = received_batch_.sender_node_id();
+  incoming_.at(connection_id).node_id = sender_node_id;
   for (const rpc::Append& append : received_batch_.appends()) {
     if (shard::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
       placement->HandleAppend(sender_node_id, connection_id, append);

@@ -34,6 +34,12 @@ class PeerNetwork : public replication::PeerTransport {
   void HandleRestart(NodeId node_id);
   // Probes `node_id` if this worker has a link to it.
   void Suspect(NodeId node_id);
+  // Call it repeatedly while the primary holds `node_id` to be down. It may have lost only its link
+  // to the primary, so only the connections that are silent are dropped, in both directions.
+  void HandleDownNode(NodeId node_id);
+  // Call it after this worker may have been cut off, which leaves links in TCP's retransmission
+  // backoff. It drops those that no placement uses, and probes the others.
+  void RenewLinks();
   void Flush();
   // Returns whether another tick is needed.
   bool Tick();
@@ -71,6 +77,7 @@ class PeerNetwork : public replication::PeerTransport {
   };
   struct Incoming {
     std::unique_ptr<rpc::Channel> channel;
+    NodeId node_id = 0;  // Zero before the first batch.
     rpc::PeerReply reply;
     bool has_output = false;
   };
@@ -80,6 +87,7 @@ class PeerNetwork : public replication::PeerTransport {
   // Returns false if the link must wait before it reconnects.
   bool SendBatch(Link& link);
   void HandleReply(Link& link, std::string_view message);
+  static void ResetLink(Link& link);
   void FailLink(Link& link, const std::string& reason);
   void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
   rpc::PeerReply* FindReply(replication::ConnectionId connection_id);

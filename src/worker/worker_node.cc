@@ -166,16 +166,20 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (!update.is_complete()) return;
   control_.DropProposalsExcept(shard_ids);
   placements_.RemoveAllExcept(shard_ids);
+  peers_.RenewLinks();
   SendHeartbeat();
 }
 
 void WorkerNode::ApplyNodeState(const rpc::NodeState& node) {
   const rpc::NodeState previous = cluster_.ReplaceNode(node);
-  if (node.node_id() == cluster_.own_node_id) return;
+  if (node.node_id() == cluster_.own_node_id) {
+    if (node.is_up() && !previous.is_up()) peers_.RenewLinks();
+    return;
+  }
   if (previous.incarnation() != 0 && previous.incarnation() != node.incarnation()) {
     peers_.HandleRestart(node.node_id());
   }
-  if (!node.is_up()) peers_.Suspect(node.node_id());
+  if (!node.is_up()) peers_.HandleDownNode(node.node_id());
 }
 
 void WorkerNode::SendHeartbeat() {
@@ -193,8 +197,7 @@ void WorkerNode::SendHeartbeat() {
   }
   if (!control_.is_synchronized()) return;
 
-  // A peer that the primary holds to be down may have lost only its link to the primary so far.
-  for (const NodeId node_id : cluster_.down_node_ids()) peers_.Suspect(node_id);
+  for (const NodeId node_id : cluster_.down_node_ids()) peers_.HandleDownNode(node_id);
   control_.RepeatProposals();
   rpc::WorkerMessage& message = control_.GetMessage();
   message.set_free_disk_bytes(free_disk_bytes_.value());

@@ -61,6 +61,12 @@ class ShardClient {
   // See rpc::Timestamp. Every later write through this client is stamped with at least this time.
   LogicalTime clock() const { return clock_; }
   void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
+  void SendPing(NodeId node_id);
+
+  // Returns null unless there is a channel to the worker.
+  WorkerConnection* FindOpenConnection(NodeId node_id) const;
+  // Sends the connection's calls again, or fails those that depend on it.
+  void CloseConnection(WorkerConnection& connection, const Status& reason);
 
  private:
   friend class ShardCall;
@@ -96,7 +102,6 @@ class ShardClient {
   // Connections: shard_client_connections.cc.
   // Returns null while the worker is unknown or its connection is backing off.
   WorkerConnection* OpenConnection(NodeId node_id);
-  void CloseConnection(WorkerConnection& connection, const Status& reason);
   rpc::RequestBatch& GetControlFields(WorkerConnection& connection);
   void SendCancellation(const ShardCall& call);
   void ScheduleFlush(WorkerConnection& connection);

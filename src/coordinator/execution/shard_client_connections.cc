@@ -96,6 +96,17 @@ void ShardClient::ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id) {
   if (connection != nullptr) GetControlFields(*connection).add_released_snapshot_ids(snapshot_id);
 }
 
+void ShardClient::SendPing(NodeId node_id) {
+  if (WorkerConnection* connection = OpenConnection(node_id))
+    GetControlFields(*connection).set_is_ping(true);
+}
+
+WorkerConnection* ShardClient::FindOpenConnection(NodeId node_id) const {
+  WorkerConnection* connection =
+      node_id < connections_.size() ? connections_[node_id].get() : nullptr;
+  return connection != nullptr && connection->is_open() ? connection : nullptr;
+}
+
 void ShardClient::ScheduleFlush(WorkerConnection& connection) {
   if (connection.is_flush_scheduled) return;
   connection.is_flush_scheduled = true;
@@ -155,6 +166,7 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
     HandleConfirmation(sequence, /*is_granted=*/false);
   }
   HandleDeadlockMessages(response_batch_);
+  if (response_batch_.is_ping()) ScheduleFlush(connection);
   if (message.size() > kMaxRetainedBatchBytes) rpc::ResponseBatch().Swap(&response_batch_);
 }
 

@@ -38,6 +38,7 @@ class WorkerConnection {
   void AppendRequest(const rpc::Request& request, std::string_view serialized_fields);
   // The batch's fields other than `requests`.
   rpc::RequestBatch& control_fields() { return control_fields_; }
+  int64_t last_receive_time_us() const { return channel_->last_receive_time_us(); }
   size_t batch_size_bytes() const { return encoded_requests_.size(); }
   void SendBatch(uint32_t origin, uint64_t sequence_floor);
 
