@@ -49,6 +49,16 @@ std::vector<ResultColumn> DescribeColumns(const BoundQuery& query,
   return columns;
 }
 
+std::vector<Relation*> ListFinalChecks(const BoundStatement& statement) {
+  std::vector<Relation*> checks;
+  const auto add_checks = [&](const RelationPtr& write) {
+    for (const RelationPtr& check : write->write->final_checks) checks.push_back(check.get());
+  };
+  for (const RelationPtr& write : statement.modifying_tables) add_checks(write);
+  if (statement.write != nullptr) add_checks(statement.write);
+  return checks;
+}
+
 }  // namespace
 
 BinderOptions MakeBinderOptions(const ParsedStatement& statement, const Catalogs& catalogs) {
@@ -70,6 +80,8 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   std::vector<Relation*> roots;
   for (const RelationPtr& write : statement.modifying_tables) roots.push_back(write.get());
   roots.push_back(result);
+  const std::vector<Relation*> checks = ListFinalChecks(statement);
+  roots.insert(roots.end(), checks.begin(), checks.end());
 
   Distributor distributor(context);
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
@@ -78,6 +90,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
+  for (Relation* check : checks) MarkUsedVariables(check, {check->definitions[0].variable});
   StepBuilder builder(context, &distributor, &plan);
   for (const RelationPtr& read : early_reads) {
     if (read->is_pruned) RETURN_IF_ERROR(builder.AddSteps(*read));
@@ -85,6 +98,10 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   for (const RelationPtr& write : statement.modifying_tables) {
     RETURN_IF_ERROR(builder.AddSteps(*write));
   }
+  if (!checks.empty() && statement.write != nullptr) {
+    RETURN_IF_ERROR(builder.AddSteps(*statement.write));
+  }
+  for (const Relation* check : checks) RETURN_IF_ERROR(builder.AddSteps(*check));
   RETURN_IF_ERROR(builder.AddResult(*result, columns));
   if (template_parameters != nullptr) *template_parameters = builder.template_parameters();
   return plan;

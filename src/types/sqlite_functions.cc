@@ -4,6 +4,7 @@
 #include "types/registry/dispatchers.h"
 #include "types/registry/registry.h"
 #include "types/values/numeric_text.h"
+#include "types/written_rows.h"
 
 namespace kintsugi::types {
 namespace {
@@ -78,8 +79,9 @@ Status InstallFunctions(sqlite3* connection, EvaluationContext* context) {
         install(kChainDispatcher, SQLITE_DETERMINISTIC, DispatchChain),
         install(kVolatileDispatcher, 0, DispatchCall), install("kintsugi_raise", 0, RaiseError),
         InstallAggregateDispatchers(connection, context), InstallSetDispatcher(connection, context),
-        InstallCollation<oid::kNumeric>(connection), InstallCollation<oid::kInterval>(connection),
-        InstallCollation<oid::kJsonb>(connection), InstallCollation<oid::kTextArray>(connection)}) {
+        InstallWrittenRowFunctions(connection), InstallCollation<oid::kNumeric>(connection),
+        InstallCollation<oid::kInterval>(connection), InstallCollation<oid::kJsonb>(connection),
+        InstallCollation<oid::kTextArray>(connection)}) {
     if (code != SQLITE_OK) {
       return MakeError(sqlstate::kInternalError, "could not install SQLite functions: {}",
                        sqlite3_errstr(code));

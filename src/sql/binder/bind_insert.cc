@@ -3,6 +3,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/write_target.h"
 #include "sql/table_expression.h"
+#include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -37,11 +38,6 @@ Result<bool> AcceptsValue(const pg_query::InsertStmt& node, const catalog::Colum
       .detail = fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.",
                             column.name()),
       .hint = "Use OVERRIDING SYSTEM VALUE to override."};
-}
-
-std::string RenderIndexKey(const catalog::IndexKey& key) {
-  if (key.column_id() != 0) return catalog::GetPhysicalColumnName(key.column_id());
-  return fmt::format("({})", key.expression().sql());
 }
 
 // Compiles an expression of a conflict target as the index's definition was compiled.
@@ -226,16 +222,20 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
   Status failure = MakeError(
       sqlstate::kInvalidColumnReference,
       "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  // Every matching index is an arbiter, and a whole one has all the conflicts of a partial one.
+  const catalog::Index* partial_index = nullptr;
   for (const catalog::Index& index : table.indexes()) {
     std::set<std::string> index_keys;
     for (const catalog::IndexKey& key : index.keys()) {
       index_keys.insert(key.column_id() != 0 ? RenderIndexKey(key) : key.expression().sql());
     }
     if (!index.is_unique() || index_keys != keys) continue;
-    if (index.predicate().sql().empty() || index.predicate().sql() == predicate) return &index;
+    if (index.predicate().sql().empty()) return &index;
+    if (index.predicate().sql() == predicate) partial_index = &index;
     if (predicate.empty()) continue;
     failure = MakeUnsupportedError("an ON CONFLICT predicate that differs from the index's");
   }
+  if (partial_index != nullptr) return partial_index;
   return failure;
 }
 

@@ -355,7 +355,7 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
     relation =
         MakeRelation({.kind = Kind::kWindow, .children = {relation}, .definitions = scope.windows});
   }
-  relation = ApplyOrdering(ApplySetCalls(relation, scope.set_calls), scope, &clauses);
+  relation = ApplyOrdering(relation, scope, &clauses);
   if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   return BoundQuery{relation, std::move(clauses.targets)};
 }

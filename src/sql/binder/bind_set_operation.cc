@@ -211,6 +211,10 @@ Status Binder::BindWith(const pg_query::WithClause& node, Scope* scope) {
     entry.table = std::make_shared<CommonTable>(CommonTable{query.relation, GetOutputIds(query), 0,
                                                             GetWeight(*query.relation),
                                                             GetDepth(*query.relation)});
+    if (definition.ctematerialized() != pg_query::CTEMaterializeDefault) {
+      entry.table->is_declared_materialized =
+          definition.ctematerialized() == pg_query::CTEMaterializeAlways;
+    }
     RETURN_IF_ERROR(CheckTreeDepth(entry.table->depth));
     if (is_write) modifying_tables_.push_back(last_write_);
     if (is_write && query.outputs.empty()) {

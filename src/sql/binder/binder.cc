@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/write_order.h"
 #include "sql/binder/write_target.h"
 
 namespace kintsugi::sql {
@@ -16,73 +17,6 @@ const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
   if (node.has_update_stmt()) return &node.update_stmt().with_clause();
   if (node.has_delete_stmt()) return &node.delete_stmt().with_clause();
   return &node.select_stmt().with_clause();
-}
-
-// Adds the tables that foreign keys' actions may change when rows of `table` do.
-void AddCascadeTargets(const catalog::Catalog& catalog, const catalog::Table& table,
-                       std::set<const catalog::Table*>* targets) {
-  auto changes_rows = [](catalog::ReferentialAction action) {
-    return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
-  };
-  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
-    if ((changes_rows(entry.constraint->on_delete()) ||
-         changes_rows(entry.constraint->on_update())) &&
-        targets->insert(entry.table).second) {
-      AddCascadeTargets(catalog, *entry.table, targets);
-    }
-  }
-}
-
-// PostgreSQL runs foreign keys' actions after the whole statement, but a step runs its own.
-Status RefuseVisibleCascades(const catalog::Catalog& catalog, const BoundStatement& statement) {
-  Relation all{.kind = Relation::Kind::kInnerJoin, .children = statement.modifying_tables};
-  all.children.push_back(statement.query.relation);
-  const std::vector<Relation*> relations = ListRelations(&all);
-  std::set<const catalog::Table*> targets;
-  for (const Relation* write : relations) {
-    if (write->kind == Relation::Kind::kWrite &&
-        (write->write->command != Command::kInsert || write->write->conflict)) {
-      AddCascadeTargets(catalog, *write->table, &targets);
-    }
-  }
-  for (const Relation* relation : relations) {
-    if (!targets.contains(relation->table)) continue;
-    return MakeUnsupportedError(fmt::format(
-        "a data-modifying WITH query beside table \"{}\", which a foreign key's action may change,",
-        relation->table->name()));
-  }
-  return {};
-}
-
-// All parts of a PostgreSQL statement see the tables as they were at its start, but a step sees the
-// writes of earlier steps. So a scan of a written table must be in the write's own source, or else
-// be read before every write.
-Status MarkEarlyReads(const BoundStatement& statement) {
-  Relation all{.kind = Relation::Kind::kInnerJoin, .children = statement.modifying_tables};
-  all.children.push_back(statement.query.relation);
-  const std::vector<Relation*> relations = ListRelations(&all);
-  std::set<const catalog::Table*> written_tables;
-  for (Relation* write : relations) {
-    if (write->kind != Relation::Kind::kWrite) continue;
-    if (!written_tables.insert(write->table).second) {
-      return MakeUnsupportedError(
-          fmt::format("modifying table \"{}\" twice in one statement", write->table->name()));
-    }
-    // A common table may also be read outside the source, and later.
-    const std::vector<Relation*> source = ListRelations(write->children[0].get());
-    std::set<const Relation*> own(source.begin(), source.end());
-    for (const Relation* reference : source) {
-      if (reference->common_table == nullptr || reference->common_table->reference_count == 1)
-        continue;
-      for (const Relation* shared : ListRelations(reference->common_table->body.get()))
-        own.erase(shared);
-    }
-    for (Relation* scan : relations) {
-      const bool scans_table = scan->kind == Relation::Kind::kTable && scan->table == write->table;
-      scan->is_read_first |= scans_table && !own.contains(scan);
-    }
-  }
-  return {};
 }
 
 }  // namespace
@@ -197,11 +131,7 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   for (const auto& access : accesses_) statement.tables.push_back(access.second);
   statement.modifying_tables = modifying_tables_;
   if (statement.write != nullptr) statement.write->write->is_counted = true;
-  if (statement.write != nullptr || !modifying_tables_.empty()) {
-    RETURN_IF_ERROR(MarkEarlyReads(statement));
-  }
-  if (!modifying_tables_.empty())
-    RETURN_IF_ERROR(RefuseVisibleCascades(*options_.catalog, statement));
+  RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
   return statement;
 }
 

@@ -10,6 +10,32 @@ namespace kintsugi::sql {
 using Kind = Relation::Kind;
 namespace oid = types::oid;
 
+namespace {
+
+// With ORDER BY, PostgreSQL applies DISTINCT ON before the set-returning and volatile calls of the
+// select list, unless a key reads one. Returns the values to compute for that, or none.
+std::vector<ExpressionPtr*> ListEarlyDistinctValues(const Scope& scope, ExpressionList* keys,
+                                                    std::vector<OrderKey>* order_keys,
+                                                    std::vector<NamedValue>* targets) {
+  VariableSet calls;
+  for (const Definition& call : scope.set_calls) calls.insert(call.variable);
+  for (const StepCall& call : scope.step_calls) calls.insert(call.variable);
+  if (calls.empty() || keys->empty() || order_keys->empty()) return {};
+  std::vector<ExpressionPtr*> values;
+  for (OrderKey& key : *order_keys) values.push_back(&key.expression);
+  for (ExpressionPtr& key : *keys) values.push_back(&key);
+  for (const ExpressionPtr* value : values) {
+    if (Intersects(GetFreeVariables(**value), calls)) return {};
+  }
+  for (NamedValue& target : *targets) {
+    const auto is_target = [&](const ExpressionPtr* value) { return *value == target.value; };
+    if (std::ranges::any_of(values, is_target)) values.push_back(&target.value);
+  }
+  return values;
+}
+
+}  // namespace
+
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
   // The set-returning calls that the keys depend on produce the rows to group.
   VariableSet key_inputs;
@@ -96,11 +122,21 @@ RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definit
       rows.relation->definitions[i].variable = calls[i].variable;
     }
   }
+  rows.relation->is_inner_loop = true;
   return MakeJoin(Kind::kInnerJoin, std::move(relation), rows.relation, {});
 }
 
 RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
                                   SelectClauses* clauses) {
+  const std::vector<ExpressionPtr*> early_values = ListEarlyDistinctValues(
+      scope, &clauses->distinct_on_keys, &clauses->order_keys, &clauses->targets);
+  if (!early_values.empty()) {
+    MaterializeValues(early_values, &relation);
+    relation = MakeDistinctOn(relation, std::exchange(clauses->distinct_on_keys, {}),
+                              clauses->order_keys, context_);
+  }
+  relation = ApplySetCalls(relation, scope.set_calls);
+
   // Calls with side effects run only for the rows that LIMIT keeps, unless they choose those rows.
   VariableSet step_variables;
   for (const StepCall& call : scope.step_calls) step_variables.insert(call.variable);

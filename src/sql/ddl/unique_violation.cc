@@ -88,6 +88,14 @@ std::string RenderKeyNote(const catalog::Table& table) {
                      ddl::Join(ddl::RenderColumns(ids, "NEW.")));
 }
 
+Error MakeUniqueViolation(const catalog::Table& table, const catalog::Index& index) {
+  return {
+      .sqlstate = std::string(sqlstate::kUniqueViolation),
+      .message = fmt::format("duplicate key value violates unique constraint \"{}\"", index.name()),
+      .table_name = table.name(),
+      .constraint_name = index.name()};
+}
+
 Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& catalog) {
   if (!status.HasCode(sqlstate::kUniqueViolation)) return status;
   const std::string_view detail = status.error().detail;
@@ -96,13 +104,10 @@ Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& ca
   if (match.index == nullptr) return status;
   const std::string note = absl::HexStringToBytes(
       std::string(detail.substr(std::min(message.size() + 1, detail.size()))));
-  return Error{.sqlstate = std::string(sqlstate::kUniqueViolation),
-               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
-                                      match.index->name()),
-               .detail = DescribeKey(*match.table, *match.index, note),
-               .context = status.error().context,
-               .table_name = match.table->name(),
-               .constraint_name = match.index->name()};
+  Error error = MakeUniqueViolation(*match.table, *match.index);
+  error.detail = DescribeKey(*match.table, *match.index, note);
+  error.context = status.error().context;
+  return error;
 }
 
 }  // namespace kintsugi::sql

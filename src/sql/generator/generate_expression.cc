@@ -116,6 +116,12 @@ std::string RenderRaise(std::string_view sqlstate, std::string_view message) {
                      types::RenderLiteral(types::ValueView::Text(message)));
 }
 
+std::string RenderErrorGuard(const std::string& sql, size_t error_parameter) {
+  if (error_parameter == 0) return sql;
+  return fmt::format("CASE WHEN ?{0} IS NULL THEN {3} ELSE kintsugi_raise(?{0}, ?{1}, ?{2}) END",
+                     error_parameter, error_parameter + 1, error_parameter + 2, sql);
+}
+
 std::string AvoidColumnPosition(const std::string& sql) {
   return sql.find_first_not_of("()+-0123456789 ") == std::string::npos ? "NULL" : sql;
 }
@@ -168,7 +174,23 @@ std::string SqlGenerator::RenderSortTerm(const ExpressionPtr& expression, SortOr
 std::string SqlGenerator::RenderParameter(const ExpressionPtr& expression) {
   const Result<size_t> number = environment_->AddParameter(expression);
   Fail(number.status());
-  return number.ok() ? fmt::format("?{}", *number) : "NULL";
+  if (!number.ok()) return "NULL";
+  return RenderErrorGuard(fmt::format("?{}", *number),
+                          environment_->AddErrorParameters(expression));
+}
+
+std::string SqlGenerator::RenderCast(const Expression& cast) {
+  const ExpressionPtr& argument = cast.arguments[0];
+  const std::string operand = Render(argument);
+  // Without a modifier the context changes nothing, and equal casts should have equal text.
+  const std::string sql =
+      types::RenderCast(operand, argument->type, cast.type,
+                        cast.type.typmod < 0 ? types::CoercionContext::kImplicit : cast.coercion);
+  // SQLite's planner confuses the comparisons of one column under two collations.
+  const bool changes_only_collation =
+      environment_ != nullptr && sql == operand &&
+      types::GetCollation(argument->type.oid) != types::GetCollation(cast.type.oid);
+  return changes_only_collation ? fmt::format("(+{})", sql) : sql;
 }
 
 std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
@@ -339,10 +361,7 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
     case Kind::kCall:
       return RenderCall(expression);
     case Kind::kCast:
-      // Without a modifier the context changes nothing, and equal casts should have equal text.
-      return types::RenderCast(
-          Render(arguments[0]), arguments[0]->type, expression->type,
-          expression->type.typmod < 0 ? types::CoercionContext::kImplicit : expression->coercion);
+      return RenderCast(*expression);
     case Kind::kHostCall:
       return types::RenderHostCall(expression->text, RenderList(arguments));
     case Kind::kAnd:
@@ -371,15 +390,13 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
       return RenderSubquery([&] { return RenderScalarSubquery(*expression); });
     case Kind::kExists:
       return "EXISTS " + RenderSubquery([&] { return RenderSelect(*expression->relation, {}); });
-    case Kind::kInSubquery: {
-      std::vector<std::string> left;
-      for (const ExpressionPtr& argument : arguments) left.push_back(RenderCollated(argument));
-      return fmt::format("(({}) IN {})", fmt::join(left, ", "), RenderSubquery([&] {
-                           return RenderSelect(*expression->relation, expression->outputs);
-                         }));
-    }
+    case Kind::kInSubquery:
+      return RenderInSubquery(*expression, usage);
     case Kind::kStoredSql:
-      return expression->text;
+      if (arguments.empty()) return expression->text;
+      return fmt::format("kintsugi_execute({}, {})",
+                         types::RenderLiteral(types::ValueView::Text(expression->text)),
+                         fmt::join(RenderList(arguments), ", "));
     case Kind::kRaise:
       return RenderRaise(arguments[0]->value.bytes(), arguments[1]->value.bytes());
     default:

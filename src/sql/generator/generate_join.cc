@@ -66,7 +66,11 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
     if (block.table_count > 1 && result.table_count + block.table_count > kMaxMergedTableCount) {
       block = Wrap(block, child->used_variables);
     }
-    if (!result.from.empty() && !block.from.empty()) result.from += ", ";
+    if (!result.from.empty() && !block.from.empty()) {
+      const Relation& rows = child->kind == Kind::kFilter ? *child->children[0] : *child;
+      // SQLite does not reorder a CROSS JOIN.
+      result.from += rows.is_inner_loop ? " CROSS JOIN " : ", ";
+    }
     result.from += block.from;
     result.conditions.insert(result.conditions.end(), block.conditions.begin(),
                              block.conditions.end());

@@ -20,6 +20,12 @@ constexpr size_t kMaxCompoundTermCount = 500;
 // Keeps the sum of LIMIT and OFFSET within 64 bits.
 constexpr int64_t kMaxRowCount = int64_t{1} << 61;
 
+// Keeps SQLite from merging a subquery into its parent, which MATERIALIZED does not.
+void AddFence(std::string* limit) {
+  if (limit->empty()) *limit = "-1";
+  if (limit->find(" OFFSET ") == std::string::npos) *limit += " OFFSET 0";
+}
+
 std::string_view GetSetOperator(const Relation& operation) {
   if (operation.kind == Kind::kIntersect) return " INTERSECT ";
   if (operation.kind == Kind::kExcept) return " EXCEPT ";
@@ -70,11 +76,16 @@ std::string SqlGenerator::RenderSelect(const Block& block,
   return sql;
 }
 
+SqlGenerator::Block SqlGenerator::BuildSelect(const Relation& relation,
+                                              const std::vector<VariableId>& columns) {
+  const Block block = Build(relation);
+  const VariableSet distinct(columns.begin(), columns.end());
+  return block.is_volatile && distinct.size() < columns.size() ? Wrap(block, distinct) : block;
+}
+
 std::string SqlGenerator::RenderSelect(const Relation& relation,
                                        const std::vector<VariableId>& columns) {
-  Block block = Build(relation);
-  const VariableSet distinct(columns.begin(), columns.end());
-  if (block.is_volatile && distinct.size() < columns.size()) block = Wrap(block, distinct);
+  const Block block = BuildSelect(relation, columns);
   return RenderSelect(block, GetTexts(columns));
 }
 
@@ -86,7 +97,9 @@ std::string SqlGenerator::RenderWithClause() const {
 std::string SqlGenerator::RenderSubquery(const std::function<std::string()>& render_select) {
   std::map<VariableId, Binding> outer_bindings = bindings_;
   with_entries_.emplace_back();
+  ++subquery_depth_;
   const std::string select = render_select();
+  --subquery_depth_;
   std::string sql = fmt::format("({}{})", RenderWithClause(), select);
   with_entries_.pop_back();
   bindings_ = std::move(outer_bindings);
@@ -117,16 +130,19 @@ SqlGenerator::Block SqlGenerator::Wrap(const Block& block, const VariableSet& va
     Fail(MakeUnsupportedError("a recursive term that groups, sorts or nests its reference"));
   }
   const std::vector<VariableId> columns(variables.begin(), variables.end());
-  std::string select = RenderSelect(block, GetTexts(columns));
-  // SQLite would otherwise merge the queries, and evaluate the expression at each of its uses.
-  if (block.is_volatile && block.limit.empty()) select += " LIMIT -1";
-  if (block.is_volatile && block.limit.find(" OFFSET ") == std::string::npos) select += " OFFSET 0";
-  std::vector<uint64_t> weights;
-  weights.reserve(columns.size());
-  for (const VariableId column : columns) weights.push_back(bindings_[column].weight);
+  Block inner = block;
+  // A merged expression is evaluated at each of its uses.
+  if (block.is_volatile) AddFence(&inner.limit);
+  const std::string select = RenderSelect(inner, GetTexts(columns));
+  std::vector<Binding> inner_bindings;
+  inner_bindings.reserve(columns.size());
+  for (const VariableId column : columns) inner_bindings.push_back(bindings_[column]);
   Block scan = BindColumns(AddWithEntry(select, columns.size()), columns);
   for (size_t i = 0; i < columns.size() && !block.is_volatile && !block.is_closed; ++i) {
-    bindings_[columns[i]].weight = weights[i];
+    Binding& binding = bindings_[columns[i]];
+    binding.weight = inner_bindings[i].weight;
+    binding.has_correlated_subquery = inner_bindings[i].has_correlated_subquery;
+    if (binding.has_correlated_subquery) binding.sql = ExposeSubquery(binding.sql);
   }
   return scan;
 }
@@ -155,11 +171,14 @@ SqlGenerator::Block SqlGenerator::BuildScan(const Relation& scan) {
 }
 
 SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {
-  const Result<SqlEnvironment::Input> input = environment_->AddInput(relation);
+  const Result<SqlEnvironment::Input> input = subquery_depth_ > 0
+                                                  ? environment_->AddConditionalInput(relation)
+                                                  : environment_->AddInput(relation);
   Fail(input.status());
   if (!input.ok()) return {};
-  return BindColumns(RenderRowSet(-static_cast<int64_t>(input->number), input->columns.size()),
-                     input->columns);
+  const std::string number =
+      RenderErrorGuard(fmt::format("-{}", input->number), input->error_parameter);
+  return BindColumns(RenderRowSet(number, input->columns.size()), input->columns);
 }
 
 void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block) {
@@ -173,6 +192,7 @@ void SqlGenerator::AddComputed(VariableId variable, const ExpressionPtr& express
   // On the NULL side of an outer join, SQLite 3.40 overwrites the cached result of a subquery with
   // NULL for all later rows. The call makes it overwrite a copy.
   if (ContainsSubquery(*expression)) binding.sql = fmt::format("coalesce({}, NULL)", binding.sql);
+  binding.has_correlated_subquery = HasCorrelatedSubquery(*expression);
   block->has_computed = true;
   block->is_expensive |=
       binding.sql.size() > kMaxRepeatedTextBytes || ContainsSubquery(*expression);
@@ -213,7 +233,10 @@ SqlGenerator::Block SqlGenerator::BuildCommonTable(const Relation& reference) {
     columns.push_back(reference.variables[i]);
   }
   const auto add_entry = [&] {
-    return AddWithEntry(RenderSelect(*table.body, outputs), outputs.size(), "", "MATERIALIZED ");
+    Block block = BuildSelect(*table.body, outputs);
+    if (IsMaterialized(table) && !environment_->IsInput(*table.body)) AddFence(&block.limit);
+    return AddWithEntry(RenderSelect(block, GetTexts(outputs)), outputs.size(), "",
+                        "MATERIALIZED ");
   };
   if (IsCorrelated(*table.body)) return BindColumns(add_entry(), columns);
   std::string& name = common_table_names_[&table];
@@ -263,9 +286,10 @@ SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
   VariableSet inputs = child.used_variables;
   std::vector<Definition> keys = relation.keys;
   for (Definition& key : keys) {
-    // SQLite does not resolve an outer query's columns in GROUP BY.
-    const VariableSet read = GetFreeVariables(*key.expression);
-    if (std::includes(inputs.begin(), inputs.end(), read.begin(), read.end())) continue;
+    // SQLite does not resolve an outer query's columns in GROUP BY, and evaluates a key again for
+    // the select list.
+    if (Includes(inputs, GetFreeVariables(*key.expression)) && !IsVolatile(*key.expression))
+      continue;
     const VariableId input = context_->AddVariable(key.expression->type);
     AddComputed(input, key.expression, &block);
     key.expression = context_->MakeReference(input);
@@ -355,29 +379,30 @@ SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
   if (operation.kind == Kind::kRecursiveUnion) work_table_names_[operation.recursion_id] = name;
   const std::vector<VariableId> columns = SelectUsed(operation, operation.variables);
   std::vector<std::string> selects;
+  VariableSet subquery_columns;
   for (size_t i = 0; i < operation.children.size(); ++i) {
     const Relation& child = *operation.children[i];
     Block block = Build(child);
     if (block.IsOrdered() || (block.is_volatile && !block.has_work_table)) {
       block = Wrap(block, child.used_variables);
     }
-    std::vector<std::string> texts = GetTexts(SelectUsed(operation, operation.child_outputs[i]));
+    const std::vector<VariableId> outputs = SelectUsed(operation, operation.child_outputs[i]);
+    std::vector<std::string> texts = GetTexts(outputs);
+    for (size_t j = 0; j < outputs.size(); ++j) {
+      if (bindings_[outputs[j]].has_correlated_subquery) subquery_columns.insert(columns[j]);
+    }
     for (size_t j = 0; j < texts.size() && !operation.keeps_duplicates; ++j) {
       texts[j] = AddCollation(texts[j], context_->GetVariable(columns[j]).type.oid);
     }
     selects.push_back(RenderSelect(block, texts));
   }
   const std::string select = fmt::format("{}", fmt::join(selects, GetSetOperator(operation)));
-  return BindColumns(AddWithEntry(select, columns.size(), name), columns);
-}
-
-void SqlGenerator::AddConditions(const ExpressionList& conditions,
-                                 std::vector<std::string>* texts) {
-  for (const ExpressionPtr& condition : conditions) {
-    const bool was_in_condition = std::exchange(is_in_condition_, true);
-    texts->push_back(Render(environment_->SimplifyCondition(condition), Usage::kFilter));
-    is_in_condition_ = was_in_condition;
+  Block scan = BindColumns(AddWithEntry(select, columns.size(), name), columns);
+  for (const VariableId column : subquery_columns) {
+    bindings_[column] = {.sql = ExposeSubquery(bindings_[column].sql),
+                         .has_correlated_subquery = true};
   }
+  return scan;
 }
 
 SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
@@ -407,11 +432,8 @@ SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
       block.has_work_table = true;
       return block;
     }
-    case Kind::kFilter: {
-      Block block = BuildOpen(*relation.children[0]);
-      AddConditions(relation.conditions, &block.conditions);
-      return block;
-    }
+    case Kind::kFilter:
+      return BuildFilter(relation);
     case Kind::kCompute:
       return BuildCompute(relation);
     case Kind::kWindow:

@@ -23,82 +23,16 @@ std::vector<std::string> GetValueColumnNames(const WriteAction& action) {
 
 }  // namespace
 
-// PostgreSQL fails if two proposed rows have the same key, where SQLite would update twice.
-SqlGenerator::Block SqlGenerator::RejectRepeatedKeys(const Block& source) {
-  const ConflictClause& conflict = *write_->conflict;
-  const std::vector<VariableId> variables = GetValueVariables(*write_);
-  const std::vector<std::string> names = GetValueColumnNames(*write_);
-  // The index's expressions name the table's columns, so the proposed rows take those names.
-  std::vector<std::string> columns = GetTexts(variables);
-  for (size_t i = 0; i < columns.size(); ++i) columns[i] += " AS " + names[i];
-  columns.emplace_back("row_number() OVER () AS position");
-  std::vector<std::string> partition_terms;
-  std::vector<std::string> tests;
-  for (size_t i = 0; i < conflict.keys.size(); ++i) {
-    partition_terms.push_back(AddCollation(conflict.keys[i], conflict.key_types[i]));
-    tests.push_back(conflict.keys[i] + " IS NOT NULL");
-  }
-  if (!conflict.predicate.empty()) {
-    partition_terms.push_back(conflict.predicate);
-    tests.push_back(conflict.predicate);
-  }
-  // With a condition, PostgreSQL's outcome depends on whether the first row updates anything.
-  const std::string failure =
-      conflict.condition == nullptr
-          ? RenderRaise(sqlstate::kCardinalityViolation,
-                        "ON CONFLICT DO UPDATE command cannot affect row a second time")
-          : RenderRaise(sqlstate::kFeatureNotSupported,
-                        "a repeated key with ON CONFLICT DO UPDATE ... WHERE is not supported");
-  const std::string select =
-      fmt::format("SELECT {}, position, count(*) OVER (PARTITION BY {}) > 1 AND {} FROM ({})",
-                  fmt::join(names, ", "), fmt::join(partition_terms, ", "),
-                  JoinOperands(tests, "AND"), RenderSelect(source, columns));
-  std::vector<VariableId> outputs = variables;
-  const VariableId position = outputs.emplace_back(context_->AddVariable(types::oid::kInt8));
-  const VariableId is_repeated = outputs.emplace_back(context_->AddVariable(types::oid::kBool));
-  Block block = BindColumns(AddWithEntry(select, outputs.size()), outputs);
-  block.conditions = {
-      fmt::format("CASE WHEN {} THEN {} ELSE 1 END", bindings_[is_repeated].sql, failure)};
-  block.order_by = bindings_[position].sql;
-  return block;
-}
-
-std::string SqlGenerator::RenderConflictClause(const Relation& write) {
-  const ConflictClause& conflict = *write_->conflict;
-  std::string sql = " ON CONFLICT";
-  if (!conflict.keys.empty()) sql += fmt::format(" ({})", fmt::join(conflict.keys, ", "));
-  if (!conflict.predicate.empty()) sql += " WHERE " + conflict.predicate;
-  if (conflict.assignments.empty()) return sql + " DO NOTHING";
-  const std::string table_name = catalog::GetPhysicalTableName(write.table->id());
-  for (size_t i = 0; i < conflict.existing_variables.size(); ++i) {
-    const std::string column = GetPhysicalName(*write.table, i);
-    bindings_[conflict.existing_variables[i]] = {fmt::format("{}.{}", table_name, column)};
-    bindings_[conflict.excluded_variables[i]] = {"excluded." + column};
-  }
-  std::vector<std::string> assignments;
-  for (const auto& assignment : conflict.assignments) {
-    assignments.push_back(catalog::GetPhysicalColumnName(assignment.first) + " = " +
-                          Render(assignment.second));
-  }
-  sql += fmt::format(" DO UPDATE SET {}", fmt::join(assignments, ", "));
-  if (conflict.condition != nullptr) sql += " WHERE " + Render(conflict.condition, Usage::kFilter);
-  return sql;
-}
-
 std::string SqlGenerator::RenderInsert(const Relation& write) {
   const Relation& source = *write.children[0];
   const std::vector<VariableId> variables = GetValueVariables(*write_);
   const VariableSet distinct(variables.begin(), variables.end());
-  const bool checks_keys =
-      write_->conflict && !write_->conflict->assignments.empty() && !HasAtMostOneRow(source);
   Block block = Build(source);
   const bool is_one_row =
       block.from.empty() && block.conditions.empty() && !block.is_closed && !block.IsOrdered();
-  if (block.is_closed || (checks_keys && (block.IsOrdered() || block.is_volatile)) ||
-      (block.is_volatile && distinct.size() < variables.size())) {
+  if (block.is_closed || (block.is_volatile && distinct.size() < variables.size())) {
     block = Wrap(block, distinct);
   }
-  if (checks_keys) block = RejectRepeatedKeys(block);
   // Without a WHERE, SQLite's parser takes ON CONFLICT for a join condition.
   if (block.conditions.empty() && write_->conflict) block.conditions = {"1"};
   const std::vector<std::string> values = GetTexts(variables);
@@ -166,8 +100,9 @@ Result<std::string> SqlGenerator::GenerateWrite(const Relation& write,
     names.push_back(
         column == 0 ? "NULL" : GetPhysicalName(*write.table, position - write.variables.begin()));
   }
+  if (write_->may_meet_written_row) names.at(0) = RenderWrittenRowMark(*write.table, names.at(0));
   if (!names.empty()) sql += fmt::format(" RETURNING {}", fmt::join(names, ", "));
-  return Finish(RenderWithClause() + sql);
+  return Finish(write_->sql_prefix + RenderWithClause() + sql);
 }
 
 }  // namespace kintsugi::sql

@@ -15,13 +15,19 @@ class SqlEnvironment {
   struct Input {
     size_t number = 0;  // 1-based.
     std::vector<VariableId> columns;
+    // Unless 0, the first of the parameters that hold the deferred error of the input's step.
+    size_t error_parameter = 0;
   };
 
   virtual ~SqlEnvironment() = default;
   // Returns the 1-based number of the SQLite parameter that holds `value`.
   virtual Result<size_t> AddParameter(const ExpressionPtr& value) = 0;
+  // Like Input::error_parameter, for the step that evaluates `value`.
+  virtual size_t AddErrorParameters(const ExpressionPtr& /*value*/) { return 0; }
   virtual bool IsInput(const Relation& relation) const = 0;
   virtual Result<Input> AddInput(const Relation& relation) = 0;
+  // For an input of a subquery, which no row may need.
+  virtual Result<Input> AddConditionalInput(const Relation& relation) { return AddInput(relation); }
   virtual void AddScan(const Relation& scan) = 0;
   // Returns a condition that is true for the same rows as `condition`.
   virtual ExpressionPtr SimplifyCondition(const ExpressionPtr& condition) { return condition; }
@@ -55,6 +61,7 @@ class SqlGenerator {
     bool is_not_null = false;
     const Relation* scan = nullptr;  // Set for a table's column.
     uint64_t weight = 1;  // Bounds the size of the expression after SQLite has merged subqueries.
+    bool has_correlated_subquery = false;  // Also after that merge.
   };
 
   // A SELECT without its select list.
@@ -87,6 +94,8 @@ class SqlGenerator {
   Block Build(const Relation& relation);
   // Builds a block to which any clause can be added.
   Block BuildOpen(const Relation& relation);
+  // Builds a block whose select list can be `columns`.
+  Block BuildSelect(const Relation& relation, const std::vector<VariableId>& columns);
   Block BuildScan(const Relation& scan);
   Block BuildInput(const Relation& relation);
   Block BuildValues(const Relation& values);
@@ -96,7 +105,6 @@ class SqlGenerator {
   Block BuildOrder(const Relation& order);
   Block BuildSetOperation(const Relation& operation);
   void AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block);
-  void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
   std::string RenderRowCount(const ExpressionPtr& count, bool is_limit);
   // Binds columns[i] to the column c<i + 1> of `table`, and returns a scan of it.
   Block BindColumns(const std::string& table, const std::vector<VariableId>& columns);
@@ -111,6 +119,13 @@ class SqlGenerator {
   std::string RenderSubquery(const std::function<std::string()>& render_select);
   std::string RenderWithClause() const;
   std::vector<std::string> GetTexts(const std::vector<VariableId>& variables);
+
+  // generate_condition.cc
+  Block BuildFilter(const Relation& filter);
+  void JoinSubqueryRows(const Expression& membership, Block* block);
+  void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
+  std::string RenderInSubquery(const Expression& expression, Usage usage);
+  bool HasCorrelatedSubquery(const Expression& expression) const;
 
   // generate_join.cc
   Block BuildInnerJoin(const Relation& join);
@@ -128,6 +143,7 @@ class SqlGenerator {
   std::string RenderSortTerm(const ExpressionPtr& expression, SortOrder order);
   std::string RenderParameter(const ExpressionPtr& expression);
   std::string RenderCall(const ExpressionPtr& expression);
+  std::string RenderCast(const Expression& cast);
   std::string RenderLogical(const ExpressionPtr& expression, Usage usage);
   std::string RenderCase(const Expression& expression);
   std::string RenderCoalesce(const Expression& expression);
@@ -139,9 +155,10 @@ class SqlGenerator {
 
   // generate_write.cc
   std::string RenderInsert(const Relation& write);
-  Block RejectRepeatedKeys(const Block& source);
-  std::string RenderConflictClause(const Relation& write);
   std::string RenderUpdateOrDelete(const Relation& write);
+
+  // generate_upsert.cc
+  std::string RenderConflictClause(const Relation& write);
 
   void Fail(const Status& status);
   Result<std::string> Finish(std::string sql) const;
@@ -157,6 +174,7 @@ class SqlGenerator {
   std::map<VariableId, std::string> work_table_names_;
   size_t name_count_ = 0;
   size_t operator_count_ = 0;
+  size_t subquery_depth_ = 0;
   bool is_in_condition_ = false;
   bool inlines_literals_ = false;
   bool is_index_definition_ = false;
@@ -167,6 +185,12 @@ std::string AddCollation(const std::string& sql, types::Oid type);
 // Joins operands with AND or OR, within SQLite's limit on the depth of an expression.
 std::string JoinOperands(std::vector<std::string> operands, std::string_view keyword);
 std::string RenderRaise(std::string_view sqlstate, std::string_view message);
+// Returns `sql`, but for raising the deferred error in the parameters from `error_parameter` on.
+std::string RenderErrorGuard(const std::string& sql, size_t error_parameter);
+// Returns an equal expression in which SQLite's parser sees a subquery.
+std::string ExposeSubquery(const std::string& sql);
+// Wraps a column of RETURNING, so that ON CONFLICT DO UPDATE recognizes the row as written.
+std::string RenderWrittenRowMark(const catalog::Table& table, const std::string& returned_column);
 // In GROUP BY and ORDER BY, SQLite reads an integer as the position of a result column.
 std::string AvoidColumnPosition(const std::string& sql);
 

@@ -173,6 +173,9 @@ Status Distributor::DistributeWrite(Relation* write) {
   WriteAction& action = *write->write;
   Relation* source = write->children[0].get();
   action.location = GetTableLocation(table);
+  action.may_meet_written_row =
+      action.conflict && !action.conflict->assignments.empty() && !HasAtMostOneRow(*source);
+  action.is_read |= action.may_meet_written_row;
 
   HoistHostCalls(write);
   if (HasHostCall(*write)) return MakeHostCallError();

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/planner/implied_equalities.h"
 #include "sql/planner/normalize.h"
 
 namespace kintsugi::sql {
@@ -78,6 +79,30 @@ int FindReadChild(const Expression& condition, const std::vector<VariableSet>& c
   return found;
 }
 
+// Whether `condition` cannot fail on a row, and is the same for equal values such as 1 and 1.0.
+bool OnlyComparesVariables(const Expression& condition) {
+  return !ContainsNode(condition, [](const Expression& node) {
+    if (node.kind == Expression::Kind::kCast && node.type.typmod < 0) {
+      const auto cast = types::FindCast(node.arguments[0]->type.oid, node.type.oid);
+      if (cast && cast->is_identity && types::GetCollation(node.arguments[0]->type.oid).empty())
+        return false;
+    }
+    const bool computes = node.kind == Expression::Kind::kCast || IsHostNode(node) ||
+                          (node.call.function != nullptr && node.call.function->comparison.empty());
+    return computes && !GetFreeVariables(node).empty();
+  });
+}
+
+// Whether a tree of set operations has an EXCEPT, into which PostgreSQL moves no condition.
+bool ContainsExcept(const Relation& relation) {
+  const bool is_in_tree = relation.kind == Kind::kUnion || relation.kind == Kind::kIntersect ||
+                          relation.kind == Kind::kCompute || relation.kind == Kind::kWindow;
+  return relation.kind == Kind::kExcept ||
+         (is_in_tree && std::ranges::any_of(relation.children, [](const RelationPtr& child) {
+            return ContainsExcept(*child);
+          }));
+}
+
 class ConditionPusher {
  public:
   // Makes `relation` apply `conditions` to its rows.
@@ -151,6 +176,10 @@ class ConditionPusher {
         remaining.push_back(condition);
       }
     }
+    if (join->kind == Kind::kInnerJoin) {
+      const ExpressionList derived = DeriveEqualities(*join, own);
+      own.insert(own.end(), derived.begin(), derived.end());
+    }
     for (const ExpressionPtr& condition : own) {
       const int child = FindReadChild(*condition, variables);
       const bool can_push =
@@ -166,9 +195,11 @@ class ConditionPusher {
                                                    std::vector<ExpressionList>* pushed) {
     ExpressionList remaining;
     const VariableSet variables = GetOutputVariables(operation);
+    const bool has_except = ContainsExcept(operation);
     for (const ExpressionPtr& condition : conditions) {
       if (IsVolatile(*condition) || ContainsSubquery(*condition) ||
-          !Includes(variables, GetFreeVariables(*condition))) {
+          !Includes(variables, GetFreeVariables(*condition)) ||
+          (has_except && !OnlyComparesVariables(*condition))) {
         remaining.push_back(condition);
         continue;
       }

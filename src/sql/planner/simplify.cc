@@ -172,7 +172,7 @@ class Simplifier {
 
   void InlineCommonTable(Relation* reference) {
     const std::shared_ptr<CommonTable> table = reference->common_table;
-    if (table->reference_count > 1 || IsVolatile(*table->body)) return;
+    if (table->reference_count > 1 || IsMaterialized(*table)) return;
     std::vector<Definition> renamings;
     for (size_t i = 0; i < table->outputs.size(); ++i) {
       renamings.push_back({reference->variables[i], context_->MakeReference(table->outputs[i])});

@@ -94,8 +94,10 @@ struct Expression {
     kFirstValue,  // An aggregate: the only value of the argument that is not NULL.
     kNextValue,   // The next value of sequence `id`, drawn once per statement.
     kOnce,        // The argument, evaluated once per statement on the coordinator.
-    kStoredSql,   // The SQLite text `text` from the catalog. It names no column.
-    kRaise,       // Fails with the SQLSTATE and message that are its two arguments.
+    // The SQLite text `text`, which names no column. With arguments it is a query that takes them
+    // as parameters, and runs for its error.
+    kStoredSql,
+    kRaise,  // Fails with the SQLSTATE and message that are its two arguments.
   };
 
   Kind kind = Kind::kConstant;

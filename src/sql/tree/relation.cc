@@ -212,6 +212,11 @@ bool IsVolatile(const Expression& expression) {
          });
 }
 
+bool IsMaterialized(const CommonTable& table) {
+  return table.is_declared_materialized.value_or(table.reference_count > 1) ||
+         IsVolatile(*table.body);
+}
+
 bool HasAtMostOneRow(const Relation& relation) {
   switch (relation.kind) {
     case Kind::kValues:

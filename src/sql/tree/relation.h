@@ -85,15 +85,19 @@ struct WriteAction {
   // UPDATE and DELETE: the variables of the source's scan of the written table.
   std::vector<VariableId> target_variables;
   std::optional<ConflictClause> conflict;
-  bool is_read = false;       // It has a RETURNING clause.
+  bool is_read = false;       // It has a RETURNING clause, or the planner needs one.
   bool is_counted = false;    // It is the statement itself, and not a WITH query.
-  bool returns_rows = false;  // Both of these hold.
+  bool returns_rows = false;  // It is counted, and has a RETURNING clause.
+  std::string sql_prefix;     // Names the foreign keys whose checks it postpones.
+  // Queries that check, after the last write, the foreign keys that earlier writes postponed.
+  std::vector<RelationPtr> final_checks;
 
   // Set by the planner. Unless rows of the source are split over the shards by
   // `partition_variable`, the write runs with its whole source at `location`.
   Location location;
   RelationPtr partitioned_rows;
   VariableId partition_variable = 0;
+  bool may_meet_written_row = false;  // ON CONFLICT DO UPDATE with several proposed rows.
 };
 
 struct CommonTable {
@@ -102,6 +106,7 @@ struct CommonTable {
   size_t reference_count = 0;
   uint64_t weight = 0;  // Of the body.
   uint32_t depth = 0;
+  std::optional<bool> is_declared_materialized;
 };
 
 struct Relation {
@@ -157,6 +162,7 @@ struct Relation {
   bool is_locked = false;
   bool fails_if_locked = false;
   bool is_read_first = false;  // Another part of the statement writes the table.
+  bool is_inner_loop = false;  // A join must return its rows in order for each preceding row.
   RowSource source;
   std::vector<ExpressionList> rows;
   ExpressionPtr function;
@@ -223,6 +229,8 @@ bool ReadsAny(const Expression& expression, const std::vector<Definition>& defin
 bool IsCorrelated(const Relation& relation);
 bool IsVolatile(const Relation& relation);
 bool IsVolatile(const Expression& expression);
+// Whether the body is evaluated as written, apart from the queries that refer to it.
+bool IsMaterialized(const CommonTable& table);
 // Whether the relation provably has at most one row.
 bool HasAtMostOneRow(const Relation& relation);
 uint64_t GetWeight(const Relation& relation);

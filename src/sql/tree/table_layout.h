@@ -27,8 +27,13 @@ inline std::string GetPhysicalName(const catalog::Table& table, size_t index) {
   return catalog::GetPhysicalColumnName(table.columns(static_cast<int>(index)).id());
 }
 
+inline std::string RenderIndexKey(const catalog::IndexKey& key) {
+  if (key.column_id() != 0) return catalog::GetPhysicalColumnName(key.column_id());
+  return fmt::format("({})", key.expression().sql());
+}
+
 // kintsugi_rows(number), or the wide form if `column_count` needs it. See storage/database.h.
-inline std::string RenderRowSet(int64_t number, size_t column_count) {
+std::string RenderRowSet(const auto& number, size_t column_count) {
   constexpr size_t kMaxNarrowColumnCount = 64;
   return fmt::format("kintsugi_{}rows({})", column_count > kMaxNarrowColumnCount ? "wide_" : "",
                      number);

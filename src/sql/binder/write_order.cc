@@ -1,0 +1,152 @@
+#include "sql/binder/write_order.h"
+
+#include <algorithm>
+
+#include "sql/binder/orphan_check.h"
+#include "types/postponed_checks.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+using TableSet = std::set<const catalog::Table*>;
+
+// Whether `write` may change one of these columns in an existing row.
+bool AssignsAny(const Relation& write, ddl::ColumnIdSpan column_ids) {
+  const WriteAction& action = *write.write;
+  return std::ranges::any_of(column_ids, [&](catalog::ColumnId column_id) {
+    if (!action.conflict) {
+      return action.command == Command::kUpdate && action.values.contains(column_id);
+    }
+    return std::ranges::any_of(action.conflict->assignments,
+                               [&](const auto& item) { return item.first == column_id; });
+  });
+}
+
+bool ChangesRows(catalog::ReferentialAction action) {
+  return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
+}
+
+// Adds the tables that referential actions may change after `write` to `table`, or after any change
+// of `table` if `write` is null.
+void AddCascadeTargets(const catalog::Catalog& catalog, const catalog::Table& table,
+                       const Relation* write, TableSet* targets) {
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    const catalog::Constraint& constraint = *entry.constraint;
+    const bool deletes = write == nullptr || write->write->command == Command::kDelete;
+    const bool updates =
+        write == nullptr || AssignsAny(*write, ddl::GetSpan(constraint.referenced_column_ids()));
+    if (((deletes && ChangesRows(constraint.on_delete())) ||
+         (updates && ChangesRows(constraint.on_update()))) &&
+        targets->insert(entry.table).second) {
+      AddCascadeTargets(catalog, *entry.table, nullptr, targets);
+    }
+  }
+}
+
+struct WriteEffect {
+  // Whether a value of these columns may disappear from `table`, or appear in it.
+  bool MayRemoveKey(const catalog::Table& table, ddl::ColumnIdSpan column_ids) const {
+    return cascade_targets.contains(&table) || ChangesKey(Command::kDelete, table, column_ids);
+  }
+  bool MayAddKey(const catalog::Table& table, ddl::ColumnIdSpan column_ids) const {
+    return ChangesKey(Command::kInsert, table, column_ids);
+  }
+  bool ChangesKey(Command command, const catalog::Table& table,
+                  ddl::ColumnIdSpan column_ids) const {
+    return write->table == &table &&
+           (write->write->command == command || AssignsAny(*write, column_ids));
+  }
+
+  RelationPtr write;
+  TableSet cascade_targets;
+};
+
+// A scan of a changed table must be in the write's own source, or else be read before every write.
+void MarkEarlyReads(const WriteEffect& effect, const std::vector<Relation*>& relations) {
+  const std::vector<Relation*> source = ListRelations(effect.write->children[0].get());
+  std::set<const Relation*> own(source.begin(), source.end());
+  for (const Relation* reference : source) {
+    // A common table may also be read outside the source, and later.
+    if (reference->common_table == nullptr || reference->common_table->reference_count == 1)
+      continue;
+    for (const Relation* shared : ListRelations(reference->common_table->body.get()))
+      own.erase(shared);
+  }
+  for (Relation* scan : relations) {
+    const bool is_changed =
+        scan->table == effect.write->table || effect.cascade_targets.contains(scan->table);
+    scan->is_read_first |= scan->kind == Kind::kTable && is_changed && !own.contains(scan);
+  }
+}
+
+Status RefuseOverlap(const WriteEffect& earlier, const WriteEffect& later) {
+  const catalog::Table* table = later.write->table;
+  if (earlier.write->table == table) {
+    return MakeUnsupportedError(
+        fmt::format("modifying table \"{}\" twice in one statement", table->name()));
+  }
+  if (!earlier.cascade_targets.contains(table)) return {};
+  return MakeUnsupportedError(fmt::format(
+      "modifying table \"{}\" after a WITH query whose foreign key actions may change it",
+      table->name()));
+}
+
+// Postpones the check of `key` if `earlier` may violate it and `later` may satisfy it again.
+Status PostponeCheck(const ddl::ForeignKey& key, const WriteEffect& earlier,
+                     const WriteEffect& later, StatementContext* context) {
+  const bool precedes_parent = earlier.MayAddKey(key.child, key.child_column_ids()) &&
+                               later.MayAddKey(key.parent, key.parent_column_ids());
+  const bool precedes_child = earlier.MayRemoveKey(key.parent, key.parent_column_ids()) &&
+                              later.MayRemoveKey(key.child, key.child_column_ids());
+  // Actions run in the order of their writes, so a later one does not satisfy an earlier check.
+  const bool is_postponed = precedes_parent || (precedes_child && later.write->table == &key.child);
+  if (!is_postponed || key.GetScope() != ddl::ForeignKey::Scope::kLocal) return {};
+  WriteAction& action = *earlier.write->write;
+  ASSIGN_OR_RETURN(RelationPtr check, MakeOrphanCheck(key, earlier.write, context));
+  // The check refers to the earlier write, so the later one owns it.
+  later.write->write->final_checks.push_back(std::move(check));
+  action.sql_prefix += types::RenderPostponedCheck(key.child.name(), key.constraint.name());
+  return {};
+}
+
+Status PostponeChecks(const catalog::Catalog& catalog, const WriteEffect& earlier,
+                      const WriteEffect& later, StatementContext* context) {
+  const catalog::Table& table = *later.write->table;
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    RETURN_IF_ERROR(
+        PostponeCheck({catalog, *entry.table, *entry.constraint}, earlier, later, context));
+  }
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    RETURN_IF_ERROR(PostponeCheck({catalog, table, constraint}, earlier, later, context));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status HideWriteOrder(const catalog::Catalog& catalog, const BoundStatement& statement,
+                      StatementContext* context) {
+  std::vector<RelationPtr> writes = statement.modifying_tables;
+  if (statement.write != nullptr) writes.push_back(statement.write);
+  if (writes.empty()) return {};
+  Relation all{.kind = Kind::kInnerJoin, .children = statement.modifying_tables};
+  all.children.push_back(statement.query.relation);
+  const std::vector<Relation*> relations = ListRelations(&all);
+
+  std::vector<WriteEffect> effects;
+  for (const RelationPtr& write : writes) {
+    WriteEffect effect{write};
+    AddCascadeTargets(catalog, *write->table, write.get(), &effect.cascade_targets);
+    MarkEarlyReads(effect, relations);
+    for (const WriteEffect& earlier : effects) {
+      RETURN_IF_ERROR(RefuseOverlap(earlier, effect));
+      RETURN_IF_ERROR(PostponeChecks(catalog, earlier, effect, context));
+    }
+    effects.push_back(std::move(effect));
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql

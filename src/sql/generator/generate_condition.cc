@@ -1,0 +1,107 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/generator/sql_generator.h"
+
+// Conditions, in the forms that SQLite 3.40 plans correctly. See journal/sqlite-planner.md.
+namespace kintsugi::sql {
+namespace {
+
+bool IsRowMembership(const Expression& condition) {
+  return condition.kind == Expression::Kind::kInSubquery && condition.arguments.size() > 1;
+}
+
+}  // namespace
+
+bool SqlGenerator::HasCorrelatedSubquery(const Expression& expression) const {
+  return ContainsNode(expression, [&](const Expression& node) {
+    if (node.relation != nullptr) return IsCorrelated(*node.relation);
+    const auto binding = bindings_.find(node.kind == Expression::Kind::kVariable ? node.id : 0);
+    return binding != bindings_.end() && binding->second.has_correlated_subquery;
+  });
+}
+
+// SQLite copies the other conditions into each index search of an OR, which is wrong for a
+// correlated subquery. It overlooks one that is below COLLATE, or in a merged subquery's column.
+std::string ExposeSubquery(const std::string& sql) {
+  return fmt::format("coalesce({}, (SELECT NULL))", sql);
+}
+
+void SqlGenerator::AddConditions(const ExpressionList& conditions,
+                                 std::vector<std::string>* texts) {
+  for (const ExpressionPtr& condition : conditions) {
+    const bool was_in_condition = std::exchange(is_in_condition_, true);
+    std::string sql = Render(environment_->SimplifyCondition(condition), Usage::kFilter);
+    is_in_condition_ = was_in_condition;
+    if (condition->relation == nullptr && sql.find("COLLATE") != std::string::npos &&
+        HasCorrelatedSubquery(*condition)) {
+      sql = ExposeSubquery(fmt::format("CASE WHEN {} THEN 1 END", sql));
+    }
+    texts->push_back(std::move(sql));
+  }
+}
+
+std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage usage) {
+  std::vector<std::string> left;
+  for (const ExpressionPtr& argument : expression.arguments) {
+    left.push_back(RenderCollated(argument));
+  }
+  const bool is_row = IsRowMembership(expression);
+  const std::string rows = RenderSubquery([&] {
+    Block block = BuildSelect(*expression.relation, expression.outputs);
+    // Without WHERE, SQLite probes an index of the table. It misses the NULLs of a descending
+    // index, and confuses columns that the index has in another order.
+    const bool may_probe_index =
+        !is_row && (usage == Usage::kFilter || bindings_[expression.outputs[0]].is_not_null);
+    if (block.conditions.empty() && !may_probe_index) block.conditions = {"1"};
+    return RenderSelect(block, GetTexts(expression.outputs));
+  });
+  const std::string sql = fmt::format("(({}) IN {})", fmt::join(left, ", "), rows);
+  // The plus keeps SQLite from searching an index for each row of the subquery, which loses rows.
+  return is_row ? fmt::format("(+{})", sql) : sql;
+}
+
+// Lets an index of `block` serve a row's IN: joins the distinct rows of the subquery.
+void SqlGenerator::JoinSubqueryRows(const Expression& membership, Block* block) {
+  const std::vector<VariableId>& outputs = membership.outputs;
+  const std::string rows = RenderSubquery([&] {
+    Block distinct = Wrap(Build(*membership.relation), {outputs.begin(), outputs.end()});
+    std::vector<std::string> columns = GetTexts(outputs);
+    std::vector<std::string> terms;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      terms.push_back(AddCollation(columns[i], membership.arguments[i]->type.oid));
+      columns[i] += fmt::format(" AS c{}", i + 1);
+    }
+    distinct.group_by = fmt::format("{}", fmt::join(terms, ", "));
+    return RenderSelect(distinct, columns);
+  });
+  const std::string alias = fmt::format("r{}", ++name_count_);
+  block->from += fmt::format(", {} AS {}", rows, alias);
+  ++block->table_count;
+  block->scan = nullptr;
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    block->conditions.push_back(
+        fmt::format("({} = {}.c{})", RenderCollated(membership.arguments[i]), alias, i + 1));
+  }
+}
+
+SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
+  const Relation& child = *filter.children[0];
+  Block block = BuildOpen(child);
+  for (const ExpressionPtr& condition : filter.conditions) {
+    const auto contains_subquery = [](const ExpressionPtr& item) {
+      return ContainsSubquery(*item);
+    };
+    if (IsRowMembership(*condition) && child.kind == Relation::Kind::kTable &&
+        !IsCorrelated(filter) && !IsVolatile(*condition) &&
+        std::ranges::none_of(condition->arguments, contains_subquery)) {
+      JoinSubqueryRows(*condition, &block);
+    } else {
+      AddConditions({condition}, &block.conditions);
+    }
+  }
+  return block;
+}
+
+}  // namespace kintsugi::sql
