@@ -6,6 +6,7 @@ import time
 from collections import Counter
 
 from .client import Client, QueryError
+from .generated_workload import read_group_summaries
 from .history import ACKNOWLEDGED, Operation
 from .schema import LIST_TABLES, select_intact_keys
 from .workloads import LONG_TIMEOUT
@@ -104,6 +105,7 @@ def read_state(url):
             select_intact_keys(client.execute("SELECT key, payload FROM static_rows")))
         state["event_counts"] = Counter(
             int(write_id) for write_id, in client.execute("SELECT write_id FROM events"))
+        state["key_groups"] = read_group_summaries(client)
         state["counters"] = {int(key): int(value) for key, value in
                              client.execute("SELECT key, value FROM counters")}
         state["counter_shard_ids"] = {key: client.execute(

@@ -9,11 +9,13 @@ import time
 import traceback
 
 from . import monitor, row_workloads, workloads
+from .generated_workload import GeneratedWorkload
 from .history import HistoryWriter
 from .schema import COUNTERS_PER_SESSION
 from .workloads import LOCK_HOLDER_TIMEOUT, LONG_TIMEOUT, Session
 
 SHORT_TIMEOUT = 3
+GENERATED_SESSION_TIMEOUTS = [SHORT_TIMEOUT] * 3 + [LONG_TIMEOUT] * 6
 STOP_FILE = "stop"
 
 
@@ -28,6 +30,7 @@ def plan_sessions(coordinator_count, rate):
               (workloads.run_read, 0.1, 2, LONG_TIMEOUT),
               (workloads.run_append, 0.15, 3, SHORT_TIMEOUT),
               (workloads.run_append, 0.1, 3, LONG_TIMEOUT),
+              (workloads.run_conditional_append, 0.04, 5, LONG_TIMEOUT),
               (workloads.run_multi_key_append, 0.02, 1, SHORT_TIMEOUT),
               (workloads.run_multi_key_append, 0.04, 2, LONG_TIMEOUT),
               (partial(workloads.run_append, table="plain_lists"), 0.01, 1, LONG_TIMEOUT),
@@ -60,6 +63,8 @@ def plan_sessions(coordinator_count, rate):
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))
     sessions += [(row_workloads.run_bulk_load, 0.2, LONG_TIMEOUT)] * 2
     sessions += [(row_workloads.run_session_state, 1, SHORT_TIMEOUT)] * coordinator_count
+    sessions += [(GeneratedWorkload(), rate * 0.1 / len(GENERATED_SESSION_TIMEOUTS), timeout)
+                 for timeout in GENERATED_SESSION_TIMEOUTS]
     return sessions
 
 

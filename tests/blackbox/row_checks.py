@@ -1,9 +1,10 @@
-"""Checks the workloads of row_workloads.py. Each check yields (violation name, evidence)."""
+"""Checks the workloads whose rows have one writer. Each check yields (violation name, evidence)."""
 
 import math
 from collections import Counter
 
-from .history import ACKNOWLEDGED, REFUSED
+from .generated_workload import summarize_rows
+from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
 from .row_workloads import BULK_ROW_COUNT, SCAN_ROW_COUNT
 
 
@@ -83,3 +84,21 @@ def check_scans(scans, static_row_count):
         if scan.outcome == ACKNOWLEDGED and not (
                 scan.data["row_count"] == scan.data["intact_count"] == expected):
             yield "wrong_result", f"{scan}, expected {expected} rows"
+
+
+def check_generated_results(operations):
+    for operation in operations:
+        for sql, actual, expected in operation.data["results"]:
+            if actual != expected:
+                yield "wrong_result", f"{sql} at {operation.start}: {actual}, expected {expected}"
+
+
+def check_key_groups(operations, summaries):
+    """The final rows of a key group are the model's, as its last operation's outcome says."""
+    last_operations = {operation.data["group"]: operation
+                       for operation in sorted(operations, key=lambda operation: operation.start)}
+    for group, operation in last_operations.items():
+        names = {ACKNOWLEDGED: ["after"], REFUSED: ["before"], UNKNOWN: ["before", "after"]}
+        actual = summaries.get(group, summarize_rows([]))
+        if actual not in [operation.data[name] for name in names[operation.outcome]]:
+            yield "wrong_rows", f"key group {group} has the rows {actual} after {operation}"

@@ -9,6 +9,15 @@ COUNTER_SHARD_COUNT = 6
 COUNTERS_PER_SESSION = 30
 STATIC_ROW_BYTES = 4096
 STATIC_ROWS_PER_INSERT = 250
+# The tables of generated statements, with their constraints.
+GENERATED_TABLES = {
+    "parent_rows": ", PRIMARY KEY (key, id)",
+    "reversed_rows": ", PRIMARY KEY (id, key)",
+    "heap_rows": "",
+    "child_rows": ", FOREIGN KEY (key, id) REFERENCES parent_rows ON DELETE CASCADE",
+}
+ODD_ID_STATEMENTS = ["CREATE TABLE odd_ids (id bigint)",
+                     "INSERT INTO odd_ids VALUES (1), (3), (5), (7), (9), (11)"]
 
 
 def generate_static_payload(key):
@@ -49,6 +58,23 @@ def create_bulk_rows(client):
     client.execute("ALTER TABLE bulk_rows ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
 
 
+def format_generated_table(table, has_constraint=True):
+    return (f"CREATE TABLE {table} (key bigint, id bigint, amount bigint CHECK (amount >= 0), "
+            f"padding text{GENERATED_TABLES[table] if has_constraint else ''})")
+
+
+def create_generated_tables(client):
+    colocation = "colocate_with => 'none', shard_count => 2"
+    for table, constraint in GENERATED_TABLES.items():
+        client.execute(format_generated_table(table, has_constraint=False))
+        client.execute(f"SELECT create_distributed_table('{table}', 'key', {colocation})")
+        if constraint:
+            client.execute(f"ALTER TABLE {table} ADD {constraint.removeprefix(', ')}")
+        colocation = f"colocate_with => '{table}'"
+    for sql in ODD_ID_STATEMENTS:
+        client.execute(sql)
+
+
 def create_tables(client, coordinator_count, shard_count, static_row_count):
     """static_rows is never written again. It makes copies last long enough to meet faults."""
     def create_colocated_table(table, columns):
@@ -81,6 +107,7 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     client.execute("ALTER TABLE events ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
     client.execute("CREATE INDEX events_write_id ON events (write_id)")
     create_bulk_rows(client)
+    create_generated_tables(client)
     client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
         # Its long transactions would stall each DELETE of parents, which waits for shards of lists.

@@ -34,6 +34,11 @@ def make_bulk_read(load_outcome, value):
     return make_operation("read_bulk_load", {"outcome": load_outcome, "values": [value]})
 
 
+def make_generated(outcome, results=(), start=0):
+    data = {"group": 7, "before": [0, 0], "after": [1, 9], "results": results}
+    return make_operation("generated", data, start, start + 1, outcome)
+
+
 def get_names(violations):
     return {name for name, _ in violations}
 
@@ -185,7 +190,7 @@ def test_counter_checks(steps, expected):
 def make_state(**changes):
     return {"lists": {0: "1,"}, "plain_lists": {}, "reference_lists": {}, "parents": set(),
             "children": set(), "balances": [[INITIAL_BALANCE]] * ACCOUNT_COUNT,
-            "event_counts": {}, "counters": {}, "counter_shard_ids": {0: "1"},
+            "event_counts": {}, "counters": {}, "counter_shard_ids": {0: "1"}, "key_groups": {},
             "intact_static_keys": [0, 1], "placements": {"1": "t"}, "shard_ids": {"1"}, **changes}
 
 
@@ -216,6 +221,15 @@ def make_state(**changes):
     ([make_operation("count_events", {"expected": 2, "values": ["1"]})], {}, {"wrong_result"}),
     ([make_operation("read_dropped_column", {"expected": "an error", "values": []})], {},
      {"wrong_result"}),
+    ([make_generated(ACKNOWLEDGED, [["DELETE", [1, 5], [1, 5]]])], {"key_groups": {7: [1, 9]}},
+     set()),
+    ([make_generated(REFUSED, [["DELETE", [1, 5], [1, 6]]])], {}, {"wrong_result"}),
+    ([make_generated(REFUSED, [["INSERT", "23", [1, 5]]])], {}, {"wrong_result"}),
+    ([make_generated(ACKNOWLEDGED, start=2), make_generated(REFUSED)], {}, {"wrong_rows"}),
+    ([make_generated(REFUSED)], {"key_groups": {7: [1, 9]}}, {"wrong_rows"}),
+    ([make_generated(UNKNOWN)], {}, set()),
+    ([make_generated(UNKNOWN)], {"key_groups": {7: [1, 9]}}, set()),
+    ([make_generated(UNKNOWN)], {"key_groups": {7: [1, 8]}}, {"wrong_rows"}),
     ([make_operation("next_value", {"values": ["1"]})] * 2, {}, {"duplicate_sequence_value"}),
     ([make_operation("scan", {"first_key": 0, "row_count": 2, "intact_count": 2})], {}, set()),
     ([make_operation("scan", {"first_key": 0, "row_count": 3, "intact_count": 2})], {},

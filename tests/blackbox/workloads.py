@@ -5,7 +5,7 @@ import random
 import threading
 import time
 
-from .checks import UNIQUE_VIOLATION
+from .checks import NO_ROW_CHANGED, UNIQUE_VIOLATION
 from .client import CONNECTION_LOST, NOT_CONNECTED, Client, QueryError
 from .history import (ACKNOWLEDGED, KEYS_PER_GENERATION, REFUSED, UNKNOWN, Operation,
                       get_first_key, summarize_list)
@@ -139,6 +139,27 @@ def run_plain_update(session):
         observations.extend([key, *summarize_list(items.removesuffix(element))] for items, in rows)
 
     session.perform("append", ["plain_lists", write_id, [key], observations], append)
+
+
+def run_conditional_append(session):
+    """Appends as run_append does, if the list exists and its length has a certain parity.
+
+    Every other append inverts the condition, so a second execution of a write that was answered
+    with UPDATE 0 or an error is likely to take effect.
+    """
+    write_id, observations = session.generate_id(), []
+    key = get_first_key(time.monotonic())
+    element = f"{write_id},"
+    update = (f"UPDATE lists SET items = items || $2 WHERE key = $1 AND 1 {random.choice('**/')} "
+              "((length(translate(items, '0123456789', '')) + $3) % 2) = 1 RETURNING items")
+
+    def append(client):
+        rows = execute_statement(client, update, key, element, random.randrange(2))
+        if not rows:
+            raise QueryError(NO_ROW_CHANGED, client.command_tag)
+        observations.extend([key, *summarize_list(items.removesuffix(element))] for items, in rows)
+
+    session.perform("append", ["lists", write_id, [key], observations], append)
 
 
 def run_multi_key_append(session):

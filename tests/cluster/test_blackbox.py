@@ -42,6 +42,7 @@ class FaultDriver:
         self._cluster = cluster
         self._checker = checker
         self._generator = generator
+        self.damaged_names = set()
 
     def _choose_target(self, scope):
         if scope == "all":
@@ -132,6 +133,7 @@ class FaultDriver:
         name = self._generator.choice(
             list(filter(self._list_shard_files, self._cluster.get_node_names("worker"))))
         self._kill_redundant_node(name)
+        self.damaged_names.add(name)
         for path in self._list_shard_files(name):
             content = bytearray(path.read_bytes())
             for _ in range(10):
@@ -193,9 +195,13 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, **settings):
     print(result.stdout, result.stderr)
     report = json.loads(result.stdout)
     assert report["violations"] == {}
+    # Repair hides a failed replay from the clients.
+    assert cluster.list_placement_faults(driver.damaged_names) == []
+    assert bool(cluster.list_placement_faults()) == bool(driver.damaged_names)
     for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
                  "truncate", "read_default", "insert_events", "count_events", "read_counter",
-                 "next_value", "scan", "read_column", "read_bulk_load", "read_session_state"):
+                 "next_value", "scan", "read_column", "read_bulk_load", "read_session_state",
+                 "generated"):
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
     return report
