@@ -90,11 +90,16 @@ void Machine::ReleaseHold() {
 
 void Machine::AdjustCondition(int Conditions::*count, int delta) {
   conditions_.*count += delta;
-  has_had_disk_fault_ |= conditions_.full_disk_count + conditions_.failing_disk_count > 0;
   if (is_running()) ApplyConditions();
 }
 
+bool Machine::MayHaveStorageErrors() const {
+  // A process that dies inside a disk operation gets errors until its callback returns.
+  return has_had_disk_fault_ || has_flipped_bits || !is_running();
+}
+
 void Machine::ApplyConditions() {
+  has_had_disk_fault_ |= conditions_.full_disk_count + conditions_.failing_disk_count > 0;
   process_->SetPaused(conditions_.pause_count > 0);
   process_->set_disk_slowdown(conditions_.slow_disk_count > 0 ? kSlowDiskFactor : 1);
   file_system_->set_is_full(conditions_.full_disk_count > 0);
@@ -121,7 +126,7 @@ void Machine::Start() {
   if (std::exchange(has_lost_power_, false)) disk_.LosePower(scheduler_->random());
   if (replacement_disk_) disk_ = *std::exchange(replacement_disk_, std::nullopt);
   disk_.CreateDirectories(config_.data_directory);
-  is_shutting_down_ = false;
+  is_shutting_down_ = has_had_disk_fault_ = false;
   file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
   const int loop_count = is_coordinator() ? 1 + config_.sql_thread_count : 2;
   process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);

@@ -53,6 +53,8 @@ class Machine {
     int slow_disk_count = 0;
   };
   void AdjustCondition(int Conditions::*count, int delta);
+  // Whether an injected fault can make the current process's reads or writes fail.
+  bool MayHaveStorageErrors() const;
 
   // Whether a fault has destroyed data on this machine that nothing has made up for yet.
   bool may_have_lost_data = false;
@@ -78,7 +80,7 @@ class Machine {
   Conditions conditions_;
   int hold_count_ = 0;
   bool has_lost_power_ = false;
-  bool has_had_disk_fault_ = false;
+  bool has_had_disk_fault_ = false;  // Since the process started.
 
   std::unique_ptr<SimulatedFileSystem> file_system_;
   std::unique_ptr<Process> process_;

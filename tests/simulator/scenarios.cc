@@ -3,6 +3,7 @@
 // ends the script early, without a violation.
 
 #include <algorithm>
+#include <deque>
 
 #include "common/log.h"
 #include "common/probe.h"
@@ -31,6 +32,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"restart_all_with_old_sole_placement", &Simulation::RestartAllWithOldSolePlacement},
       {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
+      {"queue_writes_during_restart", &Simulation::QueueWritesDuringRestart},
+      {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
@@ -185,6 +188,35 @@ void Simulation::DamageShardFiles(const Cast& cast) {
       file.FlipBit(offset * 8);
     }
   }
+}
+
+// Conditional writes wait for a leader, and are then sent again for each change of its epoch.
+void Simulation::QueueWritesDuringRestart(const Cast& cast) {
+  for (int round = 0; round < 2 && !is_ended(); ++round) {
+    Impose("crash", cast.leader);
+    Impose("crash", cast.follower);
+    std::deque<Session> sessions;
+    std::deque<std::optional<bool>> outcomes;
+    TaskScope writes;
+    for (int count = 0; count < 24; ++count) {
+      Session& session = sessions.emplace_back(&cluster_, &verdict_, "script");
+      writes.Spawn(ConnectAndRun(&session, workload_.AppendToFirstListConditionally(session),
+                                 &outcomes.emplace_back()));
+    }
+    RunFor(random_.DrawBetween(20, 300) * kMillisecondUs);
+    Heal();
+    RunUntil([&] { return writes.empty(); }, 10 * kSecondUs);
+  }
+}
+
+// After each restart, statements find only some of their pages in memory.
+void Simulation::RestartWithColdCaches(const Cast&) {
+  workload_.set_suspended(false);
+  for (int round = 0; round < 2 && !is_ended(); ++round) {
+    RunFor(2 * kSecondUs);
+    for (Machine* worker : cluster_.workers()) worker->Crash(/*is_power_loss=*/false);
+  }
+  RunFor(2 * kSecondUs);
 }
 
 void Simulation::RunScenario(const Scenario& scenario) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "common/log.h"
 
 namespace kintsugi::simulator {
@@ -40,17 +42,19 @@ Task<> Session::EnsureConnected() {
   co_await client_.Connect(coordinator.config().sql_listen_address, kConnectTimeoutUs);
 }
 
-Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> parameters) {
+Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> parameters,
+                                    std::vector<std::string_view> allowed_sqlstates) {
   const int64_t start_time_us = cluster_->scheduler().now_us();
   QueryResult result = co_await client_.Query(sql, parameters, timeout_us_);
   const std::string value =
       result.rows.empty() ? "" : fmt::format("{}", fmt::join(result.rows[0], "|"));
   LOG_DEBUG("query", "session", name_, "via", coordinator_name_, "began", start_time_us / 1e6,
-            "sql", sql.substr(0, 200), "parameters",
+            "sql", sql.substr(0, 400), "parameters",
             fmt::format("{}", fmt::join(parameters, ",")).substr(0, 60), "result",
             result.ok() ? result.command_tag : result.sqlstate + " " + result.message,
             "first_row_end", value.substr(value.size() - std::min<size_t>(value.size(), 40)));
-  bool is_explained = result.ok() || IsExpectedError(result, sql);
+  bool is_explained = result.ok() || IsExpectedError(result, sql) ||
+                      std::ranges::count(allowed_sqlstates, result.sqlstate) != 0;
   // A move may end between the choice of a placement and this call. The error must then be true.
   if (result.sqlstate == sqlstate::kUndefinedObject && sql.starts_with(kDeactivationPrefix)) {
     auto lookup = Query("SELECT state FROM kintsugi.placements WHERE (shard_id, node_name) = " +

@@ -22,14 +22,20 @@ class Session {
   // The task runs `sql` with $1... bound to `parameters`.
   template <typename... Parameters>
   Task<QueryResult> Query(std::string sql, const Parameters&... parameters) {
-    return RunQuery(std::move(sql), {fmt::format("{}", parameters)...});
+    return RunQuery(std::move(sql), {fmt::format("{}", parameters)...}, {});
+  }
+  // The caller checks the errors of `allowed_sqlstates` itself.
+  Task<QueryResult> QueryAllowingErrors(std::string sql,
+                                        std::vector<std::string_view> allowed_sqlstates) {
+    return RunQuery(std::move(sql), {}, std::move(allowed_sqlstates));
   }
 
   // For the driver, which runs outside the event loops. Runs the simulation until the query ends.
   QueryResult QueryBlocking(const std::string& sql);
 
  private:
-  Task<QueryResult> RunQuery(std::string sql, std::vector<std::string> parameters);
+  Task<QueryResult> RunQuery(std::string sql, std::vector<std::string> parameters,
+                             std::vector<std::string_view> allowed_sqlstates);
   Task<> ConnectAndQuery(std::string sql, std::optional<QueryResult>* result);
 
   Cluster* cluster_;

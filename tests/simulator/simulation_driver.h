@@ -67,6 +67,8 @@ class Simulation {
   void DelayProposalPastRestart(const Cast& cast);
   void LoseUnsyncedCommit(const Cast& cast);
   void DamageShardFiles(const Cast& cast);
+  void QueueWritesDuringRestart(const Cast& cast);
+  void RestartWithColdCaches(const Cast& cast);
   // These return whether the statement succeeded within `timeout_us`.
   bool WriteThrough(const Machine& coordinator, int64_t timeout_us);
   bool ReadThrough(const Machine& coordinator, int64_t timeout_us);

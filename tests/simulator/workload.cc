@@ -39,14 +39,19 @@ Workload::Workload(Cluster* cluster, Verdict* verdict, std::string_view scenario
       max_think_time_us_(random_.DrawLogarithmic(30'000, 300'000)),
       has_long_statements_(random_.DrawPercent(25)),
       has_cascade_(random_.DrawPercent(40)),
+      has_schema_changes_(random_.DrawPercent(70)),
       modules_(DrawWorkloadModules({cluster, verdict, &history_, &random_}, scenario_name)) {
-  const std::vector<Operation> optional_operations = {
+  std::vector<Operation> optional_operations = {
       {&Workload::ReadAllLists, 5},     {&Workload::ReadReferenceListOnWorker, 5},
       {&Workload::AppendToTwoLists, 8}, {&Workload::RunTransaction, 12},
       {&Workload::InsertEvent, 12},     {&Workload::ChangeDepot, 4},
-      {&Workload::InsertScratchRow, 8}, {&Workload::TruncateScratch, 1},
-      {&Workload::AddColumn, 1},        {&Workload::ChangeIndex, 1},
+      {&Workload::InsertScratchRow, 8}, {&Workload::AppendToListConditionally, 30},
       {&Workload::VerifyPlacements, 1}};
+  if (has_schema_changes_) {
+    optional_operations.insert(
+        optional_operations.end(),
+        {{&Workload::TruncateScratch, 1}, {&Workload::AddColumn, 1}, {&Workload::ChangeIndex, 1}});
+  }
   const auto add = [this](const Operation& operation) {
     operations_.insert(operations_.end(), operation.weight,
                        {std::bind_front(operation.run, this), operation.weight});
@@ -248,6 +253,38 @@ Task<bool> Workload::AppendTo(Session& session, List list) {
   EndWrite(write_id, result);
   if (CheckRowCount(result, 1)) ObserveAppend(list, result.rows[0][0], write_id, known_length);
   co_return result.ok();
+}
+
+Task<> Workload::AppendToListConditionally(Session& session) {
+  Task<bool> operation = AppendConditionallyTo(session, DrawList());
+  co_await operation;
+}
+
+// Every other append inverts the condition, so a second execution of a write that was answered with
+// `UPDATE 0` or an error is likely to take effect.
+Task<bool> Workload::AppendConditionallyTo(Session& session, List list) {
+  const size_t known_length = history_.GetKnownLength(list.GetName());
+  const WriteId write_id = BeginAutocommitWrite({list.GetName()});
+  const size_t offset = random_.DrawBetween(0, 1);
+  auto query = session.QueryAllowingErrors(
+      fmt::format(
+          "UPDATE {} SET items = items || '{},' WHERE key = {} AND "
+          "1 {} ((length(translate(items, '0123456789', '')) + {}) % 2) = 1 RETURNING items",
+          list.table, write_id, list.key, random_.DrawPercent(30) ? '/' : '*', offset),
+      {sqlstate::kDivisionByZero});
+  const QueryResult result = co_await query;
+  if (result.ok() && result.rows.empty()) {
+    history_.SetWriteState(write_id, WriteState::kRefused);
+    co_return true;
+  }
+  EndWrite(write_id, result);
+  if (!CheckRowCount(result, 1)) co_return false;
+  ObserveAppend(list, result.rows[0][0], write_id, known_length);
+  if ((ParseItems(result.rows[0][0]).size() + offset) % 2 != 0) {
+    verdict_->ReportViolation(
+        fmt::format("wrong result: write {} ignored its condition", write_id));
+  }
+  co_return true;
 }
 
 Task<> Workload::AppendToTwoLists(Session& session) {

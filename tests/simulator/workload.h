@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "simulator/history.h"
+#include "simulator/replay_monitor.h"
 #include "simulator/session.h"
 #include "simulator/workload_module.h"
 
@@ -31,6 +32,9 @@ class Workload {
 
   // Checked operations on the row of `lists` with key 0. They return whether they succeeded.
   Task<bool> AppendToFirstList(Session& session) { return AppendTo(session, {"lists", 0}); }
+  Task<bool> AppendToFirstListConditionally(Session& session) {
+    return AppendConditionallyTo(session, {"lists", 0});
+  }
   Task<bool> ReadFirstList(Session& session) { return ReadFrom(session, {"lists", 0}); }
 
   // Reads everything, and checks it against the history. Returns false if a query failed.
@@ -71,6 +75,7 @@ class Workload {
   Task<> ReadAllLists(Session& session);
   Task<> ReadReferenceListOnWorker(Session& session);
   Task<> AppendToList(Session& session);
+  Task<> AppendToListConditionally(Session& session);
   Task<> AppendToTwoLists(Session& session);
   Task<> RunTransaction(Session& session);
   Task<> InsertEvent(Session& session);
@@ -84,6 +89,7 @@ class Workload {
 
   Task<bool> ReadFrom(Session& session, List list);
   Task<bool> AppendTo(Session& session, List list);
+  Task<bool> AppendConditionallyTo(Session& session, List list);
   Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id);
   std::string DrawExtraCondition();
   List DrawList();
@@ -113,6 +119,8 @@ class Workload {
   const int64_t max_think_time_us_;
   const bool has_long_statements_;
   const bool has_cascade_;
+  const bool has_schema_changes_;
+  ReplayMonitor replay_monitor_{cluster_, verdict_, has_schema_changes_};
   const std::vector<std::unique_ptr<WorkloadModule>> modules_;
   // Each operation appears as often as its weight in this run.
   std::vector<WorkloadOperation> operations_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/generated_workload.h"
+
 namespace kintsugi::simulator {
 namespace {
 
@@ -19,7 +21,9 @@ std::unique_ptr<WorkloadModule> CreateModule(const WorkloadContext& context) {
 }
 
 const std::vector<ModuleDefinition>& GetModuleDefinitions() {
-  static const std::vector<ModuleDefinition> definitions = {};
+  static const std::vector<ModuleDefinition> definitions = {
+      {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
+  };
   return definitions;
 }
 

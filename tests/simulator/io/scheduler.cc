@@ -25,6 +25,7 @@ bool Scheduler::RunUntil(Function<bool()> condition, int64_t timeout_us) {
     now_us_ = event.time_us;
     AddToTrace(event.sequence + now_us_);
     event.callback();
+    if (event_observer_) event_observer_();
   }
   return true;
 }

@@ -23,6 +23,8 @@ class Scheduler {
   // Runs events until `condition` holds, and returns false if `timeout_us` passes first.
   bool RunUntil(Function<bool()> condition, int64_t timeout_us);
   void RunFor(int64_t duration_us);
+  // `observer` is called after each event. It may be null.
+  void set_event_observer(Callback observer) { event_observer_ = std::move(observer); }
 
   // The host whose code runs, or ran last. Log lines name it, and the simulated time.
   const std::string& current_host() const { return current_host_; }
@@ -48,6 +50,7 @@ class Scheduler {
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;
   std::string current_host_;
+  Callback event_observer_;
   std::vector<Event> events_;  // A heap.
 };
 

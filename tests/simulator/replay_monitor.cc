@@ -1,0 +1,33 @@
+#include "simulator/replay_monitor.h"
+
+#include <fmt/format.h>
+
+namespace kintsugi::simulator {
+
+ReplayMonitor::ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes)
+    : cluster_(cluster), verdict_(verdict) {
+  WatchProbe("placement.fault", "placement fault without damage");
+  if (!has_schema_changes) WatchProbe("transaction.repeat_failed", "unrepeatable transaction");
+  cluster_->scheduler().set_event_observer([this] { CheckProbes(); });
+}
+
+ReplayMonitor::~ReplayMonitor() { cluster_->scheduler().set_event_observer(nullptr); }
+
+void ReplayMonitor::WatchProbe(std::string_view name, std::string_view violation) {
+  const Probe* probe = GetProbes().at(name);
+  watched_probes_.push_back({probe, probe->hit_count(), violation});
+}
+
+void ReplayMonitor::CheckProbes() {
+  for (WatchedProbe& watched : watched_probes_) {
+    const uint64_t hit_count = watched.probe->hit_count();
+    if (std::exchange(watched.hit_count, hit_count) == hit_count) continue;
+    const std::string& host = cluster_->scheduler().current_host();
+    const Machine* machine = cluster_->FindMachine(host);
+    if (machine == nullptr || !machine->MayHaveStorageErrors()) {
+      verdict_->ReportViolation(fmt::format("{}: {}", watched.violation, host));
+    }
+  }
+}
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "common/probe.h"
+#include "simulator/cluster.h"
+
+namespace kintsugi::simulator {
+
+// Reports a replay that fails or differs although nothing was injected that explains it. Clients
+// need not see one, because failover, repair and their own retries hide it.
+class ReplayMonitor {
+ public:
+  // A schema change may abort the open transactions whose writes it keeps from being repeated.
+  ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes);
+  ~ReplayMonitor();
+  ReplayMonitor(const ReplayMonitor&) = delete;
+  ReplayMonitor& operator=(const ReplayMonitor&) = delete;
+
+ private:
+  struct WatchedProbe {
+    const Probe* probe;
+    uint64_t hit_count;
+    std::string_view violation;
+  };
+
+  void WatchProbe(std::string_view name, std::string_view violation);
+  void CheckProbes();
+
+  Cluster* cluster_;
+  Verdict* verdict_;
+  std::vector<WatchedProbe> watched_probes_;
+};
+
+}  // namespace kintsugi::simulator
