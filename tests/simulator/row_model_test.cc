@@ -12,11 +12,10 @@ using testing::HasSubstr;
 class RowModelTest : public testing::Test {
  protected:
   std::string CheckInsert(ModelTable table, const ModelRow& row, const QueryResult& result) {
-    const ModelStatement statement = {.apply =
-                                          [&](ModelState& state, const ModelRows&) {
-                                            return ModelRows{state[table].emplace_back(row)};
-                                          },
-                                      .returns_rows = !result.rows.empty()};
+    const ModelStatement statement = {
+        .apply = [&](ModelState& state,
+                     const ModelRows&) { return ModelRows{state[table].emplace_back(row)}; },
+        .returns_rows = !result.rows.empty()};
     return CheckStatementResult(statement, result, state_);
   }
 

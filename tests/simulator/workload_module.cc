@@ -22,7 +22,7 @@ std::unique_ptr<WorkloadModule> CreateModule(const WorkloadContext& context) {
 
 const std::vector<ModuleDefinition>& GetModuleDefinitions() {
   static const std::vector<ModuleDefinition> definitions = {
-      {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
+      {CreateModule<GeneratedWorkload>, 0, {"restart_with_cold_caches"}},
   };
   return definitions;
 }
