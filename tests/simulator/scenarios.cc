@@ -35,6 +35,9 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"queue_writes_during_restart", &Simulation::QueueWritesDuringRestart},
       {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
+      {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
+      {"delay_metadata", &Simulation::DelayMetadata},
+      {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

@@ -84,6 +84,12 @@ class Simulation {
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
 
+  // In snapshot_scenarios.cc.
+  void RunUnderSnapshotLoad(Callback inject_faults);
+  void DelaySnapshotReads(const Cast& cast);
+  void DelayMetadata(const Cast& cast);
+  void FailOverDuringSnapshots(const Cast& cast);
+
   // Repeats `sql` until it succeeds.
   void RequireSuccess(const std::string& sql);
   void RequireHealth();

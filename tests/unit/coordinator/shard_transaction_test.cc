@@ -61,6 +61,31 @@ TEST_F(ShardTransactionTest, AcknowledgesOnlyAfterEveryParticipantHasCommitted) 
   TakeRequest(worker1_, rpc::FORGET);
 }
 
+TEST_F(ShardTransactionTest, SendsTheTimestampOfTheDecisionInEachCommitPrepared) {
+  WriteTwoShardsAndStartCommit();
+  AnswerRequest(worker2_, rpc::PREPARE);
+  rpc::Response decision;
+  decision.mutable_timestamp()->set_counter(42);
+  AnswerRequest(worker1_, rpc::COMMIT, decision);
+  EXPECT_EQ(AnswerRequest(worker2_, rpc::COMMIT_PREPARED).commit_timestamp().counter(), 42);
+  EXPECT_EQ(AnswerRequest(worker2_, rpc::COMMIT_PREPARED).commit_timestamp().counter(), 42);
+}
+
+TEST_F(ShardTransactionTest, RollsBackOnlyTheWritesOfTheLastStatement) {
+  StartTask(Write({1}));
+  AnswerRequest(worker1_, rpc::WRITE);
+  ASSERT_EQ(WaitForResult(), "OK");
+  transaction_->BeginStatement();
+  StartTask(Write({1, 2}));
+  AnswerRequest(worker1_, rpc::WRITE);
+  AnswerRequest(worker2_, rpc::WRITE);
+  ASSERT_EQ(WaitForResult(), "OK");
+  StartTask(transaction_->RollBackStatement(nullptr));
+  AnswerRequest(worker2_, rpc::ABORT);
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::ROLLBACK_TO).write_count(), 1);
+  EXPECT_EQ(WaitForResult(), "OK");
+}
+
 TEST_F(ShardTransactionTest, AbortsEveryParticipantIfOneCannotPrepare) {
   WriteTwoShardsAndStartCommit();
   AnswerRequest(worker2_, rpc::PREPARE, MakeFailure(sqlstate::kSerializationFailure));
