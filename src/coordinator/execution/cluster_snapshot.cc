@@ -61,7 +61,8 @@ ClusterSnapshot::ClusterSnapshot(LoopContext& context)
 Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
   KINTSUGI_CHECK(metadata_ == nullptr);
   LogicalTime timestamp;
-  if (!options.shard_ids.empty()) {
+  // A statement that reads only the coordinator's reference tables needs no timestamp.
+  if (!options.shard_ids.empty() || options.holds_shard_locks) {
     ScheduleRenewal();
     CO_ASSIGN_OR_RETURN(timestamp, co_await CollectTimestamps(options));
     timestamp = std::max(timestamp, context_.shard_client().clock());

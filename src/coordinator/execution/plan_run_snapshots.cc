@@ -121,8 +121,9 @@ bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request) co
 // A cascade raises the schema version before it writes, so a request that was sent before the
 // cascade became pending either precedes its writes or passes through CheckSchema() again.
 bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
-  return snapshot_ == nullptr && step.scans_shard_tables && !step.reference_table_ids.empty() &&
+  return snapshot_ == nullptr && !step.reference_table_ids.empty() &&
          HasCascade(*session_.context.snapshot()->catalog, plan_.tables, CascadeStage::kPending) &&
+         std::ranges::any_of(plan_.steps, &sql::Step::scans_shard_tables) &&
          KINTSUGI_SAFETY_RULE("cascade_needs_snapshot");
 }
 
@@ -199,7 +200,8 @@ Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
 }
 
 const rpc::Snapshot* PlanRun::GetSnapshotMessage(const sql::Step& step) const {
-  const bool is_used = !step.TakesLocks() || !step.reference_table_ids.empty();
+  const bool is_used =
+      (step.scans_shard_tables && !step.TakesLocks()) || !step.reference_table_ids.empty();
   return snapshot_ != nullptr && is_used ? &snapshot_->message() : nullptr;
 }
 
