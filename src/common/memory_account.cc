@@ -15,7 +15,8 @@ constexpr int64_t kLargeStatementDivisor = 8;
 // the lazy initialization of tables that are not exception-safe.
 constexpr size_t kMinThrowingAllocationBytes = 256 << 10;
 constexpr int64_t kMinThrowingGrowthBytes = 4 << 20;
-constexpr int64_t kNeverThrow = INT64_MAX;
+constexpr int64_t kOutsideScope = INT64_MAX;
+constexpr int64_t kNeverThrow = kOutsideScope - 1;
 
 constexpr uint64_t kZeroBytes = 0;
 
@@ -27,7 +28,7 @@ struct ThreadState {
   AllocationCounters counters;
   MemoryAccount* account = nullptr;
   // The net allocation above which small allocations may throw.
-  int64_t throw_threshold_bytes = kNeverThrow;
+  int64_t throw_threshold_bytes = kOutsideScope;
 };
 
 constinit MemoryLimits process_limits;
@@ -71,21 +72,23 @@ void MemoryAccount::Detach() {
   KINTSUGI_CHECK(thread_state.account == this);
   thread_state.account = outer_account_;
   offset_bytes_ = std::max<int64_t>(offset_bytes_ + thread_state.GetNetBytes(), 0);
-  if (offset_bytes_ < reserved_bytes_) {
-    Reserve(offset_bytes_ / kReservationUnitBytes * kReservationUnitBytes);
-  }
+  if (offset_bytes_ < reserved_bytes_) SetUsage(offset_bytes_);
 }
 
 bool MemoryAccount::Admit(size_t size_bytes) {
   if (!failure_.ok()) return false;
   const int64_t used_bytes = std::max<int64_t>(offset_bytes_ + thread_state.GetNetBytes(), 0) +
                              static_cast<int64_t>(std::min<size_t>(size_bytes, INT64_MAX / 4));
-  const int64_t needed_bytes = used_bytes / kReservationUnitBytes * kReservationUnitBytes;
+  return SetUsage(used_bytes);
+}
+
+bool MemoryAccount::SetUsage(int64_t size_bytes) {
+  const int64_t needed_bytes = size_bytes / kReservationUnitBytes * kReservationUnitBytes;
   return needed_bytes == reserved_bytes_ || Reserve(needed_bytes);
 }
 
 bool MemoryAccount::Reserve(int64_t size_bytes) {
-  if (size_bytes > process_limits.statement_bytes) {
+  if (size_bytes > std::min(limit_bytes_, process_limits.statement_bytes)) {
     failure_ = MakeError(sqlstate::kOutOfMemory,
                          "out of memory: the statement exceeds max_statement_memory_bytes ({})",
                          process_limits.statement_bytes);
@@ -119,9 +122,13 @@ ThrowingAllocationScope::~ThrowingAllocationScope() {
   thread_state.throw_threshold_bytes = outer_threshold_bytes_;
 }
 
+bool ThrowingAllocationScope::IsActive() {
+  return thread_state.throw_threshold_bytes != kOutsideScope;
+}
+
 void CheckAllocation(size_t size_bytes) {
   const ThreadState& state = thread_state;
-  if (state.throw_threshold_bytes == kNeverThrow) return;
+  if (state.throw_threshold_bytes >= kNeverThrow) return;
   if (size_bytes < kMinThrowingAllocationBytes && state.GetNetBytes() < state.throw_threshold_bytes)
     return;
   // Building the error allocates too.

@@ -31,7 +31,8 @@ int64_t GetStatementMemoryBytes();
 // One statement's memory. Only one thread at a time may use it.
 class MemoryAccount {
  public:
-  MemoryAccount() = default;
+  // `limit_bytes` may lower the statement's limit.
+  explicit MemoryAccount(int64_t limit_bytes = INT64_MAX) : limit_bytes_(limit_bytes) {}
   MemoryAccount(const MemoryAccount&) = delete;
   MemoryAccount& operator=(const MemoryAccount&) = delete;
   ~MemoryAccount();
@@ -48,12 +49,15 @@ class MemoryAccount {
   // Returns whether the usage plus `size_bytes` is within the limits. Once false, always false.
   // Requires that the account is attached.
   bool Admit(size_t size_bytes = 0);
-  // 53200 with the name of the limit, after Admit has returned false.
+  // For an account that is never attached: sets its usage, and returns whether that is allowed.
+  bool SetUsage(int64_t size_bytes);
+  // 53200 with the name of the limit, after either has returned false.
   const Status& failure() const { return failure_; }
 
  private:
   bool Reserve(int64_t size_bytes);
 
+  const int64_t limit_bytes_;
   MemoryAccount* outer_account_ = nullptr;
   bool is_attached_ = false;
   // The usage. While attached, the thread's net allocation must be added to it.
@@ -77,6 +81,9 @@ class ThrowingAllocationScope {
   ThrowingAllocationScope(const ThrowingAllocationScope&) = delete;
   ThrowingAllocationScope& operator=(const ThrowingAllocationScope&) = delete;
   ~ThrowingAllocationScope();
+
+  // Whether the calling thread is in any scope, even one that never throws.
+  static bool IsActive();
 
  private:
   int64_t outer_threshold_bytes_;

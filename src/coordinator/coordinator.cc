@@ -55,7 +55,8 @@ class Coordinator::Implementation {
     ASSIGN_OR_RETURN(resources_.credentials, rpc::Credentials::FromConfig(config_));
     RETURN_IF_ERROR(PrepareSpillDirectory(resources_.file_system, resources_.spill_directory));
     resources_.page_pool = std::make_shared<storage::PagePool>(
-        &resources_.file_system, resources_.spill_directory + "/pages", kPagePoolSizeBytes);
+        &resources_.file_system, resources_.spill_directory + "/pages", kPagePoolSizeBytes,
+        storage::DiskLimits::FromConfig(config_));
     std::vector<LoopContext*> contexts;
     for (size_t index = 0; index < sql_loops_.size(); ++index) {
       contexts_.push_back(

@@ -5,12 +5,12 @@
 #include <cstring>
 
 #include "common/probe.h"
+#include "storage/database_header.h"
 
 namespace kintsugi::storage {
 namespace {
 
 constexpr size_t kPageContentSize = kPageSize - kPageChecksumSize;
-constexpr size_t kPageCountOffset = 28;
 
 }  // namespace
 
@@ -34,9 +34,7 @@ Status VerifyPageChecksum(PageNumber page_number, const char* page, std::string_
 }
 
 PageNumber ParsePageCount(const char* first_page) {
-  uint32_t big_endian_count = 0;
-  std::memcpy(&big_endian_count, first_page + kPageCountOffset, sizeof(big_endian_count));
-  return __builtin_bswap32(big_endian_count);
+  return GetHeaderField(first_page, HeaderField::kPageCount);
 }
 
 }  // namespace kintsugi::storage

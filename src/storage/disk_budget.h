@@ -96,6 +96,7 @@ class TemporarySpaceAccount {
   // Fails with 53400, and adds nothing, past a limit.
   Status Add(int64_t size_bytes);
   void Subtract(int64_t size_bytes);
+  DiskBudget& budget() const { return budget_; }
 
  private:
   DiskBudget& budget_;

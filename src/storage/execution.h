@@ -63,6 +63,8 @@ struct ExecuteOptions {
   bool skips_undo = false;
   // Requires ExecuteResult::may_skip_triggers from an earlier execution on equal data.
   bool may_skip_triggers = false;
+  // DiskBudget::GetAvailableBytes of the worker that will replay the write.
+  int64_t follower_available_disk_bytes = std::numeric_limits<int64_t>::max();
   // May be set from any thread.
   const std::atomic<bool>* is_cancelled = nullptr;
 

@@ -8,6 +8,8 @@
 namespace kintsugi::storage {
 
 inline constexpr size_t kPageSize = 4096;
+// SQLite never uses the page that holds this offset.
+inline constexpr unsigned kLockBytePageNumber = 0x40000000 / kPageSize + 1;
 inline constexpr size_t kCacheLineSize = 64;
 // A page and its header in the page cache. An odd line count spreads blocks over CPU cache sets.
 inline constexpr size_t kPageBlockSize = kPageSize + 5 * kCacheLineSize;

@@ -14,7 +14,6 @@
 namespace kintsugi::storage {
 namespace {
 
-constexpr unsigned kLockBytePageNumber = 0x40000000 / kPageSize + 1;
 // For SQLite's own page headers, which take 208 bytes in version 3.40.
 constexpr size_t kMaxExtraSize = 272;
 // The value of xFetch's createFlag with which SQLite cannot free a page by spilling it.
@@ -85,6 +84,11 @@ class PageCache {
     if (frame == nullptr) return create_mode == 0 ? nullptr : Create(page_number, create_mode);
     frame->is_pinned = frame->was_reused = true;
     return frame;
+  }
+
+  const char* FindBytes(unsigned page_number) {
+    const Frame* frame = FindSlot(page_number);
+    return frame == nullptr ? nullptr : frame->bytes;
   }
 
   void Unpin(sqlite3_pcache_page* page, int discards) {
@@ -217,12 +221,21 @@ auto CallMethod(sqlite3_pcache* handle, Arguments... arguments) {
   return (reinterpret_cast<PageCache*>(handle)->*Method)(arguments...);
 }
 
+constinit thread_local sqlite3_pcache* last_created_cache = nullptr;
+
 sqlite3_pcache* CreateCache(int page_size, int extra_size, int is_purgeable) {
   KINTSUGI_CHECK(page_size == kPageSize && std::cmp_less_equal(extra_size, kMaxExtraSize));
-  return reinterpret_cast<sqlite3_pcache*>(new PageCache(is_purgeable != 0));
+  last_created_cache = reinterpret_cast<sqlite3_pcache*>(new PageCache(is_purgeable != 0));
+  return last_created_cache;
 }
 
 }  // namespace
+
+sqlite3_pcache* GetLastCreatedPageCache() { return last_created_cache; }
+
+const char* FindCachedFirstPage(sqlite3_pcache* cache) {
+  return cache == nullptr ? nullptr : CallMethod<&PageCache::FindBytes>(cache, 1U);
+}
 
 void InstallPageCache() {
   const sqlite3_pcache_methods2 methods = {

@@ -31,6 +31,7 @@ Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const 
   RETURN_IF_ERROR(page_file->ReadPages(1, first_page));
   RETURN_IF_ERROR(VerifyPageChecksum(1, first_page, paths.GetDatabase()));
   page_file->page_count_ = ParsePageCount(first_page);
+  RETURN_IF_ERROR(page_file->Truncate(page_file->page_count_));
   return page_file;
 }
 
@@ -77,6 +78,14 @@ Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadWithMode(*file_, GetPageOffset(first_page_number), output, mode));
   std::memset(output.data() + size, 0, output.size() - size);
   return {};
+}
+
+Status PageFile::Truncate(PageNumber kept_page_count) {
+  KINTSUGI_CHECK(kept_page_count >= page_count_);
+  RETURN_IF_ERROR(failure_);
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file_->GetSize());
+  const uint64_t kept_bytes = uint64_t{kept_page_count} * kPageSize;
+  return size_bytes > kept_bytes ? file_->Truncate(kept_bytes) : Status();
 }
 
 Status PageFile::ApplyRedoFile() {

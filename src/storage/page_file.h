@@ -59,8 +59,10 @@ class PageFile {
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached) const;
 
-  // Not safe beside an update.
+  // These are not safe beside an update.
   PageNumber page_count() const { return page_count_; }
+  // Frees the disk space after `kept_page_count` pages, which is at least page_count().
+  Status Truncate(PageNumber kept_page_count);
 
  private:
   friend class PageFileUpdate;

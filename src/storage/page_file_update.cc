@@ -26,9 +26,10 @@ Status AppendPage(const PooledPage& page, std::string* output) {
 
 }  // namespace
 
-PageFileUpdate::PageFileUpdate(PageFile& file, const PageMap& pages)
+PageFileUpdate::PageFileUpdate(PageFile& file, const PageMap& pages, PageNumber page_count)
     : file_(file),
       pages_(pages),
+      page_count_(page_count),
       first_new_page_(pages.upper_bound(file.page_count_)),
       next_page_(first_new_page_) {}
 
@@ -99,7 +100,7 @@ Status PageFileUpdate::WriteRedoFile() {
 Status PageFileUpdate::OverwritePages() {
   RETURN_IF_ERROR(WritePages(first_new_page_));
   if (next_page_ != first_new_page_) return {};
-  file_.page_count_ = std::max(file_.page_count_, pages_.rbegin()->first);
+  file_.page_count_ = page_count_;
   const ShardPaths& paths = file_.paths_;
   const bool is_small = std::cmp_less(redo_size_bytes_ / kFreedBytesPerWrittenByte, kMaxWriteSize);
   // Recovery takes a short redo file for damage.

@@ -12,9 +12,10 @@ namespace kintsugi::storage {
 // controls how much of the disk it takes. Abandoning it between steps is like a crash.
 class PageFileUpdate {
  public:
-  // Replaces or adds `pages`. Both arguments must outlive the update. After a failure, the next
-  // update must include the same page numbers; it fails too if the file may be half updated.
-  PageFileUpdate(PageFile& file, const PageMap& pages);
+  // Replaces or adds `pages`, which leaves `page_count` pages in use. The arguments must outlive
+  // the update. After a failure, the next update must include the same page numbers, as far as
+  // they are in use; it fails too if the file may be half updated.
+  PageFileUpdate(PageFile& file, const PageMap& pages, PageNumber page_count);
 
   // Writes about `size_bytes`. Requires !is_finished(), and that no step has failed.
   Status RunStep(int64_t size_bytes);
@@ -37,6 +38,7 @@ class PageFileUpdate {
 
   PageFile& file_;
   const PageMap& pages_;
+  const PageNumber page_count_;
   const PageMap::const_iterator first_new_page_;
   Phase phase_ = Phase::kAppend;
   PageMap::const_iterator next_page_;

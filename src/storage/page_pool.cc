@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 #include "io/file_system.h"
 #include "storage/checksum.h"
@@ -11,19 +12,24 @@ namespace {
 
 // The handles and map entries of this many spilled pages take the memory of one page.
 constexpr uint64_t kSpilledPagesPerMemoryPage = 32;
+// The pool limits that memory, so it does not count against the statement that stores a page.
+constexpr int64_t kHandleBytes = kPageSize / kSpilledPagesPerMemoryPage;
 
 }  // namespace
 
 PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(std::move(bytes)) {
+  MemoryAccount::Exempt(kHandleBytes);
   ++pool_->memory_page_count_;
 }
 
 PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum)
     : pool_(pool), slot_(slot), checksum_(checksum) {
+  MemoryAccount::Exempt(kHandleBytes);
   ++pool_->spilled_page_count_;
 }
 
 PooledPage::~PooledPage() {
+  MemoryAccount::Exempt(-kHandleBytes);
   if (bytes_) {
     --pool_->memory_page_count_;
   } else {
@@ -46,10 +52,12 @@ Status PooledPage::Read(char* output, ReadMode mode) const {
   return {};
 }
 
-PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes)
+PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes,
+                   const DiskLimits& disk_limits)
     : file_system_(file_system),
       spill_path_(std::move(spill_path)),
-      memory_page_limit_(memory_limit_bytes / kPageSize) {}
+      memory_page_limit_(memory_limit_bytes / kPageSize),
+      disk_budget_(file_system, spill_path_.substr(0, spill_path_.rfind('/') + 1), disk_limits) {}
 
 PagePool::~PagePool() = default;
 
@@ -59,18 +67,32 @@ Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
   return Store(std::move(copy), is_bulk);
 }
 
-Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
-  const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
-  if (file_system_ == nullptr ||
-      memory_page_count_ + spilled_page_count_ / kSpilledPagesPerMemoryPage < page_limit) {
-    return std::make_shared<const PooledPage>(this, std::move(bytes));
+Result<PageHandle> PagePool::StoreTemporary(const char* bytes) {
+  if (!HasFreeMemory(/*is_bulk=*/true) && !HasFreeSlot()) {
+    RETURN_IF_ERROR(disk_budget_.CheckTemporaryWrite(kPageSize));
   }
+  return Store(bytes, /*is_bulk=*/true);
+}
+
+Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
+  if (HasFreeMemory(is_bulk)) return std::make_shared<const PooledPage>(this, std::move(bytes));
   KINTSUGI_PROBE("storage.page_spilled");
   ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
   auto page = std::make_shared<const PooledPage>(this, slot,
                                                  ComputeChecksum({bytes.get(), kPageSize}, slot));
   RETURN_IF_ERROR(spill_file_->Write(slot * kPageSize, {bytes.get(), kPageSize}));
   return page;
+}
+
+bool PagePool::HasFreeMemory(bool is_bulk) const {
+  const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
+  return file_system_ == nullptr ||
+         memory_page_count_ + spilled_page_count_ / kSpilledPagesPerMemoryPage < page_limit;
+}
+
+bool PagePool::HasFreeSlot() {
+  const std::lock_guard lock(mutex_);
+  return !free_slots_.empty();
 }
 
 Result<uint64_t> PagePool::AllocateSlot() {

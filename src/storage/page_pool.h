@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "storage/disk_budget.h"
 #include "storage/page_arena.h"
 #include "storage/read_mode.h"
 
@@ -42,7 +43,8 @@ class PagePool {
  public:
   // Pages beyond `memory_limit_bytes` go to the file `spill_path`, which is created on first use
   // and removed when empty. With a null `file_system` all pages stay in memory.
-  PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes);
+  PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes,
+           const DiskLimits& disk_limits = {});
   ~PagePool();
 
   // Copies kPageSize bytes. A page that `is_bulk` may not use the last eighth of the memory, so
@@ -50,6 +52,11 @@ class PagePool {
   Result<PageHandle> Store(const char* bytes, bool is_bulk);
   // The same without the copy.
   Result<PageHandle> Store(PageBlock bytes, bool is_bulk);
+  // Copies a page of a statement's temporary file. Fails with 53100 if the disk is nearly full.
+  Result<PageHandle> StoreTemporary(const char* bytes);
+
+  // Of the volume that holds the spill file.
+  DiskBudget& disk_budget() { return disk_budget_; }
 
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
   uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }
@@ -59,12 +66,15 @@ class PagePool {
  private:
   friend class PooledPage;
 
+  bool HasFreeMemory(bool is_bulk) const;
+  bool HasFreeSlot();
   Result<uint64_t> AllocateSlot();
   void FreeSlot(uint64_t slot);
 
   FileSystem* const file_system_;
   const std::string spill_path_;
   const uint64_t memory_page_limit_;
+  DiskBudget disk_budget_;
   std::atomic<uint64_t> memory_page_count_ = 0;
   std::atomic<uint64_t> spilled_page_count_ = 0;
 

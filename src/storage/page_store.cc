@@ -27,6 +27,13 @@ void MergePages(PageMap& newer_pages, PageMap& pages) {
   for (auto& [page_number, page] : newer_pages) pages[page_number].swap(page);
 }
 
+// Moves the pages after `page_count` to `dropped_pages`.
+void DropPagesAfter(PageNumber page_count, PageMap& pages, std::vector<PageHandle>& dropped_pages) {
+  const auto first = pages.upper_bound(page_count);
+  for (auto page = first; page != pages.end(); ++page) dropped_pages.push_back(page->second);
+  pages.erase(first, pages.end());
+}
+
 }  // namespace
 
 Result<std::shared_ptr<PageStore>> PageStore::Open(FileSystem* file_system, const ShardPaths& paths,
@@ -42,7 +49,8 @@ PageStore::PageStore(FileSystem* file_system, ShardPaths paths, std::shared_ptr<
       path_(paths_.GetDatabase()),
       pool_(std::move(pool)),
       file_(std::move(file)),
-      page_count_(file_ ? file_->page_count() : 0) {}
+      page_count_(file_ ? file_->page_count() : 0),
+      file_page_count_(page_count_) {}
 
 PageHandle PageStore::FindPage(PageNumber page_number) const {
   PageHandle page = FindInMap(committed_pages_, page_number);
@@ -63,19 +71,62 @@ Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) 
 void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint) {
   if (pages.empty()) return;
   std::vector<std::shared_ptr<PageSnapshot>> snapshots;  // Freed after the lock is released.
+  std::vector<PageHandle> dropped_pages;
   const std::lock_guard lock(mutex_);
   snapshots = CollectLiveSnapshots();
   for (const auto& snapshot : snapshots) {
-    for (const auto& [page_number, page] : pages) {
-      if (page_number > snapshot->page_count_) break;
-      const auto [replaced, is_new] = snapshot->replaced_pages_.try_emplace(page_number);
-      if (is_new) replaced->second = FindPage(page_number);
-    }
+    const auto keep_old_pages = [&](const PageMap& map, PageNumber first_page_number) {
+      for (auto page = map.lower_bound(first_page_number);
+           page != map.end() && page->first <= snapshot->page_count_; ++page) {
+        const auto [replaced, is_new] = snapshot->replaced_pages_.try_emplace(page->first);
+        if (is_new) replaced->second = FindPage(page->first);
+      }
+    };
+    keep_old_pages(pages, 1);
+    // What a compaction cuts off may never reach the file.
+    keep_old_pages(committed_pages_, page_count + 1);
+    keep_old_pages(checkpointing_pages_, page_count + 1);
   }
+  DropPagesAfter(page_count, committed_pages_, dropped_pages);
   MergePages(pages, committed_pages_);
   page_count_ = page_count;
   needs_checkpoint_ |= needs_checkpoint;
   current_snapshot_.reset();
+  UpdateReservation();
+}
+
+void PageStore::UpdateReservation() {
+  reservation_.Resize(static_cast<int64_t>(CountUncheckpointedPages() * kPageSize));
+}
+
+PageNumber PageStore::GetNeededPageCount() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::shared_ptr<PageSnapshot>> snapshots = CollectLiveSnapshots();
+  PageNumber page_count = page_count_;
+  lock.unlock();
+  for (const auto& snapshot : snapshots) page_count = std::max(page_count, snapshot->page_count_);
+  return page_count;
+}
+
+FileExcess PageStore::GetFileExcess() {
+  std::unique_lock lock(mutex_);
+  const PageNumber file_page_count = file_page_count_;
+  if (file_page_count <= page_count_) return FileExcess::kNone;
+  lock.unlock();
+  return GetNeededPageCount() < file_page_count ? FileExcess::kReleasable : FileExcess::kPinned;
+}
+
+// A later commit or snapshot has its pages after file_->page_count() in committed_pages_.
+Status PageStore::ReleaseFileExcess() {
+  if (!file_) return {};
+  const PageNumber page_count =
+      std::max(file_->page_count(), std::min(file_page_count_, GetNeededPageCount()));
+  if (page_count < file_page_count_) RETURN_IF_ERROR(file_->Truncate(page_count));
+  pool_->disk_budget().Refresh();
+  const std::lock_guard lock(mutex_);
+  file_page_count_ = page_count;
+  UpdateReservation();
+  return {};
 }
 
 std::shared_ptr<PageSnapshot> PageStore::CreateSnapshot() {
@@ -97,11 +148,21 @@ std::vector<std::shared_ptr<PageSnapshot>> PageStore::CollectLiveSnapshots() {
 }
 
 Status PageStore::BeginCheckpoint() {
+  const uint64_t size_bytes = GetUncheckpointedPageCount() * kPageSize;
+  if (size_bytes == 0) return ReleaseFileExcess();
+  if (std::cmp_greater(size_bytes, pool_->disk_budget().MeasureCheckpointLimitBytes())) {
+    KINTSUGI_PROBE("storage.checkpoint_postponed");
+    return MakeError(kCheckpointPostponedCode, "no disk space for a checkpoint of {} bytes of {}",
+                     size_bytes, path_);
+  }
+  PageNumber page_count = 0;
   PageMap obsolete_pages;
+  std::vector<PageHandle> dropped_pages;
   std::vector<std::shared_ptr<PageSnapshot>> snapshots;
   {
     const std::lock_guard lock(mutex_);
-    if (!needs_checkpoint_ && checkpointing_pages_.empty()) return {};
+    page_count = page_count_;
+    DropPagesAfter(page_count, checkpointing_pages_, dropped_pages);
     MergePages(committed_pages_, checkpointing_pages_);
     obsolete_pages.swap(committed_pages_);
     needs_checkpoint_ = false;
@@ -113,7 +174,8 @@ Status PageStore::BeginCheckpoint() {
   if (!file_) {
     ASSIGN_OR_RETURN(new_file_, PageFile::Create(file_system_, paths_));
   }
-  update_ = std::make_unique<PageFileUpdate>(file_ ? *file_ : *new_file_, checkpointing_pages_);
+  update_ = std::make_unique<PageFileUpdate>(file_ ? *file_ : *new_file_, checkpointing_pages_,
+                                             page_count);
   return {};
 }
 
@@ -123,10 +185,11 @@ Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
   update_.reset();
   RETURN_IF_ERROR(status);
   PageMap obsolete_pages;  // Freed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (!file_) file_ = std::move(new_file_);
   obsolete_pages.swap(checkpointing_pages_);
-  return {};
+  lock.unlock();
+  return ReleaseFileExcess();
 }
 
 void PageStore::PrefetchPage(PageNumber page_number) const {
@@ -142,6 +205,10 @@ PageNumber PageStore::GetPageCount() const {
 
 uint64_t PageStore::GetUncheckpointedPageCount() const {
   const std::lock_guard lock(mutex_);
+  return CountUncheckpointedPages();
+}
+
+uint64_t PageStore::CountUncheckpointedPages() const {
   return (needs_checkpoint_ ? committed_pages_.size() : 0) + checkpointing_pages_.size();
 }
 

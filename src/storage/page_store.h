@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "storage/checkpoint.h"
 #include "storage/page_file_update.h"
 
 namespace kintsugi::storage {
@@ -50,17 +51,23 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
 
   PageNumber GetPageCount() const;
   uint64_t GetUncheckpointedPageCount() const;
+  FileExcess GetFileExcess();
   PagePool& pool() const { return *pool_; }
   const std::string& path() const { return path_; }
 
  private:
   friend class PageSnapshot;
 
-  // These two require mutex_. A null page is in the file.
+  // These three require mutex_. A null page is in the file.
+  uint64_t CountUncheckpointedPages() const;
   PageHandle FindPage(PageNumber page_number) const;
   std::vector<std::shared_ptr<PageSnapshot>> CollectLiveSnapshots();
   const PageFile* GetFile() const;
-  Status WriteCheckpointingPages();
+  // The most pages that the last commit or a snapshot has.
+  PageNumber GetNeededPageCount();
+  Status ReleaseFileExcess();
+  // Requires mutex_.
+  void UpdateReservation();
 
   FileSystem* const file_system_;
   const ShardPaths paths_;
@@ -73,6 +80,9 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   // Changed only by a checkpoint, which therefore reads it without the mutex.
   PageMap checkpointing_pages_;
   PageNumber page_count_ = 0;
+  // The file's length, which a compaction leaves above page_count_.
+  PageNumber file_page_count_ = 0;
+  DiskReservation reservation_{pool_->disk_budget()};
   bool needs_checkpoint_ = false;
   std::vector<std::weak_ptr<PageSnapshot>> snapshots_;
   std::weak_ptr<PageSnapshot> current_snapshot_;  // Reset by each commit.

@@ -5,6 +5,8 @@
 
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
+#include "storage/compaction.h"
+#include "storage/database_header.h"
 #include "storage/page_store.h"
 #include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
@@ -17,6 +19,13 @@ constexpr std::string_view kInitialSchema =
     "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
     "INSERT INTO kintsugi_state VALUES (x'')";
 constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
+
+// A compaction pauses the shard, so its work must be in proportion to what it frees. These are
+// shares of the file's pages.
+constexpr double kMinFreeShare = 1.0 / 64;
+constexpr double kMinFreeShareForScan = 1.0 / 4;
+constexpr uint32_t kMinFreePageCount = 16;
+constexpr uint32_t kMaxQuickScanPageCount = (256 << 20) / kPageSize;
 
 // Returns the one value that `sql` selects.
 Result<types::Value> SelectValue(Database& database, std::string sql) {
@@ -47,7 +56,8 @@ Status BeginNextCheckpoint(PageStore& store) {
 ShardDirectory::ShardDirectory(FileSystem* file_system, std::string path, const Options& options)
     : file_system_(file_system),
       path_(std::move(path)),
-      pool_(std::make_shared<PagePool>(file_system, path_ + "/spill.tmp", options.pool_bytes)),
+      pool_(std::make_shared<PagePool>(file_system, path_ + "/spill.tmp", options.pool_bytes,
+                                       options.disk_limits)),
       cache_budget_(std::make_unique<CacheBudget>(options.cache_bytes)) {}
 
 ShardDirectory::~ShardDirectory() = default;
@@ -125,6 +135,8 @@ Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
   }
   ASSIGN_OR_RETURN(const types::Value state,
                    SelectValue(*database_, "SELECT state FROM kintsugi_state"));
+  RETURN_IF_ERROR(InspectHeader());
+  needs_compaction_ = false;
   const std::lock_guard lock(mutex_);
   state_ = std::make_shared<const std::string>(state.bytes());
   store_ = store;
@@ -144,7 +156,10 @@ void ShardFile::Close() {
 }
 
 void ShardFile::DropStoreIfUnused() {
-  if (!store_ || has_connection_ || store_->GetUncheckpointedPageCount() != 0) return;
+  if (!store_ || has_connection_ || store_->GetUncheckpointedPageCount() != 0 ||
+      store_->GetFileExcess() != FileExcess::kNone) {
+    return;
+  }
   closed_size_bytes_ = int64_t{store_->GetPageCount()} * kPageSize;
   idle_store_ = std::exchange(store_, nullptr);
 }
@@ -160,6 +175,7 @@ Status ShardFile::Commit(std::string state) {
   RETURN_IF_ERROR(connection.RunControlStatement("COMMIT"));
   RETURN_IF_ERROR(connection.RunControlStatement("BEGIN"));
   connection.written_row_bytes = 0;
+  RETURN_IF_ERROR(InspectHeader());
   auto new_state = std::make_shared<const std::string>(std::move(state));
   // A snapshot must get the pages and the state of the same commit.
   const std::lock_guard lock(mutex_);
@@ -169,6 +185,49 @@ Status ShardFile::Commit(std::string state) {
   }
   state_ = std::move(new_state);
   return {};
+}
+
+// Pages that deletes have freed are left for later inserts, unless the disk is short of space.
+Status ShardFile::InspectHeader() {
+  char page[kPageSize];
+  RETURN_IF_ERROR(database_->connection().vfs().writer()->ReadPage(1, page, ReadMode::kCached));
+  const uint32_t page_count = GetHeaderField(page, HeaderField::kPageCount);
+  const uint32_t free_count = GetHeaderField(page, HeaderField::kFreePageCount);
+  const uint32_t cookie = GetHeaderField(page, HeaderField::kSchemaCookie);
+  const bool has_new_schema = std::exchange(schema_cookie_, cookie) != cookie;
+  const bool is_under_pressure = pool()->disk_budget().IsUnderPressure();
+  needs_compaction_ = (has_new_schema || is_under_pressure) && free_count >= kMinFreePageCount &&
+                      free_count >= kMinFreeShare * page_count;
+  may_scan_leaves_ = is_under_pressure || page_count <= kMaxQuickScanPageCount ||
+                     free_count >= kMinFreeShareForScan * page_count;
+  return {};
+}
+
+Status ShardFile::Compact() {
+  KINTSUGI_CHECK(GetUncommittedBytes() == 0);
+  const std::shared_ptr<PageStore> store = GetStore();
+  Close();
+  // On a nearly full disk, each round's checkpoint makes room for the next round.
+  while (true) {
+    // A moved page may need a slot in the spill file, and needs an entry in the redo file.
+    const int64_t room_page_count =
+        pool()->disk_budget().MeasureCheckpointLimitBytes() / int64_t{kPageSize} -
+        static_cast<int64_t>(store->GetUncheckpointedPageCount());
+    PageWriter writer(store);
+    ASSIGN_OR_RETURN(
+        const CompactionOutcome outcome,
+        CompactPages(writer, std::max<int64_t>(room_page_count / 3, 0), may_scan_leaves_));
+    RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
+    {
+      const std::lock_guard lock(mutex_);
+      store_ = store;
+    }
+    if (outcome != CompactionOutcome::kPartial) break;
+    const Status status = Checkpoint();
+    if (status.HasCode(kCheckpointPostponedCode)) break;
+    RETURN_IF_ERROR(status);
+  }
+  return Open();
 }
 
 Status ShardFile::Rollback() {
@@ -201,6 +260,11 @@ std::shared_ptr<PageStore> ShardFile::GetStore() const {
 uint64_t ShardFile::GetUncheckpointedBytes() const {
   const std::shared_ptr<PageStore> store = GetStore();
   return store ? store->GetUncheckpointedPageCount() * kPageSize : 0;
+}
+
+FileExcess ShardFile::GetFileExcess() const {
+  const std::shared_ptr<PageStore> store = GetStore();
+  return store ? store->GetFileExcess() : FileExcess::kNone;
 }
 
 uint64_t ShardFile::GetSizeBytes() const {

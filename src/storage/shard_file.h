@@ -10,6 +10,7 @@
 #include "common/function.h"
 #include "common/ids.h"
 #include "common/status.h"
+#include "storage/checkpoint.h"
 #include "storage/database.h"
 #include "storage/page_pool.h"
 #include "storage/shard_snapshot.h"
@@ -29,6 +30,7 @@ class ShardDirectory {
     // For committed pages that wait for a checkpoint, journals and large transactions. The excess
     // spills to disk.
     uint64_t pool_bytes = 128 << 20;
+    DiskLimits disk_limits;
   };
 
   // Blocking. Creates the directory if needed, and deletes temporary files.
@@ -97,6 +99,12 @@ class ShardFile {
   // Estimates the size of the pages that were changed since the last commit. Commit takes about
   // 1 us per KiB.
   uint64_t GetUncommittedBytes() const;
+  // Whether the last commit has left free pages that are worth returning to the file system.
+  bool needs_compaction() const { return needs_compaction_; }
+  // Blocking. Removes the free pages, as a commit with the same rows and state. Requires that there
+  // is no uncommitted change. It opens the connection anew, and may leave it closed after a
+  // failure.
+  Status Compact();
 
   // Thread-safe methods.
 
@@ -109,6 +117,8 @@ class ShardFile {
 
   // The size of the committed pages that are not durable. Zero means that all commits are.
   uint64_t GetUncheckpointedBytes() const;
+  // Whether the file is longer than the last commit, and a checkpoint can shorten it now.
+  FileExcess GetFileExcess() const;
   // The size as of the last commit. Asks the file system if the shard was never opened.
   uint64_t GetSizeBytes() const;
 
@@ -116,7 +126,8 @@ class ShardFile {
   void PrefetchPage(uint32_t page_number) const;
 
   // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
-  // After a failure the commits stay in memory, and it may be called again.
+  // After a failure the commits stay in memory, and it may be called again. It fails
+  // with kCheckpointPostponedCode, and writes nothing, if the disk has no room.
   Status Checkpoint();
   // Blocking. The same in steps that write about `size_bytes`. Returns whether the checkpoint has
   // finished; it covers the commits that preceded the step that `is_first`.
@@ -135,6 +146,8 @@ class ShardFile {
  private:
   std::string GetPathPrefix() const;
   Status OpenConnection(const std::shared_ptr<PageStore>& store);
+  // Decides from the last commit's header whether and how to compact.
+  Status InspectHeader();
   std::shared_ptr<PageStore> GetStore() const;
   // Runs `change` on the shard's files, and drops the store.
   Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change);
@@ -144,6 +157,9 @@ class ShardFile {
   const std::shared_ptr<ShardDirectory> directory_;
   const ShardId shard_id_;
   std::unique_ptr<Database> database_;
+  uint32_t schema_cookie_ = 0;
+  bool needs_compaction_ = false;
+  bool may_scan_leaves_ = false;
 
   // Serializes the blocking methods.
   std::mutex file_mutex_;

@@ -1,6 +1,7 @@
 #include "storage/sqlite_connection.h"
 
 #include "storage/distinct_counter.h"
+#include "storage/page_cache.h"
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
 #include "storage/rows_module.h"
@@ -129,6 +130,7 @@ Status SqliteConnection::Configure() {
   sqlite3* opened_handle = nullptr;
   int code = vfs_.OpenConnection(&opened_handle);
   handle_.reset(opened_handle);
+  uncommitted_pages_.set_page_cache(GetLastCreatedPageCache());
   ExecuteOutcome outcome{};
   if (code != SQLITE_OK) return TranslateError(code, &outcome);
 
@@ -222,6 +224,7 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
   int code = statement_cache_.Acquire(handle(), sql, &statement);
   if (code == SQLITE_OK) code = sqlite3_step(statement.get());
   current_run_ = suspended_run;
+  uncommitted_pages_.Update(/*was_rolled_back=*/sql.starts_with("ROLLBACK"));
   if (code == SQLITE_DONE) return {};
   ExecuteOutcome outcome{};
   Status status = TranslateError(code, &outcome);
@@ -269,6 +272,14 @@ Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
   Status fault = vfs_.TakeFault();
   if (const std::string_view fault_code = FindFaultCode(code); fault.ok() && !fault_code.empty()) {
     fault = MakeError(fault_code, "SQLite error {}: {}", code, message);
+  }
+  // A limit reaches SQLite as a failed allocation, or as a failed write of a temporary file.
+  if (const StatementLimits* limits = StatementLimits::GetCurrent();
+      limits != nullptr && !limits->failure().ok() &&
+      (fault.ok() || fault.HasCode(sqlstate::kOutOfMemory) ||
+       &fault.error() == &limits->failure().error())) {
+    *outcome = limits->GetFailureOutcome();
+    return limits->failure();
   }
   if (!fault.ok()) {
     *outcome = ExecuteOutcome::kStorageFault;

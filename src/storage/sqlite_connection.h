@@ -11,6 +11,7 @@
 #include "storage/execution.h"
 #include "storage/statement_cache.h"
 #include "storage/table_layouts.h"
+#include "storage/uncommitted_pages.h"
 #include "storage/vfs.h"
 #include "types/context.h"
 
@@ -58,6 +59,7 @@ class SqliteConnection {
 
   sqlite3* handle() const { return handle_.get(); }
   Vfs& vfs() { return vfs_; }
+  UncommittedPages& uncommitted_pages() { return uncommitted_pages_; }
   StatementCache& statement_cache() { return statement_cache_; }
   // For statements that are compiled without the effects of triggers.
   StatementCache& replay_statement_cache() { return replay_statement_cache_; }
@@ -83,6 +85,7 @@ class SqliteConnection {
 
   types::EvaluationContext context_;
   Vfs vfs_;
+  UncommittedPages uncommitted_pages_{vfs_};
   std::unique_ptr<sqlite3, Closer> handle_;
   StatementCache statement_cache_;
   StatementCache replay_statement_cache_;

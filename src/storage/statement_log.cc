@@ -120,6 +120,7 @@ class SegmentedLog : public StatementLog {
                                                               uint64_t max_bytes) const override;
 
   void SetTrimLsn(ShardId shard_id, Lsn lsn) override { index_.SetTrimLsn(shard_id, lsn); }
+  void SetRetentionBytes(uint64_t size_bytes) override { options_.retention_bytes = size_bytes; }
   std::vector<ShardId> Trim() override;
 
  private:
@@ -137,7 +138,7 @@ class SegmentedLog : public StatementLog {
 
   EventLoop* const loop_;
   FileSystem* const file_system_;
-  const Options options_;
+  Options options_;
   Status recovery_damage_;
   LogIndex index_;
 

@@ -110,6 +110,8 @@ class StatementLog {
   // Declares that the shard's records up to `lsn` may be trimmed: they are checkpointed, and no
   // repair needs them. It is zero after Open and Reset, and may be lowered again.
   virtual void SetTrimLsn(ShardId shard_id, Lsn lsn) = 0;
+  // Replaces Options::retention_bytes.
+  virtual void SetRetentionBytes(uint64_t size_bytes) = 0;
   // Deletes old segments in the background. Call it about once a second. If the log still exceeds
   // retention_bytes, returns the shards that pin its oldest segment; they need a checkpoint.
   virtual std::vector<ShardId> Trim() = 0;

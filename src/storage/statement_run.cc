@@ -80,6 +80,7 @@ void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
 
 void StatementRun::FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result) {
   const bool is_first_fetch = !is_started_;
+  limits_.Attach();
   if (Activate(result) && (!is_first_fetch || Prepare(statement_.sql(), statement_.parameters()))) {
     if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
       ReadRows(max_bytes, max_row_count);
@@ -122,6 +123,7 @@ void StatementRun::Deactivate() {
   random_state_ = connection_.context().random_state;
   const PageNumber missing_page_number = connection_.vfs().TakeMissingPageNumber();
   if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
+  limits_.Detach(result_->rows);
   if (result_->ok()) {
     result_->effect_digest = effect_digest_;
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
@@ -169,7 +171,10 @@ bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
 bool StatementRun::AcquireStatement(std::string_view sql) {
   StatementCache& cache =
       ignores_triggers_ ? connection_.replay_statement_cache() : connection_.statement_cache();
+  limits_.Attach();
+  limits_.set_is_compiling(true);
   int code = cache.Acquire(connection_.handle(), sql, &prepared_);
+  limits_.set_is_compiling(false);
   if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
   return code == SQLITE_OK || FailWithCode(code);
 }
@@ -197,6 +202,7 @@ bool StatementRun::BeginWrite(bool is_large) {
                 MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
   }
   is_writing_ = true;
+  limits_.BeginWrite();
   connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
   connection_.vfs().set_discards_statement_journal(options_.skips_undo);
   if (options_.skips_undo) return true;
@@ -206,7 +212,7 @@ bool StatementRun::BeginWrite(bool is_large) {
 
 bool StatementRun::EndWrite() {
   prepared_.Release();
-  if (!row_hook_status_.ok()) return FailWithStopReason();
+  if (!row_hook_status_.ok() || !limits_.CheckCompletion()) return FailWithStopReason();
   if (change_resolver_) {
     Result<LoggedWrite> write = change_resolver_->Finish();
     if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());
@@ -222,10 +228,12 @@ bool StatementRun::ReadRows(uint64_t max_bytes, uint64_t max_row_count) {
     // Stepping may prepare the statement again, for a changed schema.
     const int column_count = sqlite3_column_count(prepared);
     result_->column_count = column_count;
-    if (code == SQLITE_DONE) return true;
+    if (code == SQLITE_DONE) return limits_.failure().ok() || FailWithStopReason();
     if (code != SQLITE_ROW) return FailWithCode(code);
     for (int column = 0; column < column_count; ++column) {
-      types::AppendValue(types::GetColumnValue(prepared, column), &result_->rows);
+      const types::ValueView value = types::GetColumnValue(prepared, column);
+      if (!limits_.ReserveResult(result_->rows, value.bytes().size())) return FailWithStopReason();
+      types::AppendValue(value, &result_->rows);
     }
     ++result_->row_count;
     if (result_->rows.size() > options_.max_result_bytes) {
@@ -332,10 +340,12 @@ bool StatementRun::ChargeWork(int64_t instruction_count) {
   } else if (options_.work_budget != 0 && std::cmp_greater(work_, options_.work_budget)) {
     stop_reason_ = ExecuteOutcome::kBudgetExceeded;
   }
-  return stop_reason_ != ExecuteOutcome::kOk;
+  return stop_reason_ != ExecuteOutcome::kOk || !limits_.failure().ok();
 }
 
-bool StatementRun::HandleProgress() { return ChargeWork(kInstructionsPerCheck); }
+bool StatementRun::HandleProgress() {
+  return ChargeWork(kInstructionsPerCheck) || !limits_.CheckProgress();
+}
 
 // count(*) walks a whole table in one instruction, which only an interrupt can stop. An interrupt
 // would also stop the other cursors of the connection.
@@ -409,6 +419,7 @@ bool StatementRun::FailWithCode(int code) {
 
 bool StatementRun::FailWithStopReason() {
   if (!CheckControlStatus(connection_.permanent_fault())) return false;
+  if (!limits_.failure().ok()) return Fail(limits_.GetFailureOutcome(), limits_.failure());
   if (stop_reason_ == ExecuteOutcome::kUserError) return Fail(stop_reason_, row_hook_status_);
   if (stop_reason_ == ExecuteOutcome::kCancelled) {
     return Fail(stop_reason_,

@@ -12,6 +12,7 @@
 #include "storage/insert_checker.h"
 #include "storage/row_sources.h"
 #include "storage/sqlite_connection.h"
+#include "storage/statement_limits.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
@@ -82,6 +83,7 @@ class StatementRun {
   SqliteConnection& connection_;
   const rpc::Statement& statement_;
   const ExecuteOptions& options_;
+  StatementLimits limits_{connection_, statement_, options_};
   RowSources row_sources_;
   std::unique_ptr<InsertChecker> insert_checker_;  // Replaces the triggers, if not null.
   StatementCache::Lease prepared_;

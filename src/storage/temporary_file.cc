@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "storage/statement_limits.h"
+
 namespace kintsugi::storage {
 
 Status TemporaryFile::Read(uint64_t offset, std::span<char> output) {
@@ -40,6 +42,27 @@ void TemporaryFile::Truncate(uint64_t size_bytes) {
     buffered_index_ = kNoBlock;
     is_buffer_dirty_ = false;
   }
+  const int64_t excess_bytes = charged_bytes_ - std::ssize(pooled_blocks_) * int64_t{kPageSize};
+  if (excess_bytes <= 0) return;
+  account_->Subtract(excess_bytes);
+  charged_bytes_ -= excess_bytes;
+}
+
+Status TemporaryFile::UpdateAccount() {
+  const int64_t size_bytes = std::ssize(pooled_blocks_) * int64_t{kPageSize};
+  if (size_bytes > charged_bytes_) RETURN_IF_ERROR(account_->Add(size_bytes - charged_bytes_));
+  charged_bytes_ = size_bytes;
+  return {};
+}
+
+Result<PageHandle> TemporaryFile::StoreBuffer() {
+  StatementLimits* limits = is_limited_ ? StatementLimits::GetCurrent() : nullptr;
+  if (limits == nullptr) return pool_->Store(buffer_.get(), /*is_bulk=*/true);
+  if (charged_bytes_ == 0) account_ = limits->GetTemporarySpace();
+  const Status status = UpdateAccount();
+  Result<PageHandle> page = status.ok() ? pool_->StoreTemporary(buffer_.get()) : status;
+  if (!page.ok()) limits->Fail(page.status());
+  return page;
 }
 
 Result<char*> TemporaryFile::LoadBlock(uint64_t index, bool is_for_writing) {
@@ -51,8 +74,7 @@ Result<char*> TemporaryFile::LoadBlock(uint64_t index, bool is_for_writing) {
   index -= memory_block_limit_;
   if (index != buffered_index_) {
     if (is_buffer_dirty_) {
-      ASSIGN_OR_RETURN(pooled_blocks_[buffered_index_],
-                       pool_->Store(buffer_.get(), /*is_bulk=*/true));
+      ASSIGN_OR_RETURN(pooled_blocks_[buffered_index_], StoreBuffer());
       is_buffer_dirty_ = false;
     }
     buffered_index_ = kNoBlock;

@@ -6,6 +6,7 @@
 
 #include "storage/page_cache.h"
 #include "storage/rollback_journal.h"
+#include "storage/statement_limits.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -29,6 +30,7 @@ void ConfigureSqlite() {
   sqlite3_config(SQLITE_CONFIG_STMTJRNL_SPILL, 0);
   sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
   InstallPageCache();
+  InstallLimitedAllocator();
 }
 
 }  // namespace
@@ -126,8 +128,11 @@ struct VfsCallbacks {
       return new RollbackJournal(*vfs.writer_);
     }
     const bool is_journal = (open_flags & SQLITE_OPEN_SUBJOURNAL) != 0;
+    const bool is_sort_or_table =
+        (open_flags & (SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_TRANSIENT_DB)) != 0;
     return new TemporaryFile(vfs.pool_.get(),
-                             is_journal ? kUnpooledJournalBytes : kUnpooledTemporaryFileBytes);
+                             is_journal ? kUnpooledJournalBytes : kUnpooledTemporaryFileBytes,
+                             /*is_limited=*/is_sort_or_table);
   }
 
   static int Open(sqlite3_vfs* base, const char* /*name*/, sqlite3_file* handle, int flags,

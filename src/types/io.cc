@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/memory_account.h"
 #include "types/postgres_names.h"
 #include "types/values/array_io.h"
 #include "types/values/calendar.h"
@@ -197,7 +198,7 @@ std::string Quote(std::string_view text, char quote, bool doubles_backslashes) {
 
 Status ParseValue(Type type, Format format, std::string_view input,
                   const EvaluationContext& context, std::string* scratch, ValueView* value) {
-  return CatchFailure([&] {
+  const auto parse = [&] {
     if (format == Format::kText) {
       *value = ParseTextValue(type, input, context, scratch);
       return;
@@ -206,7 +207,13 @@ Status ParseValue(Type type, Format format, std::string_view input,
     if (!input.empty()) {
       ThrowFailure(sqlstate::kInvalidBinaryRepresentation, "incorrect binary data format");
     }
-  });
+  };
+  // A parameter or a COPY field is parsed outside any statement's execution.
+  constexpr size_t kMinLimitedInputBytes = 16 << 10;
+  if (input.size() < kMinLimitedInputBytes || ThrowingAllocationScope::IsActive()) {
+    return CatchFailure(parse);
+  }
+  return RunWithMemoryLimit([&] { return CatchFailure(parse); });
 }
 
 Result<Value> ParseText(Type type, std::string_view input, const EvaluationContext& context) {

@@ -33,9 +33,10 @@ Worker::~Worker() = default;
 
 Status Worker::Start() {
   ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
-  ASSIGN_OR_RETURN(auto directory,
-                   storage::ShardDirectory::Open(&file_system_, config_.data_directory + "/shards",
-                                                 DivideCache(config_.cache_size_bytes)));
+  storage::ShardDirectory::Options options = DivideCache(config_.cache_size_bytes);
+  options.disk_limits = storage::DiskLimits::FromConfig(config_);
+  ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
+                                       &file_system_, config_.data_directory + "/shards", options));
   node_ =
       std::make_unique<WorkerNode>(config_, loop_, copy_loop_, file_system_, std::move(credentials),
                                    std::move(directory), std::move(fatal_handler_));

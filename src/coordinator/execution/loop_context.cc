@@ -10,6 +10,7 @@
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/schema/schema_service.h"
+#include "storage/page_pool.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -96,6 +97,12 @@ Task<Status> LoopContext::WaitUntilServing(Cancellation* cancellation) {
 
 std::string LoopContext::MakeSpillPath() {
   return fmt::format("{}/rows-{}-{}", node_.spill_directory, loop_index_, ++spill_file_count_);
+}
+
+TemporarySpacePtr LoopContext::MakeTemporarySpace(bool has_statement_limit) const {
+  // A background job may hold the account, and with it the budget, longer than the node exists.
+  return {new storage::TemporarySpaceAccount(node_.page_pool->disk_budget(), has_statement_limit),
+          [pool = node_.page_pool](auto* account) { delete account; }};
 }
 
 void LoopContext::OnMetadataChanged() {

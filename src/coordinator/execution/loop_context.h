@@ -8,6 +8,7 @@
 #include "common/function.h"
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/spill_file.h"
 #include "io/event_loop.h"
 #include "io/file_system.h"
 #include "io/task.h"
@@ -71,6 +72,7 @@ class LoopContext {
   SchemaService& schema_service() const { return *schema_service_; }
   // Returns an unused path for a temporary file.
   std::string MakeSpillPath();
+  TemporarySpacePtr MakeTemporarySpace(bool has_statement_limit = true) const;
 
  private:
   void OnMetadataChanged();

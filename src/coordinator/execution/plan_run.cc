@@ -48,21 +48,41 @@ Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
 
 Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
   results_.clear();
+  result_memory_bytes_ = 0;
+  if (temporary_space_ == nullptr) temporary_space_ = session_.context.MakeTemporarySpace();
   for (size_t index = 0; index < step_count; ++index) {
-    auto result = std::make_unique<StepResult>(session_.context);
+    auto result = std::make_unique<StepResult>(session_.context, temporary_space_);
     CO_RETURN_IF_ERROR(co_await RunStep(plan_.steps[index], &result->rows));
     if (result->rows.row_count() > 0) {
       CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await result->rows.ReadBatch(0));
       std::vector<types::ValueView> values(batch.column_count);
       if (!types::RowReader(batch.rows).ReadRow(values)) co_return MakeMalformedRowsError(batch);
-      for (const types::ValueView value : values) result->first_row.emplace_back(value);
+      for (const types::ValueView value : values) {
+        result->first_row.emplace_back(value);
+        result_memory_bytes_ += std::ssize(value.bytes());
+      }
+      result_memory_bytes_ += static_cast<int64_t>(result->rows.GetMemoryBytes());
     }
     results_.push_back(std::move(result));
   }
   co_return Status();
 }
 
+bool PlanRun::ReserveMemory(const sql::Step& step) {
+  int64_t size_bytes = result_memory_bytes_;
+  const auto add_values = [&](const auto& sources) {
+    for (const sql::ValueSource& source : sources)
+      size_bytes += std::ssize(GetValue(source).bytes());
+  };
+  add_values(step.parameters);
+  for (const sql::RowSource& input : step.inputs) add_values(input.values);
+  return memory_.SetUsage(size_bytes);
+}
+
 Task<Status> PlanRun::RunStep(const sql::Step& step, RowSink* sink) {
+  if (!ReserveMemory(step)) {
+    return [](Status failure) -> Task<Status> { co_return failure; }(memory_.failure());
+  }
   switch (step.route) {
     case sql::Route::kCoordinator:
       return RunLocalStep(step, sink);

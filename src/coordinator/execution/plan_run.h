@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "coordinator/execution/fan_out.h"
 #include "coordinator/execution/lock_set.h"
@@ -49,7 +50,8 @@ class PlanRun final : private SchemaGuard {
 
  private:
   struct StepResult {
-    explicit StepResult(LoopContext& context) : rows(context) {}
+    StepResult(LoopContext& context, TemporarySpacePtr account)
+        : rows(context, std::move(account)) {}
 
     RowSpool rows;
     std::vector<types::Value> first_row;  // Empty if there is no row.
@@ -58,6 +60,8 @@ class PlanRun final : private SchemaGuard {
   // plan_run.cc.
   Task<Status> RunLeadingSteps(size_t step_count);
   Task<Status> RunStep(const sql::Step& step, RowSink* sink);
+  // Reserves the memory of the earlier results, and of the step's parameters and constant rows.
+  bool ReserveMemory(const sql::Step& step);
   Task<Status> RunLocalStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunReferenceWrite(const sql::Step& step, RowSink* sink);
   Task<Status> RunSequenceStep(const sql::Step& step, RowSink* sink);
@@ -118,6 +122,9 @@ class PlanRun final : private SchemaGuard {
   const sql::Plan& plan_;
   const std::span<const types::Value> parameters_;
   std::vector<std::unique_ptr<StepResult>> results_;  // Of the leading steps.
+  TemporarySpacePtr temporary_space_;                 // Null without leading steps.
+  MemoryAccount memory_;
+  int64_t result_memory_bytes_ = 0;
 
   // The statement's or the transaction's snapshot. Null until a step needs one.
   const ClusterSnapshot* snapshot_ = nullptr;

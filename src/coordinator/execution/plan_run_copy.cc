@@ -36,7 +36,10 @@ Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
 
   if (copy_rows_ == nullptr) {
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
-    copy_rows_ = std::make_unique<RowPartitioner>(session_.context, step, *group);
+    // The spool holds only what the client has sent, so only the node's limit applies.
+    copy_rows_ = std::make_unique<RowPartitioner>(
+        session_.context, step, *group,
+        session_.context.MakeTemporarySpace(/*has_statement_limit=*/false));
   }
   const sql::RowSource& input = step.inputs.at(0);
   if (input.kind == sql::RowSource::Kind::kCopyRows) {

@@ -113,7 +113,7 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
     statement.key_input_index = FindKeyInput(step);
     co_return co_await RunFanOut(step, statement, sink);
   }
-  RowPartitioner partitioner(session_.context, step, *group);
+  RowPartitioner partitioner(session_.context, step, *group, temporary_space_);
   RowSpool buffer(session_.context);
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
   CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.cancellation));

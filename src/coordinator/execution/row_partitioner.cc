@@ -14,10 +14,11 @@ constexpr uint64_t kMaxTrackedRowCount = 8 << 20;
 
 }  // namespace
 
-RowPartitioner::RowPartitioner(LoopContext& context, const sql::Step& step, metadata::Group group)
+RowPartitioner::RowPartitioner(LoopContext& context, const sql::Step& step, metadata::Group group,
+                               TemporarySpacePtr account)
     : step_(step),
       group_(std::move(group)),
-      spool_(context),
+      spool_(context, std::move(account)),
       lists_keys_(step.route == sql::Route::kPartitionedInput && step.touches_only_keys) {}
 
 Status RowPartitioner::AppendRows(RowBatchView batch) {

@@ -19,7 +19,8 @@ namespace kintsugi::coordinator {
 class RowPartitioner final : public RowSink {
  public:
   // `step` must outlive the partitioner.
-  RowPartitioner(LoopContext& context, const sql::Step& step, metadata::Group group);
+  RowPartitioner(LoopContext& context, const sql::Step& step, metadata::Group group,
+                 TemporarySpacePtr account);
 
   Status AppendRows(RowBatchView batch) override;
   bool IsFull() const override { return spool_.IsFull(); }

@@ -39,7 +39,8 @@ class SpilledBatches final : public storage::InputBatches {
 
 }  // namespace
 
-RowSpool::RowSpool(LoopContext& context) : context_(context), partitions_(1) {}
+RowSpool::RowSpool(LoopContext& context, TemporarySpacePtr account)
+    : context_(context), account_(std::move(account)), partitions_(1) {}
 
 RowSpool::~RowSpool() {
   if (file_ == nullptr) return;
@@ -78,7 +79,10 @@ bool RowSpool::IsFull() const { return size_bytes_ - spilled_size_bytes_ >= kMem
 Task<Status> RowSpool::WaitUntilWritable(Cancellation* cancellation) {
   CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
   if (file_ == nullptr) {
-    file_ = std::make_shared<SpillFile>(context_.file_system(), context_.MakeSpillPath());
+    if (account_ == nullptr) {
+      account_ = context_.MakeTemporarySpace();
+    }
+    file_ = std::make_shared<SpillFile>(context_.file_system(), context_.MakeSpillPath(), account_);
   }
   std::vector<std::string> buffers;
   for (Partition& partition : partitions_) {

@@ -31,7 +31,8 @@ class RowSpool final : public RowSink {
     size_t end = 0;
   };
 
-  explicit RowSpool(LoopContext& context);
+  // The spools of one statement share an `account`. Without one, the spool has its own.
+  explicit RowSpool(LoopContext& context, TemporarySpacePtr account = nullptr);
   RowSpool(const RowSpool&) = delete;
   RowSpool& operator=(const RowSpool&) = delete;
   ~RowSpool() override;
@@ -65,6 +66,7 @@ class RowSpool final : public RowSink {
   bool is_spilled() const { return spilled_size_bytes_ != 0; }
   uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t GetMemoryBytes() const { return size_bytes_ - spilled_size_bytes_; }
   uint64_t GetSizeBytes(size_t partition) const { return partitions_[partition].size_bytes; }
 
  private:
@@ -85,6 +87,7 @@ class RowSpool final : public RowSink {
   std::span<const Batch> GetBatches(const BatchRange& range) const;
 
   LoopContext& context_;
+  TemporarySpacePtr account_;
   std::vector<Partition> partitions_;
   std::shared_ptr<SpillFile> file_;
   size_t column_count_ = 0;

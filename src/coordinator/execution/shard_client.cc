@@ -26,6 +26,17 @@ Status ConvertError(const rpc::ErrorDetails& details) {
                .constraint_name = details.constraint_name()};
 }
 
+// A frame above the limit would close a connection that other sessions share.
+Status CheckRequestSize(const rpc::Statement& statement, std::string_view shared_fields) {
+  constexpr size_t kMaxRequestBytes = rpc::kMaxFrameSizeBytes - (64 << 20);
+  size_t size_bytes = shared_fields.size() + statement.sql().size() + statement.parameters().size();
+  for (const rpc::RowSet& input : statement.inputs()) size_bytes += input.rows().size();
+  if (size_bytes <= kMaxRequestBytes) return {};
+  return MakeError(sqlstate::kProgramLimitExceeded,
+                   "a request of {} bytes to a shard exceeds the limit of {} bytes", size_bytes,
+                   kMaxRequestBytes);
+}
+
 }  // namespace
 
 ShardClient::ShardClient(EventLoop& loop, ClusterView& cluster, rpc::Credentials credentials,
@@ -97,6 +108,8 @@ void ShardClient::StartCall(ShardCall& call) {
     if (cancellation->is_cancelled()) return FinishCall(call, cancellation->reason());
     cancellation->AddObserver(&call);
   }
+  const Status status = CheckRequestSize(call.request_.statement(), call.options_.shared_fields);
+  if (!status.ok()) return FinishCall(call, status);
   if (!is_ticking_) StartTicking();
   DispatchCall(call);
 }

@@ -26,6 +26,9 @@ Result<std::vector<SpillFile::Extent>> SpillFile::Append(const std::vector<std::
     const bool is_direct = pending.empty() && buffer.size() >= kMinWriteSizeBytes;
     const std::string& bytes = is_direct ? buffer : pending.append(buffer);
     if (bytes.size() >= kMinWriteSizeBytes || extents.size() == buffers.size()) {
+      RETURN_IF_ERROR(account_->Add(std::ssize(bytes)));
+      charged_bytes_ += std::ssize(bytes);
+      RETURN_IF_ERROR(account_->budget().CheckTemporaryWrite(std::ssize(bytes)));
       RETURN_IF_ERROR(file_->Write(size_bytes_, bytes));
       size_bytes_ += bytes.size();
       pending.clear();

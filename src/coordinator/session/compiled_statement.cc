@@ -1,5 +1,6 @@
 #include "coordinator/session/compiled_statement.h"
 
+#include "common/memory_account.h"
 #include "coordinator/system/system_catalog.h"
 #include "sql/compiler.h"
 
@@ -97,11 +98,15 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
   Kind kind = parsed.node == nullptr ? Kind::kEmpty : Kind::kUtility;
   if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
     kind = Kind::kPlan;
-    ASSIGN_OR_RETURN(body.plan, sql::Compile(parsed, catalogs, parameter_types));
+    ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
+                       return sql::Compile(parsed, catalogs, parameter_types);
+                     }));
   } else if (kind == Kind::kUtility && parsed.node->has_declare_cursor_stmt()) {
     kind = Kind::kCursor;
     const auto query = GetInnerStatement(parsed, parsed.node->declare_cursor_stmt().query());
-    ASSIGN_OR_RETURN(body.plan, sql::Compile(query, catalogs, parameter_types));
+    ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
+                       return sql::Compile(query, catalogs, parameter_types);
+                     }));
   } else {
     for (const types::Oid type : parameter_types) {
       body.plan.parameter_types.emplace_back(type == types::oid::kInvalid ? types::oid::kText
@@ -114,8 +119,9 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
 Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
                                                     const sql::LiteralScan& scan,
                                                     const catalog::Catalog& catalog) {
-  ASSIGN_OR_RETURN(sql::StatementTemplate body,
-                   sql::CompileTemplate(parsed, scan, {catalog, GetSystemCatalog()}));
+  ASSIGN_OR_RETURN(sql::StatementTemplate body, RunWithMemoryLimit([&] {
+                     return sql::CompileTemplate(parsed, scan, {catalog, GetSystemCatalog()});
+                   }));
   return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
 }
 
@@ -124,7 +130,9 @@ Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
   const auto compile =
       parsed.node->copy_stmt().is_from() ? sql::CompileCopyFrom : sql::CompileCopyTo;
   sql::StatementTemplate body;
-  ASSIGN_OR_RETURN(body.plan, compile(parsed, {catalog, GetSystemCatalog()}));
+  ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
+                     return compile(parsed, {catalog, GetSystemCatalog()});
+                   }));
   return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
 }
 

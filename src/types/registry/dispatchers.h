@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <sqlite3.h>
 
+#include "common/memory_account.h"
 #include "types/context.h"
 #include "types/values/failure.h"
 
@@ -12,16 +13,25 @@ namespace kintsugi::types {
 using ArgumentList = absl::InlinedVector<ValueView, 8>;
 ArgumentList GetValues(int count, sqlite3_value** values);
 
+// Runs `body` for SQLite, and returns its Failure or the exhaustion of the statement's memory.
+template <typename Body>
+Status CatchCallbackFailure(Body&& body) {
+  try {
+    const ThrowingAllocationScope scope;
+    return CatchFailure(body);
+  } catch (const MemoryLimitError& error) {
+    return error.status;
+  }
+}
+
 // Runs `body(context)` for a function whose user data is the context, and reports its Failure.
 template <typename Body>
 void RunCallback(sqlite3_context* call, Body&& body) {
   auto* context = static_cast<EvaluationContext*>(sqlite3_user_data(call));
-  try {
-    body(context);
-  } catch (const Failure& failure) {
-    context->error = failure.status;
-    sqlite3_result_error(call, failure.status.error().message.c_str(), -1);
-  }
+  const Status status = CatchCallbackFailure([&] { body(context); });
+  if (status.ok()) return;
+  context->error = status;
+  sqlite3_result_error(call, status.error().message.c_str(), -1);
 }
 
 // These return SQLite's result code.

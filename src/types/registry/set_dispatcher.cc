@@ -80,7 +80,7 @@ int ReportStatus(sqlite3_vtab* table, const Status& status) {
 int Advance(sqlite3_vtab_cursor* base) {
   auto* cursor = static_cast<Cursor*>(base);
   ++cursor->row_number;
-  return ReportStatus(base->pVtab, CatchFailure([&] {
+  return ReportStatus(base->pVtab, CatchCallbackFailure([&] {
                         cursor->has_row = cursor->generator && cursor->generator(&cursor->row);
                       }));
 }
@@ -99,7 +99,7 @@ int Start(sqlite3_vtab_cursor* base, int /*plan_number*/, const char* /*plan_tex
           sqlite3_value** values) {
   auto* cursor = static_cast<Cursor*>(base);
   cursor->row_number = 0;
-  const Status status = CatchFailure([&] {
+  const Status status = CatchCallbackFailure([&] {
     cursor->generator =
         CreateGenerator(GetValues(count, values), static_cast<Table*>(base->pVtab)->context);
   });

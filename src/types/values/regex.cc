@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/memory_account.h"
 #include "types/values/failure.h"
 #include "types/values/text.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxCachedExpressions = 32;
 constexpr int kMaxRepetitions = 255;
+// RE2's syntax tree takes about this much for a pattern of Unicode classes.
+constexpr size_t kMemoryPerPatternByte = 256;
 
 // The character classes of the C.UTF-8 locale, as the contents of an RE2 bracket expression.
 constexpr std::string_view kAlphanumeric = R"(\pL\p{Nl}\p{Nd})";
@@ -223,6 +226,13 @@ class Translator {
   std::string output_;
 };
 
+bool FindMatch(const RE2& regex, std::string_view text, size_t offset,
+               std::span<re2::StringPiece> groups) {
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  return regex.Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
+                     groups.data(), static_cast<int>(groups.size()));
+}
+
 }  // namespace
 
 std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignores_case) {
@@ -237,6 +247,9 @@ std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignor
 
 Regex::Regex(std::string_view pattern, bool ignores_case) {
   const std::string translated = Translator(pattern, ignores_case, &features_).Translate();
+  ThrowIfError(AdmitMemory(translated.size() * kMemoryPerPatternByte));
+  // RE2 is not exception-safe.
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
   RE2::Options options(RE2::Quiet);
   options.set_dot_nl(true);
   options.set_case_sensitive(!ignores_case);
@@ -254,7 +267,7 @@ void Regex::CheckSubject(std::string_view text) const {
 
 bool Regex::Matches(std::string_view text) const {
   CheckSubject(text);
-  return RE2::PartialMatch({text.data(), text.size()}, *compiled_);
+  return FindMatch(*compiled_, text, 0, {});
 }
 
 std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_all,
@@ -275,8 +288,7 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
   std::vector<Match> matches;
   size_t offset = 0;
   while ((finds_all || matches.empty()) && offset <= text.size() &&
-         compiled_->Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
-                          groups.data(), static_cast<int>(groups.size()))) {
+         FindMatch(*compiled_, text, offset, groups)) {
     CheckValueSize(matches.size() * groups.size() * sizeof(Match));
     Match& match = matches.emplace_back(groups.size());
     for (size_t i = 0; i < groups.size(); ++i) {
