@@ -5,93 +5,17 @@
 
 #include <algorithm>
 
-#include "sql/lexer.h"
+#include "common/memory_account.h"
+#include "sql/parse_limits.h"
 #include "sql/syntax_names.h"
 #include "types/values/text.h"
 
 namespace kintsugi::sql {
 namespace {
 
-// libpg_query serializes its tree recursively, so the depth is bounded before it runs.
-constexpr size_t kMaxEstimatedDepth = 3000;
 // Bounds the recursion of every reader of the tree. An expression level is two messages, and
 // each of the 500 queries that a UNION may have is one.
 constexpr int kMaxMessageDepth = 600;
-
-// Computes an upper bound of the syntax tree's depth from the tokens. The grammar flattens lists,
-// AND, OR and WHEN. Any other token may add a level.
-class DepthEstimator {
- public:
-  // Returns false once the bound exceeds kMaxEstimatedDepth.
-  bool AddToken(const Token& token) {
-    const bool is_keyword = token.kind == Token::Kind::kWord && !next_word_is_name_;
-    const auto matches = [&](std::string_view word) { return is_keyword && token.IsKeyword(word); };
-    next_word_is_name_ = token.IsSymbol('.') || matches("as");
-    Level& level = levels_.back();
-    if (token.IsSymbol('(') || token.IsSymbol('[') || matches("case")) {
-      levels_.push_back({.is_case = is_keyword});
-    } else if (token.IsSymbol(')') || token.IsSymbol(']') || (level.is_case && matches("end"))) {
-      CloseLevel();
-    } else if (token.IsSymbol(';') && levels_.size() == 1) {
-      level = {};
-    } else if (matches("union") || matches("intersect") || matches("except") || matches("join")) {
-      ++level.chain_length;
-      level.EndItem();
-    } else if (matches("and") && level.open_between_count > 0) {
-      --level.open_between_count;
-    } else if (token.IsSymbol(',') || matches("and") || matches("or") || matches("when")) {
-      level.EndItem();
-    } else {
-      level.open_between_count += matches("between");
-      ++level.item_token_count;
-    }
-    return levels_.size() + levels_.back().GetDepth() <= kMaxEstimatedDepth;
-  }
-
- private:
-  struct Level {
-    bool is_case = false;
-    size_t open_between_count = 0;
-    size_t chain_length = 0;
-    size_t item_token_count = 0;
-    size_t item_child_depth = 0;
-    size_t max_item_depth = 0;
-
-    size_t GetItemDepth() const {
-      return std::max(max_item_depth, item_token_count + item_child_depth);
-    }
-    size_t GetDepth() const { return chain_length + GetItemDepth(); }
-    void EndItem() {
-      max_item_depth = GetItemDepth();
-      item_token_count = item_child_depth = 0;
-    }
-  };
-
-  void CloseLevel() {
-    if (levels_.size() == 1) return;
-    const size_t depth = levels_.back().GetDepth() + 1;
-    levels_.pop_back();
-    levels_.back().item_child_depth = std::max(levels_.back().item_child_depth, depth);
-  }
-
-  std::vector<Level> levels_{1};
-  bool next_word_is_name_ = false;
-};
-
-Status MakeDepthError() {
-  return MakeError(sqlstate::kStatementTooComplex, "statement is nested too deeply");
-}
-
-Status CheckDepth(std::string_view query) {
-  if (query.size() < kMaxEstimatedDepth) return {};
-  DepthEstimator estimator;
-  Lexer lexer(query);
-  for (Token token = lexer.ReadToken(); token.kind != Token::Kind::kEnd;
-       token = lexer.ReadToken()) {
-    if (!estimator.AddToken(token)) return MakeDepthError();
-  }
-  return {};
-}
 
 // libpg_query drops the SQLSTATE, so the grammar's other codes are recognized by their messages.
 std::string_view GetParseErrorCode(std::string_view message) {
@@ -134,7 +58,10 @@ Result<std::vector<ParsedStatement>> ParseQuery(std::string_view query) {
     return MakeError(sqlstate::kCharacterNotInRepertoire,
                      "invalid byte sequence for encoding \"UTF8\": 0x00");
   }
-  RETURN_IF_ERROR(CheckDepth(query));
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  MemoryAccount account;
+  account.Attach();
+  RETURN_IF_ERROR(CheckParseLimits(query));
   const auto text = std::make_shared<const std::string>(query);
   const auto arena = std::make_shared<google::protobuf::Arena>();
   auto* tree = google::protobuf::Arena::CreateMessage<pg_query::ParseResult>(arena.get());

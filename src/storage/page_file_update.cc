@@ -37,8 +37,17 @@ Status PageFileUpdate::RunStep(int64_t size_bytes) {
   RETURN_IF_ERROR(file_.failure_);
   for (budget_bytes_ = size_bytes; budget_bytes_ > 0 && !is_finished();) {
     Status status = RunPhase();
-    if (!status.ok() && phase_ == Phase::kOverwrite) file_.failure_ = status;
-    RETURN_IF_ERROR(status);
+    if (status.ok()) continue;
+    if (phase_ == Phase::kWriteRedo) {
+      std::ignore = file_.file_system_->Remove(file_.paths_.GetTemporary());
+    } else if (phase_ == Phase::kOverwrite) {
+      // Free space would not repair a half-updated file.
+      if (status.HasCode(sqlstate::kDiskFull)) {
+        status = MakeError(sqlstate::kIoError, "{}", status.error().message);
+      }
+      file_.failure_ = status;
+    }
+    return status;
   }
   return {};
 }
