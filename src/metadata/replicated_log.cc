@@ -2,13 +2,15 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::metadata {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 1 << 20;
 constexpr size_t kMaxWaitingBytes = size_t{128} << 20;
-constexpr size_t kMinCompactionBytes = 2 << 20;
+const ShrinkableLimit<size_t> kMinCompactionBytes("metadata.min_compaction_bytes", 2 << 20,
+                                                  1 << 10);
 constexpr int kMaxEntriesPerRound = 512;
 constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
 
@@ -164,7 +166,8 @@ bool ReplicatedLog::ApplyCommittedEntries() {
 }
 
 void ReplicatedLog::CompactIfDue() {
-  if (is_compacting_ || applied_bytes_ < std::max(kMinCompactionBytes, image_size_bytes_)) return;
+  if (is_compacting_ || applied_bytes_ < std::max(kMinCompactionBytes.value(), image_size_bytes_))
+    return;
   is_compacting_ = true;
   applied_bytes_ = 0;
   auto copy = std::make_shared<const State>(state());

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::repair {
 namespace {
@@ -9,12 +10,14 @@ namespace {
 constexpr int64_t kReplyTimeoutUs = 30 * kMicrosecondsPerSecond;
 // Replaying an entry takes about as long as copying this much.
 constexpr uint64_t kEntryCostBytes = 1024;
-constexpr uint64_t kAlwaysReplayedEntryCount = 500'000;
+const ShrinkableLimit<uint64_t> kAlwaysReplayedEntryCount("repair.always_replayed_entry_count",
+                                                          500'000, 4);
 // The source keeps its log from the start of the copy.
 constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
 // The target's lag at which the cutover may begin.
-constexpr uint64_t kMaxUndurableEntryCount = 256;
-constexpr uint64_t kMaxUnappliedEntryCount = 2048;
+const ShrinkableLimit<uint64_t> kMaxUndurableEntryCount("repair.max_undurable_entry_count", 256, 4);
+const ShrinkableLimit<uint64_t> kMaxUnappliedEntryCount("repair.max_unapplied_entry_count", 2048,
+                                                        8);
 // If the target's lag does not fall to this share within one interval, the shard's writers run only
 // half of the time from then on.
 constexpr double kMaxRemainingLagShare = 0.8;
@@ -129,7 +132,7 @@ bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
   return range && range->first_lsn <= lsn + 1 &&
          store_.last_lsn() - lsn <=
-             std::max(kAlwaysReplayedEntryCount, store_.GetSizeBytes() / kEntryCostBytes);
+             std::max(kAlwaysReplayedEntryCount.value(), store_.GetSizeBytes() / kEntryCostBytes);
 }
 
 void Source::UpdateProgress() {

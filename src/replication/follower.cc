@@ -3,15 +3,16 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::replication {
 namespace {
 
 // Each replay is a hand-off to another thread, so entries are collected first.
-constexpr uint64_t kReplayEntryCount = 128;
+const ShrinkableLimit<uint64_t> kReplayEntryCount("follower.replay_entry_count", 128, 2);
 constexpr int64_t kReplayIntervalUs = 50 * kMicrosecondsPerMillisecond;
 // A follower replays its whole log before it leads, so this bounds the failover time.
-constexpr uint64_t kMaxBacklogEntryCount = 4096;
+const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entry_count", 4096, 4);
 
 }  // namespace
 

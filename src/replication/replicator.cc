@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/failure_timeout.h"
 
 namespace kintsugi::replication {
 namespace {
 
-constexpr uint64_t kMaxAppendBytes = 256 << 10;
-constexpr uint64_t kMaxUnacknowledgedBytes = 2 << 20;
+const ShrinkableLimit<uint64_t> kMaxAppendBytes("replicator.max_append_bytes", 256 << 10, 512);
+const ShrinkableLimit<uint64_t> kMaxUnacknowledgedBytes("replicator.max_unacknowledged_bytes",
+                                                        2 << 20, 8 << 10);
 // How often an idle replica learns the commit LSN.
 constexpr int64_t kAnnounceIntervalUs = 20 * kMicrosecondsPerMillisecond;
 // A replica that refuses a stream is usually about to learn the same configuration, or to take

@@ -3,14 +3,16 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::shard {
 namespace {
 
-constexpr size_t kMaxRequestCount = 32768;
+const ShrinkableLimit<size_t> kMaxRequestCount("leader.max_request_count", 32768, 3);
 // Bounds the time for which one shard holds the event loop.
-constexpr int kRequestsPerPoll = 64;
-constexpr uint64_t kMaxUnsyncedLogBytes = 32 << 20;
+const ShrinkableLimit<int> kRequestsPerPoll("leader.requests_per_poll", 64, 1);
+const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_bytes", 32 << 20,
+                                                     4 << 10);
 constexpr int64_t kDrainTimeoutUs = 40 * kMicrosecondsPerMillisecond;
 constexpr int64_t kUrgentDrainTimeoutUs = kMicrosecondsPerSecond;
 constexpr int64_t kDrainRetryIntervalUs = kMicrosecondsPerSecond;

@@ -4,12 +4,14 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/responses.h"
 
 namespace kintsugi::shard {
 namespace {
 
-constexpr size_t kMaxWaitingRequestCount = 32768;
+const ShrinkableLimit<size_t> kMaxWaitingRequestCount("placement.max_waiting_request_count", 32768,
+                                                      2);
 constexpr int64_t kWaitingRequestTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kFaultRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;

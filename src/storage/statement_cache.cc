@@ -1,9 +1,11 @@
 #include "storage/statement_cache.h"
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::storage {
 namespace {
 
-constexpr size_t kMaxEntryCount = 256;
+const ShrinkableLimit<size_t> kMaxEntryCount("statement_cache.max_entry_count", 256, 2);
 // A prepared statement takes about 20 times the memory of its text.
 constexpr size_t kMaxSqlBytes = 128 << 10;
 

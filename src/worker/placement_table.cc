@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::worker {
 namespace {
 
 // These bound the time for which one flush holds the event loop.
-constexpr size_t kMaxPollsPerFlush = 256;
+const ShrinkableLimit<size_t> kMaxPollsPerFlush("placement_table.max_polls_per_flush", 256, 1);
 constexpr int64_t kMaxPollingTimeUs = 2 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxCloseAttemptCount = 16;
 
@@ -149,7 +151,7 @@ bool PlacementTable::EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<Sh
 void PlacementTable::PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued) {
   if (queue.empty()) return;
   const int64_t deadline_us = host_.loop().GetMonotonicTimeUs() + kMaxPollingTimeUs;
-  for (size_t count = std::min(queue.size(), kMaxPollsPerFlush); count > 0; --count) {
+  for (size_t count = std::min(queue.size(), kMaxPollsPerFlush.value()); count > 0; --count) {
     const ShardId shard_id = queue.front();
     queue.pop_front();
     Slot* slot = FindSlot(shard_id);

@@ -20,6 +20,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"distrust_old_disk", "roll_back_sole_placement"},
       {"distrust_replaced_disk", "swap_disk_of_sole_placement"},
       {"epoch_compare_and_swap", "isolate_leader"},
+      {"final_write_answers", "queue_writes_during_restart"},
       {"log_sync", "restart_all_with_old_disk"},
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"page_checksum", "damage_shard_files"},

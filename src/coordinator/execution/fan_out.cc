@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/concurrency_limits.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr uint64_t kInputBatchSizeBytes = 1 << 20;
+const ShrinkableLimit<uint64_t> kInputBatchSizeBytes("fan_out.input_batch_size_bytes", 1 << 20,
+                                                     256);
 // Limit on the total size of one statement's requests in flight.
 constexpr uint64_t kMaxBytesInFlight = 64 << 20;
 // More than kMaxFanOutConcurrency requests are in flight only if their responses should fit in
@@ -18,7 +20,7 @@ constexpr uint64_t kMaxBytesInFlight = 64 << 20;
 constexpr size_t kMaxExpectedResponseBytes = 4 << 20;
 
 // A write of at most this many shards is locked one shard after another once it has met a conflict.
-constexpr size_t kMaxSequentialShardCount = 64;
+const ShrinkableLimit<size_t> kMaxSequentialShardCount("fan_out.max_sequential_shard_count", 64, 1);
 // How long a parallel attempt waits for locks, for at most that many shards and for more.
 constexpr uint32_t kShortAttemptTimeoutMs = 5;
 constexpr uint32_t kLongAttemptTimeoutMs = 100;
@@ -297,8 +299,9 @@ size_t FanOut::GetRequestConcurrency() const {
   if (statement_.partitioned_input != nullptr && !statement_.targets.empty()) {
     const uint64_t mean_size_bytes =
         statement_.partitioned_input->size_bytes() / statement_.targets.size();
-    request_size_bytes +=
-        statement_.splits_input ? std::min(mean_size_bytes, kInputBatchSizeBytes) : mean_size_bytes;
+    request_size_bytes += statement_.splits_input
+                              ? std::min(mean_size_bytes, kInputBatchSizeBytes.value())
+                              : mean_size_bytes;
   }
   return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1,
                               GetRowlessConcurrency(client_.GetNodeCount()));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/shrinkable_limit.h"
 #include "common/status.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/row_sink.h"
@@ -22,7 +23,7 @@ namespace kintsugi::coordinator {
 // Limit on an input that is sent whole to each shard.
 inline constexpr uint64_t kMaxShardInputBytes = 256 << 20;
 // A statement with more keys than this locks whole shards.
-inline constexpr size_t kMaxLockedKeyCount = 10000;
+inline const ShrinkableLimit<size_t> kMaxLockedKeyCount("fan_out.max_locked_key_count", 10000, 2);
 
 struct ShardTarget {
   ShardId shard_id = 0;

@@ -5,15 +5,17 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr uint64_t kInlineWorkBudget = 50000;  // About a millisecond.
-constexpr uint64_t kBatchSizeBytes = 256 << 10;
+const ShrinkableLimit<uint64_t> kInlineWorkBudget("local_engine.inline_work_budget", 50000,
+                                                  100);  // About a millisecond.
+const ShrinkableLimit<uint64_t> kBatchSizeBytes("local_engine.batch_size_bytes", 256 << 10, 128);
 // A background job ends after this many rows, so that a sparse result reaches the client early.
-constexpr uint64_t kBatchRowCount = 16384;
+const ShrinkableLimit<uint64_t> kBatchRowCount("local_engine.batch_row_count", 16384, 2);
 constexpr size_t kMaxIdleDatabaseCount = 4;
 
 // What a background thread uses. It may outlive the statement's task.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
 #include "io/future.h"
@@ -13,7 +14,8 @@ namespace {
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
 // Skipping the last sync costs a second request per participant, which pays only for a few.
-constexpr size_t kMaxUnsyncedParticipantCount = 16;
+const ShrinkableLimit<size_t> kMaxUnsyncedParticipantCount(
+    "transaction.max_unsynced_participant_count", 16, 0);
 
 // Table locks end with the coordinator's session, after which a TRUNCATE may commit. Shards apply
 // it lazily, so a commit under a later schema version would survive on some shards and not on
