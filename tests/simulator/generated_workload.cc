@@ -13,9 +13,9 @@ namespace {
 std::string FormatGroupQuery(int64_t first_key) {
   std::vector<std::string> queries;
   for (size_t table = 0; table < kModelTableNames.size(); ++table) {
-    queries.push_back(fmt::format("SELECT *, {} FROM {} WHERE key BETWEEN {} AND {}", table,
-                                  kModelTableNames[table], first_key,
-                                  first_key + kKeysPerGroup - 1));
+    queries.push_back(
+        fmt::format("SELECT key, id, amount, padding, {} FROM {} WHERE key BETWEEN {} AND {}",
+                    table, kModelTableNames[table], first_key, first_key + kKeysPerGroup - 1));
   }
   return fmt::format("{}", fmt::join(queries, " UNION ALL "));
 }
@@ -33,11 +33,14 @@ std::vector<WorkloadOperation> GeneratedWorkload::ListOperations() {
   const auto bind = [this](GroupOperation operation) {
     return std::bind_front(&GeneratedWorkload::RunOnGroup, this, operation);
   };
+  const bool changes_schema = context_.has_schema_changes && random_.DrawPercent(60);
   const int scale = random_.DrawElement<int>({1, 8});
-  return {{bind(&GeneratedWorkload::RunAutocommitStatement), 30 * scale},
-          {bind(&GeneratedWorkload::RunTransaction), 30 * scale},
-          {bind(&GeneratedWorkload::ReadGroup), 4 * scale},
-          {std::bind_front(&GeneratedWorkload::InsertAndDeleteZeroId, this), 4 * scale}};
+  return {
+      {bind(&GeneratedWorkload::RunAutocommitStatement), 30 * scale},
+      {bind(&GeneratedWorkload::RunTransaction), 30 * scale},
+      {bind(&GeneratedWorkload::ReadGroup), 4 * scale},
+      {std::bind_front(&GeneratedWorkload::InsertAndDeleteZeroId, this), 4 * scale},
+      {std::bind_front(&GeneratedWorkload::ChangeSchema, this), changes_schema ? 2 * scale : 0}};
 }
 
 bool GeneratedWorkload::AuditData(Session& session) {
@@ -122,6 +125,24 @@ Task<> GeneratedWorkload::InsertAndDeleteZeroId(Session& session) {
   co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(1000, 50'000));
   auto deletion = session.Query(fmt::format("DELETE FROM {} WHERE key = $1", table), key);
   co_await deletion;
+}
+
+// None of these changes what the model predicts. The last two rebuild a table.
+Task<> GeneratedWorkload::ChangeSchema(Session& session) {
+  static const std::vector<std::string_view> patterns = {
+      "ALTER TABLE {0} ADD COLUMN IF NOT EXISTS extra integer DEFAULT 7",
+      "ALTER TABLE {0} DROP COLUMN IF EXISTS extra",
+      "CREATE INDEX IF NOT EXISTS {0}_by_amount ON {0} (amount DESC, length(padding))",
+      "DROP INDEX IF EXISTS {0}_by_amount",
+      "ALTER TABLE {0} ALTER COLUMN padding DROP NOT NULL",
+      "ALTER TABLE {0} ALTER COLUMN padding SET NOT NULL",
+      ("ALTER TABLE reversed_rows DROP CONSTRAINT reversed_rows_pkey, "
+       "ADD CONSTRAINT reversed_rows_pkey UNIQUE (id, key)"),
+      ("ALTER TABLE reversed_rows DROP CONSTRAINT reversed_rows_pkey, "
+       "ADD CONSTRAINT reversed_rows_pkey PRIMARY KEY (id, key)")};
+  const std::string_view table = kModelTableNames[random_.DrawBetween(kParentRows, kPlainRows)];
+  auto query = session.Query(fmt::format(fmt::runtime(random_.DrawElement(patterns)), table));
+  co_await query;
 }
 
 Task<bool> GeneratedWorkload::RunInSavepoint(Session& session, int64_t first_key,

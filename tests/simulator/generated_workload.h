@@ -37,6 +37,7 @@ class GeneratedWorkload : public WorkloadModule {
   Task<> RunTransaction(Session& session, KeyGroup& group);
   Task<> ReadGroup(Session& session, KeyGroup& group);
   Task<> InsertAndDeleteZeroId(Session& session);
+  Task<> ChangeSchema(Session& session);
 
   // Returns whether the transaction can continue.
   Task<bool> RunInSavepoint(Session& session, int64_t first_key, ModelState& state);

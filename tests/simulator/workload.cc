@@ -40,7 +40,8 @@ Workload::Workload(Cluster* cluster, Verdict* verdict, std::string_view scenario
       has_long_statements_(random_.DrawPercent(25)),
       has_cascade_(random_.DrawPercent(40)),
       has_schema_changes_(random_.DrawPercent(70)),
-      modules_(DrawWorkloadModules({cluster, verdict, &history_, &random_}, scenario_name)) {
+      modules_(DrawWorkloadModules({cluster, verdict, &history_, &random_, has_schema_changes_},
+                                   scenario_name)) {
   std::vector<Operation> optional_operations = {
       {&Workload::ReadAllLists, 5},     {&Workload::ReadReferenceListOnWorker, 5},
       {&Workload::AppendToTwoLists, 8}, {&Workload::RunTransaction, 12},

@@ -16,6 +16,8 @@ struct WorkloadContext {
   Verdict* verdict;
   History* history;
   Random* random;
+  // Whether operations may change the schema: see ReplayMonitor.
+  bool has_schema_changes;
 };
 
 struct WorkloadOperation {
