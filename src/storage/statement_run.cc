@@ -109,7 +109,9 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.statement_timestamp = statement_context.statement_timestamp_us();
   context.time_zone = time_zone_;
   context.random_state = random_state_;
-  context.extra_float_digits = options_.extra_float_digits;
+  context.extra_float_digits =
+      statement_context.has_extra_float_digits() ? statement_context.extra_float_digits() : 1;
+  context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
   context.host_functions = options_.host_functions;
   context.error = {};
   connection_.set_current_run(this);

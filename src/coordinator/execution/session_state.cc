@@ -27,11 +27,16 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   if (statement_context.time_zone() != settings.time_zone) {
     statement_context.set_time_zone(settings.time_zone);
   }
+  statement_context.clear_extra_float_digits();
+  if (settings.extra_float_digits <= 0) {
+    statement_context.set_extra_float_digits(settings.extra_float_digits);
+  }
   statement_context.set_random_seed(context.loop().GetRandom());
 }
 
 Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::ObjectId sequence_id,
                                                                     uint64_t value_count) {
+  if (value_count == 0) co_return std::vector<int64_t>();
   Result<std::vector<int64_t>> values =
       co_await context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
   if (values.ok() && !values->empty()) {

@@ -92,6 +92,7 @@ Body AddRegexCheck(std::string_view name, const Body& body) {
 void RegisterCCollationVariants(Registry& registry) {
   AddCaseMapping(registry, "lower", ConvertAsciiToLower);
   AddCaseMapping(registry, "upper", ConvertAsciiToUpper);
+  registry.AddLocaleRevision(*FindTextOverloads(registry, "initcap").front());
   AddCaseMapping(registry, "initcap", CapitalizeAsciiWords);
   AddCaseInsensitiveLike(registry, "~~");
   AddCaseInsensitiveLike(registry, "!~~");
@@ -99,7 +100,8 @@ void RegisterCCollationVariants(Registry& registry) {
        {"~", "~*", "!~", "!~*", "regexp_count", "regexp_like", "regexp_match", "regexp_matches",
         "regexp_replace", "regexp_split_to_array", "regexp_split_to_table", "regexp_substr",
         "substring"}) {
-    for (const Function* function : FindTextOverloads(registry, name)) {
+    for (const Function* overload : FindTextOverloads(registry, name)) {
+      const Function* function = &registry.AddLocaleRevision(*overload);
       Implementation& variant = registry.AddCCollationVariant(*function);
       variant.evaluate = AddRegexCheck(name, function->implementation->evaluate);
       variant.create_generator = AddRegexCheck(name, function->implementation->create_generator);

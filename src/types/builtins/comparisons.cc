@@ -80,6 +80,8 @@ void RegisterComparisons(Registry& registry) {
   AddComparableCast(registry, kDate, kTimestamp);
   AddComparableCast(registry, kDate, kTimestamptz);
   AddComparableCast(registry, kTimestamp, kTimestamptz);
+  registry.Declare("=", {kXid, kInt4}, kBool);
+  registry.Declare("<>", {kXid, kInt4}, kBool);
   // These compare bytes, as the C.UTF-8 collation does anyway.
   for (const Comparison& comparison : std::span(kComparisons).subspan(2)) {
     for (Oid type : {kText, kBpchar}) {

@@ -82,7 +82,7 @@ struct Search {
              call[flags_index].bytes());
       }
     }
-    regex = Regex::Compile(call[1].bytes(), ignores_case);
+    regex = Regex::Compile(call[1].bytes(), ignores_case, call.character_rules);
   }
 
   string_view text;
@@ -157,27 +157,31 @@ std::optional<string_view> FindSubstring(const Call& call, bool prefers_group) {
 }
 
 void AddMatchOperators(Registry& registry, Oid type, bool is_negated) {
-  const auto add = [&](string_view symbol, bool (*matches)(string_view, string_view)) {
+  const auto add = [&](string_view symbol,
+                       bool (*matches)(string_view, string_view, CharacterRules)) {
     registry.Add(fmt::format("{}{}", is_negated ? "!" : "", symbol),
                  {type, type == kBytea ? kBytea : kText}, kBool,
                  [matches, is_negated](const Call& call) {
-                   return Value::Boolean(matches(call[0].bytes(), call[1].bytes()) != is_negated);
+                   return Value::Boolean(matches(call[0].bytes(), call[1].bytes(),
+                                                 call.character_rules) != is_negated);
                  });
   };
   if (type == kBytea) {
-    return add("~~", [](string_view text, string_view pattern) {
+    return add("~~", [](string_view text, string_view pattern, CharacterRules) {
       return MatchLike(text, pattern, false);
     });
   }
-  add("~~", [](string_view text, string_view pattern) { return MatchLike(text, pattern, true); });
-  add("~~*", [](string_view text, string_view pattern) {
+  add("~~", [](string_view text, string_view pattern, CharacterRules) {
+    return MatchLike(text, pattern, true);
+  });
+  add("~~*", [](string_view text, string_view pattern, CharacterRules) {
     return MatchLike(ConvertToLower(text), ConvertToLower(pattern), true);
   });
-  add("~", [](string_view text, string_view pattern) {
-    return Regex::Compile(pattern, false)->Matches(text);
+  add("~", [](string_view text, string_view pattern, CharacterRules rules) {
+    return Regex::Compile(pattern, false, rules)->Matches(text);
   });
-  add("~*", [](string_view text, string_view pattern) {
-    return Regex::Compile(pattern, true)->Matches(text);
+  add("~*", [](string_view text, string_view pattern, CharacterRules rules) {
+    return Regex::Compile(pattern, true, rules)->Matches(text);
   });
 }
 
@@ -235,8 +239,8 @@ void RegisterPatternFunctions(Registry& registry) {
                [](const Call& call) { return FindSubstring(call, true); });
   registry.Add("regexp_substr", {kText, kText}, kText,
                [](const Call& call) { return FindSubstring(call, false); });
-  registry.Add("regexp_count", {kText, kText}, kInt4, [](string_view text, string_view pattern) {
-    return Regex::Compile(pattern, false)->FindMatches(text, true, false).size();
+  registry.Add("regexp_count", {kText, kText}, kInt4, [](const Call& call) {
+    return Search(call, 2, false).regex->FindMatches(call[0].bytes(), true, false).size();
   });
   DeclareUnsupportedOverloads(registry);
 }

@@ -369,9 +369,18 @@ void RegisterStringFunctions(Registry& registry) {
   registry.Add("char_length", {kText}, kInt4, GetLength);
   registry.Add("character_length", {kText}, kInt4, GetLength);
   registry.Add("octet_length", {kBpchar}, kInt4, [](string_view text) { return text.size(); });
+  // The overloads of catalog functions that the coordinator lacks.
+  registry.Declare("has_table_privilege", {kOid, kText, kText}, kBool);
+  registry.Declare("has_table_privilege", {kOid, kOid, kText}, kBool);
+  registry.Declare("pg_get_viewdef", {kText}, kText);
+  registry.Declare("pg_get_viewdef", {kText, kBool}, kText);
+  registry.Declare("pg_get_viewdef", {kOid, kInt4}, kText);
+
   registry.Add("lower", {kText}, kText, ConvertToLower);
   registry.Add("upper", {kText}, kText, ConvertToUpper);
-  registry.Add("initcap", {kText}, kText, CapitalizeWords);
+  registry.Add("initcap", {kText}, kText, [](const Call& call, std::string_view text) {
+    return CapitalizeWords(text, call.character_rules);
+  });
   registry.Add("strpos", {kText, kText}, kInt4, FindPosition);
   registry.Add("btrim", {kText}, kText, Trim<true, true>);
   registry.Add("ltrim", {kText}, kText, Trim<true, false>);

@@ -28,15 +28,41 @@ Entry& Registry::Declare(std::string_view name, Parameters parameters, Oid resul
   return AddEntry(name, parameters, result_type, kind);
 }
 
-Implementation& Registry::AddCCollationVariant(const Function& original) {
-  Entry& variant = AddEntry("$c_collation " + original.name, original.parameter_types,
+Entry& Registry::GetEntry(const Function& function) {
+  return *std::find_if(entries_.begin(), entries_.end(),
+                       [&](const Entry& entry) { return &entry.function == &function; });
+}
+
+Entry& Registry::AddVariant(std::string_view tag, const Function& original) {
+  Entry& variant = AddEntry(fmt::format("${} {}", tag, original.name), original.parameter_types,
                             original.result_type, original.kind);
   variant.function = original;
   variant.function.implementation = &variant.implementation;
-  for (Entry& entry : entries_) {
-    if (&entry.function == &original) entry.function.c_collation_variant = &variant.function;
-  }
+  return variant;
+}
+
+Implementation& Registry::AddCCollationVariant(const Function& original) {
+  Entry& variant = AddVariant("c_collation", original);
+  GetEntry(original).function.c_collation_variant = &variant.function;
   return variant.implementation;
+}
+
+const Function& Registry::AddLocaleRevision(const Function& function) {
+  Entry& revision = AddVariant("locale", function);
+  const auto move_body = [](auto* first, auto* revised) {
+    *revised = *first;
+    if (!*first) return;
+    *first = [revised](Call call) {
+      call.character_rules = CharacterRules::kGeneralCategories;
+      return (*revised)(call);
+    };
+  };
+  Implementation& first = GetEntry(function).implementation;
+  move_body(&first.evaluate, &revision.implementation.evaluate);
+  move_body(&first.create_generator, &revision.implementation.create_generator);
+  std::vector<const Function*>& overloads = by_name_[function.name];
+  *std::find(overloads.begin(), overloads.end(), &function) = &revision.function;
+  return revision.function;
 }
 
 Entry& Registry::AddEntry(std::string_view name, std::span<const Oid> parameters, Oid result_type,

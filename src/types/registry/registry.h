@@ -9,6 +9,7 @@
 
 #include "types/array.h"
 #include "types/functions.h"
+#include "types/values/character_classes.h"
 #include "types/values/interval.h"
 #include "types/values/numeric.h"
 #include "types/values/scalar.h"
@@ -25,6 +26,7 @@ struct Call {
   std::span<const ValueView> arguments;
   std::span<const Oid> types;  // Of the arguments; only for a polymorphic function.
   EvaluationContext* context;
+  CharacterRules character_rules = CharacterRules::kLocale;
 };
 
 // The state of an aggregate for one group. Finish may be called repeatedly, between calls of Add,
@@ -178,6 +180,8 @@ class Registry {
   // overload resolution and is then refused with 0A000.
   Entry& Declare(std::string_view name, Parameters parameters, Oid result_type,
                  FunctionKind kind = FunctionKind::kScalar);
+  // Moves `function` to a new id. Its first id then has CharacterRules::kGeneralCategories.
+  const Function& AddLocaleRevision(const Function& function);
   // Declares `original.c_collation_variant`, and returns its empty implementation.
   Implementation& AddCCollationVariant(const Function& original);
 
@@ -198,6 +202,9 @@ class Registry {
   Registry();
   Entry& AddEntry(std::string_view name, std::span<const Oid> parameters, Oid result_type,
                   FunctionKind kind);
+  // A copy of `original` without an implementation, whose id derives from `tag` too.
+  Entry& AddVariant(std::string_view tag, const Function& original);
+  Entry& GetEntry(const Function& function);
   Entry& AddScalar(std::string_view name, Parameters parameters, Oid result_type,
                    ScalarFunction evaluate);
 

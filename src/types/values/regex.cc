@@ -1,5 +1,7 @@
 #include "types/values/regex.h"
 
+#include <unicode/uchar.h>
+
 #include <map>
 
 #include "common/memory_account.h"
@@ -14,7 +16,9 @@ constexpr int kMaxRepetitions = 255;
 // RE2's syntax tree takes about this much for a pattern of Unicode classes.
 constexpr size_t kMemoryPerPatternByte = 256;
 
-// The character classes of the C.UTF-8 locale, as the contents of an RE2 bracket expression.
+constexpr int64_t kMaxFoldedCharacterCount = 2'000'000;
+
+// The classes by general category, as the contents of an RE2 bracket expression.
 constexpr std::string_view kAlphanumeric = R"(\pL\p{Nl}\p{Nd})";
 constexpr std::string_view kSpace =
     R"(\t-\r \x{1680}\x{2000}-\x{2006}\x{2008}-\x{200a}\x{2028}\x{2029}\x{205f}\x{3000})";
@@ -34,16 +38,26 @@ constexpr std::pair<std::string_view, std::string_view> kClasses[] = {
 
 class Translator {
  public:
-  Translator(std::string_view pattern, bool ignores_case, Regex::Features* features)
+  Translator(std::string_view pattern, bool ignores_case, CharacterRules rules,
+             Regex::Features* features)
       : rest_(pattern),
         ignores_case_(ignores_case || pattern.starts_with("(?i)")),
+        rules_(rules),
         features_(*features) {}
 
   std::string Translate() {
     if (rest_.starts_with("***")) FailConstruct("a director prefix");
-    if (Accept("(?i)")) output_ = "(?i)";
+    Accept("(?i)");
+    if (ignores_case_ && !FoldsCase()) output_ = "(?i)";
     while (!rest_.empty()) {
-      if (!TranslateQuantifier()) TranslateAtom();
+      if (TranslateQuantifier()) continue;
+      const size_t start = output_.size();
+      TranslateAtom();
+      if (FoldsCase() && IsLiteralAt(start)) {
+        output_.replace(start, std::string::npos, "[");
+        AppendCaseVariants(last_literal_, last_literal_);
+        output_ += ']';
+      }
     }
     return std::move(output_);
   }
@@ -57,7 +71,24 @@ class Translator {
     return true;
   }
 
+  // Whether the translation lists each character's other cases itself.
+  bool FoldsCase() const { return ignores_case_ && rules_ == CharacterRules::kLocale; }
+  bool IsLiteralAt(size_t offset) const { return output_.compare(offset, 3, "\\x{") == 0; }
+
+  void AppendCaseVariants(int64_t first, int64_t last) {
+    for (int64_t code_point = first; code_point <= last; ++code_point) {
+      if (++folded_character_count_ > kMaxFoldedCharacterCount) {
+        FailConstruct("ignoring the case of this many characters");
+      }
+      const auto character = static_cast<UChar32>(code_point);
+      for (const UChar32 variant : {u_tolower(character), u_toupper(character)}) {
+        if (first == last || variant < first || variant > last) AppendLiteral(variant);
+      }
+    }
+  }
+
   void AppendLiteral(char32_t code_point) {
+    last_literal_ = code_point;
     output_ += fmt::format("\\x{{{:x}}}", static_cast<uint32_t>(code_point));
   }
 
@@ -131,7 +162,8 @@ class Translator {
     if (ignores_case_ && (name == "upper" || name == "lower")) name = "alpha";
     for (const auto& [class_name, members] : kClasses) {
       if (class_name != name) continue;
-      output_ += members;
+      output_ +=
+          rules_ == CharacterRules::kLocale ? FindLocaleClass(name).value_or(members) : members;
       return;
     }
     if (name == "graph" || name == "print" || name == "<" || name == ">") {
@@ -200,7 +232,7 @@ class Translator {
     } else {
       AppendLiteral(DecodeCharacter(TakeCharacter(&rest_)));
     }
-    return output_.compare(start, 3, "\\x{") == 0;
+    return IsLiteralAt(start);
   }
 
   bool IsAtRangeSeparator() const { return rest_.size() > 1 && rest_[0] == '-' && rest_[1] != ']'; }
@@ -209,20 +241,31 @@ class Translator {
     output_ += Accept("^") ? "[^" : "[";
     do {
       if (rest_.empty()) FailInvalid("brackets [] not balanced");
+      const size_t start = output_.size();
       const bool is_character = TranslateBracketMember();
-      if (!IsAtRangeSeparator()) continue;
+      const char32_t first = last_literal_;
+      if (!IsAtRangeSeparator()) {
+        if (!is_character || !FoldsCase()) continue;
+        output_.resize(start);
+        AppendCaseVariants(first, first);
+        continue;
+      }
       output_ += TakeCharacter(&rest_);
       if (!is_character || !TranslateBracketMember() || IsAtRangeSeparator()) {
         FailInvalid("invalid character range");
       }
+      if (FoldsCase()) AppendCaseVariants(first, last_literal_);
     } while (!Accept("]"));
     output_ += ']';
   }
 
   std::string_view rest_;
   const bool ignores_case_;
+  const CharacterRules rules_;
   Regex::Features& features_;
   Operand operand_ = Operand::kNone;  // What a quantifier at this position would apply to.
+  char32_t last_literal_ = 0;
+  int64_t folded_character_count_ = 0;
   std::string output_;
 };
 
@@ -235,24 +278,24 @@ bool FindMatch(const RE2& regex, std::string_view text, size_t offset,
 
 }  // namespace
 
-std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignores_case) {
-  thread_local std::map<std::string, std::shared_ptr<const Regex>, std::less<>> caches[2];
-  auto& cache = caches[ignores_case ? 1 : 0];
+std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignores_case,
+                                            CharacterRules rules) {
+  thread_local std::map<std::string, std::shared_ptr<const Regex>, std::less<>> caches[2][2];
+  auto& cache = caches[ignores_case ? 1 : 0][static_cast<int>(rules)];
   if (const auto entry = cache.find(pattern); entry != cache.end()) return entry->second;
-  auto regex = std::make_shared<const Regex>(pattern, ignores_case);
+  auto regex = std::make_shared<const Regex>(pattern, ignores_case, rules);
   if (cache.size() >= kMaxCachedExpressions) cache.clear();
   cache.emplace(pattern, regex);
   return regex;
 }
 
-Regex::Regex(std::string_view pattern, bool ignores_case) {
-  const std::string translated = Translator(pattern, ignores_case, &features_).Translate();
+Regex::Regex(std::string_view pattern, bool ignores_case, CharacterRules rules) {
+  const std::string translated = Translator(pattern, ignores_case, rules, &features_).Translate();
   ThrowIfError(AdmitMemory(translated.size() * kMemoryPerPatternByte));
   // RE2 is not exception-safe.
   const ThrowingAllocationScope scope(/*may_throw=*/false);
   RE2::Options options(RE2::Quiet);
   options.set_dot_nl(true);
-  options.set_case_sensitive(!ignores_case);
   options.set_longest_match(!features_.has_lazy_quantifier);
   compiled_ = std::make_unique<RE2>(translated, options);
   if (compiled_->error_code() == RE2::ErrorPatternTooLarge) FailConstruct("this much repetition");

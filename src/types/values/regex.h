@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "types/values/character_classes.h"
+
 namespace kintsugi::types {
 
 // A PostgreSQL regular expression, translated for RE2, which matches in linear time. Constructs
@@ -18,9 +20,10 @@ class Regex {
   using Match = std::vector<std::optional<std::string_view>>;
 
   // Recently used expressions are cached for each thread. Throws 2201B for an invalid pattern.
-  static std::shared_ptr<const Regex> Compile(std::string_view pattern, bool ignores_case);
+  static std::shared_ptr<const Regex> Compile(std::string_view pattern, bool ignores_case,
+                                              CharacterRules rules);
 
-  Regex(std::string_view pattern, bool ignores_case);
+  Regex(std::string_view pattern, bool ignores_case, CharacterRules rules);
 
   bool Matches(std::string_view text) const;
   // Finds the first match, or all that do not overlap. Groups are filled in if `needs_groups`.

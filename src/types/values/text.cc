@@ -102,11 +102,11 @@ void AppendCharacter(char32_t code_point, std::string* output) {
 std::string ConvertToLower(std::string_view text) { return MapCharacters(text, u_tolower); }
 std::string ConvertToUpper(std::string_view text) { return MapCharacters(text, u_toupper); }
 
-std::string CapitalizeWords(std::string_view text) {
+std::string CapitalizeWords(std::string_view text, CharacterRules rules) {
   bool is_inside_word = false;
   return MapCharacters(text, [&](UChar32 code_point) {
     const UChar32 mapped = is_inside_word ? u_tolower(code_point) : u_toupper(code_point);
-    is_inside_word = u_isalnum(mapped) != 0;
+    is_inside_word = IsAlphanumeric(mapped, rules);
     return mapped;
   });
 }

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "types/values/character_classes.h"
+
 // Character-level helpers. Unless stated otherwise, text is valid UTF-8.
 namespace kintsugi::types {
 
@@ -49,7 +51,7 @@ void AppendCharacter(char32_t code_point, std::string* output);
 // Case mapping of one character at a time, as in the C.UTF-8 locale.
 std::string ConvertToLower(std::string_view text);
 std::string ConvertToUpper(std::string_view text);
-std::string CapitalizeWords(std::string_view text);
+std::string CapitalizeWords(std::string_view text, CharacterRules rules);
 
 // Truncates to at most `size_bytes`, at a character boundary.
 std::string_view TruncateUtf8(std::string_view text, size_t size_bytes);
