@@ -67,13 +67,15 @@ void Client::Refresh() {
   const bool has_applied = publication.snapshot->index != snapshot_->index;
   const bool has_changed = publication.snapshot != snapshot_ ||
                            publication.session_id != session_id_ ||
-                           publication.lease_expiry_us != lease_expiry_us_;
+                           publication.lease_expiry_us != lease_expiry_us_ ||
+                           publication.probed_worker_ids != probed_worker_ids_;
   std::swap(snapshot_, publication.snapshot);
   session_id_ = publication.session_id;
   lease_expiry_us_ = publication.lease_expiry_us;
   unavailability_reason_ = std::move(publication.unavailability_reason);
   everywhere_applied_index_ = publication.everywhere_applied_index;
   undrained_lock_ids_ = std::move(publication.undrained_lock_ids);
+  probed_worker_ids_ = std::move(publication.probed_worker_ids);
   if (has_changed) {
     for (Callback& listener : listeners_) listener();
   }
@@ -95,6 +97,19 @@ void Client::ReportApplied() {
     state.applied_index = snapshot_->index;
     state.undrained_lock_ids = std::move(undrained_ids);
   }
+  PostReport();
+}
+
+void Client::ReportReachableWorkers(std::vector<NodeId> worker_ids) {
+  SharedState::LoopState& state = shared_state_.loops[loop_index_];
+  {
+    std::lock_guard lock(state.mutex);
+    state.reachable_worker_ids = std::move(worker_ids);
+  }
+  PostReport();
+}
+
+void Client::PostReport() {
   if (shared_state_.is_report_posted.exchange(true)) return;
   service_.PostToReplica([&is_posted = shared_state_.is_report_posted](Replica& replica) {
     is_posted = false;

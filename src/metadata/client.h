@@ -118,6 +118,11 @@ class Client {
   // changes.
   void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position);
 
+  // The workers that this loop must keep pinging. The listeners also run when these change.
+  const std::vector<NodeId>& probed_worker_ids() const { return probed_worker_ids_; }
+  // Tells the primary which of them have just answered. `worker_ids` must be ascending.
+  void ReportReachableWorkers(std::vector<NodeId> worker_ids);
+
   // Lets this coordinator, if it is restarting, go on without hearing from `node_id`.
   void WaiveCoordinator(NodeId node_id);
 
@@ -128,6 +133,7 @@ class Client {
   void Refresh();
   Task<Result<CommandResult>> Submit(Command command, int64_t deadline_us);
   void ReportApplied();
+  void PostReport();
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us);
   // Returns false if `deadline_us` passes first.
@@ -145,6 +151,7 @@ class Client {
   LogIndex everywhere_applied_index_ = 0;
   std::vector<LockId> undrained_lock_ids_;  // On any coordinator, as of the index above.
   std::vector<LockId> acknowledged_lock_ids_;
+  std::vector<NodeId> probed_worker_ids_;
 
   std::vector<Callback> listeners_;
   std::map<uint64_t, Promise<>> change_waiters_;

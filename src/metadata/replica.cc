@@ -237,11 +237,16 @@ void Replica::ReportApplied(bool is_forced) {
   AppliedReport report;
   report.set_session_id(session_->session_id());
   report.set_applied_index(snapshot_->index);
+  std::vector<NodeId> reachable_ids = shared_state_.publication.probed_worker_ids;
   for (SharedState::LoopState& loop : shared_state_.loops) {
     std::lock_guard lock(loop.mutex);
     report.set_applied_index(std::min(report.applied_index(), loop.applied_index));
     for (LockId id : loop.undrained_lock_ids) report.add_undrained_lock_ids(id);
+    std::erase_if(reachable_ids, [&loop](NodeId id) {
+      return !std::ranges::binary_search(loop.reachable_worker_ids, id);
+    });
   }
+  report.mutable_reachable_worker_ids()->Add(reachable_ids.begin(), reachable_ids.end());
   if (!is_forced && AreEqual(report, sent_report_)) return;
   sent_report_ = report;
   CoordinatorMessage message;
@@ -305,12 +310,14 @@ void Replica::Publish() {
     snapshot_ = std::make_shared<const State>(log_->state());
   }
   const auto& lock_ids = cluster_report_.undrained_lock_ids();
+  const auto& worker_ids = cluster_report_.probed_worker_ids();
   SharedState::Publication publication{.snapshot = snapshot_,
                                        .session_id = session_->session_id(),
                                        .lease_expiry_us = session_->lease_expiry_us(),
                                        .unavailability_reason = DescribeUnavailability(),
                                        .everywhere_applied_index = cluster_report_.applied_index(),
-                                       .undrained_lock_ids = {lock_ids.begin(), lock_ids.end()}};
+                                       .undrained_lock_ids = {lock_ids.begin(), lock_ids.end()},
+                                       .probed_worker_ids = {worker_ids.begin(), worker_ids.end()}};
   // Only this thread writes the publication, so it may read it without the mutex.
   if (publication != shared_state_.publication) {
     {

@@ -22,6 +22,7 @@ struct SharedState {
     std::string unavailability_reason;
     LogIndex everywhere_applied_index = 0;
     std::vector<LockId> undrained_lock_ids;
+    std::vector<NodeId> probed_worker_ids;
   };
 
   struct SeenPosition {
@@ -34,6 +35,7 @@ struct SharedState {
     std::mutex mutex;
     LogIndex applied_index = 0;
     std::vector<LockId> undrained_lock_ids;
+    std::vector<NodeId> reachable_worker_ids;
     std::vector<SeenPosition> positions;  // By node id.
     std::atomic<bool> is_refresh_posted = false;
   };

@@ -16,6 +16,7 @@ class NodeProxy:
         config = tomllib.loads(Path(cluster.get_node(worker_name)["config_file"]).read_text())
         host, port = config["listen_address"].rsplit(":", 1)
         self.blocked_names = set()
+        self._generation = 0
         self._target = (host, int(port))
         self._peer_names = [name for name in cluster.get_node_names() if name != worker_name]
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -24,6 +25,10 @@ class NodeProxy:
         cluster.kill(worker_name)
         cluster.start_node(worker_name,
                            advertise_address=f"127.0.0.1:{self._listener.getsockname()[1]}")
+
+    def stall_open_connections(self):
+        """Stalls them for good, as a long retransmission backoff does. New connections work."""
+        self._generation += 1
 
     def close(self):
         self._closed.set()
@@ -41,6 +46,7 @@ class NodeProxy:
             for endpoint in (client, server):
                 endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             client_name = None
+            generation = self._generation
             while not self._closed.is_set():
                 for source in select.select([client, server], [], [], 0.1)[0]:
                     if not (data := source.recv(1 << 16)):
@@ -48,6 +54,7 @@ class NodeProxy:
                     if source is client and client_name is None:
                         client_name = next(
                             (name for name in self._peer_names if name.encode() in data), None)
-                    while client_name in self.blocked_names and not self._closed.wait(0.02):
+                    while ((client_name in self.blocked_names or generation != self._generation)
+                           and not self._closed.wait(0.02)):
                         pass
                     (server if source is client else client).sendall(data)

@@ -1,5 +1,6 @@
 #include "coordinator/execution/loop_context.h"
 
+#include <functional>
 #include <optional>
 
 #include "common/probe.h"
@@ -9,6 +10,7 @@
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/execution/table_locks.h"
+#include "coordinator/execution/worker_prober.h"
 #include "coordinator/schema/schema_service.h"
 #include "storage/page_pool.h"
 
@@ -58,6 +60,14 @@ class SnapshotClusterView final : public ClusterView {
   metadata::Client& metadata_;
 };
 
+std::vector<NodeId> ListDownWorkers(const metadata::Snapshot& snapshot) {
+  std::vector<NodeId> node_ids;
+  snapshot.nodes.Visit([&](const metadata::Node& node) {
+    if (node.role == NodeRole::kWorker && !node.is_up) node_ids.push_back(node.id);
+  });
+  return node_ids;
+}
+
 }  // namespace
 
 LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, size_t loop_index)
@@ -67,6 +77,8 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       cluster_view_(std::make_unique<SnapshotClusterView>(metadata)),
       shard_client_(std::make_unique<ShardClient>(loop(), *cluster_view_, node.credentials,
                                                   node.config.request_timeout_ms)),
+      worker_prober_(std::make_unique<WorkerProber>(
+          *shard_client_, std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
       table_locks_(std::make_unique<TableLocks>(metadata)),
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
       local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
@@ -114,6 +126,7 @@ void LoopContext::OnMetadataChanged() {
   if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
     shard_client_->OnClusterChanged();
   }
+  worker_prober_->SetWorkers(metadata_.probed_worker_ids(), ListDownWorkers(*snapshot()));
   table_locks_->AcknowledgeExclusiveLocks();
 }
 

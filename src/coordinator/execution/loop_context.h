@@ -28,6 +28,7 @@ class SequenceCache;
 class ShardClient;
 class ShardRunner;
 class TableLocks;
+class WorkerProber;
 
 // What all of a coordinator's SQL loops share. It outlives them.
 struct NodeResources {
@@ -85,6 +86,7 @@ class LoopContext {
 
   std::unique_ptr<ClusterView> cluster_view_;
   std::unique_ptr<ShardClient> shard_client_;
+  std::unique_ptr<WorkerProber> worker_prober_;
   std::unique_ptr<TableLocks> table_locks_;
   std::unique_ptr<SequenceCache> sequence_cache_;
   std::unique_ptr<LocalEngine> local_engine_;

@@ -207,7 +207,10 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
 }
 
 uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
-  return step.fails_if_locked ? 1 : static_cast<uint32_t>(session_.settings.lock_timeout_ms);
+  if (step.fails_if_locked) return 1;
+  const int64_t timeout_ms = session_.settings.lock_timeout_ms;
+  return static_cast<uint32_t>(timeout_ms != 0 ? timeout_ms
+                                               : session_.context.config().request_timeout_ms);
 }
 
 ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_single_request) {

@@ -161,9 +161,10 @@ class ShardCall final : private Cancellation::Observer {
   State state_ = State::kIdle;
   NodeId node_id_ = 0;
   WorkerConnection* connection_ = nullptr;
-  Epoch leader_epoch_ = 0;  // Under which the attempt in flight was sent.
+  uint64_t first_sequence_ = 0;  // Each attempt has a sequence of its own.
+  Epoch leader_epoch_ = 0;       // Under which the attempt in flight was sent.
   Proof proof_ = Proof::kByLeader;
-  // An earlier attempt may have been applied. Its sequence and schema version must then be kept.
+  // An earlier attempt may have been applied. Its schema version must then be kept.
   bool may_be_applied_ = false;
   uint64_t min_schema_version_ = 0;
   // The start and the latest observation of the shard's current unavailability, or zeros.

@@ -102,8 +102,9 @@ void ShardClient::StartCall(ShardCall& call) {
   request_count_.Add();
   if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
   call.state_ = ShardCall::State::kUnsent;
-  call.request_.set_sequence(next_sequence_++);
-  if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.request_.sequence());
+  call.request_.set_sequence(call.first_sequence_ = next_sequence_++);
+  call.request_.clear_first_sequence();
+  if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.first_sequence_);
   if (Cancellation* cancellation = call.options_.cancellation; cancellation != nullptr) {
     if (cancellation->is_cancelled()) return FinishCall(call, cancellation->reason());
     cancellation->AddObserver(&call);
@@ -251,7 +252,11 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
   if (!call.cancellation_reason_.ok() && !call.may_be_applied_) {
     return FinishCall(call, call.cancellation_reason_);
   }
-  if (!call.IsExactlyOnce()) call.request_.set_sequence(next_sequence_++);
+  if (call.IsExactlyOnce()) call.request_.set_first_sequence(call.first_sequence_);
+  // An answer to an earlier attempt says nothing about this one, and must match no call.
+  if (!call.IsExactlyOnce() || KINTSUGI_SAFETY_RULE("final_write_answers")) {
+    call.request_.set_sequence(next_sequence_++);
+  }
   if (call.delivered_rows_ != nullptr) call.delivered_rows_->BeginAttempt();
   if (call.is_paused_) return;  // ContinueCall() dispatches it.
   if (is_delayed) {
@@ -268,6 +273,12 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
                                            : HandleRows(call, response);
     case rpc::FAILED: {
       call.may_be_applied_ = false;
+      if (response.error().sqlstate() == sqlstate::kLockNotAvailable &&
+          call.request_.lock_timeout_ms() * kMicrosecondsPerMillisecond ==
+              unavailable_timeout_us_) {
+        response.mutable_error()->set_hint(
+            "While lock_timeout is 0, request_timeout_ms limits lock waits.");
+      }
       const bool is_cancelled = !call.cancellation_reason_.ok() &&
                                 response.error().sqlstate() == sqlstate::kQueryCanceled;
       return FinishCall(call,
@@ -354,7 +365,7 @@ void ShardClient::ReleaseCall(ShardCall& call) {
   if (call.state_ == ShardCall::State::kIdle) return;
   WithdrawCall(call);
   call.state_ = ShardCall::State::kIdle;
-  if (call.IsExactlyOnce()) exactly_once_sequences_.erase(call.request_.sequence());
+  if (call.IsExactlyOnce()) exactly_once_sequences_.erase(call.first_sequence_);
   if (call.options_.cancellation != nullptr) call.options_.cancellation->RemoveObserver(&call);
   call.grace_timer_.Cancel();
 }

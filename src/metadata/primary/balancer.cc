@@ -100,6 +100,10 @@ void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
   --loads_[shard.leader.node_id].leader_count;
   ++loads_[shard.follower.node_id].leader_count;
+  if (!context_.CheckReachable(shard.follower.node_id)) {
+    has_postponed_swap_ = true;
+    return;
+  }
   Command command;
   command.mutable_swap_request()->set_shard_id(shard.id);
   command.mutable_swap_request()->set_node_id(shard.leader.node_id);
@@ -258,12 +262,14 @@ void Balancer::BalanceLeaders() {
 void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
-  if (now_us - ran_at_us_ < (has_changes_ ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
+  const bool has_work = has_changes_ || has_postponed_swap_;
+  if (now_us - ran_at_us_ < (has_work ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
       !context_.IsApplied(ticket_)) {
     return;
   }
   const State& state = context_.state();
   ran_at_us_ = now_us;
+  has_postponed_swap_ = false;
   loads_ = context_.index.loads();
   sharing_.reset();
   decided_shard_ids_.clear();

@@ -44,6 +44,7 @@ class Balancer {
   std::optional<Move> ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
                                  int64_t min_difference);
   void RequestMove(const Shard& shard, NodeId target_id);
+  // Leaves the swap to a later round unless every coordinator reaches the follower.
   void RequestSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 
@@ -53,6 +54,7 @@ class Balancer {
   std::set<ShardId> decided_shard_ids_;  // In this round.
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
+  bool has_postponed_swap_ = false;
   bool may_have_returned_workers_ = true;
   bool may_share_racks_ = true;
   int64_t ran_at_us_ = 0;

@@ -9,6 +9,7 @@
 #include "metadata/coordinator_message.pb.h"
 #include "metadata/placement.h"
 #include "metadata/primary/flap_detector.h"
+#include "metadata/primary/reachability_tracker.h"
 #include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
 
@@ -53,6 +54,7 @@ struct PrimaryContext {
   int64_t GetHeardTimeUs(NodeId id) const {
     return id < heard_at_us.size() && heard_at_us[id] != 0 ? heard_at_us[id] : started_at_us;
   }
+  bool CheckReachable(NodeId id) { return reachability.CheckReachable(state(), id, GetTimeUs()); }
   uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
   const PlacementPolicy& GetPolicy() {
     if (!policy) policy.emplace(state(), config, flaps.suspended_ids());
@@ -69,6 +71,7 @@ struct PrimaryContext {
   int64_t started_at_us = 0;
   ShardIndex index;
   FlapDetector flaps;
+  ReachabilityTracker reachability;
   std::optional<PlacementPolicy> policy;  // Reset when nodes or suspensions change.
   std::vector<int64_t> heard_at_us;       // By node id.
   Ticket proposed_count = 0;

@@ -119,6 +119,9 @@ void Primary::Tick() {
   planner_->Tick();
   scheduler_->Tick();
   balancer_->Tick(planner_->is_busy(), scheduler_->has_tasks());
+  if (context_.reachability.UpdateProbedWorkers(context_.GetTimeUs())) {
+    UpdateClusterReport(/*is_forced=*/false);
+  }
 }
 
 void Primary::ExpireSessions() {
@@ -203,6 +206,7 @@ void Primary::HandleAppliedReport(NodeId from, const AppliedReport& report) {
     return;
   }
   known = report;
+  context_.reachability.HandleReport(from, report, context_.GetTimeUs());
   UpdateClusterReport(/*is_forced=*/false);
 }
 
@@ -218,6 +222,7 @@ void Primary::UpdateClusterReport(bool is_forced) {
     undrained_ids.insert(member.undrained_lock_ids().begin(), member.undrained_lock_ids().end());
   }
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
+  context_.reachability.AddProbedWorkers(report);
   if (scheduler_) scheduler_->OnAppliedEverywhere(report.applied_index());
   if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
   CoordinatorMessage message;

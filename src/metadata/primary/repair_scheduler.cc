@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
 // A worker that only reconnects to the primary must not cost a long copy.
 constexpr int64_t kWorkerLossTimeoutUs = 2 * kMicrosecondsPerSecond;
+// In addition to the session lease, for which a dead coordinator still counts as live.
+constexpr int64_t kUnreachableTargetTimeoutMs = 3000;
 
 }  // namespace
 
@@ -84,6 +86,7 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   } else {
     Dequeue(id, task);
   }
+  postponed_cutovers_.erase(id);
   tasks_.erase(entry);
 }
 
@@ -115,6 +118,7 @@ void RepairScheduler::StartTasks(NodeId source_id) {
     ++running_count_;
     source.running_target_ids.insert(task.target_id);
     ++workers_[task.target_id].target_count;
+    context_.reachability.RequestProbes(task.target_id, context_.GetTimeUs());
     Command command;
     command.set_started_repair_id(id);
     context_.Propose(std::move(command));
@@ -162,10 +166,29 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
   }
   if (report.is_ready_for_cutover() && task.is_started &&
       !std::exchange(task.is_cutover_requested, true)) {
-    Command command;
-    command.set_cutover_repair_id(entry->first);
-    context_.Propose(std::move(command));
+    const int64_t now_us = context_.GetTimeUs();
+    if (!TryStartCutover(entry->first, now_us)) postponed_cutovers_.emplace(entry->first, now_us);
   }
+}
+
+bool RepairScheduler::TryStartCutover(RepairId id, int64_t ready_at_us) {
+  Task& task = tasks_.at(id);
+  if (!context_.CheckReachable(task.target_id)) {
+    const int64_t timeout_ms = context_.config.session_lease_ms + kUnreachableTargetTimeoutMs;
+    if (context_.GetTimeUs() - ready_at_us < timeout_ms * kMicrosecondsPerMillisecond) return false;
+    // Only a move gives up: a second placement matters more than the read confirmations that one
+    // coordinator will miss. The target still gets no leadership.
+    const Repair* repair = context_.state().repairs.Find(id);
+    if (repair != nullptr && repair->replaced_node_id != 0) {
+      Abandon(id, task,
+              "a coordinator cannot reach " + context_.state().FindNode(task.target_id)->name);
+      return true;
+    }
+  }
+  Command command;
+  command.set_cutover_repair_id(id);
+  context_.Propose(std::move(command));
+  return true;
 }
 
 void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
@@ -178,6 +201,8 @@ void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
 }
 
 void RepairScheduler::Tick() {
+  std::erase_if(postponed_cutovers_,
+                [this](const auto& entry) { return TryStartCutover(entry.first, entry.second); });
   if (tasks_.empty()) {
     start_quota_ = {};
   } else if (start_quota_.is_exhausted()) {

@@ -52,12 +52,16 @@ class RepairScheduler {
   void Dequeue(RepairId id, const Task& task);
   void StartQueuedTasks();
   void StartTasks(NodeId source_id);
+  // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
+  // reachable.
+  bool TryStartCutover(RepairId id, int64_t ready_at_us);
   void Abandon(RepairId id, Task& task, const std::string& reason);
 
   PrimaryContext& context_;
   std::map<RepairId, Task> tasks_;
   std::map<NodeId, WorkerState> workers_;
   std::set<NodeId> startable_source_ids_;
+  std::map<RepairId, int64_t> postponed_cutovers_;  // With the time at which each became ready.
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;
   StartQuota start_quota_;

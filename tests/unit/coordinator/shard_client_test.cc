@@ -62,11 +62,38 @@ TEST_F(ShardClientTest, RepeatsAWriteOnTheNewLeaderWithItsSequenceAndSchemaVersi
   shards_[1].schema_version = 5;
   PromoteFollower(1);
   const rpc::Request second = AnswerRequest(worker2_, rpc::WRITE);
-  EXPECT_EQ(second.sequence(), first.sequence());
+  EXPECT_EQ(second.first_sequence(), first.sequence());
   EXPECT_EQ(second.schema_version(), 0);
   EXPECT_EQ(second.epoch(), 2);
   EXPECT_EQ(worker2_.control_fields.sequence_floor(), first.sequence());
   EXPECT_EQ(WaitForResult(), "OK");
+}
+
+TEST_F(ShardClientTest, IgnoresAnswersToAnEarlierAttemptOnTheSameConnection) {
+  for (const rpc::Outcome outcome : {rpc::WRONG_LEADER, rpc::OK, rpc::FAILED}) {
+    StartTask(Call(rpc::WRITE, 1));
+    const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+    shards_[1].leader_epoch = ++shards_[1].epoch;
+    client_.OnClusterChanged();
+    const rpc::Request second = TakeRequest(worker1_, rpc::WRITE);
+    worker1_.Respond(first, MakeOutcome(outcome));
+    ASSERT_EQ(WaitForResult(), "pending");
+    ASSERT_TRUE(worker1_.requests.empty());
+    worker1_.Respond(second, {});
+    EXPECT_EQ(WaitForResult(), "OK");
+  }
+}
+
+TEST_F(ShardClientTest, AnswersAPingWithoutACallInFlight) {
+  StartTask(Call(rpc::WRITE, 1));
+  AnswerRequest(worker1_, rpc::WRITE);
+  RunForMs(100);
+  const int batch_count = worker1_.batch_count;
+  rpc::ResponseBatch ping;
+  ping.set_is_ping(true);
+  worker1_.Send(ping);
+  RunForMs(100);
+  EXPECT_EQ(worker1_.batch_count, batch_count + 1);
 }
 
 TEST_F(ShardClientTest, ReportsADisconnectedLeaderAndReconnects) {
@@ -74,7 +101,7 @@ TEST_F(ShardClientTest, ReportsADisconnectedLeaderAndReconnects) {
   const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
   const uint64_t connection_sequence = worker1_.control_fields.connection_sequence();
   worker1_.Disconnect();
-  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).sequence(), first.sequence());
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).first_sequence(), first.sequence());
   EXPECT_GT(worker1_.control_fields.connection_sequence(), connection_sequence);
   EXPECT_EQ(WaitForResult(), "OK");
   EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));

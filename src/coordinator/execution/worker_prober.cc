@@ -1,0 +1,76 @@
+#include "coordinator/execution/worker_prober.h"
+
+#include <utility>
+
+#include "common/probe.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kTickIntervalMs = 20;
+constexpr int kPingIntervalTickCount = 10;
+constexpr int kTimeoutTickCount = 50;
+constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+WorkerProber::WorkerProber(ShardClient& client, Function<void(std::vector<NodeId>)> report)
+    : client_(client), report_(std::move(report)), tick_timer_(client.loop()) {}
+
+void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
+                              const std::vector<NodeId>& down_ids) {
+  std::map<NodeId, Worker> previous = std::exchange(workers_, {});
+  const auto add_worker = [&](NodeId node_id, bool is_down) {
+    Worker& worker = workers_[node_id] = previous[node_id];
+    if (std::exchange(worker.is_down, is_down) != is_down) worker.tick_count = 0;
+  };
+  for (const NodeId node_id : down_ids) add_worker(node_id, /*is_down=*/true);
+  for (const NodeId node_id : probed_ids) {
+    if (!workers_.contains(node_id)) add_worker(node_id, /*is_down=*/false);
+  }
+  if (!workers_.empty() && !tick_timer_.is_pending()) tick_timer_.Start(0, [this] { Tick(); });
+}
+
+void WorkerProber::Tick() {
+  std::vector<NodeId> reachable_ids;
+  bool needs_tick = false;
+  for (auto& [node_id, worker] : workers_) {
+    if (ProbeWorker(node_id, worker) && !worker.is_down) reachable_ids.push_back(node_id);
+    needs_tick |= !worker.is_down || client_.FindOpenConnection(node_id) != nullptr;
+  }
+  if (reachable_ids != reachable_ids_) {
+    reachable_ids_ = reachable_ids;
+    report_(std::move(reachable_ids));
+  }
+  if (needs_tick)
+    tick_timer_.Start(kTickIntervalMs * kMicrosecondsPerMillisecond, [this] { Tick(); });
+}
+
+bool WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
+  WorkerConnection* connection = client_.FindOpenConnection(node_id);
+  if (worker.tick_count == 0 && (connection != nullptr || !worker.is_down))
+    client_.SendPing(node_id);
+  worker.tick_count = (worker.tick_count + 1) % kPingIntervalTickCount;
+  if (connection == nullptr) {
+    worker.silent_tick_count = 0;
+    return false;
+  }
+  const int64_t receive_time_us = connection->last_receive_time_us();
+  const bool has_received =
+      std::exchange(worker.last_receive_time_us, receive_time_us) != receive_time_us;
+  worker.silent_tick_count = has_received ? 0 : worker.silent_tick_count + 1;
+  // The requests of a worker that is up have a longer timeout of their own.
+  if (worker.silent_tick_count >= kTimeoutTickCount &&
+      (worker.is_down || connection->request_count == 0)) {
+    KINTSUGI_PROBE("coordinator.silent_connection_closed");
+    worker.silent_tick_count = 0;
+    client_.CloseConnection(*connection,
+                            MakeError(sqlstate::kConnectionFailure, "no answer to pings for {} ms",
+                                      kTimeoutTickCount * kTickIntervalMs));
+    return false;
+  }
+  return connection->has_completed_handshake() &&
+         client_.loop().GetMonotonicTimeUs() - receive_time_us <= kMaxAnswerAgeUs;
+}
+
+}  // namespace kintsugi::coordinator

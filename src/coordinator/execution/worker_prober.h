@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "coordinator/execution/shard_client.h"
+
+namespace kintsugi::coordinator {
+
+// Tests one event loop's connections to workers, and closes those that stay silent. A connection
+// that has been through a partition may otherwise wait in TCP's retransmission backoff for many
+// seconds after the network has recovered.
+class WorkerProber {
+ public:
+  // `report` gets the probed workers that have just answered, in ascending order, on each change.
+  WorkerProber(ShardClient& client, Function<void(std::vector<NodeId>)> report);
+
+  // `probed_ids` are about to get a leadership or a placement. `down_ids` were declared down, and
+  // are pinged only over existing connections. One that answers has lost only the primary, and
+  // keeps its connection and so its open transactions.
+  void SetWorkers(const std::vector<NodeId>& probed_ids, const std::vector<NodeId>& down_ids);
+
+ private:
+  struct Worker {
+    bool is_down = false;
+    // Ticks, unlike time, do not count a pause of this process.
+    int tick_count = 0;
+    int silent_tick_count = 0;
+    int64_t last_receive_time_us = 0;
+  };
+
+  void Tick();
+  // Returns whether the worker has just answered.
+  bool ProbeWorker(NodeId node_id, Worker& worker);
+
+  ShardClient& client_;
+  Function<void(std::vector<NodeId>)> report_;
+  std::map<NodeId, Worker> workers_;
+  std::vector<NodeId> reachable_ids_;
+  Timer tick_timer_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,115 @@
+"""How waits for key and shard locks end."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+from accounts import INITIAL_BALANCE, add_to_balance, create_accounts, get_balance
+
+# Runs on the shard for minutes.
+LONG_WRITE = """UPDATE accounts SET balance = (
+    SELECT count(*) FROM ledger a, ledger b, ledger c WHERE a.id = 1 AND b.id = 1 AND c.id = 1
+    AND a.transfer_id + b.transfer_id + c.transfer_id > 0) WHERE id = 1"""
+
+
+@contextlib.contextmanager
+def run_long_write(cluster, coordinator, is_in_block):
+    """Yields the future of LONG_WRITE, and cancels the write on exit."""
+    create_accounts(cluster, account_count=10, shard_count=1)
+    cluster.query("INSERT INTO ledger SELECT 1, g, 0 FROM generate_series(1, 2000) g")
+    with contextlib.closing(cluster.connect(coordinator)) as connection:
+        with ThreadPoolExecutor() as pool:
+            if is_in_block:
+                connection.execute("BEGIN")
+            future = pool.submit(connection.execute, LONG_WRITE)
+            time.sleep(1)
+            try:
+                assert not future.done()
+                yield future
+            finally:
+                cluster.resume(coordinator)
+                connection.cancel()
+
+
+@pytest.mark.parametrize("is_in_block", [True, False])
+def test_a_paused_coordinator_loses_the_locks_of_its_running_write(start_cluster, is_in_block):
+    cluster = start_cluster(workers=2, racks=2)
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with run_long_write(cluster, paused, is_in_block), cluster.connect(primary) as connection:
+        connection.execute("SET statement_timeout = '10s'")
+        cluster.pause(paused)
+        add_to_balance(connection, 1, 1)
+        assert get_balance(connection, 1) == INITIAL_BALANCE + 1
+
+
+@pytest.mark.parametrize("is_in_block", [True, False])
+def test_lock_timeouts_end_a_wait_for_a_running_write(start_cluster, is_in_block):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    with run_long_write(cluster, "coordinator-1", is_in_block) as write:
+        with cluster.connect() as connection:
+            connection.execute("SET statement_timeout = '10s'")
+            with pytest.raises(errors.LockNotAvailable):
+                connection.execute("SELECT * FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
+            connection.execute("SET lock_timeout = 300")
+            with pytest.raises(errors.LockNotAvailable):
+                add_to_balance(connection, 1, 1)
+        assert not write.done()
+    assert cluster.query("SELECT DISTINCT balance FROM accounts") == [(INITIAL_BALANCE,)]
+
+
+def test_request_timeout_ends_a_lock_wait_unless_lock_timeout_is_set(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, request_timeout_ms=2000)
+    create_accounts(cluster, account_count=10, shard_count=2)
+    with cluster.connect() as holder, ThreadPoolExecutor() as pool:
+        holder.execute("BEGIN")
+        add_to_balance(holder, 1, 0)
+        *limited_waits, longer_wait = [pool.submit(cluster.query, sql) for sql in [
+            "UPDATE accounts SET balance = 0 WHERE id = 1",
+            "UPDATE accounts SET balance = 0",
+            "SET lock_timeout = '60s'; UPDATE accounts SET balance = balance + 1 WHERE id = 1"]]
+        for _ in range(20):
+            add_to_balance(holder, 1, 0)
+            time.sleep(0.2)
+        holder.execute("COMMIT")
+        for wait in limited_waits:
+            with pytest.raises(errors.LockNotAvailable, match="request_timeout_ms"):
+                wait.result()
+        longer_wait.result()
+        assert get_balance(holder, 1) == INITIAL_BALANCE + 1
+
+
+def test_an_idle_transaction_ends_at_idle_transaction_timeout(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, idle_transaction_timeout_ms=2500)
+    create_accounts(cluster, account_count=10, shard_count=1)
+    with cluster.connect() as idle, cluster.connect() as busy:
+        for account_id, connection in enumerate([idle, busy], 1):
+            connection.execute("BEGIN")
+            add_to_balance(connection, account_id, 1)
+        for _ in range(25):
+            busy.execute("SELECT 1")
+            time.sleep(0.2)
+        busy.execute("COMMIT")
+        with pytest.raises(errors.SerializationFailure, match="idle_transaction_timeout_ms"):
+            idle.execute("COMMIT")
+    assert cluster.query(f"SELECT id FROM accounts WHERE balance > {INITIAL_BALANCE}") == [(2,)]
+
+
+@pytest.mark.parametrize("shard_count", [8, 128])
+def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_cluster, shard_count):
+    def claim_accounts(_):
+        account_ids = []
+        with module_cluster.connect() as connection:
+            for _ in range(5):
+                with connection.transaction():
+                    account_ids += connection.execute(
+                        "UPDATE accounts SET balance = 0 WHERE id = (SELECT id FROM accounts "
+                        "WHERE balance > 0 LIMIT 1 FOR UPDATE) RETURNING id").fetchone()
+        return account_ids
+
+    create_accounts(module_cluster, account_count=40, shard_count=shard_count)
+    with ThreadPoolExecutor(8) as pool:
+        assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
