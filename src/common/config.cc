@@ -227,9 +227,11 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("session_lease_ms", &C::session_lease_ms, 100, kDayMs,
                     "How long a silent coordinator keeps its locks."),
       DefineInteger("request_timeout_ms", &C::request_timeout_ms, 1, kDayMs,
-                    "How long a coordinator retries a request to an unavailable shard."),
+                    "How long a coordinator retries a request to an unavailable shard, and how "
+                    "long a statement waits for key or shard locks while `lock_timeout` is 0."),
       DefineInteger("idle_transaction_timeout_ms", &C::idle_transaction_timeout_ms, 1, kDayMs,
-                    "How long an idle transaction may hold locks on a worker."),
+                    "How long an idle transaction may hold locks on a worker. At least 2 s "
+                    "applies, and at most 5 s while a request waits for those locks."),
       DefineInteger("shutdown_timeout_ms", &C::shutdown_timeout_ms, 1, kDayMs,
                     "How long a graceful shutdown may take before the process exits anyway."),
       DefineChoice("repair_mode", &C::repair_mode, {"online", "block_writes"},

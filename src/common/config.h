@@ -80,7 +80,7 @@ struct NodeConfig {
   ReadProof read_proof = ReadProof::kParallelConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
-  int64_t idle_transaction_timeout_ms = 60000;
+  int64_t idle_transaction_timeout_ms = 600000;
   int64_t shutdown_timeout_ms = 10000;
 
   // kBlockWrites gains nothing, and stalls all writes behind a reference write. Use it only as a
