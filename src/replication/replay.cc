@@ -9,24 +9,15 @@ Status MakeMalformedEntryError(Lsn lsn) {
   return MakeError(sqlstate::kDataCorrupted, "the log entry at LSN {} is malformed", lsn);
 }
 
-// A failure of the log's replay discards the connection. A serving leader keeps its triggers
-// enabled, because its next statement needs them.
+// A failure of the log's replay discards the connection, so that needs no undo.
 Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
                                   const StatementList& statements, bool is_log_replay) {
   WriteResult last_result;
   const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
     if (logged.effect_digest() == 0) return {};
-    storage::ExecuteResult result = database.Execute(
-        logged.statement(), {.recorded_reference_rows = &logged.reference_rows(),
-                             .skips_undo = is_log_replay,
-                             .may_skip_triggers = is_log_replay && logged.may_skip_triggers(),
-                             .random_salt = shard_id});
+    storage::ExecuteResult result =
+        database.Replay(logged, {.skips_undo = is_log_replay, .random_salt = shard_id});
     RETURN_IF_ERROR(result.status);
-    if (result.effect_digest != logged.effect_digest()) {
-      return MakeError(sqlstate::kDataCorrupted,
-                       "a replayed statement has effect digest {:016x}, expected {:016x}",
-                       result.effect_digest, logged.effect_digest());
-    }
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
     return {};
   };
@@ -41,7 +32,7 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
     case rpc::LogEntry::WRITE: {
       ASSIGN_OR_RETURN(WriteResult result, RunStatements(database, shard_id, statements,
                                                          /*is_log_replay=*/true));
-      // The answer to COMMIT has no rows.
+      // Only entries of version 0.3 need this result. The answer to COMMIT has no rows.
       if (entry.has_transaction()) return WriteResult();
       return result;
     }
@@ -71,7 +62,7 @@ Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_
 }
 
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged) {
-  return database.ExecuteScript(logged.statement().sql()).status;
+  return database.ExecuteScript(logged.statement().sql(), {.is_replay = true}).status;
 }
 
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,

@@ -12,8 +12,7 @@
 // crash recovery all run this code. Any error means that the placement has diverged or is damaged.
 namespace kintsugi::replication {
 
-// Runs `statements` on the reference rows that they recorded, and checks each effect digest.
-// Returns the result of the last one.
+// Runs `statements` by Database::Replay, and returns the result of the last one.
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const StatementList& statements);
 

@@ -1,14 +1,35 @@
 #include "replication/shard_state.h"
 
+#include <algorithm>
+
+#include "replication/prepared_tables.h"
+
 namespace kintsugi::replication {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kMaxEpochCount = 64;
 // Every commit writes the stored results again.
 constexpr size_t kMaxStoredRowBytes = 1 << 20;
 
+void EncodeResult(const WriteResult& result, rpc::Response& stored) {
+  if (!result.rows.empty()) stored.set_rows(result.rows);
+  stored.set_is_partial(result.has_lost_rows);
+  stored.set_row_count(result.row_count);
+  stored.set_changed_row_count(result.changed_row_count);
+}
+
+WriteResult DecodeResult(const rpc::Response& stored) {
+  return {stored.rows(), stored.row_count(), stored.changed_row_count(), stored.is_partial()};
+}
+
 }  // namespace
+
+void AttachResult(const WriteResult& result, rpc::LogEntry& entry) {
+  rpc::Response& stored = *entry.mutable_result();
+  if (result.rows.size() > kMaxStoredRowBytes) return stored.set_is_partial(true);
+  EncodeResult(result, stored);
+}
 
 Result<ShardState> ShardState::Parse(std::string_view bytes) {
   ShardState state;
@@ -17,12 +38,15 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeError(sqlstate::kDataCorrupted, "the shard's state record is malformed");
   }
-  if (record.format_version() != kFormatVersion) {
-    return MakeError(sqlstate::kDataCorrupted, "shard state has format version {}, expected {}",
-                     record.format_version(), kFormatVersion);
+  if (record.format_version() == 0 || record.format_version() > kFormatVersion) {
+    return MakeError(sqlstate::kDataCorrupted,
+                     "shard state has format version {}, expected 1 to {}", record.format_version(),
+                     kFormatVersion);
   }
   state.applied_lsn_ = record.applied_lsn();
   state.schema_version_ = record.schema_version();
+  state.max_timestamp_ = LogicalTime::FromMessage(record.max_timestamp());
+  state.last_row_id_ = record.last_row_id();
   for (const auto& start : record.epochs()) {
     state.epochs_.push_back({start.epoch(), start.first_lsn()});
   }
@@ -30,8 +54,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
     OriginResults& origin = state.origins_[stored.origin()];
     origin.sequence_floor = stored.sequence_floor();
     for (const rpc::Response& result : stored.results()) {
-      origin.results[result.sequence()] = {result.rows(), result.row_count(),
-                                           result.changed_row_count(), result.is_partial()};
+      origin.results[result.sequence()] = DecodeResult(result);
     }
   }
   for (auto& prepared : *record.mutable_prepared()) {
@@ -45,12 +68,36 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   return state;
 }
 
+Status ShardState::ReadPreparedTables(storage::Database& database,
+                                      const std::shared_ptr<storage::PagePool>& pool) {
+  for (auto& [key, prepared] : prepared_) {
+    if (!prepared.header.has_statements_in_table()) continue;
+    ASSIGN_OR_RETURN(prepared.statements, ReadPreparedTable(database, prepared.header.id(), pool));
+  }
+  return {};
+}
+
+Status ShardState::WritePreparedTables(storage::Database& database) {
+  for (const rpc::TransactionId& id : std::exchange(obsolete_table_ids_, {})) {
+    RETURN_IF_ERROR(DropPreparedTable(database, id));
+  }
+  for (auto& [key, prepared] : prepared_) {
+    if (prepared.statements.tail() == nullptr || prepared.header.has_statements_in_table())
+      continue;
+    RETURN_IF_ERROR(CreatePreparedTable(database, prepared.header.id(), prepared.statements));
+    prepared.header.set_has_statements_in_table(true);
+  }
+  return {};
+}
+
 Result<std::string> ShardState::Serialize() const {
   KINTSUGI_CHECK(!has_fragments());
   rpc::ShardStateRecord record;
   record.set_format_version(kFormatVersion);
   record.set_applied_lsn(applied_lsn_);
   record.set_schema_version(schema_version_);
+  max_timestamp_.CopyTo(record.mutable_max_timestamp());
+  record.set_last_row_id(last_row_id_);
   for (const EpochStart& start : epochs_) {
     auto& stored = *record.add_epochs();
     stored.set_epoch(start.epoch);
@@ -63,14 +110,12 @@ Result<std::string> ShardState::Serialize() const {
     for (const auto& [sequence, result] : origin.results) {
       rpc::Response& response = *stored.add_results();
       response.set_sequence(sequence);
-      if (!result.rows.empty()) response.set_rows(result.rows);
-      response.set_is_partial(result.has_lost_rows);
-      response.set_row_count(result.row_count);
-      response.set_changed_row_count(result.changed_row_count);
+      EncodeResult(result, response);
     }
   }
   for (const auto& [key, prepared] : prepared_) {
     rpc::PreparedTransaction& stored = *record.add_prepared() = prepared.header;
+    if (stored.has_statements_in_table()) continue;
     RETURN_IF_ERROR(prepared.statements.VisitAll([&](const rpc::LoggedStatement& statement) {
       *stored.add_statements() = statement;
       return Status();
@@ -84,9 +129,11 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result,
                         StatementList statements) {
   Advance(lsn, entry.epoch());
   fragments_ = nullptr;
+  max_timestamp_ = std::max(max_timestamp_, {entry.timestamp_index(), entry.timestamp_counter()});
+  last_row_id_ = std::max(last_row_id_, entry.last_row_id());
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE:
-      StoreResult(entry, std::move(result));
+      StoreResult(entry, entry.has_result() ? DecodeResult(entry.result()) : std::move(result));
       if (entry.has_decision()) {
         decisions_[MakeTransactionKey(entry.decision().id())] = entry.decision();
       }
@@ -100,9 +147,13 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result,
       break;
     }
     case rpc::LogEntry::COMMIT_PREPARED:
-    case rpc::LogEntry::ABORT_PREPARED:
-      prepared_.erase(MakeTransactionKey(entry.transaction()));
+    case rpc::LogEntry::ABORT_PREPARED: {
+      const auto ended = prepared_.extract(MakeTransactionKey(entry.transaction()));
+      if (ended && ended.mapped().header.has_statements_in_table()) {
+        obsolete_table_ids_.push_back(entry.transaction());
+      }
       break;
+    }
     case rpc::LogEntry::FORGET_DECISION:
       decisions_.erase(MakeTransactionKey(entry.transaction()));
       break;
@@ -150,6 +201,12 @@ const WriteResult* ShardState::FindResult(uint32_t origin, uint64_t sequence) co
 bool ShardState::IsBelowFloor(uint32_t origin, uint64_t sequence) const {
   const auto found = origins_.find(origin);
   return found != origins_.end() && sequence < found->second.sequence_floor;
+}
+
+bool ShardState::HasUnsafePreparedTransaction() const {
+  return std::ranges::any_of(prepared_, [](const auto& prepared) {
+    return !prepared.second.header.has_replay_safe_statements();
+  });
 }
 
 void ShardState::Advance(Lsn lsn, Epoch epoch) {

@@ -11,7 +11,9 @@
 #include "common/ids.h"
 #include "common/status.h"
 #include "replication/statement_list.h"
+#include "rpc/logical_time.h"
 #include "rpc/peer.pb.h"
+#include "storage/database.h"
 
 namespace kintsugi::replication {
 
@@ -32,6 +34,9 @@ struct WriteResult {
   bool has_lost_rows = false;  // `rows` were too large to store.
 };
 
+// Makes `result` part of a WRITE entry, so that every placement stores the same.
+void AttachResult(const WriteResult& result, rpc::LogEntry& entry);
+
 struct PreparedTransaction {
   rpc::PreparedTransaction header;  // Without statements.
   StatementList statements;
@@ -41,8 +46,13 @@ struct PreparedTransaction {
 // is committed in the same SQLite transaction as they are.
 class ShardState {
  public:
-  // An empty `bytes` is the state of a new shard.
+  // An empty `bytes` is the state of a new shard. Call ReadPreparedTables before any replay.
   static Result<ShardState> Parse(std::string_view bytes);
+  // Reads the statements that the record left out, from the commit that holds the record.
+  Status ReadPreparedTables(storage::Database& database,
+                            const std::shared_ptr<storage::PagePool>& pool);
+  // Updates the tables of replication/prepared_tables.h, for the commit that follows.
+  Status WritePreparedTables(storage::Database& database);
   // Requires !has_fragments().
   Result<std::string> Serialize() const;
 
@@ -62,6 +72,10 @@ class ShardState {
   // Returns the remembered epochs, newest first.
   EpochHistory GetHistory() const;
   uint64_t schema_version() const { return schema_version_; }
+  // The highest timestamp of an applied entry.
+  LogicalTime max_timestamp() const { return max_timestamp_; }
+  // No logged statement has a higher row id: see storage/row_identity.h.
+  int64_t last_row_id() const { return last_row_id_; }
 
   // Returns the result of a request that was applied, or null.
   const WriteResult* FindResult(uint32_t origin, uint64_t sequence) const;
@@ -69,6 +83,9 @@ class ShardState {
   bool IsBelowFloor(uint32_t origin, uint64_t sequence) const;
 
   const std::map<TransactionKey, PreparedTransaction>& prepared() const { return prepared_; }
+  // Whether a transaction that version 0.3 prepared is unresolved. Its statements will run as they
+  // were written, so no other write may precede them.
+  bool HasUnsafePreparedTransaction() const;
   const std::map<TransactionKey, rpc::CommitDecision>& decisions() const { return decisions_; }
 
  private:
@@ -86,9 +103,13 @@ class ShardState {
 
   Lsn applied_lsn_ = 0;
   uint64_t schema_version_ = 0;
+  LogicalTime max_timestamp_;
+  int64_t last_row_id_ = 0;
   std::vector<EpochStart> epochs_;
   std::map<uint32_t, OriginResults> origins_;
   std::map<TransactionKey, PreparedTransaction> prepared_;
+  // The transactions that have ended, but still have a table.
+  std::vector<rpc::TransactionId> obsolete_table_ids_;
   std::map<TransactionKey, rpc::CommitDecision> decisions_;
   std::unique_ptr<storage::PooledBuffer> fragments_;
 };

@@ -34,12 +34,16 @@ Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
   if (change) RETURN_IF_ERROR(change(file));
   RETURN_IF_ERROR(file.Open());
   Result<ShardState> parsed = ShardState::Parse(file.state());
+  const Status status =
+      parsed.ok() ? parsed->ReadPreparedTables(file.database(), file.pool()) : parsed.status();
   file.Close();
-  ASSIGN_OR_RETURN(state, std::move(parsed));
+  RETURN_IF_ERROR(status);
+  state = *std::move(parsed);
   return {};
 }
 
 Status ShardStore::Core::Commit() {
+  RETURN_IF_ERROR(state.WritePreparedTables(file.database()));
   ASSIGN_OR_RETURN(std::string record, state.Serialize());
   return file.Commit(std::move(record));
 }
@@ -131,6 +135,13 @@ storage::Database* ShardStore::GetDatabase() {
     host_.NoteFileOpened(shard_id_);
   }
   return &core_->file.database();
+}
+
+std::atomic<int64_t>& ShardStore::GetRowIdCounter() {
+  if (core_->last_row_id < core_->state.last_row_id()) {
+    core_->last_row_id = core_->state.last_row_id();
+  }
+  return core_->last_row_id;
 }
 
 void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList statements) {

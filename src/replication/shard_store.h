@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -71,6 +72,10 @@ class ShardStore {
   const ShardState& state() const { return core_->state; }
   // Opens the connection if needed. Returns null while is_busy(), and after a fault.
   storage::Database* GetDatabase();
+  // For ExecuteOptions::last_row_id. It is ahead of the state's by the row ids of open
+  // transactions, and so survives a revert. It lives as long as any background job. Requires
+  // is_state_current().
+  std::atomic<int64_t>& GetRowIdCounter();
   // Records an entry that the leader has executed and appended.
   void Record(rpc::LogEntry entry, WriteResult result, StatementList statements);
   // Runs `work` on the connection in the background. It must not touch the state. Requires
@@ -145,6 +150,7 @@ class ShardStore {
 
     storage::ShardFile file;
     ShardState state;
+    std::atomic<int64_t> last_row_id = 0;
   };
 
   // An Erase() that waits for the reset of the log to be durable.

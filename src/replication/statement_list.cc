@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::replication {
 namespace {
 
-constexpr uint64_t kMaxHeadBytes = 64 << 10;
+const ShrinkableLimit<uint64_t> kMaxHeadBytes("transaction.max_head_bytes", 64 << 10, 512);
 constexpr size_t kMaxShortStatementCount = 64;
 
 }  // namespace
@@ -20,12 +22,17 @@ StatementList::StatementList(LoggedStatements head)
       has_long_statement_(std::any_of(head_.begin(), head_.end(),
                                       [](const auto& logged) { return logged.is_long(); })) {}
 
+StatementList::StatementList(storage::LoggedWrite write) : StatementList(std::move(write.head)) {
+  tail_ = std::move(write.tail);
+  has_long_statement_ |= tail_ != nullptr;
+}
+
 Result<StatementList> StatementList::FromTail(PooledStatements tail) {
   StatementList list;
   list.tail_ = std::make_unique<PooledStatements>(std::move(tail));
   for (const PooledStatements::Extent extent : list.tail_->extents) {
     if (list.is_long()) break;
-    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, list.ReadFromTail(extent));
+    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, list.tail_->Read(extent));
     list.has_long_statement_ = statement.is_long();
   }
   return list;
@@ -45,42 +52,35 @@ Status StatementList::Add(rpc::LoggedStatement statement,
   }
   if (!tail_)
     tail_ = std::make_unique<PooledStatements>(PooledStatements{storage::PooledBuffer(pool)});
-  const uint64_t offset = tail_->bytes.size_bytes();
-  RETURN_IF_ERROR(tail_->bytes.Append(statement.SerializeAsString()));
-  tail_->extents.push_back({offset, tail_->bytes.size_bytes() - offset});
+  return tail_->Append(statement);
+}
+
+Status StatementList::AddWrite(storage::LoggedWrite write,
+                               const std::shared_ptr<storage::PagePool>& pool) {
+  for (rpc::LoggedStatement& statement : write.head)
+    RETURN_IF_ERROR(Add(std::move(statement), pool));
+  if (!write.tail) return {};
+  has_long_statement_ = true;
+  if (tail_) return tail_->Splice(std::move(*write.tail));
+  tail_ = std::move(write.tail);
   return {};
 }
 
-Result<rpc::LoggedStatement> StatementList::RemoveLast() {
-  if (!tail_ || tail_->extents.empty()) {
-    rpc::LoggedStatement statement = std::move(*head_.rbegin());
-    head_.RemoveLast();
-    return statement;
-  }
-  ASSIGN_OR_RETURN(rpc::LoggedStatement statement, ReadFromTail(tail_->extents.back()));
-  RETURN_IF_ERROR(tail_->bytes.Truncate(tail_->extents.back().offset));
-  tail_->extents.pop_back();
-  return statement;
+Status StatementList::Truncate(size_t statement_count) {
+  const int head_count = static_cast<int>(std::min<size_t>(statement_count, head_.size()));
+  if (tail_) RETURN_IF_ERROR(tail_->Truncate(statement_count - head_count));
+  head_.DeleteSubrange(head_count, head_.size() - head_count);
+  return {};
 }
 
 Status StatementList::VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const {
   for (const rpc::LoggedStatement& statement : head_) RETURN_IF_ERROR(visit(statement));
   if (!tail_) return {};
   for (const PooledStatements::Extent extent : tail_->extents) {
-    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, ReadFromTail(extent));
+    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, tail_->Read(extent));
     RETURN_IF_ERROR(visit(statement));
   }
   return {};
-}
-
-Result<rpc::LoggedStatement> StatementList::ReadFromTail(PooledStatements::Extent extent) const {
-  std::string bytes;
-  bytes.reserve(extent.size_bytes);
-  RETURN_IF_ERROR(tail_->bytes.Read(extent.offset, extent.size_bytes, &bytes));
-  rpc::LoggedStatement statement;
-  if (statement.ParseFromString(bytes)) return statement;
-  return MakeError(sqlstate::kDataCorrupted,
-                   "the statement at offset {} of a log entry is malformed", extent.offset);
 }
 
 }  // namespace kintsugi::replication

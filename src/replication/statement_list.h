@@ -8,25 +8,15 @@
 
 #include "common/status.h"
 #include "rpc/peer.pb.h"
-#include "storage/pooled_buffer.h"
+#include "storage/logged_write.h"
 
 namespace kintsugi::replication {
 
-using LoggedStatements = google::protobuf::RepeatedPtrField<rpc::LoggedStatement>;
+using storage::LoggedStatements;
+using storage::PooledStatements;
 
 // Returns the statements of a PREPARE entry's transaction, or else those of the entry itself.
 LoggedStatements& GetStatements(rpc::LogEntry& entry);
-
-// Serialized statements in the page pool.
-struct PooledStatements {
-  struct Extent {
-    uint64_t offset;
-    uint64_t size_bytes;
-  };
-
-  storage::PooledBuffer bytes;
-  std::vector<Extent> extents;
-};
 
 // The statements of a transaction: a short head of messages, and then a tail in the page pool, so
 // that a bulk load stays within the worker's cache. Every error is a failure of the pool's spill
@@ -35,6 +25,7 @@ class StatementList {
  public:
   StatementList() = default;
   explicit StatementList(LoggedStatements head);
+  explicit StatementList(storage::LoggedWrite write);
   static Result<StatementList> FromTail(PooledStatements tail);
 
   size_t size() const { return head_.size() + (tail_ ? tail_->extents.size() : 0); }
@@ -42,7 +33,9 @@ class StatementList {
   bool is_long() const;
 
   Status Add(rpc::LoggedStatement statement, const std::shared_ptr<storage::PagePool>& pool);
-  Result<rpc::LoggedStatement> RemoveLast();
+  Status AddWrite(storage::LoggedWrite write, const std::shared_ptr<storage::PagePool>& pool);
+  // Keeps the first `statement_count` statements.
+  Status Truncate(size_t statement_count);
   // Stops at the first error.
   Status VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const;
 
@@ -52,8 +45,6 @@ class StatementList {
   const PooledStatements* tail() const { return tail_.get(); }
 
  private:
-  Result<rpc::LoggedStatement> ReadFromTail(PooledStatements::Extent extent) const;
-
   LoggedStatements head_;
   uint64_t added_bytes_ = 0;
   std::unique_ptr<PooledStatements> tail_;

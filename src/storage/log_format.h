@@ -17,7 +17,7 @@ namespace kintsugi::storage {
 
 struct BatchHeader {
   static constexpr uint32_t kMagic = 0x474f4c4b;  // "KLOG"
-  static constexpr uint32_t kVersion = 1;
+  static constexpr uint32_t kVersion = 2;
 
   // XXH3 of the rest of the batch without padding, seeded with (segment number << 32) + offset.
   uint64_t checksum = 0;

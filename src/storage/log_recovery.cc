@@ -57,9 +57,10 @@ Status LogScanner::ScanSegment(uint64_t number) {
 
 Status LogScanner::ApplyBatch(const BatchHeader& header, std::string_view content,
                               uint64_t segment_number, uint64_t offset) {
-  if (header.version != BatchHeader::kVersion) {
-    return MakeError(sqlstate::kFeatureNotSupported, "log {} has format version {}, expected {}",
-                     directory_, header.version, BatchHeader::kVersion);
+  if (header.version == 0 || header.version > BatchHeader::kVersion) {
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "log {} has format version {}, expected 1 to {}", directory_, header.version,
+                     BatchHeader::kVersion);
   }
   if (header.disk_id != log_.last_batch.disk_id ||
       header.batch_number != log_.last_batch.batch_number + 1) {

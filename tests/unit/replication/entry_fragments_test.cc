@@ -65,7 +65,7 @@ TEST(EntryFragmentsTest, PooledStatementsFollowTheEntrysOwn) {
       if (size_bytes != 0)
         logged.mutable_statement()->set_sql(std::string(size_bytes, 'a' + size_bytes % 26));
       ASSERT_TRUE(statements.Add(logged, MakePool()).ok());
-      ASSERT_EQ(statements.RemoveLast()->SerializeAsString(), logged.SerializeAsString());
+      ASSERT_TRUE(statements.Truncate(statements.size() - 1).ok());
       ASSERT_TRUE(statements.Add(logged, MakePool()).ok());
     }
     statements.SwapHead(GetStatements(entry));
