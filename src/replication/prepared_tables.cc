@@ -1,7 +1,6 @@
 #include "replication/prepared_tables.h"
 
 #include "common/probe.h"
-#include "storage/shard_snapshot.h"
 #include "types/row.h"
 
 namespace kintsugi::replication {

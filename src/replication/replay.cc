@@ -67,6 +67,14 @@ Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatemen
 
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
                                         std::string_view bytes, bool skips_statements) {
+  return ReplayEntry(
+      {file.database(), state, file.shard_id(), file.pool(), LogicalTime::Max(), skips_statements},
+      lsn, bytes);
+}
+
+Result<rpc::LogEntry::Kind> ReplayEntry(const ReplayTarget& target, Lsn lsn,
+                                        std::string_view bytes) {
+  ShardState& state = target.state;
   rpc::LogEntry entry;
   if (!entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeMalformedEntryError(lsn);
@@ -75,7 +83,7 @@ Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& st
   if (entry.kind() == rpc::LogEntry::FRAGMENT) {
     const Epoch epoch = entry.epoch();
     RETURN_IF_ERROR(DecompressFragment(entry));
-    ASSIGN_OR_RETURN(const auto whole_entry, state.RecordFragment(lsn, entry, file.pool()));
+    ASSIGN_OR_RETURN(const auto whole_entry, state.RecordFragment(lsn, entry, target.pool));
     if (!whole_entry) return rpc::LogEntry::FRAGMENT;
     ASSIGN_OR_RETURN(statements, ParseAssembledEntry(std::move(*whole_entry), entry));
     entry.set_epoch(epoch);
@@ -83,9 +91,10 @@ Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& st
   const rpc::LogEntry::Kind kind = entry.kind();
   if (!rpc::LogEntry::Kind_IsValid(kind)) return MakeMalformedEntryError(lsn);
   WriteResult result;
-  if (!skips_statements) {
+  if (!target.skips_statements &&
+      LogicalTime{entry.timestamp_index(), entry.timestamp_counter()} <= target.max_timestamp) {
     ASSIGN_OR_RETURN(result,
-                     ReplayEffects(file.database(), state, file.shard_id(), entry, statements));
+                     ReplayEffects(target.database, state, target.shard_id, entry, statements));
   }
   state.Record(lsn, std::move(entry), std::move(result), std::move(statements));
   return kind;

@@ -19,8 +19,19 @@ Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_
 // Runs a statement of a SCHEMA_CHANGE entry.
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged);
 
-// Applies the serialized entry at `lsn`, and returns its kind. With `skips_statements` it changes
-// only the state.
+struct ReplayTarget {
+  storage::Database& database;
+  ShardState& state;
+  ShardId shard_id;
+  const std::shared_ptr<storage::PagePool>& pool;
+  // An entry changes only the state if it is stamped above this, or with `skips_statements`.
+  LogicalTime max_timestamp = LogicalTime::Max();
+  bool skips_statements = false;
+};
+
+// Applies the serialized entry at `lsn`, and returns its kind.
+Result<rpc::LogEntry::Kind> ReplayEntry(const ReplayTarget& target, Lsn lsn,
+                                        std::string_view bytes);
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
                                         std::string_view bytes, bool skips_statements = false);
 

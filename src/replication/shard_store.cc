@@ -119,6 +119,11 @@ void ShardStore::PinLog(Lsn lsn) {
   UpdateTrimLsn();
 }
 
+void ShardStore::PinLogForSnapshots(Lsn lsn) {
+  snapshot_pinned_lsn_ = lsn;
+  UpdateTrimLsn();
+}
+
 storage::Database* ShardStore::GetDatabase() {
   if (is_busy_ || !fault_.ok()) return nullptr;
   if (needs_revert_) {
@@ -457,7 +462,8 @@ void ShardStore::NoteCommitted() {
 }
 
 void ShardStore::UpdateTrimLsn() {
-  host_.log().SetTrimLsn(shard_id_, std::min(checkpointed_lsn_, pinned_lsn_));
+  host_.log().SetTrimLsn(shard_id_,
+                         std::min({checkpointed_lsn_, pinned_lsn_, snapshot_pinned_lsn_}));
 }
 
 }  // namespace kintsugi::replication

@@ -56,6 +56,8 @@ class ShardStore {
   Lsn Append(Epoch epoch, std::string_view entry);
   // Keeps the records above `lsn` for a repair target. kNoPin releases them.
   void PinLog(Lsn lsn);
+  // The same for the private views of snapshots.
+  void PinLogForSnapshots(Lsn lsn);
   static constexpr Lsn kNoPin = UINT64_MAX;
   // After an unreadable record: a target that is behind the file needs a copy instead of the log.
   void AvoidCommittedLogRecords() { min_catch_up_lsn_ = file_lsn_; }
@@ -210,6 +212,7 @@ class ShardStore {
   Lsn measured_lsn_ = 0;
   uint64_t uncommitted_bytes_ = 0;
   Lsn pinned_lsn_ = kNoPin;
+  Lsn snapshot_pinned_lsn_ = kNoPin;
   Lsn min_catch_up_lsn_ = 0;
   // The last LSN of each sync that is in progress.
   std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;

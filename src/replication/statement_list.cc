@@ -73,6 +73,17 @@ Status StatementList::Truncate(size_t statement_count) {
   return {};
 }
 
+StatementList StatementList::CopyPrefix(size_t count) const {
+  KINTSUGI_CHECK(count <= size());
+  const int head_count = static_cast<int>(std::min<size_t>(count, head_.size()));
+  StatementList prefix(LoggedStatements(head_.begin(), head_.begin() + head_count));
+  if (count > prefix.size()) {
+    prefix.tail_ = std::make_unique<PooledStatements>(*tail_);
+    prefix.tail_->extents.resize(count - head_count);
+  }
+  return prefix;
+}
+
 Status StatementList::VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const {
   for (const rpc::LoggedStatement& statement : head_) RETURN_IF_ERROR(visit(statement));
   if (!tail_) return {};

@@ -36,6 +36,8 @@ class StatementList {
   Status AddWrite(storage::LoggedWrite write, const std::shared_ptr<storage::PagePool>& pool);
   // Keeps the first `statement_count` statements.
   Status Truncate(size_t statement_count);
+  // Returns the first `count` statements. The copy shares the tail's pages.
+  StatementList CopyPrefix(size_t count) const;
   // Stops at the first error.
   Status VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const;
 

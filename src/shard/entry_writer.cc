@@ -33,6 +33,7 @@ struct EntryWriter::LargeEntry : PendingEntry {
     return {};
   }
 
+  const bool changes_rows = entry.kind() != rpc::LogEntry::PREPARE;
   // A background job owns the other members meanwhile.
   bool is_splitting = false;
   std::unique_ptr<replication::EntrySplitter> splitter;
@@ -46,17 +47,19 @@ EntryWriter::~EntryWriter() {
   host_.clients().Respond(reply.connection_id, MakeResponse(reply.sequence, rpc::WRONG_LEADER));
 }
 
-void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result) {
-  PendingEntry pending{.entry = std::move(entry), .result = std::move(result)};
+void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request) {
+  PendingEntry pending{.entry = std::move(entry)};
   if (request != nullptr) pending.reply = {request->connection_id, request->request.sequence()};
   Start(pending);
 }
 
 void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
-                                   StatementList statements) {
+                                   StatementList statements, WriteResult result) {
+  if (entry.kind() == rpc::LogEntry::WRITE) replication::AttachResult(result, entry);
   statements.SwapHead(replication::GetStatements(entry));
   PendingEntry pending{.entry = std::move(entry),
                        .reply = {request.connection_id, request.request.sequence()},
+                       .result = std::move(result),
                        .statements = std::move(statements)};
   Start(pending);
 }
@@ -65,6 +68,9 @@ void EntryWriter::Start(PendingEntry& pending) {
   KINTSUGI_CHECK(!is_busy());
   rpc::LogEntry& entry = pending.entry;
   entry.set_epoch(epoch_);
+  if (const int64_t row_id = store_.GetRowIdCounter(); row_id > store_.state().last_row_id()) {
+    entry.set_last_row_id(row_id);
+  }
   const size_t size_bytes = entry.ByteSizeLong();
   if (size_bytes <= replication::kFragmentSizeBytes && pending.statements.tail() == nullptr) {
     buffer_.resize(size_bytes);
@@ -77,6 +83,8 @@ void EntryWriter::Start(PendingEntry& pending) {
   large_entry_ = std::make_shared<LargeEntry>(LargeEntry{std::move(pending)});
   PrepareFragments();
 }
+
+bool EntryWriter::IsWritingRows() const { return large_entry_ && large_entry_->changes_rows; }
 
 void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
   if (key_hashes.empty()) all_keys_lsn_ = store_.last_lsn();
@@ -104,8 +112,12 @@ void EntryWriter::Poll() {
 
 void EntryWriter::Finish(PendingEntry& pending) {
   if (const Reply& reply = pending.reply; reply.connection_id != 0) {
-    replicator_.Respond(reply.connection_id, MakeResultResponse(reply.sequence, pending.result),
-                        store_.last_lsn(), /*needs_proof=*/false);
+    rpc::Response response = MakeResultResponse(reply.sequence, pending.result);
+    if (pending.entry.has_decision()) {
+      *response.mutable_timestamp() = pending.entry.decision().timestamp();
+    }
+    replicator_.Respond(reply.connection_id, std::move(response), store_.last_lsn(),
+                        /*needs_proof=*/false);
   }
   pending.statements.SwapHead(replication::GetStatements(pending.entry));
   store_.Record(std::move(pending.entry), std::move(pending.result), std::move(pending.statements));

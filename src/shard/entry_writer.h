@@ -23,12 +23,14 @@ class EntryWriter {
 
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
   bool is_busy() const { return large_entry_ != nullptr; }
+  // The same, except for a PREPARE entry.
+  bool IsWritingRows() const;
 
-  // Logs `entry`, and answers `request`, if not null, with `result` once it is committed.
-  void Write(rpc::LogEntry entry, const PendingRequest* request, WriteResult result = {});
-  // The same for an entry that gets the `statements` of a transaction.
+  // Logs `entry`, and answers `request`, if not null, once it is committed.
+  void Write(rpc::LogEntry entry, const PendingRequest* request);
+  // The same for an entry that gets the `statements` of a transaction, and the answer `result`.
   void WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
-                        StatementList statements);
+                        StatementList statements, WriteResult result = {});
   // Notes that the entry just written changes these keys' rows; without keys, any rows.
   void NoteChangedKeys(std::span<const uint64_t> key_hashes);
   // Returns the last LSN that a statement on these keys may reflect; without keys, on any rows.

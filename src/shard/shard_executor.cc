@@ -36,6 +36,7 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
   }
   if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
   if (message.operation() == rpc::WRITE) {
+    if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
     if (const auto step = participant_.AcquireLocks(*request, transaction.get())) return *step;
     if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
   }
@@ -48,11 +49,14 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   const bool is_write = request->request.operation() == rpc::WRITE;
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
-  storage::ExecuteOptions options = {.reference_snapshot = host_.cluster().references.get(),
-                                     .records_reference_rows = is_write,
-                                     .is_read_only = !is_write,
-                                     .max_result_bytes = kMaxResultBytes,
-                                     .random_salt = store_.shard_id()};
+  storage::ExecuteOptions options = {
+      .reference_snapshot = host_.cluster().references.get(),
+      .records_reference_rows = !KINTSUGI_SAFETY_RULE("resolve_unsafe_writes"),
+      .is_logged = is_write,
+      .last_row_id = &store_.GetRowIdCounter(),
+      .is_read_only = !is_write,
+      .max_result_bytes = kMaxResultBytes,
+      .random_salt = store_.shard_id()};
   if (!is_long) {
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
     // A transaction that waited would be evicted, and its earlier writes repeated.
@@ -112,14 +116,9 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
                                     storage::ExecuteResult result) {
   if (!result.ok()) return responder_.FailStatement(request, result);
   rpc::Request& message = request.request;
-  rpc::LoggedStatement logged;
-  if (result.effect_digest != 0) {
-    logged.set_allocated_statement(message.release_statement());
-    logged.mutable_reference_rows()->Swap(&result.reference_rows);
-    logged.set_effect_digest(result.effect_digest);
-    logged.set_is_long(request.is_long);
-    logged.set_may_skip_triggers(result.may_skip_triggers);
-  }
+  const uint64_t request_bytes =
+      transaction != nullptr && result.effect_digest != 0 ? message.statement().ByteSizeLong() : 0;
+  storage::LoggedWrite write = storage::TakeLoggedWrite(message, result, request.is_long);
 
   if (transaction == nullptr && result.effect_digest != 0) {
     rpc::LogEntry entry;
@@ -127,15 +126,15 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     entry.set_origin(request.origin);
     entry.set_sequence(request.GetFirstSequence());
     entry.set_sequence_floor(request.sequence_floor);
-    *entry.add_statements() = std::move(logged);
-    writer_.Write(std::move(entry), &request, TakeResult(result));
+    writer_.WriteTransaction(std::move(entry), request, StatementList(std::move(write)),
+                             TakeResult(result));
     writer_.NoteChangedKeys(request.key_hashes());
     return Step::kDone;
   }
   if (transaction != nullptr && message.operation() == rpc::WRITE) {
-    transaction->is_long |= logged.is_long();
+    transaction->is_long |= request.is_long && result.effect_digest != 0;
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
-    if (const Status status = participant_.AddWrite(*transaction, std::move(logged));
+    if (const Status status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
         !status.ok()) {
       participant_.EndTransaction(*transaction);
       return responder_.Fail(request, status);

@@ -10,9 +10,8 @@ namespace {
 // Half of a fragment is left for the entry's other fields, and for the rows' tags and lengths.
 bool MayNeedFragments(const rpc::Statement& statement, const storage::ExecuteResult& result) {
   if (result.effect_digest == 0) return false;
-  size_t size_bytes = statement.ByteSizeLong();
-  for (const rpc::ReferenceRow& row : result.reference_rows) size_bytes += row.ByteSizeLong() + 1;
-  return size_bytes > replication::kFragmentSizeBytes / 2;
+  return std::max<uint64_t>(storage::EstimateLoggedBytes(statement, result), result.rows.size()) >
+         replication::kFragmentSizeBytes / 4;
 }
 
 }  // namespace

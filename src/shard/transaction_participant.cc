@@ -99,16 +99,18 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
   return Step::kBlocked;
 }
 
-Status TransactionParticipant::AddWrite(Transaction& transaction, rpc::LoggedStatement logged) {
-  transaction.size_bytes += logged.ByteSizeLong();
-  if (transaction.size_bytes > kMaxTransactionBytes) {
+Status TransactionParticipant::AddWrite(Transaction& transaction, storage::LoggedWrite write,
+                                        uint64_t request_bytes) {
+  request_bytes += transaction.GetLastWriteEnd().request_bytes;
+  if (request_bytes > kMaxTransactionBytes) {
     return MakeError(sqlstate::kProgramLimitExceeded,
                      "the transaction exceeds the limit of {} MiB on shard {}",
                      kMaxTransactionBytes >> 20, store_.shard_id());
   }
-  RETURN_IF_ERROR(transaction.writes.Add(std::move(logged), store_.pool()));
+  RETURN_IF_ERROR(transaction.writes.AddWrite(std::move(write), store_.pool()));
+  transaction.write_ends.push_back({transaction.writes.size(), request_bytes});
   transaction.is_long |= transaction.writes.is_long();
-  if (transaction.writes.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
+  if (transaction.write_ends.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
       transactions_.FindBlockers(&transaction, {}).empty()) {
     transactions_.Lock(transaction, {});
   }
@@ -164,6 +166,7 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
   *prepared.mutable_id() = transaction->id;
   prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
                                      transaction->key_hashes.end());
+  prepared.set_has_replay_safe_statements(true);
   prepared.set_locks_shard(transaction->locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   transaction->is_prepared = true;
@@ -259,14 +262,13 @@ Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
   const std::shared_ptr<Transaction> transaction =
       transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return responder_.FailLostTransaction(request);
-  while (transaction->writes.size() > request.request.write_count()) {
-    const Result<rpc::LoggedStatement> last = transaction->writes.RemoveLast();
-    if (!last.ok()) {
-      EndTransaction(*transaction);
-      return responder_.Fail(request, last.status());
-    }
-    if (last->effect_digest() != 0) scheduler_.Invalidate(*transaction);
-    transaction->size_bytes -= last->ByteSizeLong();
+  transaction->write_ends.resize(
+      std::min<size_t>(transaction->write_ends.size(), request.request.write_count()));
+  const size_t statement_count = transaction->GetLastWriteEnd().statement_count;
+  if (statement_count < transaction->writes.size()) scheduler_.Invalidate(*transaction);
+  if (const Status status = transaction->writes.Truncate(statement_count); !status.ok()) {
+    EndTransaction(*transaction);
+    return responder_.Fail(request, status);
   }
   host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
   return Step::kDone;
@@ -276,7 +278,7 @@ std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
     const PendingRequest& request) {
   std::shared_ptr<Transaction> transaction = transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return nullptr;
-  if (transaction->writes.size() == request.request.write_count()) {
+  if (transaction->write_ends.size() == request.request.write_count()) {
     return transaction;
   }
   EndTransaction(*transaction);

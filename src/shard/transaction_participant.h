@@ -26,7 +26,8 @@ class TransactionParticipant {
   // `transaction` is null for a request outside one.
   std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
 
-  Status AddWrite(Transaction& transaction, rpc::LoggedStatement logged);
+  // Only `request_bytes`, the size of the statement as it was sent, counts against the limit.
+  Status AddWrite(Transaction& transaction, storage::LoggedWrite write, uint64_t request_bytes);
   void EndTransaction(Transaction& transaction);
 
   Step RunCommit(const PendingRequest& request);

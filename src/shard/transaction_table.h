@@ -15,13 +15,20 @@ namespace kintsugi::shard {
 // A transaction on one shard's leader. Its locks guarantee that running `writes` again has the same
 // effect, so the leader can undo them whenever another request needs the connection.
 struct Transaction {
+  // The totals after a WRITE.
+  struct WriteEnd {
+    size_t statement_count = 0;
+    uint64_t request_bytes = 0;
+  };
+
+  WriteEnd GetLastWriteEnd() const { return write_ends.empty() ? WriteEnd() : write_ends.back(); }
   TransactionKey key() const { return MakeTransactionKey(id); }
 
   rpc::TransactionId id;
   ConnectionId connection_id = 0;
-  // One for each WRITE that succeeded. PREPARE moves them into the shard's state.
+  // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
-  uint64_t size_bytes = 0;
+  std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
   bool is_long = false;     // Undoing or repeating `writes` is too slow for the event loop.
   bool needs_undo = false;  // One of its writes has failed without undo information.
   bool is_prepared = false;
@@ -31,6 +38,11 @@ struct Transaction {
   std::vector<uint64_t> key_hashes;
   bool locks_shard = false;
   int64_t last_active_time_us = 0;
+
+  // Once it is prepared: a lower bound of its decision's timestamp, and the state of GET_DECISION.
+  LogicalTime min_commit_timestamp;
+  bool has_asked_for_decision = false;
+  bool is_awaiting_decision = false;
 };
 
 // The open and prepared transactions of a shard, and their exclusive locks: on distribution keys,

@@ -104,6 +104,8 @@ struct Step {
   bool touches_only_keys = false;
   // A write that has the same outcome if it runs once for each of several parts of inputs[0].
   bool is_splittable = false;
+  // A write that may be logged as written: see planner/replay_safety.h.
+  bool is_replay_safe = false;
   // `sql` scans a distributed or plain table. An INSERT does not scan the table that it writes.
   bool scans_shard_tables = false;
   // The reference tables that `sql` names. Foreign key triggers may read others.

@@ -13,6 +13,9 @@
 // the row's identity. Replay runs no trigger, and so no constraint but the unique indexes.
 namespace kintsugi::storage {
 
+// Begins the names of the tables of replication/prepared_tables.h, which differ between placements.
+inline constexpr std::string_view kPreparedTablePrefix = "kintsugi_prepared_";
+
 using LoggedStatements = google::protobuf::RepeatedPtrField<rpc::LoggedStatement>;
 
 // The statements of one write: those of `head`, and then those of `tail`.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "io/file_system.h"
+#include "storage/logged_write.h"
 #include "storage/page_store.h"
 #include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
@@ -40,8 +41,9 @@ Result<uint64_t> HashRows(Database& database, const std::string& sql, uint64_t s
 Result<uint64_t> HashSchema(Database& database, const ExecuteOptions& options) {
   std::string sql = "SELECT type, name, sql FROM sqlite_schema";
   const uint64_t seed = ComputeChecksum(sql, 0);
+  sql += fmt::format(" WHERE name NOT GLOB '{}*'", kPreparedTablePrefix);
   if (HasPendingTriggers(database.connection().handle())) {
-    sql += fmt::format(" WHERE name <> '{0}' UNION ALL SELECT 'trigger', name, sql FROM {0}",
+    sql += fmt::format(" AND name <> '{0}' UNION ALL SELECT 'trigger', name, sql FROM {0}",
                        kPendingTriggerTable);
   }
   return HashRows(database, sql, seed, options);
@@ -98,8 +100,8 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
   rpc::Statement list_tables;
   list_tables.set_sql(
       fmt::format("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN "
-                  "('kintsugi_state', '{}')",
-                  kPendingTriggerTable));
+                  "('kintsugi_state', '{}') AND name NOT GLOB '{}*'",
+                  kPendingTriggerTable, kPreparedTablePrefix));
   const ExecuteResult tables = database->Execute(list_tables, options);
   RETURN_IF_ERROR(tables.status);
   types::RowReader reader(tables.rows);

@@ -5,6 +5,7 @@
 #include "catalog/catalog.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/planner/normalize.h"
+#include "sql/planner/replay_safety.h"
 #include "sql/planner/row_key.h"
 
 namespace kintsugi::sql {
@@ -227,6 +228,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
         input.columns.begin();
   }
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateWrite(write, columns));
+  step.is_replay_safe = IsReplaySafe(write, step.sql);
   RETURN_IF_ERROR(SetRoute(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
   if (action.partitioned_rows != nullptr) {
