@@ -140,7 +140,8 @@ def test_mass_writes_survive_savepoints_evictions_and_cascades(pair):
     pair.query("ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE")
     summary = "SELECT count(*), md5(string_agg(content, '' ORDER BY item)) FROM items"
     with pair.connect() as connection, connection.transaction():
-        connection.execute("INSERT INTO items SELECT 1 + g % 10, g FROM generate_series(1, 50000) g")
+        connection.execute(
+            "INSERT INTO items SELECT 1 + g % 10, g FROM generate_series(1, 50000) g")
         connection.execute("UPDATE items SET content = md5(random()::text)")
         connection.execute("DELETE FROM accounts WHERE id = 2")
         expected = connection.execute(summary).fetchall()

@@ -216,6 +216,7 @@ types::ValueView PlanRun::GetValue(const sql::ValueSource& source) const {
 
 void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) const {
   statement.set_sql(step.sql);
+  statement.set_is_replay_safe(step.is_replay_safe);
   std::string* parameters = statement.mutable_parameters();
   parameters->clear();
   for (const sql::ValueSource& source : step.parameters) {

@@ -30,15 +30,25 @@ std::string SqlGenerator::RenderInsert(const Relation& write) {
   Block block = Build(source);
   const bool is_one_row =
       block.from.empty() && block.conditions.empty() && !block.is_closed && !block.IsOrdered();
-  if (block.is_closed || (block.is_volatile && distinct.size() < variables.size())) {
+  const bool needs_row_id = write.table->kind() != catalog::TABLE_REFERENCE &&
+                            catalog::FindPrimaryKey(*write.table) == nullptr;
+  // SQLite would otherwise draw the row ids before it sorts.
+  const bool sorts_first = needs_row_id && block.IsOrdered();
+  block.is_volatile |= sorts_first;
+  if (block.is_closed || sorts_first || (block.is_volatile && distinct.size() < variables.size())) {
     block = Wrap(block, distinct);
   }
   // Without a WHERE, SQLite's parser takes ON CONFLICT for a join condition.
   if (block.conditions.empty() && write_->conflict) block.conditions = {"1"};
-  const std::vector<std::string> values = GetTexts(variables);
+  std::vector<std::string> names = GetValueColumnNames(*write_);
+  std::vector<std::string> values = GetTexts(variables);
+  if (needs_row_id) {
+    names.emplace_back("rowid");
+    values.emplace_back("kintsugi_next_row_id()");  // See storage/row_identity.h.
+  }
   std::string sql = fmt::format(
       "INSERT INTO {} ({}) {}", catalog::GetPhysicalTableName(write.table->id()),
-      fmt::join(GetValueColumnNames(*write_), ", "),
+      fmt::join(names, ", "),
       is_one_row && block.from.empty() ? fmt::format("VALUES ({})", fmt::join(values, ", "))
                                        : RenderSelect(block, values));
   return write_->conflict ? sql + RenderConflictClause(write) : sql;
