@@ -34,6 +34,9 @@ class InputBatches {
 struct ExecuteOptions {
   // The reference tables. If both are null they are empty.
   const ReferenceSnapshot* reference_snapshot = nullptr;
+  // If set, a row that was found by a key `is_retiring` unless this version has it with that key
+  // and not retiring. Foreign keys are thus checked against both versions.
+  const ReferenceSnapshot* latest_reference_snapshot = nullptr;
   // Replaces the snapshot with ExecuteResult::reference_rows of an earlier execution on equal data.
   const ReferenceRows* recorded_reference_rows = nullptr;
   // Fills in ExecuteResult::reference_rows.

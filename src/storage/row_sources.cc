@@ -2,7 +2,20 @@
 
 #include <algorithm>
 
+#include "types/row.h"
+
 namespace kintsugi::storage {
+namespace {
+
+// Returns nothing for a missing trailing value.
+std::string_view GetEncodedValue(std::string_view row, uint32_t column_index) {
+  types::RowReader reader(row);
+  if (!reader.SkipValues(column_index)) return {};
+  const std::string_view start = reader.remaining();
+  return reader.SkipValues(1) ? start.substr(0, start.size() - reader.remaining().size()) : "";
+}
+
+}  // namespace
 
 Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter) {
   if (source >= 0 && options_.recorded_reference_rows == nullptr) {
@@ -44,6 +57,19 @@ std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {
       rows.push_back({row.row_id(), row.values(), &row, row.is_retiring()});
   }
   return rows;
+}
+
+bool RowSources::IsRetiring(const RowView& row, const RowFilter& filter) const {
+  const ReferenceSnapshot* latest = options_.latest_reference_snapshot;
+  if (latest == nullptr || latest == options_.reference_snapshot || row.reference_row == nullptr) {
+    return row.is_retiring;
+  }
+  const rpc::ReferenceRow* latest_row = latest->FindRow(row.reference_row->table_id(), row.row_id);
+  if (latest_row == nullptr || latest_row->is_retiring()) return true;
+  return std::ranges::any_of(filter.key_columns, [&](uint32_t column_index) {
+    return GetEncodedValue(latest_row->values(), column_index) !=
+           GetEncodedValue(row.values, column_index);
+  });
 }
 
 void RowSources::CopyVisitedRows(ReferenceRows* output) const {

@@ -27,6 +27,9 @@ class RowSources {
   // Returns null unless `source` is a batched input, which StartScan does not serve.
   BatchedInput* FindBatchedInput(int64_t source);
 
+  // For a `row` that `filter` has found: see ExecuteOptions::latest_reference_snapshot.
+  bool IsRetiring(const RowView& row, const RowFilter& filter) const;
+
   void RecordVisit(const RowView& row) {
     if (options_.records_reference_rows && row.reference_row != nullptr) {
       visited_rows_.insert(row.reference_row);

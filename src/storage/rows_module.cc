@@ -179,7 +179,7 @@ int GetColumn(sqlite3_vtab_cursor* base, sqlite3_context* call, int column) {
   if (column == column_count) {
     sqlite3_result_int64(call, cursor.source);
   } else if (column > column_count) {
-    sqlite3_result_int(call, cursor.row->is_retiring ? 1 : 0);
+    sqlite3_result_int(call, cursor.sources->IsRetiring(*cursor.row, cursor.filter) ? 1 : 0);
   } else {
     while (std::ssize(cursor.values) <= column) {
       if (cursor.reader.at_end() || !cursor.reader.ReadValue(&cursor.values.emplace_back()))
