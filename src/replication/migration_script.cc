@@ -7,15 +7,16 @@ namespace kintsugi::replication {
 namespace {
 
 constexpr uint64_t kMaxDeferredVersionCount = 16;
+// A rebuild renames the table to this, copies its rows and drops it.
+constexpr std::string_view kRebuiltTableSuffix = "_old";
 
-// Returns the word after `prefix`, or an empty string if `statement` starts differently.
+}  // namespace
+
 std::string_view ParseObjectName(std::string_view statement, std::string_view prefix) {
   if (!statement.starts_with(prefix)) return {};
   statement.remove_prefix(prefix.size());
-  return statement.substr(0, statement.find(' '));
+  return statement.substr(0, statement.find_first_of(" ("));
 }
-
-}  // namespace
 
 std::string JoinMigrations(std::vector<std::string_view> statements) {
   std::map<std::string_view, std::string_view*> creations_by_name;
@@ -44,7 +45,18 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
     statements.insert(statements.end(), change->statements().begin(), change->statements().end());
     new_version = std::max(new_version, change->min_final_version());
   }
-  return MigrationScript{JoinMigrations(std::move(statements)), new_version};
+  MigrationScript script{JoinMigrations(statements), new_version};
+  for (const std::string_view statement : statements) {
+    std::string_view name = ParseObjectName(statement, "DROP TABLE IF EXISTS ");
+    if (name.empty()) name = ParseObjectName(statement, "DROP TABLE ");
+    if (name.ends_with(kRebuiltTableSuffix)) {
+      name.remove_suffix(kRebuiltTableSuffix.size());
+      script.rebuilt_table_names.emplace_back(name);
+    } else if (!name.empty()) {
+      script.dropped_table_names.emplace_back(name);
+    }
+  }
+  return script;
 }
 
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,

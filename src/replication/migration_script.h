@@ -9,6 +9,9 @@
 
 namespace kintsugi::replication {
 
+// Returns the word after `prefix`, or an empty string if `statement` starts differently.
+std::string_view ParseObjectName(std::string_view statement, std::string_view prefix);
+
 // Joins the statements of consecutive schema versions into one script. It leaves out each trigger
 // that they both create and drop, which is most of a long schema history.
 std::string JoinMigrations(std::vector<std::string_view> statements);
@@ -16,6 +19,8 @@ std::string JoinMigrations(std::vector<std::string_view> statements);
 struct MigrationScript {
   std::string sql;
   uint64_t final_version = 0;
+  std::vector<std::string> dropped_table_names;  // Truncated tables too.
+  std::vector<std::string> rebuilt_table_names;  // Their primary key changes.
 };
 
 // Returns the script that takes a shard from `old_version` to `new_version`, or to a later one if

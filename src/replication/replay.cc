@@ -1,6 +1,7 @@
 #include "replication/replay.h"
 
 #include "replication/entry_fragments.h"
+#include "replication/prepared_migration.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -11,12 +12,16 @@ Status MakeMalformedEntryError(Lsn lsn) {
 
 // A failure of the log's replay discards the connection, so that needs no undo.
 Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
-                                  const StatementList& statements, bool is_log_replay) {
+                                  const StatementList& statements, bool is_log_replay,
+                                  const rpc::PreparedTransaction* header = nullptr) {
   WriteResult last_result;
   const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
     if (logged.effect_digest() == 0) return {};
+    const storage::ExecuteOptions options = {.skips_undo = is_log_replay, .random_salt = shard_id};
     storage::ExecuteResult result =
-        database.Replay(logged, {.skips_undo = is_log_replay, .random_salt = shard_id});
+        header != nullptr && header->is_migrated()
+            ? database.Replay(AdaptToMigrations(*header, logged), options)
+            : database.Replay(logged, options);
     RETURN_IF_ERROR(result.status);
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
     return {};
@@ -46,8 +51,8 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
       if (prepared == state.prepared().end()) {
         return MakeError(sqlstate::kDataCorrupted, "a committed transaction was not prepared");
       }
-      return RunStatements(database, shard_id, prepared->second.statements,
-                           /*is_log_replay=*/true);
+      return RunStatements(database, shard_id, prepared->second.statements, /*is_log_replay=*/true,
+                           &prepared->second.header);
     }
     default:
       return WriteResult();
@@ -59,6 +64,13 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const StatementList& statements) {
   return RunStatements(database, shard_id, statements, /*is_log_replay=*/false);
+}
+
+Status ReplayPrepared(storage::Database& database, ShardId shard_id,
+                      const PreparedTransaction& prepared) {
+  return RunStatements(database, shard_id, prepared.statements, /*is_log_replay=*/false,
+                       &prepared.header)
+      .status();
 }
 
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged) {

@@ -16,6 +16,10 @@ namespace kintsugi::replication {
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const StatementList& statements);
 
+// Runs the statements of `prepared`, as far as later migrations have left their tables.
+Status ReplayPrepared(storage::Database& database, ShardId shard_id,
+                      const PreparedTransaction& prepared);
+
 // Runs a statement of a SCHEMA_CHANGE entry.
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged);
 

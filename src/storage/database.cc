@@ -70,7 +70,7 @@ ExecuteResult Database::Replay(const rpc::LoggedStatement& logged, ExecuteOption
   } else {
     run.Execute(&result, logged.statement().has_insert_checks());
   }
-  if (result.ok() && connection_->vfs().writer() != nullptr &&
+  if (result.ok() && connection_->vfs().writer() != nullptr && logged.effect_digest() != 0 &&
       result.effect_digest != logged.effect_digest()) {
     result.outcome = ExecuteOutcome::kUserError;
     result.status = MakeError(sqlstate::kDataCorrupted,
