@@ -1,6 +1,5 @@
 """Steps that start, stop and rebalance the cluster."""
 
-import itertools
 import signal
 
 from local_nodes import LocalNode, erase_nodes, find_nodes, stop_nodes
@@ -17,13 +16,8 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
     worker_ports = [machine.port + WORKER_PORT_OFFSET + index for index in range(local_count)]
     coordinator_endpoints = [(host, machine.port + COORDINATOR_PORT_OFFSET + index)
                              for index, host in enumerate(machine.coordinator_hosts)]
-    machine.network.start_multiplexers(
-        machine.binary.with_name("multiplexer"), machine.directory, machine.host,
-        [*machine.sql_endpoints, *coordinator_endpoints,
-         *itertools.product(machine.worker_hosts, worker_ports)])
-    machine.barrier.gather_values()
-    coordinators = [f"coordinator-{index + 1}={machine.network.get_address(*endpoint)}"
-                    for index, endpoint in enumerate(coordinator_endpoints)]
+    coordinators = [f"coordinator-{index + 1}={host}:{port}"
+                    for index, (host, port) in enumerate(coordinator_endpoints)]
 
     def start_node(name: str, port: int, **role_settings: str) -> None:
         node = LocalNode(machine.directory / name)
@@ -46,7 +40,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         for index, port in enumerate(worker_ports):
             start_node(f"worker-{host_index * local_count + index + 1}", port,
                        rack=f"rack-{host_index % int(racks) + 1}",
-                       advertise_address=machine.network.get_address(machine.host, port))
+                       advertise_address=f"{machine.host}:{port}")
     if machine.is_client:
         machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
                            "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)
@@ -55,7 +49,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
 
 def stop_cluster(machine: Machine) -> None:
     """Stops the coordinators and then the workers, and keeps their data."""
-    for role in ["coordinator", "worker", "multiplexer"]:
+    for role in ["coordinator", "worker", "ballast"]:
         nodes = [node for node in find_nodes(machine.directory) if node.role == role]
         stop_nodes(nodes, signal.SIGTERM)
         machine.barrier.gather_values()

@@ -1,4 +1,4 @@
-"""The coordinators, workers and multiplexers of this machine. They outlive the script."""
+"""The coordinators, workers and memory ballast of this machine. They outlive the script."""
 
 import contextlib
 import json

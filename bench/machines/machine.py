@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 from barrier import Barrier
-from network import Network
 
 # Offsets from --port. Coordinators and workers add their index.
 NETWORK_PROBE_PORT_OFFSET = 1
@@ -27,7 +26,6 @@ class Machine:
     coordinator_hosts: list[str]
     worker_hosts: list[str]
     port: int
-    multiplex_interval_us: int
     secret: str
     binary: Path
     directory: Path
@@ -39,7 +37,6 @@ class Machine:
             raise SystemExit(f"--host {self.host} is not in --client, --coordinators or --workers")
         self.barrier = Barrier(self.host, self.client_host, self.port, len(hosts))
         self.is_client = self.host == self.client_host
-        self.network = Network(sorted(hosts), self.port, self.multiplex_interval_us)
         self.sql_endpoints = [(host, self.port + SQL_PORT_OFFSET + index)
                               for index, host in enumerate(self.coordinator_hosts)]
         self.urls = [f"postgresql://kintsugi:{self.secret}@{host}:{port}/kintsugi"
@@ -47,7 +44,6 @@ class Machine:
 
     def build_bench_command(self, options: dict[str, str]) -> list[str]:
         return [str(self.binary), "bench", *(f"--url={url}" for url in self.urls),
-                *(f"--trunk-ports={port}" for port in self.network.list_trunk_ports()),
                 *(f"--{key.replace('_', '-')}={value}" for key, value in options.items())]
 
     def query_rows(self, sql: str) -> list[list[str]]:

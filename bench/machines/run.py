@@ -16,6 +16,7 @@ from data_set import fill_shards, load_parcels
 from deployment import erase_cluster, rebalance_cluster, start_cluster, stop_cluster
 from hardware import measure_hardware
 from machine import Machine, Report
+from memory_limit import limit_memory
 from placements import check_placements
 from traffic import run_traffic
 
@@ -23,6 +24,7 @@ STEPS: dict[str, Callable[..., Report | None]] = {
     "hardware": measure_hardware, "start": start_cluster, "load": load_parcels,
     "fill": fill_shards, "placements": check_placements, "traffic": run_traffic,
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
+    "limit-memory": limit_memory,
 }
 
 
@@ -50,9 +52,6 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{role}s", dest=f"{role}_hosts", required=True, metavar="HOST,...",
                             type=lambda text: text.split(","))
     parser.add_argument("--port", type=int, default=7400, help="the first of 500 ports")
-    parser.add_argument("--multiplex-interval-us", type=int, default=0,
-                        help="joins the connections between two machines, and sends at this "
-                        "interval; needs `multiplexer` beside --binary")
     parser.add_argument("--binary", type=resolve_path, default=Path("build/kintsugi"))
     parser.add_argument("--directory", type=resolve_path, required=True,
                         help="for the data and logs of this machine's nodes")

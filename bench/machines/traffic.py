@@ -3,12 +3,14 @@
 import json
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
+from packet_filter import accept_node_packets, drop_node_packets
 from usage import Counters, UsageSample, summarize_rates
 
 DEFAULT_OPTIONS = {"reference_writes": "4", "schema_change_interval": "10"}
@@ -67,35 +69,45 @@ def describe_repairs(machine: Machine, start_time: float) -> Report:
     return report
 
 
-def run_traffic(machine: Machine, kill: str = "", pause: str = "", external: str = "",
-                **options: str) -> Report | None:
+def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = "",
+                heal_after: str = "", external: str = "", **options: str) -> Report | None:
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
-    is `kill` or `pause`: nodes, racks or `primary`, joined by +. Paused nodes are killed after the
-    run. The script exits on the machines of `external`, so that you can destroy them during the
-    run. Reports the mean and maximum usage of the machines in each role."""
-    nodes = [node for node in find_nodes(machine.directory) if node.role != "multiplexer"]
-    victims = find_nodes(machine.directory, resolve_names(machine, kill or pause))
+    is `kill`, `pause` or `cut` (all packets are dropped): nodes, racks or `primary`, joined by +.
+    A cut ends after `heal_after` seconds. Without that, the nodes are killed after the run. The
+    script exits on the machines of `external`, so that you can destroy them during the run.
+    Reports the mean and maximum usage of the machines in each role."""
+    nodes = [node for node in find_nodes(machine.directory) if node.role != "ballast"]
+    victims = find_nodes(machine.directory, resolve_names(machine, kill or pause or cut))
     if find_nodes(machine.directory, external.split("+")):
         raise SystemExit()
     start_time = time.time()
     report_file = machine.output_directory / time.strftime("traffic-%Y%m%d-%H%M%S.json")
     options = {**DEFAULT_OPTIONS, **options, "json": str(report_file)}
     prefixes, windows = [FIRST_SECOND_LINE, END_LINE], ["whole_run"]
-    if kill or pause:
+    if kill or pause or cut:
         options["fault_command"] = "true"  # Each machine signals its own nodes.
         prefixes, windows = [FIRST_SECOND_LINE, FAULT_LINE, END_LINE], ["before_fault", "incident"]
 
     samples = []
-    for prefix in (run_bench(machine, options, report_file.with_suffix(".log"), prefixes)
-                   if machine.is_client else prefixes):
-        machine.barrier.gather_values()
-        if prefix == FAULT_LINE:
-            signal_nodes(victims, signal.SIGKILL if kill else signal.SIGSTOP)
-        samples.append(UsageSample(nodes))
+    try:
+        for prefix in (run_bench(machine, options, report_file.with_suffix(".log"), prefixes)
+                       if machine.is_client else prefixes):
+            machine.barrier.gather_values()
+            if prefix == FAULT_LINE and cut and victims:
+                drop_node_packets(machine)
+                if heal_after:
+                    threading.Timer(float(heal_after), accept_node_packets).start()
+            elif prefix == FAULT_LINE:
+                signal_nodes(victims, signal.SIGKILL if kill else signal.SIGSTOP)
+            samples.append(UsageSample(nodes))
+    finally:
+        if not heal_after:
+            signal_nodes(victims, signal.SIGKILL)
+        if cut and victims:
+            accept_node_packets()
     usage = {
         window: summarize_usage(machine, machine.barrier.gather_values(end.compute_rates(start)))
         for window, start, end in zip(windows, samples, samples[1:])}
-    signal_nodes(victims, signal.SIGKILL)
     if not machine.is_client:
         return None
     report: Report = json.loads(report_file.read_text())

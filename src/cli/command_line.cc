@@ -167,16 +167,11 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
              "Seconds between statements that add or drop a column");
   add_number("--threads", options->thread_count, 0, "0 chooses by the cores");
   add_number("--connections", options->connection_count, 0,
-             "Over all URLs; 0 is 1024 for Kintsugi, else 64");
+             "Over all URLs; 0 is 192 for Kintsugi, else 64");
   add_number("--pipeline", options->pipeline_depth, 1, "The most requests on one connection");
   add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
   add_number("--server-timeout-ms", options->server_timeout_ms, 0,
              "Leaves a URL that is silent for this long while another answers");
-  command
-      ->add_option("--trunk-ports", options->trunk_ports,
-                   "Sends the mix through multiplexers on these ports of each URL's host")
-      ->delimiter(',')
-      ->default_str("");
 
   CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
   CLI::Option* pause =

@@ -28,6 +28,7 @@ def measure_open_loop(run: Run) -> Figures:
 SCENARIOS: Scenarios = {
     "one-client": measure_one_client,
     "peak": lambda run: measure_peak(run, "peak"),
-    "unpipelined-peak": lambda run: measure_peak(run, "unpipelined-peak", "--pipeline=1"),
+    "pipelined-peak": lambda run: measure_peak(run, "pipelined-peak", "--pipeline=4",
+                                               "--connections=1024"),
     "open-loop": measure_open_loop,
 }

@@ -27,8 +27,8 @@ Status MakeBenchError(fmt::format_string<Arguments...> format, Arguments&&... ar
 Result<Generators> ConnectGenerators(const BenchOptions& options,
                                      const std::vector<DatabaseUrl>& urls, Checker& checker,
                                      const ShardMap& shard_map) {
-  // Each thread needs more connections than there are stalled flows. PostgreSQL allows 100.
-  const int default_connection_count = shard_map.is_kintsugi() ? 1024 : 64;
+  // PostgreSQL allows 100 by default.
+  const int default_connection_count = shard_map.is_kintsugi() ? 192 : 64;
   const int connection_count =
       options.connection_count > 0 ? options.connection_count : default_connection_count;
   const int default_thread_count = std::clamp<int>(std::thread::hardware_concurrency() / 6, 1, 8);
@@ -45,9 +45,6 @@ Result<Generators> ConnectGenerators(const BenchOptions& options,
         .pipeline_depth = static_cast<size_t>(options.pipeline_depth),
         .request_timeout_us = options.request_timeout_seconds * kMicrosecondsPerSecond,
         .server_timeout_us = options.server_timeout_ms * kMicrosecondsPerMillisecond,
-        .trunk_port = options.trunk_ports.empty()
-                          ? uint16_t{0}
-                          : options.trunk_ports[i % options.trunk_ports.size()],
         .drift_period_us = options.drift_period_seconds * kMicrosecondsPerSecond};
     generators.push_back(std::make_unique<TrafficGenerator>(traffic, checker, shard_map));
     RETURN_IF_ERROR(generators.back()->Connect());

@@ -27,10 +27,9 @@ struct BenchOptions {
 
   int thread_count = 0;      // 0 chooses by the cores.
   int connection_count = 0;  // 0 chooses by the server.
-  int pipeline_depth = 4;
+  int pipeline_depth = 1;
   int request_timeout_seconds = 30;
-  int server_timeout_ms = 0;          // See TrafficOptions.
-  std::vector<uint16_t> trunk_ports;  // The threads take them in turn. See TrafficOptions.
+  int server_timeout_ms = 0;  // See TrafficOptions.
 
   // At most one fault: racks or nodes of a local cluster to kill or to pause, or a shell command.
   std::vector<std::string> kill_names;

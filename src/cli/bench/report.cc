@@ -198,6 +198,10 @@ Json BuildReport(const Measurement& measurement) {
     windows["incident"] = analysis.SummarizeWindow(
         {.min_end_time_us = *fault_time_us,
          .max_scheduled_time_us = redundancy.restored_time_us.value_or(INT64_MAX)});
+    const int64_t incident_us =
+        redundancy.restored_time_us.value_or(2 * *fault_time_us) - *fault_time_us;
+    windows["healthy"] = analysis.SummarizeWindow(
+        {.min_end_time_us = *fault_time_us - incident_us, .max_end_time_us = *fault_time_us - 1});
   }
   const Json& disrupted = windows[fault_time_us ? "incident" : "whole_run"]["all"];
   const double disrupted_count =

@@ -3,26 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cli/bench/connection_pair.h"
 #include "cli/polling.h"
-#include "common/config.h"
 
 namespace kintsugi::cli {
 namespace {
 
-// A flow with requests in flight and no answer for this long, and for twice the median response
-// time, is stalled.
-constexpr int64_t kMinStallThresholdUs = 10000;
-// Divides the threshold while fewer than half of the connections are idle.
-constexpr int64_t kBusyStallDivisor = 10;
-// A request is pipelined only on a connection that has made progress within this time.
-constexpr int64_t kPipelineProgressUs = 2000;
 constexpr size_t kMaxSlotProbeCount = 8;
 constexpr int64_t kMaintenanceIntervalUs = 20000;
 // Thousands of logins at once would delay the requests on the remaining connections.
 constexpr size_t kMaxReconnectsPerInterval = 16;
-// The least time between two sends on a trunk.
-constexpr int64_t kTrunkIntervalUs = 1000;
 constexpr int64_t kMaxRetryDelayUs = 32000;
 // Requests beyond this fail at once, which bounds memory when the server falls behind.
 constexpr int64_t kMaxUnfinishedCount = 2000000;
@@ -44,8 +33,7 @@ TrafficGenerator::TrafficGenerator(TrafficOptions options, Checker& checker,
       shard_map_(shard_map),
       chooser_(checker.parcel_count(), options_.drift_period_us),
       slots_(options_.connection_count),
-      answer_times_us_(options_.urls.size()),
-      flows_(shard_map.shard_count() * 2) {}
+      answer_times_us_(options_.urls.size()) {}
 
 Status TrafficGenerator::Connect() {
   Maintain();
@@ -69,17 +57,9 @@ Status TrafficGenerator::Connect() {
                    connect_error_.ok() ? "timed out" : connect_error_.ToString());
 }
 
-std::unique_ptr<Connection> TrafficGenerator::OpenStream(const std::string& address) {
-  const Result<HostAndPort> endpoint = ParseAddress(address);
-  if (options_.trunk_port == 0 || !endpoint.ok()) return loop_->Connect(address);
-  auto [own_end, trunk_end] = CreateConnectionPair(*loop_);
-  trunks_.OpenStream(std::move(trunk_end), endpoint->host, endpoint->port);
-  return std::move(own_end);
-}
-
 void TrafficGenerator::OpenConnection(Slot& slot) {
   const DatabaseUrl& url = options_.urls[slot.url_index % options_.urls.size()];
-  slot.connection = std::make_unique<PostgresConnection>(*loop_, url, OpenStream(url.address));
+  slot.connection = std::make_unique<PostgresConnection>(*loop_, url);
   slot.is_prepared = false;
   slot.last_progress_time_us = GetTimeUs();
   for (const PreparedStatement& statement : kParcelStatements) {
@@ -144,15 +124,7 @@ void TrafficGenerator::Run(double requests_per_second, int64_t time_origin_us,
   is_generating_ = true;
   if (requests_per_second > 0) ScheduleArrivals();
   Maintain();
-  loop_->RunUntil(
-      [&, next_time_us = int64_t{0}]() mutable {
-        if (options_.trunk_port != 0) {
-          SleepForUs(next_time_us - GetTimeUs());
-          next_time_us = GetTimeUs() + kTrunkIntervalUs;
-        }
-        return should_stop.load();
-      },
-      INT64_MAX);
+  loop_->RunUntil([&] { return should_stop.load(); }, INT64_MAX);
   is_generating_ = false;
   arrival_timer_.Cancel();
   loop_->RunUntil([this] { return unfinished_count_ == 0; }, INT64_MAX);
@@ -190,31 +162,13 @@ Request TrafficGenerator::CreateRequest(int64_t scheduled_time_us) {
   return request;
 }
 
-TrafficGenerator::Flow& TrafficGenerator::GetFlow(const Request& request) {
-  return flows_[shard_map_.GetShardIndex(request.parcel_id) * 2 + IsWrite(request.operation)];
-}
-
 void TrafficGenerator::Dispatch(int64_t now_us) {
-  DispatchQueue(ready_, now_us);
-  DispatchQueue(backlog_, now_us);
-}
-
-void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, int64_t now_us) {
-  for (; !queue.empty(); queue.pop_front()) {
-    const Request& request = queue.front();
-    Flow& flow = GetFlow(request);
-    const int64_t stall_threshold_us =
-        std::max(kMinStallThresholdUs, 2 * median_response_time_us_) /
-        (idle_slots_.size() * 2 < slots_.size() ? kBusyStallDivisor : 1);
+  for (; !ready_.empty(); ready_.pop_front()) {
+    const Request& request = ready_.front();
     if (now_us - request.scheduled_time_us > options_.request_timeout_us) {
       RecordError(MakeError("57014", "the request timed out in the client's queue"));
       Finish(request, /*is_failed=*/true, now_us);
-      if (flow.in_flight_count == 0) ReleaseHeldRequests(flow);
-    } else if (shard_map_.is_kintsugi() && flow.in_flight_count > 0 &&
-               (now_us - flow.last_progress_time_us > stall_threshold_us ||
-                flow.in_flight_count > GetMaxFlowRequestCount())) {
-      flow.held.push_back(request);
-    } else if (Slot* slot = FindSlot(now_us)) {
+    } else if (Slot* slot = FindSlot()) {
       Send(*slot, request, now_us);
     } else {
       return;
@@ -222,7 +176,7 @@ void TrafficGenerator::DispatchQueue(std::deque<Request>& queue, int64_t now_us)
   }
 }
 
-TrafficGenerator::Slot* TrafficGenerator::FindSlot(int64_t now_us) {
+TrafficGenerator::Slot* TrafficGenerator::FindSlot() {
   while (!idle_slots_.empty()) {
     Slot* slot = idle_slots_.front();
     idle_slots_.pop_front();
@@ -231,8 +185,7 @@ TrafficGenerator::Slot* TrafficGenerator::FindSlot(int64_t now_us) {
   }
   for (size_t i = 0; i < kMaxSlotProbeCount; ++i) {
     Slot& slot = slots_[next_slot_index_++ % slots_.size()];
-    if (slot.IsUsable() && slot.in_flight.size() < options_.pipeline_depth &&
-        now_us - slot.last_progress_time_us < kPipelineProgressUs) {
+    if (slot.IsUsable() && slot.in_flight.size() < options_.pipeline_depth) {
       return &slot;
     }
   }
@@ -242,17 +195,14 @@ TrafficGenerator::Slot* TrafficGenerator::FindSlot(int64_t now_us) {
 void TrafficGenerator::FillPipeline(Slot& slot, int64_t now_us) {
   if (!is_generating_ || requests_per_second_ > 0 || !slot.IsUsable()) return;
   while (slot.in_flight.size() < options_.pipeline_depth) {
-    std::deque<Request>& queue = ready_.empty() ? backlog_ : ready_;
-    if (queue.empty()) queue.push_back(CreateRequest(now_us));
-    Send(slot, queue.front(), now_us);
-    queue.pop_front();
+    if (ready_.empty()) ready_.push_back(CreateRequest(now_us));
+    Send(slot, ready_.front(), now_us);
+    ready_.pop_front();
   }
 }
 
 void TrafficGenerator::Send(Slot& slot, Request request, int64_t now_us) {
   if (!IsWrite(request.operation)) checker_.Begin(request);
-  Flow& flow = GetFlow(request);
-  if (flow.in_flight_count++ == 0) flow.last_progress_time_us = now_us;
   if (slot.in_flight.empty()) slot.last_progress_time_us = now_us;
   slot.in_flight.push_back(request);
   const int64_t parameters[] = {request.parcel_id, request.depot_id, request.event_id};
@@ -261,30 +211,11 @@ void TrafficGenerator::Send(Slot& slot, Request request, int64_t now_us) {
                            [this, &slot](Response& response) { HandleResponse(slot, response); });
 }
 
-// One slow shard must not occupy every connection.
-int64_t TrafficGenerator::GetMaxFlowRequestCount() const {
-  const size_t fair_share = slots_.size() * options_.pipeline_depth / flows_.size();
-  return std::max(slots_.size() / 8, 16 * fair_share);
-}
-
-void TrafficGenerator::ReleaseHeldRequests(Flow& flow) {
-  int64_t count = std::max<int64_t>(1, GetMaxFlowRequestCount() - flow.in_flight_count);
-  for (; count > 0 && !flow.held.empty(); --count, flow.held.pop_front()) {
-    backlog_.push_back(flow.held.front());
-  }
-}
-
 void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   const int64_t now_us = GetTimeUs();
   const Request request = slot.in_flight.front();
   slot.in_flight.pop_front();
-  median_response_time_us_ +=
-      now_us - slot.last_progress_time_us > median_response_time_us_ ? 1 : -1;
   slot.last_progress_time_us = now_us;
-  Flow& flow = GetFlow(request);
-  --flow.in_flight_count;
-  flow.last_progress_time_us = now_us;
-  ReleaseHeldRequests(flow);
 
   if (!response.status.ok()) {
     HandleError(request, response.status, now_us);

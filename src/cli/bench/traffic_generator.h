@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <deque>
-#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -10,7 +9,7 @@
 #include "cli/bench/checker.h"
 #include "cli/bench/sample.h"
 #include "cli/bench/shard_map.h"
-#include "cli/bench/trunk.h"
+#include "io/system_event_loop.h"
 
 namespace kintsugi::cli {
 
@@ -23,7 +22,6 @@ struct TrafficOptions {
   // The connections to a URL are closed if none of them answers for this long while another URL
   // does, as a load balancer would. 0 leaves them open until request_timeout_us.
   int64_t server_timeout_us = 0;
-  uint16_t trunk_port = 0;  // Unless 0, all connections to a host share a Trunk to this port.
   int64_t drift_period_us = 0;
 };
 
@@ -33,12 +31,8 @@ struct ErrorSummary {
   std::string first_message;
 };
 
-// One thread's share of the load.
-//
-// A connection answers in order, so a request to a stalled shard would delay whatever is sent
-// behind it, and enough of them would occupy every connection. Reads, or writes, of a shard that
-// has stopped answering therefore wait in the client, with their latency running, until it answers
-// again.
+// One thread's share of the load: a pool of connections with one queue. Like an application's pool
+// it knows nothing of shards, so the requests for one stalled shard can occupy every connection.
 class TrafficGenerator {
  public:
   TrafficGenerator(TrafficOptions options, Checker& checker, const ShardMap& shard_map);
@@ -69,15 +63,6 @@ class TrafficGenerator {
     bool is_listed_idle = false;
   };
 
-  // The reads, or the writes, of one shard.
-  struct Flow {
-    int64_t in_flight_count = 0;
-    int64_t last_progress_time_us = 0;
-    std::list<Request> held;
-  };
-
-  Flow& GetFlow(const Request& request);
-  std::unique_ptr<Connection> OpenStream(const std::string& address);
   void OpenConnection(Slot& slot);
   void HandlePrepared(Slot& slot, const Status& status);
   void MarkIdle(Slot& slot);
@@ -86,12 +71,9 @@ class TrafficGenerator {
   void ScheduleArrivals();
   Request CreateRequest(int64_t scheduled_time_us);
   void Dispatch(int64_t now_us);
-  void DispatchQueue(std::deque<Request>& queue, int64_t now_us);
-  Slot* FindSlot(int64_t now_us);
+  Slot* FindSlot();
   void FillPipeline(Slot& slot, int64_t now_us);
   void Send(Slot& slot, Request request, int64_t now_us);
-  int64_t GetMaxFlowRequestCount() const;
-  void ReleaseHeldRequests(Flow& flow);
   void HandleResponse(Slot& slot, const Response& response);
   void HandleError(Request request, const Status& status, int64_t now_us);
   void RecordError(const Status& status);
@@ -102,7 +84,6 @@ class TrafficGenerator {
   const ShardMap& shard_map_;
   const RequestChooser chooser_;
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
-  TrunkPool trunks_{*loop_, options_.trunk_port};
   Timer arrival_timer_{*loop_};
   Timer maintenance_timer_{*loop_};
 
@@ -111,10 +92,7 @@ class TrafficGenerator {
   size_t next_slot_index_ = 0;
   std::vector<int64_t> answer_times_us_;  // The last successful response, by URL.
   Status connect_error_;
-  std::vector<Flow> flows_;
   std::deque<Request> ready_;
-  std::deque<Request> backlog_;          // Released by a flow. It yields to ready_.
-  int64_t median_response_time_us_ = 0;  // An estimate that each response moves by 1 us.
   int64_t unfinished_count_ = 0;
 
   bool is_generating_ = false;

@@ -77,11 +77,8 @@ void Response::Clear() {
   cell_ends_.clear();
 }
 
-PostgresConnection::PostgresConnection(EventLoop& loop, DatabaseUrl url,
-                                       std::unique_ptr<Connection> stream)
-    : loop_(loop),
-      url_(std::move(url)),
-      connection_(stream ? std::move(stream) : loop.Connect(url_.address)) {
+PostgresConnection::PostgresConnection(EventLoop& loop, DatabaseUrl url)
+    : loop_(loop), url_(std::move(url)), connection_(loop.Connect(url_.address)) {
   connection_->Start({.on_data = [this](std::string_view input) { return ConsumeInput(input); },
                       .on_close = [this](Status reason) { Close(reason); }});
   if (!url_.requires_tls) {

@@ -41,9 +41,7 @@ class PostgresConnection {
  public:
   using Handler = Function<void(Response&)>;
 
-  // Connects to the URL's address unless `stream` is given.
-  PostgresConnection(EventLoop& loop, DatabaseUrl url,
-                     std::unique_ptr<Connection> stream = nullptr);
+  PostgresConnection(EventLoop& loop, DatabaseUrl url);
 
   // All requests require !is_closed().
   void Query(std::string_view sql, Handler handler);

@@ -1,2 +1,0 @@
-add_executable(multiplexer multiplexer.cc)
-target_link_libraries(multiplexer PRIVATE kintsugi_cli)

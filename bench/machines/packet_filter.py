@@ -1,0 +1,25 @@
+"""Cuts this machine's nodes off without a reset, as the loss of a switch does. It needs root and
+nftables."""
+
+import subprocess
+
+from machine import METRICS_PORT_OFFSET, SQL_PORT_OFFSET, Machine
+
+TABLE = "table inet kintsugi_bench"
+
+
+def run_nft(rules: str) -> None:
+    subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
+
+
+def drop_node_packets(machine: Machine) -> None:
+    ports = f"{machine.port + SQL_PORT_OFFSET}-{machine.port + METRICS_PORT_OFFSET}"
+    rules = "".join(f"meta l4proto {{ tcp, udp }} th {field} {ports} drop; "
+                    for field in ["sport", "dport"])
+    chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; {rules}}}\n"
+                     for hook in ["input", "output"])
+    run_nft(f"{TABLE} {{\n{chains}}}\n")
+
+
+def accept_node_packets() -> None:
+    run_nft(f"add {TABLE}\ndelete {TABLE}\n")
