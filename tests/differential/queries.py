@@ -48,7 +48,7 @@ class QueryGenerator:
     def generate_statement(self):
         generate = self._random.choice([self._generate_plain_query] * 6 + [
             self._generate_window_query, self._generate_distinct_on, self._generate_aggregate_list,
-            self._generate_cte, self._generate_point_query])
+            self._generate_cte, self._generate_point_query, self._generate_set_calls])
         statement = generate()
         statement.is_binary = self._chance(0.1)
         return statement
@@ -211,6 +211,23 @@ class QueryGenerator:
         return Statement("query", f"SELECT DISTINCT ON ({key}) {key}, {value} {source} "
                                   f"ORDER BY {order}", is_ordered=True)
 
+    def _generate_set_calls(self):
+        """The rows of set-returning calls follow their input row, so sorting those is enough."""
+        random = self._random
+        table = random.choice(self._tables)
+        scope = table.list_columns("s")
+        calls = random.sample([f"unnest({self.expressions.generate('array', scope, 1)})",
+                               "generate_series(1, s.id)", "generate_series(2, 1, -1) + s.k"],
+                              random.randint(1, 2))
+        key = random.choice(scope)[0]
+        distinct = random.choice(["", f"DISTINCT ON ({key}) "])
+        order = f"{key}{random.choice(DIRECTIONS)}, s.id DESC, s.k"
+        if self._chance(0.3):
+            order += "".join(f", {index + 2}" for index in range(len(calls)))
+        return Statement("query", f"SELECT {distinct}{key}, {', '.join(calls)} FROM {table.name} s"
+                                  f"{self.generate_filter(scope, 's.k')} ORDER BY {order}"
+                                  f"{random.choice(['', ' LIMIT 4 OFFSET 1'])}", is_ordered=True)
+
     def _generate_cte(self):
         table = self._random.choice(self._tables)
         if self._chance(0.2):
@@ -220,7 +237,9 @@ class QueryGenerator:
         query = self._generate_nested(["int", *self._choose_types()])
         use = self._random.choice([f"c JOIN {table.name} t ON t.k = c.x0", "c",
                                    "c a JOIN c b USING (x0)"])
-        return Statement("query", f"WITH c AS ({query}) SELECT * FROM {use}")
+        keyword = self._random.choice(["", "MATERIALIZED ", "NOT MATERIALIZED "])
+        condition = self.generate_filter([("x0", "int")], "x0")
+        return Statement("query", f"WITH c AS {keyword}({query}) SELECT * FROM {use}{condition}")
 
     def _generate_point_query(self):
         """Unaliased expressions test column names, and parameters test type inference."""

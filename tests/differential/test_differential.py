@@ -1,11 +1,15 @@
 """A short differential run against PostgreSQL. run_differential does long ones."""
 
+import re
+from pathlib import Path
+
 import psycopg
 import pytest
 
-from comparison import compare_statements, run_seed
+from comparison import compare_statements, execute_statement, run_seed
 from harness import Cluster, Postgres
 from statement import Statement
+from tables import distribute_table
 
 # A regression that refuses what it used to answer must not pass as "no difference".
 MAX_REFUSED_SHARE = 0.15
@@ -24,7 +28,7 @@ def urls():
 
 
 @pytest.mark.parametrize("seed", [
-    pytest.param(seed, marks=[pytest.mark.sanitizers] if seed < 4 else []) for seed in range(40)])
+    pytest.param(seed, marks=[pytest.mark.sanitizers] if seed < 5 else []) for seed in range(40)])
 def test_outcomes_equal_those_of_postgres(urls, seed):
     report = run_seed(seed, *urls)
     print(report.format_summary())
@@ -54,6 +58,34 @@ def test_earlier_differences_are_gone(urls):
                       for sql in setup + REGRESSIONS]
         report = compare_statements(0, statements, kintsugi, postgres)
     assert (report.differences, report.refused_counts.total(), report.error_count) == ([], 0, 0)
+
+
+BLOCKS = (Path(__file__).parent / "regressions.sql").read_text().split("\n\n")
+CASES = {name.removeprefix("-- "): lines for name, *lines in map(str.splitlines, BLOCKS)}
+
+
+@pytest.mark.parametrize("kind", ["plain", "distributed", "reference"])
+@pytest.mark.parametrize("case", CASES)
+def test_regression_case_gives_the_outcomes_of_postgres(urls, case, kind):
+    """A case is a name in a comment, and one statement per line.
+
+    A statement must succeed, unless a comment after it has its SQLSTATE. The distribution column is
+    k, and a table without it is a reference table.
+    """
+    with psycopg.connect(urls[0], autocommit=True) as kintsugi, \
+            psycopg.connect(urls[1], autocommit=True) as postgres:
+        for line in CASES[case]:
+            sql, _, sqlstate = line.partition(" -- ")
+            created = re.match(r"CREATE TABLE (\w+) \((k )?", sql)
+            for connection in (kintsugi, postgres) if created else ():
+                connection.execute(f"DROP TABLE IF EXISTS {created[1]} CASCADE")
+            statement = Statement("query", sql, is_ordered=bool(re.search(r"ORDER BY[^)]*$", sql)))
+            expected = execute_statement(postgres, statement)
+            assert (expected.sqlstate or "") == sqlstate, f"{sql}: {expected.message}"
+            assert execute_statement(kintsugi, statement) == expected, sql
+            if created and kind != "plain":
+                for call in distribute_table(created[1], kind if created[2] else "reference", "k"):
+                    kintsugi.execute(call.sql)
 
 
 @pytest.mark.parametrize("kintsugi_query, postgres_query", [

@@ -1,32 +1,13 @@
 """Each workload creates its own tables, and yields a sequence of statements on them."""
 
-from dataclasses import dataclass
-
 import edge_values as edge
 from calls import CallGenerator, quote
+from constraint_workload import generate_constraint_workload
 from expressions import COLUMN_TYPES, COMPARISONS
+from index_queries import IndexQueryGenerator
 from queries import QueryGenerator
 from statement import Statement
-
-TABLE_KINDS = ["plain", "distributed", "distributed", "reference"]
-
-
-@dataclass
-class Table:
-    name: str
-    columns: list  # (name, type); the primary key is the first two, k and id.
-
-    def list_columns(self, alias):
-        return [(f"{alias}.{name}", type_name) for name, type_name in self.columns]
-
-
-def distribute_table(random, name, kind, column):
-    if kind == "distributed":
-        options = ", shard_count => 3" if random.random() < 0.15 else ""
-        yield Statement("schema", f"SELECT create_distributed_table('{name}', '{column}'{options})",
-                        is_kintsugi_only=True)
-    elif kind == "reference":
-        yield Statement("schema", f"SELECT create_reference_table('{name}')", is_kintsugi_only=True)
+from tables import TABLE_KINDS, Table, create_index, distribute_table, generate_key_constraints
 
 
 def generate_call_workload(random, prefix, signatures):
@@ -54,7 +35,7 @@ def generate_edge_value_workload(random, prefix, signatures):
     key = random.choice(["id", "v"])
     is_unique = key == "v" and random.random() < 0.5
     yield Statement("schema", f"CREATE TABLE {name} (id integer, v {declared_type})")
-    yield from distribute_table(random, name, random.choice(TABLE_KINDS), key)
+    yield from distribute_table(name, random.choice(TABLE_KINDS), key, random.random() < 0.15)
     if is_unique or random.random() < 0.5:
         yield Statement("schema", f"CREATE {'UNIQUE ' if is_unique else ''}INDEX ON {name} (v)")
     for row_id in range(30):
@@ -94,11 +75,13 @@ def generate_edge_value_workload(random, prefix, signatures):
 class RelationalWorkload:
     """Queries and writes on three tables with random columns, constraints and indexes."""
 
-    def __init__(self, random, prefix):
+    def __init__(self, random, prefix, index_query_share):
+        self._index_query_share = index_query_share
         self._random = random
         self._prefix = prefix
         self._tables = []
         self._queries = QueryGenerator(random, self._tables)
+        self._index_queries = IndexQueryGenerator(random, self._tables)
         self._expressions = self._queries.expressions
 
     def _create_table(self, name, kind):
@@ -114,16 +97,18 @@ class RelationalWorkload:
             if random.random() < 0.05:
                 definition += f" CHECK ({column} <> {self._expressions.generate_value(type_name)})"
             definitions.append(definition)
-        yield Statement("schema",
-                        f"CREATE TABLE {name} ({', '.join(definitions)}, PRIMARY KEY (k, id))")
-        yield from distribute_table(random, name, kind, "k")
-        for column, _ in random.sample(columns, random.randint(0, 2)):
-            definition = random.choice([f"({column})", f"({column} DESC, id)", f"(k, {column})",
-                                        f"({column}) WHERE id > 1", "((id + k))"])
-            yield Statement("schema", f"CREATE INDEX ON {name} {definition}")
-        if random.random() < 0.15:
-            yield Statement("schema", f"CREATE UNIQUE INDEX ON {name} (k, c0, id)")
-        self._tables.append(Table(name, [("k", "int"), ("id", "int"), *columns]))
+        table = Table(name, [("k", "int"), ("id", "int"), *columns])
+        random.shuffle(definitions)
+        definitions += generate_key_constraints(random, table)
+        yield Statement("schema", f"CREATE TABLE {name} ({', '.join(definitions)})")
+        yield from distribute_table(name, kind, "k", random.random() < 0.15)
+        for _ in range(random.randint(0, 5)):
+            yield create_index(random, table, self._expressions)
+        self._tables.append(table)
+
+    def _generate_query(self):
+        uses_indexes = self._random.random() < self._index_query_share
+        return (self._index_queries if uses_indexes else self._queries).generate_statement()
 
     def _add_column(self, table):
         type_name = self._expressions.choose_type()
@@ -186,6 +171,8 @@ class RelationalWorkload:
             source = (f" {'FROM' if is_update else 'USING'} {other.name} s "
                       f"WHERE s.k = t.k AND s.id = {random.choice(['t.id', '1'])} "
                       f"AND {self._expressions.generate('bool', scope)}")
+        elif random.random() < self._index_query_share:
+            source = f" WHERE {self._index_queries.generate_condition(table, 't', [])}"
         condition = source or self._queries.generate_filter(scope, "t.k") or " WHERE t.id = 1"
         command = (f"UPDATE {table.name} t SET {self._generate_assignments(table, scope)}"
                    if is_update else f"DELETE FROM {table.name} t")
@@ -205,7 +192,7 @@ class RelationalWorkload:
         yield Statement("transaction", "BEGIN")
         for _ in range(self._random.randint(1, 3)):
             yield from self._generate_write()
-        yield self._queries.generate_statement()
+        yield self._generate_query()
         yield Statement("transaction", self._random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
 
     def generate(self):
@@ -214,14 +201,14 @@ class RelationalWorkload:
         for index in range(3):
             yield from self._create_table(f"{self._prefix}_{index}",
                                           common_kind or random.choice(TABLE_KINDS))
-        for _ in range(30):
+        for _ in range(45):
             yield from self._generate_write(insert_share=1)
         for index in range(300):
             if index == 150:
                 yield from self._add_column(random.choice(self._tables))
             draw = random.random()
             if draw < 0.75:
-                yield self._queries.generate_statement()
+                yield self._generate_query()
             else:
                 yield from self._generate_write() if draw < 0.98 else self._generate_transaction()
         for table in self._tables:
@@ -230,9 +217,14 @@ class RelationalWorkload:
 
 
 def generate_relational_workload(random, prefix, signatures):
-    return RelationalWorkload(random, prefix).generate()
+    return RelationalWorkload(random, prefix, index_query_share=0.1).generate()
+
+
+def generate_index_workload(random, prefix, signatures):
+    return RelationalWorkload(random, prefix, index_query_share=0.9).generate()
 
 
 # A seed selects one of these by its remainder.
 WORKLOADS = [generate_call_workload, generate_edge_value_workload, generate_relational_workload,
-             generate_relational_workload]
+             generate_index_workload, generate_constraint_workload, generate_relational_workload,
+             generate_index_workload]

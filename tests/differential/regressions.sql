@@ -1,0 +1,162 @@
+-- backward_scan_after_unused_left_join
+CREATE TABLE plans (id int PRIMARY KEY)
+CREATE TABLE customers (k int PRIMARY KEY, plan_id int)
+CREATE TABLE orders (k int, id int, PRIMARY KEY (k, id))
+INSERT INTO customers VALUES (1, 1)
+INSERT INTO orders VALUES (1, 1), (1, 2), (1, 3)
+SELECT o.id FROM customers c LEFT JOIN plans p ON p.id = c.plan_id JOIN orders o ON o.k = c.k WHERE c.k = 1 ORDER BY o.id DESC LIMIT 1
+
+-- row_in_index_with_other_column_order
+CREATE TABLE t (k int, b text, PRIMARY KEY (b, k))
+CREATE TABLE u (k int, y text)
+INSERT INTO t VALUES (1, '007')
+INSERT INTO u VALUES (1, '007'), (2, NULL), (1, NULL)
+SELECT *, (k, y) IN (SELECT k, b FROM t) FROM u
+DELETE FROM u WHERE (k, y) NOT IN (SELECT k, b FROM t) RETURNING *
+
+-- not_in_descending_index_with_null
+CREATE TABLE t (k int, v int)
+CREATE INDEX ON t (v DESC)
+INSERT INTO t VALUES (1, 3), (2, NULL)
+SELECT k FROM t WHERE k NOT IN (SELECT v FROM t)
+
+-- row_in_searches_an_index
+CREATE TABLE t (k int, a int, b int, c int)
+CREATE TABLE u (k int, a int, b int, c int)
+CREATE INDEX ON t (b, a, a)
+CREATE INDEX ON u (a, c, b)
+INSERT INTO t VALUES (1, 1, 22, 1), (1, 2, 1, 2), (1, 3, 3, 3)
+INSERT INTO u TABLE t
+SELECT * FROM t WHERE (b, a) IN (SELECT b, a FROM u)
+SELECT * FROM u WHERE a = c AND (a, b) IN (SELECT a, b FROM t)
+SELECT * FROM t WHERE (c, b) IN (SELECT DISTINCT c, b FROM u ORDER BY 1 LIMIT 2 OFFSET 1)
+DELETE FROM t WHERE (b, a) IN (SELECT b, a FROM u UNION ALL SELECT b, a FROM u) RETURNING *
+
+-- correlated_subquery_beside_indexed_or
+CREATE TABLE a (k int, m int, n int)
+CREATE TABLE b (k int, v text, x numeric)
+CREATE INDEX ON a (n, k)
+CREATE INDEX ON a (m, k)
+INSERT INTO a VALUES (7, 7, 2)
+INSERT INTO b VALUES (7, 'Y', 1)
+SELECT k, v FROM (SELECT *, (SELECT v FROM b WHERE b.k = a.k) v FROM a) s WHERE (n = 1 OR m = 7) AND (v = 'Y' OR v = 'Z')
+SELECT k FROM a WHERE (n = 1 OR m = 7) AND (SELECT x FROM b WHERE b.k = a.k) IN (1, 2)
+SELECT o.k, a.k FROM b o LEFT JOIN a ON (n = 1 OR m = 7) AND (SELECT x FROM b WHERE b.k = a.k) = o.x
+
+-- one_column_under_two_collations
+CREATE TABLE t (k int, v varchar(4), c char(4), n numeric)
+CREATE INDEX ON t (v)
+CREATE INDEX ON t (n)
+INSERT INTO t VALUES (1, 'a ', 'a', 1.0), (1, 'a', 'b', 2.00)
+SELECT v FROM t WHERE 'a'::char(4) = v OR 'b'::char(4) = v
+SELECT x.v FROM t x, t y, t z WHERE x.v = y.c AND z.v = y.c AND z.v = 'a'
+SELECT n FROM t WHERE 1 = n OR 2 = n
+
+-- volatile_group_key_is_evaluated_once
+CREATE TABLE t (k int)
+INSERT INTO t SELECT generate_series(1, 300)
+SELECT count(*) = count(DISTINCT r) FROM (SELECT floor(random() * 30) r FROM t GROUP BY 1) s
+
+-- equality_keeps_the_sign_of_zero
+CREATE TABLE t (k int, f float8)
+INSERT INTO t VALUES (1, '-0')
+SELECT k FROM (SELECT k, f * 1 x FROM t OFFSET 0) s WHERE x = 0 AND x::text = '-0'
+
+-- conflict_target_beside_index_with_repeated_column
+CREATE TABLE t (k int, c int, v int, UNIQUE (k, c))
+CREATE UNIQUE INDEX ON t (k, k)
+INSERT INTO t VALUES (1, 1, 0)
+INSERT INTO t VALUES (1, 2, 5) ON CONFLICT (k, c) DO UPDATE SET v = excluded.v -- 23505
+INSERT INTO t VALUES (1, NULL, 5) ON CONFLICT (k, c) DO NOTHING -- 23505
+INSERT INTO t VALUES (1, 1, 6) ON CONFLICT (k, c) DO NOTHING
+INSERT INTO t VALUES (1, 1, 7) ON CONFLICT (k, c) DO UPDATE SET v = excluded.v RETURNING *
+
+-- whole_index_is_an_arbiter_beside_a_partial_one
+CREATE TABLE t (k int, v int)
+CREATE UNIQUE INDEX ON t (k) WHERE v > 0
+CREATE UNIQUE INDEX ON t (k)
+CREATE UNIQUE INDEX ON t (k) WHERE v > 0
+INSERT INTO t VALUES (1, 0)
+INSERT INTO t VALUES (1, 1) ON CONFLICT (k) WHERE v > 0 DO UPDATE SET v = 9 RETURNING *
+
+-- condition_stays_above_except
+CREATE TABLE a (k int, x numeric, f float8)
+CREATE TABLE b (k int, x numeric, f float8)
+INSERT INTO a VALUES (0, 1, 0), (1, 2, 1)
+INSERT INTO b VALUES (0, 1.0, '-0')
+SELECT * FROM (SELECT x FROM a EXCEPT SELECT x FROM b) s WHERE scale(x) = 0
+SELECT * FROM (SELECT x FROM a EXCEPT ALL SELECT x FROM b) s WHERE x::text IN ('1', '2')
+SELECT * FROM (SELECT f FROM a EXCEPT SELECT f FROM b) s WHERE f::text = '0'
+SELECT * FROM (SELECT k FROM a EXCEPT SELECT k FROM b UNION ALL SELECT 5) s WHERE 10 / k > 1
+
+-- distinct_on_precedes_set_returning_calls
+CREATE TABLE t (k int, revision int, tags text[])
+INSERT INTO t VALUES (1, 1, '{a,b}'), (1, 2, '{d,c}'), (2, 1, '{e}'), (2, 2, '{}')
+SELECT DISTINCT ON (k) k, unnest(tags) FROM t ORDER BY k, revision DESC
+SELECT DISTINCT ON (k + 1) k + 1, unnest(tags) FROM t ORDER BY k + 1, revision LIMIT 2 OFFSET 1
+SELECT DISTINCT ON (k) k, unnest(tags) FROM t ORDER BY k, 2 DESC
+SELECT count(*) FROM (SELECT DISTINCT ON (k) k, generate_series(1, 2) FROM t) s
+
+-- set_returning_call_follows_its_input_row
+SELECT a, generate_series(1, 2) FROM (VALUES (1), (2), (3)) r(a) LIMIT 2 OFFSET 2
+
+-- returning_reads_tables_before_the_cascade
+CREATE TABLE trips (k int, id int, PRIMARY KEY (k, id))
+CREATE TABLE stops (k int, id int, kg int, FOREIGN KEY (k, id) REFERENCES trips ON DELETE CASCADE)
+INSERT INTO trips VALUES (1, 1), (2, 2)
+INSERT INTO stops VALUES (1, 1, 3), (1, 1, 4), (2, 2, 5)
+DELETE FROM trips WHERE k = 1 RETURNING (SELECT sum(kg) FROM stops WHERE stops.k = trips.k)
+WITH d AS (DELETE FROM trips RETURNING k) SELECT kg FROM d JOIN stops USING (k)
+TABLE stops
+
+-- foreign_keys_are_checked_after_the_last_write
+CREATE TABLE loads (k int, id int, PRIMARY KEY (k, id))
+CREATE TABLE pallets (k int, id int, kg int, FOREIGN KEY (k, id) REFERENCES loads)
+WITH p AS (INSERT INTO pallets VALUES (1, 1, 1), (2, 2, 1), (2, 2, 2) RETURNING *) INSERT INTO loads SELECT DISTINCT k, id FROM p
+WITH p AS (INSERT INTO pallets VALUES (3, 3, 1) RETURNING *) INSERT INTO loads SELECT k, 4 FROM p -- 23503
+WITH l AS (DELETE FROM loads WHERE k = 1 RETURNING k) DELETE FROM pallets WHERE k IN (SELECT k FROM l)
+WITH l AS (DELETE FROM loads WHERE k = 2) DELETE FROM pallets WHERE kg = 1 -- 23503
+WITH l AS (UPDATE loads SET id = 7 RETURNING *) UPDATE pallets p SET id = l.id FROM l WHERE p.k = l.k AND kg = 1 -- 23503
+WITH l AS (UPDATE loads SET id = 7 RETURNING *) UPDATE pallets p SET id = l.id FROM l WHERE p.k = l.k
+SELECT * FROM loads FULL JOIN pallets USING (k, id)
+
+-- upsert_fails_only_for_a_row_that_it_wrote
+CREATE TABLE bays (k int, bay int, v int, PRIMARY KEY (k, bay))
+CREATE TABLE docks (k int, bay int, UNIQUE (k, bay))
+INSERT INTO bays VALUES (1, 1)
+INSERT INTO docks VALUES (1, 1)
+INSERT INTO bays VALUES (1, 1), (1, 2) ON CONFLICT (k, bay) DO UPDATE SET bay = bays.bay + 1 -- 21000
+INSERT INTO docks VALUES (1, 1), (1, 2) ON CONFLICT (k, bay) DO UPDATE SET bay = docks.bay + 1 -- 21000
+INSERT INTO bays VALUES (1, 1), (1, 1) ON CONFLICT (k, bay) DO UPDATE SET bay = bays.bay + 20
+INSERT INTO docks VALUES (1, 1), (1, 1) ON CONFLICT (k, bay) DO UPDATE SET bay = docks.bay + 20 RETURNING *
+INSERT INTO bays VALUES (1, 1, 1), (1, 1, 2) ON CONFLICT (k, bay) DO UPDATE SET v = 5 WHERE excluded.v = 2
+INSERT INTO bays VALUES (1, 1, 1), (1, 1, 2) ON CONFLICT (k, bay) DO UPDATE SET v = 5 WHERE excluded.v = 2
+INSERT INTO bays VALUES (1, 1, 1), (1, 1, 2) ON CONFLICT (k, bay) DO UPDATE SET v = 6 WHERE excluded.v = 1 -- 21000
+TABLE bays
+
+-- subquery_fails_only_if_a_row_needs_it
+CREATE TABLE t (k int, v int)
+CREATE TABLE u (k int)
+INSERT INTO t VALUES (1, 0), (2, 5)
+SELECT CASE WHEN (SELECT min(v) FROM t) > 0 THEN (SELECT sum(10 / v) FROM t) END
+SELECT CASE WHEN (SELECT min(v) FROM t) = 0 THEN (SELECT sum(10 / v) FROM t) END -- 22012
+SELECT COALESCE(v, (SELECT 1 / v FROM t WHERE v = 0)) FROM t
+SELECT (SELECT max(10 / v) FROM t) FROM u
+SELECT k FROM t WHERE k IN (SELECT 10 / v FROM t) -- 22012
+SELECT k FROM t WHERE k = (SELECT max(10 / v) FROM t) -- 22012
+SELECT CASE WHEN v < 0 THEN current_setting('no.such') END FROM t
+SELECT CASE WHEN v = 0 THEN current_setting('no.such') END FROM t -- 42704
+BEGIN
+INSERT INTO t VALUES (1, 0)
+UPDATE t SET v = CASE WHEN k > 0 THEN v + 1 ELSE (SELECT sum(10 / v) FROM t) END RETURNING *
+COMMIT
+TABLE t
+
+-- materialized_query_filters_first
+CREATE TABLE t (k int, kind text, v text)
+CREATE TABLE kinds (k int, kind text)
+INSERT INTO t VALUES (1, 'number', '7'), (1, 'text', 'n/a')
+INSERT INTO kinds VALUES (1, 'number')
+WITH n AS MATERIALIZED (SELECT v FROM t JOIN kinds USING (k, kind)) SELECT v FROM n WHERE v::int > 0
+WITH n AS MATERIALIZED (SELECT v FROM t WHERE EXISTS (SELECT FROM kinds s WHERE s.k = t.k AND s.kind = t.kind)) SELECT v FROM n WHERE v::int > 0
+WITH n AS (SELECT k, v FROM t JOIN kinds USING (k, kind)) SELECT a.v FROM n a JOIN n b USING (k) WHERE a.v::int > 0
