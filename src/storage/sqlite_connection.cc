@@ -5,14 +5,12 @@
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
 #include "storage/rows_module.h"
+#include "storage/sqlite_optimizations.h"
 #include "storage/statement_run.h"
 #include "types/sqlite_functions.h"
 
 namespace kintsugi::storage {
 namespace {
-
-// SQLITE_BloomFilter and SQLITE_BloomPulldown, which drop rows under custom collations.
-constexpr unsigned kDisabledOptimizations = 0x180000;
 
 // Each change of the trigger mode makes SQLite prepare all statements again.
 constexpr int kWritesBeforeDisablingTriggers = 500;
@@ -134,7 +132,7 @@ Status SqliteConnection::Configure() {
   ExecuteOutcome outcome{};
   if (code != SQLITE_OK) return TranslateError(code, &outcome);
 
-  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), kDisabledOptimizations);
+  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), ~sqlite_optimization::kAllowed);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DML, 0, nullptr);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DDL, 0, nullptr);

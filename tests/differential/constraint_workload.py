@@ -9,7 +9,7 @@ from statement import Statement
 from tables import TABLE_KINDS, distribute_table
 
 ACTIONS = ["NO ACTION", "NO ACTION", "RESTRICT", "CASCADE", "CASCADE"]
-UNIQUE_KEYS = ["k, a", "k, a, b", "b, k, a", "k, a, a", "k, b, k", "k, (a + b)", "k, a, (b % 2)"]
+UNIQUE_KEYS = ["k, a", "k, a, b", "b, k, a", "k, a, a", "k, b, k", "k, (a + 1)", "k, a, (b % 2)"]
 COLUMNS = ["k", "id", "parent_id", "a", "b"]
 
 

@@ -32,6 +32,14 @@ SELECT * FROM u WHERE a = c AND (a, b) IN (SELECT a, b FROM t)
 SELECT * FROM t WHERE (c, b) IN (SELECT DISTINCT c, b FROM u ORDER BY 1 LIMIT 2 OFFSET 1)
 DELETE FROM t WHERE (b, a) IN (SELECT b, a FROM u UNION ALL SELECT b, a FROM u) RETURNING *
 
+-- joined_delete_beside_index_with_repeated_column
+CREATE TABLE t (k int, id int, PRIMARY KEY (k, id))
+CREATE TABLE u (k int)
+CREATE INDEX ON t (k DESC, k, k DESC)
+INSERT INTO t VALUES (1, 3), (3, 2)
+INSERT INTO u VALUES (3)
+DELETE FROM t USING u WHERE u.k = t.k
+
 -- correlated_subquery_beside_indexed_or
 CREATE TABLE a (k int, m int, n int)
 CREATE TABLE b (k int, v text, x numeric)
