@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
+#include "types/postponed_checks.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
 
@@ -329,7 +330,11 @@ bool StatementRun::RunDeferredStatements() {
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
     if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
     const DeferredStatement& deferred = deferred_statements_.front();
-    if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) return false;
+    if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
+      if (!types::IsPostponedViolation(statement_.sql(), result_->status)) return false;
+      result_->outcome = ExecuteOutcome::kOk;
+      result_->status = {};
+    }
     prepared_.Release();
   }
   return true;

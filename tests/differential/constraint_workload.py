@@ -57,8 +57,9 @@ class ConstraintWorkload:
                 f"(SELECT count(*) FROM {random.choice(self._names)} s WHERE s.k = t.k)"])
             for column in random.sample(COLUMNS[1:], random.randint(1, 2)))
         condition = random.choice(["", "", " WHERE t.a < excluded.a", " WHERE excluded.b <> 1"])
-        return random.choice(["", " ON CONFLICT DO NOTHING", f" ON CONFLICT {arbiter} DO NOTHING"]
-                             + [f" ON CONFLICT {arbiter} DO UPDATE SET {assignments}{condition}"] * 2)
+        update = f" ON CONFLICT {arbiter} DO UPDATE SET {assignments}{condition}"
+        return random.choice(["", " ON CONFLICT DO NOTHING", f" ON CONFLICT {arbiter} DO NOTHING",
+                              update, update])
 
     def _generate_insert(self, name, key, max_row_count):
         rows = [", ".join([str(key), *map(self._generate_value, COLUMNS[1:])])

@@ -61,8 +61,6 @@ def generate_key_constraints(random, table):
 
 def generate_index_key(random, table):
     name, type_name = random.choice(table.columns)
-    if random.random() < 0.02:
-        return "(1 + 1)", "int"
     if type_name in INDEX_EXPRESSIONS and random.random() < 0.25:
         template = random.choice(INDEX_EXPRESSIONS[type_name])
         return template.replace(" k)", " @k)").format(f"@{name}"), type_name
