@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
 #include "replication/prepared_tables.h"
 
 namespace kintsugi::replication {
 namespace {
 
 constexpr uint32_t kFormatVersion = 2;
-constexpr size_t kMaxEpochCount = 64;
+const ShrinkableLimit<size_t> kMaxEpochCount("shard_state.max_epoch_count", 64, 2);
 // Every commit writes the stored results again.
 constexpr size_t kMaxStoredRowBytes = 1 << 20;
 

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/replay.h"
 
 namespace kintsugi::replication {
@@ -11,14 +12,16 @@ namespace {
 
 // A commit copies every changed page, so the fewer the cheaper; it pauses the shard and a revert
 // replays what it has not covered, so the smaller the smoother.
-constexpr uint64_t kCommitSizeBytes = 8 << 20;
-constexpr uint64_t kMaxForegroundCommitBytes = 1 << 20;
-constexpr uint64_t kCommitEntryCount = 2048;
+const ShrinkableLimit<uint64_t> kCommitSizeBytes("shard_store.commit_size_bytes", 8 << 20,
+                                                 16 << 10);
+const ShrinkableLimit<uint64_t> kMaxForegroundCommitBytes("shard_store.max_foreground_commit_bytes",
+                                                          1 << 20, 8 << 10);
+const ShrinkableLimit<uint64_t> kCommitEntryCount("shard_store.commit_entry_count", 2048, 4);
 constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
 constexpr int64_t kShardsPerDeferralFactor = 32;
 constexpr int64_t kMaxDeferralFactor = 16;
 
-constexpr uint64_t kReplayBatchBytes = 1 << 20;
+const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 
 // Storing a prepared bulk load in the state record would cost more than the commit saves.
 bool HasLongPreparedTransaction(const ShardState& state) {
@@ -226,7 +229,7 @@ int ShardStore::GetCommitUrgency() {
     uncommitted_bytes_ = core_->file.GetUncommittedBytes();
   }
   const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
-  return static_cast<int>(std::max({uncommitted_bytes_ / kCommitSizeBytes,
+  return static_cast<int>(std::max({uncommitted_bytes_ / kCommitSizeBytes.value(),
                                     (applied_lsn_ - file_lsn_) / kCommitEntryCount,
                                     static_cast<uint64_t>(age_us / commit_interval_us_)}));
 }

@@ -8,7 +8,8 @@ namespace kintsugi::replication {
 namespace {
 
 const ShrinkableLimit<uint64_t> kMaxHeadBytes("transaction.max_head_bytes", 64 << 10, 512);
-constexpr size_t kMaxShortStatementCount = 64;
+const ShrinkableLimit<size_t> kMaxShortStatementCount("statement_list.max_short_statement_count",
+                                                      64, 1);
 
 }  // namespace
 

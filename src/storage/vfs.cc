@@ -4,6 +4,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "common/shrinkable_limit.h"
 #include "storage/page_cache.h"
 #include "storage/rollback_journal.h"
 #include "storage/statement_limits.h"
@@ -12,8 +13,10 @@ namespace kintsugi::storage {
 namespace {
 
 // Every open shard may have a statement journal, but only running statements have other files.
-constexpr uint64_t kUnpooledJournalBytes = 128 << 10;
-constexpr uint64_t kUnpooledTemporaryFileBytes = 4 << 20;
+const ShrinkableLimit<uint64_t> kUnpooledJournalBytes("vfs.unpooled_journal_bytes", 128 << 10,
+                                                      4 << 10);
+const ShrinkableLimit<uint64_t> kUnpooledTemporaryFileBytes("vfs.unpooled_temporary_file_bytes",
+                                                            4 << 20, 4 << 10);
 
 // SQLite allocates this struct. `content` is owned, and null for the database file.
 struct OpenFile {

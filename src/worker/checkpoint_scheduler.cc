@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::worker {
 namespace {
 
@@ -17,8 +19,10 @@ constexpr double kOverdueLogFactor = 1.1;
 // changed shards for their age, so that hundreds of syncs do not compete with the log's.
 constexpr size_t kAgedShardDivisor = 512;
 // A shard that has gone quiet after large changes gains nothing by waiting.
-constexpr int64_t kQuietDurationUs = 2 * kMicrosecondsPerSecond;
-constexpr uint64_t kMinQuietSizeBytes = 4 << 20;
+const ShrinkableLimit<int64_t> kQuietDurationUs("checkpoint.quiet_duration_us",
+                                                2 * kMicrosecondsPerSecond,
+                                                100 * kMicrosecondsPerMillisecond);
+const ShrinkableLimit<uint64_t> kMinQuietSizeBytes("checkpoint.min_quiet_size_bytes", 4 << 20, 1);
 // Shares of the page pool: checkpoints aim for the first, start at the second, and run at full
 // speed at the third.
 constexpr double kLowPoolShare = 0.55;

@@ -1,11 +1,12 @@
 #include "worker/worker.h"
 
+#include "common/shrinkable_limit.h"
 #include "worker/worker_node.h"
 
 namespace kintsugi::worker {
 namespace {
 
-constexpr uint64_t kMinPoolBytes = 32 << 20;
+const ShrinkableLimit<uint64_t> kMinPoolBytes("worker.min_pool_bytes", 32 << 20, 256 << 10);
 // With the page's handle and its entry in a map.
 constexpr uint64_t kMemoryPerPageBytes = storage::kPageBlockSize + 96;
 
@@ -15,7 +16,8 @@ storage::ShardDirectory::Options DivideCache(uint64_t cache_size_bytes) {
   cache_size_bytes -=
       std::min(cache_size_bytes / 2, storage::ComputePrefaultedBytes(cache_size_bytes));
   const uint64_t page_bytes = cache_size_bytes / kMemoryPerPageBytes * storage::kPageSize;
-  return {.cache_bytes = page_bytes / 4, .pool_bytes = std::max(page_bytes / 4 * 3, kMinPoolBytes)};
+  return {.cache_bytes = page_bytes / 4,
+          .pool_bytes = std::max(page_bytes / 4 * 3, kMinPoolBytes.value())};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/local_engine.h"
 #include "io/future.h"
 #include "types/row.h"
@@ -12,7 +13,8 @@ namespace kintsugi::coordinator {
 namespace {
 
 // A local step reads a larger input from its spill file.
-constexpr uint64_t kMaxResidentInputBytes = 32 << 20;
+const ShrinkableLimit<uint64_t> kMaxResidentInputBytes("plan_run.max_resident_input_bytes",
+                                                       32 << 20, 64);
 // A routine step lets other sessions run after this many calls.
 constexpr uint64_t kRoutineCallsPerYield = 256;
 

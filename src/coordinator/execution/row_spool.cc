@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/loop_context.h"
 #include "io/future.h"
 #include "storage/execution.h"
@@ -9,8 +10,8 @@
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr uint64_t kMemoryLimitBytes = 16 << 20;
-constexpr size_t kBatchSizeBytes = 256 << 10;
+const ShrinkableLimit<uint64_t> kMemoryLimitBytes("row_spool.memory_limit_bytes", 16 << 20, 256);
+const ShrinkableLimit<size_t> kBatchSizeBytes("row_spool.batch_size_bytes", 256 << 10, 64);
 
 class SpilledBatches final : public storage::InputBatches {
  public:

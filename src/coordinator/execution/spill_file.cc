@@ -4,11 +4,13 @@
 
 #include <span>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
 // Smaller buffers are concatenated into writes of this size.
-constexpr size_t kMinWriteSizeBytes = 256 << 10;
+const ShrinkableLimit<size_t> kMinWriteSizeBytes("spill_file.min_write_size_bytes", 256 << 10, 64);
 
 }  // namespace
 
