@@ -86,7 +86,8 @@ void Leader::Submit(RequestPointer request) {
                                    MakeResponse(request->request.sequence(), rpc::BUSY));
   }
   if (request->request.is_cancelled()) request->is_cancelled = has_cancellations_ = true;
-  if (request->request.has_transaction() && request->request.operation() != rpc::RESOLVE) {
+  if (request->request.has_transaction() && request->request.operation() != rpc::RESOLVE &&
+      request->request.operation() != rpc::GET_DECISION) {
     participant_.KeepAlive(request->request.transaction());
   }
   RequestQueues::Queue& queue = queues_.GetQueue(*request);
@@ -131,6 +132,7 @@ NextPoll Leader::Poll() {
     if (std::exchange(last_tick_time_us_, now_us) != now_us) {
       queues_.RequestWake();
       participant_.AbortIdleTransactions();
+      reader_.snapshot_reads().ExpireReads();
       has_cancellations_ |= participant_.ExpireStalledLockWaits();
     }
     const uint64_t reference_version = host_.cluster().reference_version;
@@ -185,7 +187,10 @@ bool Leader::PrepareState() {
     if (host_.loop().GetMonotonicTimeUs() < lease_expiry_us_) return false;
     lease_expiry_us_ = 0;
   }
-  if (!std::exchange(has_loaded_transactions_, true)) participant_.LoadPreparedTransactions();
+  if (!std::exchange(has_loaded_transactions_, true)) {
+    participant_.LoadPreparedTransactions();
+    context_.history.LoadState();
+  }
   if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
     if (store_.GetDatabase() == nullptr) return false;
     needs_epoch_mark_ = false;
@@ -226,6 +231,8 @@ Step Leader::Run(const RequestPointer& request) {
       return participant_.RunAbort(*request);
     case rpc::RESOLVE:
       return participant_.RunResolve(*request);
+    case rpc::GET_DECISION:
+      return snapshot_resolver_.RunGetDecision(*request);
     case rpc::FORGET:
       return participant_.RunForget(*request);
     case rpc::ROLLBACK_TO:

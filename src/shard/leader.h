@@ -85,8 +85,9 @@ class Leader {
 
   SchemaUpgrader schema_upgrader_{context_};
   TransactionParticipant participant_{context_};
-  ShardReader reader_{context_, schema_upgrader_};
-  ShardExecutor executor_{context_, schema_upgrader_, participant_};
+  SnapshotResolver snapshot_resolver_{context_, participant_};
+  ShardReader reader_{context_, schema_upgrader_, snapshot_resolver_};
+  ShardExecutor executor_{context_, schema_upgrader_, participant_, snapshot_resolver_, reader_};
   std::unique_ptr<Verifier> verifier_;
 
   bool has_loaded_transactions_ = false;

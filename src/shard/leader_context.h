@@ -4,6 +4,7 @@
 #include "shard/entry_writer.h"
 #include "shard/request_queues.h"
 #include "shard/responder.h"
+#include "shard/shard_history.h"
 #include "shard/transaction_table.h"
 
 namespace kintsugi::shard {
@@ -20,6 +21,7 @@ struct LeaderContext {
   Replicator replicator{host, store, leader_epoch};
   TransactionTable transactions{};
   ConnectionScheduler scheduler{store, replicator, transactions};
+  ShardHistory history{host.snapshots(), store};
   EntryWriter writer{host, store, replicator};
   RequestQueues queues{host, store, scheduler};
   Responder responder{host, store, replicator, scheduler};

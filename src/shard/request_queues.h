@@ -20,12 +20,13 @@ class RequestQueues {
   RequestQueues(Host& host, ShardStore& store, ConnectionScheduler& scheduler)
       : host_(host), store_(store), scheduler_(scheduler) {}
 
-  // Reads outside transactions.
+  // Reads outside transactions, and GET_DECISION.
   Queue& reads() { return reads_; }
   // All other requests.
   Queue& writes() { return writes_; }
   Queue& GetQueue(const PendingRequest& request) {
-    return request.IsPlainRead() ? reads_ : writes_;
+    return request.IsPlainRead() || request.request.operation() == rpc::GET_DECISION ? reads_
+                                                                                     : writes_;
   }
   size_t GetRequestCount() const;
   // These cover the queued and the blocked requests.

@@ -46,6 +46,14 @@ Step Responder::FailStatement(PendingRequest& request, const storage::ExecuteRes
   return Step::kDone;
 }
 
+void Responder::AddDecision(const PendingRequest& request, rpc::Response& response) const {
+  const auto& decisions = store_.state().decisions();
+  const auto decision = decisions.find(MakeTransactionKey(request.request.transaction()));
+  if (decision == decisions.end()) return;
+  response.set_is_committed(true);
+  *response.mutable_timestamp() = decision->second.timestamp();
+}
+
 void Responder::MakeAnswerFinal(const PendingRequest& request, const rpc::Response& response) {
   // A closed connection cancels only its own attempt. Rows without a change come from a SELECT,
   // which is safe to repeat.
@@ -61,7 +69,9 @@ std::optional<Step> Responder::AnswerRepeatedRequest(const PendingRequest& reque
   const WriteResult* result = store_.state().FindResult(request.origin, sequence);
   if (result != nullptr && !result->has_lost_rows) {
     KINTSUGI_PROBE("leader.repeated_request");
-    return Answer(request, MakeResultResponse(request.request.sequence(), *result));
+    rpc::Response response = MakeResultResponse(request.request.sequence(), *result);
+    if (request.request.operation() == rpc::COMMIT) AddDecision(request, response);
+    return Answer(request, std::move(response));
   }
   if (const rpc::Response* answer = unlogged_answers_.Find(request)) {
     KINTSUGI_PROBE("leader.repeated_request_without_effect");

@@ -22,6 +22,9 @@ class Responder {
   Step FailLostTransaction(const PendingRequest& request);
   // Also recovers the connection from the failure.
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);
+  // Sets `is_committed` and `timestamp` if this shard holds a decision for the request's
+  // transaction.
+  void AddDecision(const PendingRequest& request, rpc::Response& response) const;
   // For a statement that logged no entry: gives `response` to all its other attempts too.
   void MakeAnswerFinal(const PendingRequest& request, const rpc::Response& response);
   // Returns nothing if no other attempt of the exactly-once `request` was answered.

@@ -62,6 +62,7 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version) {
       },
       lifetime_.Guard([this, entry, status] {
         if (!status->ok()) return store_.ReportFault(*status);
+        context_.history.NoteSchemaChange();
         writer_.Write(std::move(*entry), nullptr);
         writer_.NoteChangedKeys({});
       }));

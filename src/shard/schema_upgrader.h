@@ -18,7 +18,7 @@ class SchemaUpgrader {
   bool CanRunOnOldSchema(const PendingRequest& request) const;
   Step UpgradeSchema(uint64_t version);
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   Host& host_;
   ShardStore& store_;
   ConnectionScheduler& scheduler_;

@@ -12,7 +12,8 @@ constexpr uint64_t kMaxResultBytes = 256 << 20;
 }  // namespace
 
 ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgrader,
-                             TransactionParticipant& participant)
+                             TransactionParticipant& participant,
+                             SnapshotResolver& snapshot_resolver, ShardReader& reader)
     : host_(context.host),
       store_(context.store),
       replicator_(context.replicator),
@@ -21,7 +22,10 @@ ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgr
       queues_(context.queues),
       responder_(context.responder),
       schema_upgrader_(schema_upgrader),
-      participant_(participant) {}
+      participant_(participant),
+      snapshot_resolver_(snapshot_resolver),
+      reader_(reader),
+      history_(context.history) {}
 
 Step ShardExecutor::RunStatement(const RequestPointer& request) {
   const rpc::Request& message = request->request;
@@ -40,6 +44,12 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
     if (const auto step = participant_.AcquireLocks(*request, transaction.get())) return *step;
     if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
   }
+  if (message.has_snapshot()) {
+    const std::optional<Step> step = message.operation() == rpc::WRITE
+                                         ? snapshot_resolver_.ResolveReferences(*request)
+                                         : reader_.RunUnlessLatest(request, transaction.get());
+    if (step) return *step;
+  }
   return Execute(request, transaction);
 }
 
@@ -50,7 +60,8 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
   storage::ExecuteOptions options = {
-      .reference_snapshot = host_.cluster().references.get(),
+      .reference_snapshot = request->GetReferences(host_.cluster()).get(),
+      .latest_reference_snapshot = host_.cluster().references.get(),
       .records_reference_rows = !KINTSUGI_SAFETY_RULE("resolve_unsafe_writes"),
       .is_logged = is_write,
       .last_row_id = &store_.GetRowIdCounter(),
@@ -114,6 +125,13 @@ void ShardExecutor::RepeatWithUndo(const RequestPointer& request, Transaction& t
 
 Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transaction,
                                     storage::ExecuteResult result) {
+  // The missing key may be in a later version of the reference table.
+  if (result.status.HasCode(sqlstate::kForeignKeyViolation) && request.references &&
+      request.request.reference_version() != 0 &&
+      request.references != host_.cluster().references) {
+    scheduler_.HandleFailure(result);
+    return snapshot_resolver_.RefuseSnapshot(request);
+  }
   if (!result.ok()) return responder_.FailStatement(request, result);
   rpc::Request& message = request.request;
   const uint64_t request_bytes =
@@ -126,6 +144,8 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     entry.set_origin(request.origin);
     entry.set_sequence(request.GetFirstSequence());
     entry.set_sequence_floor(request.sequence_floor);
+    history_.StampWrite(entry, history_.AssignTimestamp(request.sender_clock),
+                        request.key_hashes());
     writer_.WriteTransaction(std::move(entry), request, StatementList(std::move(write)),
                              TakeResult(result));
     writer_.NoteChangedKeys(request.key_hashes());
@@ -143,6 +163,9 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   // A change that reveals no rows needs no proof, because a deposed leader cannot commit it.
   const bool needs_proof = result.effect_digest == 0 || result.row_count != 0;
   rpc::Response response = MakeResultResponse(message.sequence(), TakeResult(result));
+  if (message.has_snapshot() && result.effect_digest == 0) {
+    response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
+  }
   responder_.MakeAnswerFinal(request, response);
   replicator_.Respond(request.connection_id, std::move(response),
                       writer_.GetVisibleLsn(request.key_hashes()), needs_proof);

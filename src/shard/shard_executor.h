@@ -4,6 +4,7 @@
 
 #include "shard/leader_context.h"
 #include "shard/schema_upgrader.h"
+#include "shard/shard_reader.h"
 #include "shard/transaction_participant.h"
 
 namespace kintsugi::shard {
@@ -13,7 +14,8 @@ namespace kintsugi::shard {
 class ShardExecutor {
  public:
   ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgrader,
-                TransactionParticipant& participant);
+                TransactionParticipant& participant, SnapshotResolver& snapshot_resolver,
+                ShardReader& reader);
 
   Step RunStatement(const RequestPointer& request);
   // Handles the `result` of a statement that ran with a work budget. `transaction` may be null.
@@ -35,6 +37,9 @@ class ShardExecutor {
   Responder& responder_;
   SchemaUpgrader& schema_upgrader_;
   TransactionParticipant& participant_;
+  SnapshotResolver& snapshot_resolver_;
+  ShardReader& reader_;
+  ShardHistory& history_;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,6 @@
 #include "shard/shard_reader.h"
 
+#include "common/probe.h"
 #include "replication/empty_shard_cache.h"
 #include "shard/statement_results.h"
 
@@ -16,7 +17,8 @@ bool NeedsBackground(const storage::ExecuteResult& result) {
 
 }  // namespace
 
-ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader)
+ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader,
+                         SnapshotResolver& snapshot_resolver)
     : context_(context),
       host_(context.host),
       store_(context.store),
@@ -26,15 +28,21 @@ ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader
       queues_(context.queues),
       responder_(context.responder),
       schema_upgrader_(schema_upgrader),
+      snapshot_resolver_(snapshot_resolver),
+      history_(context.history),
       snapshot_reads_(host_, store_, replicator_) {}
 
 Step ShardReader::RunRead(const RequestPointer& request) {
   if (request->is_cancelled) return responder_.FailCancelled(*request);
-  if (storage::Database* empty_shard = FindEmptyShard(*request)) {
-    return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
-  }
   if (request->is_waiting_for_page) return Step::kBlocked;
-  if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
+  storage::Database* empty_shard = FindEmptyShard(*request);
+  if (empty_shard == nullptr) {
+    if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
+  }
+  if (request->request.has_snapshot()) {
+    if (const auto step = RunUnlessLatest(request, /*transaction=*/nullptr)) return *step;
+  }
+  if (empty_shard != nullptr) return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
   if (request->is_long) return RunSnapshotRead(request);
 
   storage::Database* database = nullptr;
@@ -56,6 +64,37 @@ Step ShardReader::RunRead(const RequestPointer& request) {
   return database == nullptr ? Step::kStalled : ExecuteRead(request, *database, visible_lsn);
 }
 
+std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
+                                                 const Transaction* transaction) {
+  const size_t write_count = request->request.write_count();
+  if (transaction != nullptr && write_count > transaction->write_ends.size()) {
+    return responder_.FailLostTransaction(*request);
+  }
+  PinnedCommitPointer commit;
+  if (const auto step = snapshot_resolver_.ResolveRead(*request, commit)) return step;
+  if (!commit && (transaction == nullptr || write_count == transaction->write_ends.size()))
+    return {};
+  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+
+  PrivateView::Definition view = {.last_lsn = store_.applied_lsn()};
+  if (commit) {
+    view.timestamp = request->GetSnapshotTimestamp();
+    view.last_lsn = history_.GetLastVisibleLsn(*commit, view.timestamp);
+  } else if (commit = history_.PinLastCommit(); !commit) {
+    return Step::kStalled;
+  }
+  view.image = commit->image;
+  view.file_lsn = commit->file_lsn;
+  if (transaction != nullptr && write_count != 0 &&
+      KINTSUGI_SAFETY_RULE("snapshot_includes_own_writes")) {
+    KINTSUGI_PROBE("snapshot.own_writes_replayed");
+    view.own_writes =
+        transaction->writes.CopyPrefix(transaction->write_ends[write_count - 1].statement_count);
+  }
+  snapshot_reads_.Start(request, std::move(view), std::move(commit));
+  return Step::kDone;
+}
+
 storage::Database* ShardReader::FindEmptyShard(const PendingRequest& request) {
   // A write logs the schema first, so a shard at version 0 has no rows.
   if (store_.state().schema_version() != 0 || request.is_long ||
@@ -67,12 +106,13 @@ storage::Database* ShardReader::FindEmptyShard(const PendingRequest& request) {
 
 Step ShardReader::ExecuteRead(const RequestPointer& request, storage::Database& database,
                               Lsn visible_lsn) {
-  const storage::ExecuteOptions options = {.reference_snapshot = host_.cluster().references.get(),
-                                           .is_read_only = true,
-                                           .work_budget = kReadWorkBudget,
-                                           .max_result_bytes = kMaxShortResultBytes,
-                                           .avoids_disk_reads = true,
-                                           .random_salt = store_.shard_id()};
+  const storage::ExecuteOptions options = {
+      .reference_snapshot = request->GetReferences(host_.cluster()).get(),
+      .is_read_only = true,
+      .work_budget = kReadWorkBudget,
+      .max_result_bytes = kMaxShortResultBytes,
+      .avoids_disk_reads = true,
+      .random_salt = store_.shard_id()};
   if (queues_.batch()) return queues_.AddToBatch(request, options);
   return FinishRead(request, database.Execute(request->request.statement(), options), visible_lsn);
 }
@@ -100,12 +140,24 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
 
 Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
   if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
-  if (store_.has_uncommitted_rows() && (writer_.is_busy() || !scheduler_.CommitFile())) {
-    return Step::kStalled;
+  if (store_.has_uncommitted_rows()) {
+    if (writer_.is_busy() || scheduler_.holds_writes()) return Step::kStalled;
+    // With an entry in flight, a commit would hold the writes until it is durable.
+    if (replicator_.commit_lsn() < store_.applied_lsn()) return RunOnReplayedLog(request);
+    if (!scheduler_.CommitFile()) return Step::kStalled;
   }
   auto snapshot = store_.CreateSnapshot();
   if (!snapshot) return Step::kStalled;
-  snapshot_reads_.Start(request, std::move(snapshot));
+  snapshot_reads_.Start(request, {.image = std::move(snapshot)}, /*commit=*/nullptr);
+  return Step::kDone;
+}
+
+Step ShardReader::RunOnReplayedLog(const RequestPointer& request) {
+  const PinnedCommitPointer commit = history_.PinLastCommit();
+  if (!commit) return Step::kStalled;
+  snapshot_reads_.Start(
+      request, {.image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = commit->last_lsn},
+      commit);
   return Step::kDone;
 }
 

@@ -5,6 +5,7 @@
 #include "shard/leader_context.h"
 #include "shard/schema_upgrader.h"
 #include "shard/snapshot_reads.h"
+#include "shard/snapshot_resolver.h"
 
 namespace kintsugi::shard {
 
@@ -12,12 +13,17 @@ namespace kintsugi::shard {
 // snapshot while that is occupied, and a long one on a snapshot in the background.
 class ShardReader {
  public:
-  ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader);
+  ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader,
+              SnapshotResolver& snapshot_resolver);
 
   SnapshotReads& snapshot_reads() { return snapshot_reads_; }
   size_t GetSnapshotReadCount() const { return snapshot_reads_.size(); }
 
   Step RunRead(const RequestPointer& request);
+  // For a READ with a snapshot, of `transaction` unless that is null. Returns nothing if the
+  // shard's latest rows give the right answer now. Otherwise it waits, or runs on a private view.
+  std::optional<Step> RunUnlessLatest(const RequestPointer& request,
+                                      const Transaction* transaction);
   // Handles the `result` of a short read, which may reflect the entries up to `visible_lsn`.
   Step FinishRead(const RequestPointer& request, storage::ExecuteResult result, Lsn visible_lsn);
   void CloseUnusedSnapshot();
@@ -27,6 +33,7 @@ class ShardReader {
   storage::Database* FindEmptyShard(const PendingRequest& request);
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
   Step RunSnapshotRead(const RequestPointer& request);
+  Step RunOnReplayedLog(const RequestPointer& request);
 
   const LeaderContext& context_;
   Host& host_;
@@ -37,6 +44,8 @@ class ShardReader {
   RequestQueues& queues_;
   Responder& responder_;
   SchemaUpgrader& schema_upgrader_;
+  SnapshotResolver& snapshot_resolver_;
+  ShardHistory& history_;
   SnapshotReads snapshot_reads_;
   // Serves short reads while the connection is occupied.
   std::unique_ptr<storage::Database> reader_;

@@ -6,12 +6,14 @@
 
 #include "replication/replicator.h"
 #include "replication/shard_store.h"
+#include "shard/private_view.h"
 #include "shard/request.h"
+#include "shard/shard_history.h"
 
 namespace kintsugi::shard {
 
-// Runs long reads in the background on snapshots of a shard, and streams their rows: one partial
-// response for each continuation that the client sends.
+// Runs long reads in the background on private views of a shard, and streams their rows: one
+// partial response for each continuation that the client sends.
 class SnapshotReads {
  public:
   SnapshotReads(Host& host, ShardStore& store, Replicator& replicator);
@@ -20,8 +22,10 @@ class SnapshotReads {
 
   size_t size() const { return reads_.size(); }
 
-  // `snapshot` must hold every write that was acknowledged before `request` arrived.
-  void Start(RequestPointer request, std::shared_ptr<const storage::ShardSnapshot> snapshot);
+  // `commit` keeps the log entries of `view`, and may be null if it has none.
+  void Start(RequestPointer request, PrivateView::Definition view, PinnedCommitPointer commit);
+  // Ends the reads that retain more than snapshot_retention_bytes, or whose snapshot was dropped.
+  void ExpireReads();
   void Continue(ConnectionId connection_id, uint64_t sequence);
   void Cancel(ConnectionId connection_id, uint64_t sequence);
   void DropConnection(ConnectionId connection_id);

@@ -35,6 +35,7 @@ TransactionParticipant::TransactionParticipant(LeaderContext& context)
       store_(context.store),
       transactions_(context.transactions),
       scheduler_(context.scheduler),
+      history_(context.history),
       writer_(context.writer),
       queues_(context.queues),
       responder_(context.responder),
@@ -137,7 +138,10 @@ Step TransactionParticipant::RunCommit(const PendingRequest& request) {
   entry.set_origin(request.origin);
   entry.set_sequence(request.GetFirstSequence());
   entry.set_sequence_floor(request.sequence_floor);
+  const LogicalTime timestamp = history_.AssignTimestamp(request.sender_clock);
+  history_.StampWrite(entry, timestamp, GetLockedKeys(*transaction));
   if (!message.participant_shard_ids().empty()) {
+    timestamp.CopyTo(entry.mutable_decision()->mutable_timestamp());
     *entry.mutable_decision()->mutable_id() = transaction->id;
     *entry.mutable_decision()->mutable_participant_shard_ids() = message.participant_shard_ids();
   }
@@ -170,6 +174,8 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
   prepared.set_locks_shard(transaction->locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   transaction->is_prepared = true;
+  // The answer carries this clock to the coordinator, and its COMMIT to the deciding shard.
+  transaction->min_commit_timestamp = host_.snapshots().clock();
   writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
   return Step::kDone;
 }
@@ -215,8 +221,16 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
   }
   // A later leader that lacks the entry holds reads instead: see MayMissCommit().
   const bool skips_sync = request.request.skips_sync() && !transaction.is_long;
-  writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id),
-                skips_sync ? nullptr : &request);
+  rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id);
+  const LogicalTime timestamp = KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
+                                    ? LogicalTime::FromMessage(request.request.commit_timestamp())
+                                    : history_.AssignTimestamp(request.sender_clock);
+  history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
+  // An earlier leader may have answered this commit before this worker's clock had reached it.
+  if (transaction.is_recovered && KINTSUGI_SAFETY_RULE("snapshot_includes_recovered")) {
+    history_.RefuseSnapshotsBefore(timestamp);
+  }
+  writer_.Write(std::move(entry), skips_sync ? nullptr : &request);
   if (skips_sync) {
     KINTSUGI_PROBE("transaction.answered_before_sync");
     host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
@@ -245,7 +259,7 @@ Step TransactionParticipant::RunResolve(const PendingRequest& request) {
   const std::shared_ptr<Transaction> transaction = transactions_.Find(id);
   if (transaction && !transaction->is_prepared) EndTransaction(*transaction);
   rpc::Response response = MakeResponse(request.request.sequence());
-  response.set_is_committed(store_.state().decisions().contains(MakeTransactionKey(id)));
+  responder_.AddDecision(request, response);
   return responder_.Answer(request, std::move(response));
 }
 

@@ -44,6 +44,8 @@ class TransactionParticipant {
   bool HasOpenTransactions() const;
   void set_holds_new_transactions(bool holds) { holds_new_transactions_ = holds; }
 
+  // Queues a request whose answer nobody receives.
+  void SubmitOwnRequest(rpc::Request message);
   void KeepAlive(const rpc::TransactionId& id);
   void HandleProbe(const rpc::DeadlockProbe& probe);
   // Aborts the connection's unprepared transactions.
@@ -61,12 +63,12 @@ class TransactionParticipant {
                          const Status& replay_status);
   // Returns the request's transaction if it is open and has the expected number of writes.
   std::shared_ptr<Transaction> FindCommittableTransaction(const PendingRequest& request);
-  void SubmitOwnRequest(rpc::Request message);
 
   Host& host_;
   ShardStore& store_;
   TransactionTable& transactions_;
   ConnectionScheduler& scheduler_;
+  ShardHistory& history_;
   EntryWriter& writer_;
   RequestQueues& queues_;
   Responder& responder_;

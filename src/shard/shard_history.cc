@@ -1,0 +1,136 @@
+#include "shard/shard_history.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr size_t kMaxRangeCount = 128;
+
+uint64_t GetKeyMask(std::span<const uint64_t> key_hashes) {
+  uint64_t mask = key_hashes.empty() ? UINT64_MAX : 0;
+  for (const uint64_t key_hash : key_hashes) mask |= uint64_t{1} << (key_hash % 64);
+  return mask;
+}
+
+}  // namespace
+
+void ShardHistory::LoadState() {
+  max_timestamp_ = store_.state().max_timestamp();
+  // The worker's clock covers the reads that it served in an earlier leadership of the same epoch.
+  RaiseClock(std::max(max_timestamp_, registry_.clock()));
+}
+
+void ShardHistory::RaiseClock(LogicalTime time) {
+  clock_ = std::max(clock_, time);
+  registry_.RaiseClock(time);
+}
+
+// The worker's clock would be correct too, but then a snapshot's read of one shard would put the
+// writes of all others above that snapshot.
+LogicalTime ShardHistory::AssignTimestamp(LogicalTime sender_clock) {
+  RaiseClock(registry_.min_write_timestamp());
+  if (KINTSUGI_SAFETY_RULE("write_follows_sender_clock")) RaiseClock(sender_clock);
+  return clock_;
+}
+
+void ShardHistory::StampWrite(rpc::LogEntry& entry, LogicalTime timestamp,
+                              std::span<const uint64_t> key_hashes) {
+  entry.set_timestamp_index(timestamp.metadata_index);
+  entry.set_timestamp_counter(timestamp.counter);
+  last_timestamp_ = timestamp;
+  if (timestamp > max_timestamp_) {
+    if (registry_.HasSnapshotBetween(max_timestamp_, timestamp)) {
+      if (const PinnedCommitPointer commit = PinLastCommit()) registry_.Retain(commit, timestamp);
+    }
+    max_timestamp_ = timestamp;
+    RaiseClock(timestamp);
+  }
+  if (!commits_.empty()) AddEntry(timestamp, GetKeyMask(key_hashes));
+}
+
+void ShardHistory::NoteSchemaChange() {
+  last_timestamp_ = {};
+  if (!commits_.empty()) AddEntry({}, /*key_mask=*/0);
+}
+
+void ShardHistory::RefuseSnapshotsBefore(LogicalTime timestamp) {
+  min_snapshot_timestamp_ = std::max(min_snapshot_timestamp_, timestamp);
+}
+
+bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
+                                      std::span<const uint64_t> key_hashes) const {
+  if (max_timestamp_ <= timestamp) return false;
+  if (FindCommit(timestamp) == nullptr) return true;
+  const uint64_t key_mask = GetKeyMask(key_hashes);
+  return std::ranges::any_of(ranges_, [&](const EntryRange& range) {
+    return range.max_timestamp > timestamp && (range.key_mask & key_mask) != 0;
+  });
+}
+
+PinnedCommitPointer ShardHistory::FindCommit(LogicalTime timestamp) const {
+  if (timestamp < min_snapshot_timestamp_) return nullptr;
+  for (auto entry = commits_.rbegin(); entry != commits_.rend(); ++entry) {
+    PinnedCommitPointer commit = entry->lock();
+    if (commit->max_timestamp <= timestamp) return commit;
+  }
+  return nullptr;
+}
+
+Lsn ShardHistory::GetLastVisibleLsn(const replication::PinnedCommit& commit,
+                                    LogicalTime timestamp) const {
+  Lsn lsn = store_.applied_lsn();
+  for (auto range = ranges_.rbegin(); range != ranges_.rend(); ++range) {
+    if (range->min_timestamp <= timestamp) break;
+    lsn = range->first_lsn - 1;
+  }
+  KINTSUGI_CHECK(lsn >= commit.last_lsn);
+  return lsn;
+}
+
+PinnedCommitPointer ShardHistory::PinLastCommit() {
+  KINTSUGI_CHECK(store_.applied_lsn() == store_.last_lsn());
+  auto image = store_.CreateSnapshot();
+  if (!image) return nullptr;
+  PinnedCommitPointer commit(
+      new replication::PinnedCommit{std::move(image), store_.file_lsn(), store_.applied_lsn(),
+                                    max_timestamp_},
+      [this, token = lifetime_.GetToken()](const replication::PinnedCommit* released) {
+        delete released;
+        if (!token.expired()) DropReleasedCommits();
+      });
+  if (commits_.empty()) store_.PinLogForSnapshots(commit->file_lsn);
+  commits_.push_back(commit);
+  return commit;
+}
+
+void ShardHistory::AddEntry(LogicalTime timestamp, uint64_t key_mask) {
+  if (ranges_.empty() || ranges_.back().max_timestamp != timestamp) {
+    if (ranges_.size() == kMaxRangeCount) MergeOldRanges();
+    ranges_.push_back({store_.last_lsn() + 1, timestamp, timestamp});
+  }
+  ranges_.back().key_mask |= key_mask;
+}
+
+// Merges the older half in pairs.
+void ShardHistory::MergeOldRanges() {
+  const auto old_end = ranges_.begin() + kMaxRangeCount / 2;
+  auto output = ranges_.begin();
+  for (auto pair = ranges_.begin(); pair != old_end; pair += 2) {
+    *output++ = {pair[0].first_lsn, std::min(pair[0].min_timestamp, pair[1].min_timestamp),
+                 std::max(pair[0].max_timestamp, pair[1].max_timestamp),
+                 pair[0].key_mask | pair[1].key_mask};
+  }
+  ranges_.erase(output, old_end);
+}
+
+void ShardHistory::DropReleasedCommits() {
+  std::erase_if(commits_, [](const auto& commit) { return commit.expired(); });
+  if (commits_.empty()) ranges_ = std::vector<EntryRange>();
+  store_.PinLogForSnapshots(commits_.empty() ? ShardStore::kNoPin
+                                             : commits_.front().lock()->file_lsn);
+}
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,131 @@
+#include "shard/snapshot_resolver.h"
+
+#include "common/probe.h"
+#include "shard/snapshot_errors.h"
+
+namespace kintsugi::shard {
+
+std::optional<Step> SnapshotResolver::ResolveReferences(PendingRequest& request) {
+  if (request.references || !KINTSUGI_SAFETY_RULE("snapshot_reference_version")) return {};
+  const uint64_t version = request.request.snapshot().reference_version();
+  request.references = registry_.FindReferences(version);
+  if (request.references) return {};
+  // The statement reads no reference table, or only empty ones.
+  if (request.request.reference_version() == 0 || version == 0) {
+    request.references = std::make_shared<storage::ReferenceSnapshot>();
+    return {};
+  }
+  return version > host_.cluster().reference_version ? Step::kBlocked : RefuseSnapshot(request);
+}
+
+std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
+                                                  PinnedCommitPointer& commit) {
+  if (const auto step = ResolveReferences(request)) return step;
+  const LogicalTime timestamp = request.GetSnapshotTimestamp();
+  if (KINTSUGI_SAFETY_RULE("snapshot_read_raises_clock")) {
+    history_.RaiseClock(timestamp.GetSuccessor());
+  }
+  if (context_.writer.IsWritingRows() && history_.last_timestamp() <= timestamp) {
+    return Step::kBlocked;
+  }
+  if (AskAboutPreparedTransactions(request)) return Step::kBlocked;
+  if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("snapshot_excludes_later_writes")) {
+    return {};
+  }
+  if (UseSnapshot(request) == SnapshotRegistry::State::kOpen) {
+    commit = history_.FindCommit(timestamp);
+  }
+  if (!commit) return RefuseSnapshot(request);
+  KINTSUGI_PROBE("snapshot.later_writes_excluded");
+  return {};
+}
+
+// A snapshot that was not opened here in time may be below a write that was acknowledged before it.
+// That does not matter for other keys.
+bool SnapshotResolver::MayHaveLaterWrites(const PendingRequest& request) {
+  UseSnapshot(request);
+  return history_.MayHaveLaterWrites(request.GetSnapshotTimestamp(), request.key_hashes());
+}
+
+Step SnapshotResolver::RunGetDecision(const PendingRequest& request) {
+  // The entry that is being written may be the decision.
+  if (context_.writer.IsWritingRows()) return Step::kBlocked;
+  if (KINTSUGI_SAFETY_RULE("decider_raises_clock")) history_.RaiseClock(request.sender_clock);
+  rpc::Response response = MakeResponse(request.request.sequence());
+  context_.responder.AddDecision(request, response);
+  if (!response.is_committed()) {
+    // A proof shows that the next leader's epoch is not committed yet, so its clock will be above
+    // the sender's. A lease does not show that, and neither does a proof during a handover.
+    const bool may_be_replaced =
+        context_.is_log_final || host_.config().read_proof == ReadProof::kLease;
+    const LogicalTime next_epoch_time =
+        may_be_replaced ? LogicalTime{registry_.metadata_time().metadata_index + 1, 0}
+                        : LogicalTime::Max();
+    std::min(request.sender_clock, next_epoch_time).CopyTo(response.mutable_timestamp());
+  }
+  return context_.responder.Answer(request, std::move(response));
+}
+
+SnapshotRegistry::State SnapshotResolver::UseSnapshot(const PendingRequest& request) {
+  return registry_.Use(request.GetSnapshotKey(), request.GetSnapshotTimestamp());
+}
+
+bool SnapshotResolver::AskAboutPreparedTransactions(PendingRequest& request) {
+  if (store_.state().prepared().empty() || !KINTSUGI_SAFETY_RULE("snapshot_asks_decider")) {
+    return false;
+  }
+  bool may_commit = false;
+  for (Transaction* holder : context_.transactions.FindBlockers(nullptr, request.key_hashes())) {
+    // The answer to a PREPARE that is still being logged will carry a clock above the snapshot.
+    if (!store_.state().prepared().contains(holder->key())) continue;
+    if (holder->min_commit_timestamp <= request.GetSnapshotTimestamp()) {
+      may_commit = true;
+      if (!holder->is_awaiting_decision) AskDecidingShard(*holder);
+    }
+    // "No decision" is also the answer after a later leader has committed it here. Only a proof
+    // that follows the answer rules that out.
+    if (holder->has_asked_for_decision && KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
+      request.request.set_is_confirmed_by_sender(false);
+    }
+  }
+  return may_commit;
+}
+
+void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
+  transaction.is_awaiting_decision = transaction.has_asked_for_decision = true;
+  const ShardId deciding_shard_id =
+      store_.state().prepared().at(transaction.key()).header.deciding_shard_id();
+  auto handle_answer = [this, id = transaction.id](const rpc::Response& response) {
+    const std::shared_ptr<Transaction> prepared = context_.transactions.Find(id);
+    if (!prepared) return;
+    prepared->is_awaiting_decision = response.is_committed();
+    if (response.is_committed()) {
+      KINTSUGI_PROBE("snapshot.found_decision");
+      participant_.SubmitOwnRequest(
+          MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp()));
+    }
+    // Without progress, the next tick asks again.
+    const LogicalTime timestamp = LogicalTime::FromMessage(response.timestamp());
+    if (timestamp <= prepared->min_commit_timestamp) return;
+    prepared->min_commit_timestamp = timestamp;
+    context_.queues.RequestWake();
+    host_.SchedulePoll(store_.shard_id());
+  };
+  host_.SendShardRequest(
+      MakeTransactionRequest(rpc::GET_DECISION, deciding_shard_id, transaction.id),
+      lifetime_.Guard(std::move(handle_answer)));
+}
+
+Step SnapshotResolver::RefuseSnapshot(const PendingRequest& request) {
+  const uint64_t sequence = request.request.sequence();
+  const bool is_too_old = UseSnapshot(request) == SnapshotRegistry::State::kTooOld;
+  is_too_old ? KINTSUGI_PROBE("snapshot.too_old") : KINTSUGI_PROBE("snapshot.lost");
+  rpc::Response response =
+      is_too_old ? MakeSnapshotTooOldResponse(sequence, host_.config())
+                 : MakeSnapshotLostResponse(sequence, store_.shard_id(),
+                                            "its leader has not retained the rows of that time");
+  context_.responder.MakeAnswerFinal(request, response);
+  return context_.responder.Answer(request, std::move(response));
+}
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/leader_context.h"
+#include "shard/transaction_participant.h"
+
+namespace kintsugi::shard {
+
+// Determines which of a shard's writes a snapshot contains (see rpc::Snapshot). It asks other
+// shards about the transactions that are prepared here, and answers for those that this shard
+// decides.
+class SnapshotResolver {
+ public:
+  SnapshotResolver(LeaderContext& context, TransactionParticipant& participant)
+      : context_(context), participant_(participant) {}
+
+  // These require a request with a snapshot, and return a Step if it cannot go on.
+
+  // Sets `request.references`.
+  std::optional<Step> ResolveReferences(PendingRequest& request);
+  // Makes the READ's set of writes final. If the shard's latest rows may have others, it sets
+  // `commit` to the base of a private view. The result lasts only until the next write.
+  std::optional<Step> ResolveRead(PendingRequest& request, PinnedCommitPointer& commit);
+
+  // Whether the keys of `request` may have writes that its snapshot lacks.
+  bool MayHaveLaterWrites(const PendingRequest& request);
+
+  Step RefuseSnapshot(const PendingRequest& request);
+  Step RunGetDecision(const PendingRequest& request);
+
+ private:
+  SnapshotRegistry::State UseSnapshot(const PendingRequest& request);
+  // Returns whether a prepared transaction that the READ covers may still commit in its snapshot.
+  bool AskAboutPreparedTransactions(PendingRequest& request);
+  void AskDecidingShard(Transaction& transaction);
+
+  LeaderContext& context_;
+  Host& host_ = context_.host;
+  SnapshotRegistry& registry_ = host_.snapshots();
+  ShardStore& store_ = context_.store;
+  ShardHistory& history_ = context_.history;
+  TransactionParticipant& participant_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::shard
