@@ -1,5 +1,6 @@
 """A logged write has the same effect wherever and whenever it is applied."""
 
+import itertools
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 
 from accounts import (INITIAL_BALANCE, create_accounts, find_accounts_on_distinct_shards,
                       get_placement_nodes, get_shard_id)
+from harness import wait_until
 from process_status import read_cpu_seconds
 from single_shard import Repeater, create_one_shard, read_from_each_placement
 
@@ -86,25 +88,35 @@ def test_prepared_transaction_commits_after_an_insert_of_another_key(pair, delay
     pair.assert_placements_match()
 
 
-def test_large_rows_are_deleted_while_their_pages_are_on_disk(pair):
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_large_rows_are_deleted_while_their_pages_are_on_disk(pair, key):
+    pair.stop()
+    pair.start(log_retention_bytes=16 << 10)
     create_one_shard(pair, padding_row_count=0)
-    pair.query("INSERT INTO padding SELECT g, repeat(md5(g::text), 190) "
+    create_colocated_table(pair, "documents", f"id bigint {key}, content text")
+    pair.query("INSERT INTO documents SELECT g, repeat(md5(g::text), 190) "
                "FROM generate_series(1, 1000) g")
-    create_colocated_table(pair, "documents", "id bigint, content text")
-    pair.query("INSERT INTO documents SELECT * FROM padding")
-    pair.assert_placements_match()
+    padding_ids = itertools.count()
+
+    def fill_logs_until_checkpoint():
+        pair.query("INSERT INTO padding VALUES (%s, %s)", [next(padding_ids), "marker" * 30000])
+        paths = list(pair.directory.glob("worker-*/shards/*.db"))
+        return sum(b"marker" in path.read_bytes() for path in paths) == 2 and paths
+
+    paths = wait_until(fill_logs_until_checkpoint)
     pair.stop()
     pair.start()
-    pair.wait_for_redundancy()
-    for table in ["documents", "padding"]:
-        assert pair.query_value(f"SELECT count(*) FROM {table}") == 1000
-        pair.query(f"DELETE FROM {table} WHERE id + 1 = 0")
-        for path in pair.directory.glob("**/*.db"):
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        pair.query(f"DELETE FROM {table} WHERE id % 333 = 0")
+    assert pair.query_value("SELECT count(*) FROM documents") == 1000
+    # Short reads bring each row's first page, but not its overflow page, into the leader's cache.
+    for offset in range(0, 1000, 100):
+        pair.query(f"SELECT 1 FROM documents OFFSET {offset + 99} LIMIT 1")
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    pair.query("DELETE FROM documents WHERE id % 333 = 0")
     assert read_from_each_placement(
-        pair, "SELECT count(*) FROM documents JOIN padding USING (id, content)") == [(997,)]
+        pair, "SELECT count(*) FROM documents WHERE content = repeat(md5(id::text), 190)"
+    ) == [(997,)]
 
 
 def test_follower_with_another_math_library_stores_the_leaders_values(pair, monkeypatch):
