@@ -142,7 +142,7 @@ bool SqlGenerator::MayMatchIndexDefinition(const Expression& expression) const {
   });
 }
 
-// Both placements run a write. They agree on a choice of rows only if it follows a total order.
+// A write's choice of rows follows a total order, so that it does not depend on the query plan.
 bool SqlGenerator::NeedsTotalOrder(const Relation& rows) const {
   const Relation* top = &rows;
   while (top->kind == Relation::Kind::kCompute) top = top->children[0].get();
