@@ -86,9 +86,12 @@ Status RefuseOverlap(const WriteEffect& earlier, const WriteEffect& later) {
     return MakeUnsupportedError(
         fmt::format("modifying table \"{}\" twice in one statement", table->name()));
   }
-  if (!earlier.cascade_targets.contains(table)) return {};
+  if (!earlier.cascade_targets.contains(table)) {
+    table = earlier.write->table;
+    if (!later.cascade_targets.contains(table)) return {};
+  }
   return MakeUnsupportedError(fmt::format(
-      "modifying table \"{}\" after a WITH query whose foreign key actions may change it",
+      "modifying table \"{}\" both directly and by a foreign key's action in one statement",
       table->name()));
 }
 

@@ -21,6 +21,15 @@ std::vector<std::string> GetValueColumnNames(const WriteAction& action) {
   return names;
 }
 
+bool IsRepeatedInIndex(const catalog::Table& table, const std::string& physical_name) {
+  const auto is_column = [&](const catalog::IndexKey& key) {
+    return RenderIndexKey(key) == physical_name || key.expression().sql() == physical_name;
+  };
+  return std::ranges::any_of(table.indexes(), [&](const catalog::Index& index) {
+    return std::ranges::count_if(index.keys(), is_column) > 1;
+  });
+}
+
 }  // namespace
 
 std::string SqlGenerator::RenderInsert(const Relation& write) {
@@ -83,6 +92,10 @@ std::string SqlGenerator::RenderUpdateOrDelete(const Relation& write) {
     const std::vector<std::string> values = GetTexts(identity);
     conditions.clear();
     if (write_->command == Command::kDelete) {
+      // SQLite 3.40 loses rows if a row's IN searches one column twice. The plus prevents a search.
+      for (size_t i = 0; i < columns.size() && columns.size() > 1; ++i) {
+        if (IsRepeatedInIndex(table, GetPhysicalName(table, indexes[i]))) columns[i].insert(0, "+");
+      }
       conditions = {
           fmt::format("({}) IN ({})", fmt::join(columns, ", "), RenderSelect(block, values))};
     } else {
