@@ -55,8 +55,11 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
 
 Step ShardExecutor::Execute(const RequestPointer& request,
                             const std::shared_ptr<Transaction>& transaction) {
-  const bool is_long = request->is_long |= request->HasLargeInput();
   const bool is_write = request->request.operation() == rpc::WRITE;
+  // A write that exceeded its budget would undo a long transaction on the event loop.
+  const bool may_undo_long_transaction = is_write && transaction && transaction->is_long &&
+                                         !request->request.statement().is_replay_safe();
+  const bool is_long = request->is_long |= request->HasLargeInput() || may_undo_long_transaction;
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
   storage::ExecuteOptions options = {
