@@ -55,6 +55,18 @@ def test_rows_without_a_primary_key_are_stored_in_insertion_order(pair):
     assert pair.query("SELECT value FROM marks") == [(3,), (2,), (1,)]
 
 
+def test_checked_rows_without_a_primary_key_get_the_same_identity_on_the_follower(pair):
+    create_one_shard(pair, padding_row_count=0)
+    create_colocated_table(pair, "marks", "id bigint NOT NULL, value serial CHECK (value > 0)")
+    with pair.connect() as connection:
+        for rows in ["VALUES (1)", "VALUES (1), (2)", "SELECT 3", "SELECT id FROM accounts"]:
+            connection.execute(f"INSERT INTO marks {rows}")
+        with connection.cursor().copy("COPY marks (id) FROM STDIN") as copy:
+            copy.write("4\n" * 1000)
+        connection.execute("DELETE FROM marks WHERE value % 2 = 0")
+    assert read_from_each_placement(pair, "SELECT count(*) FROM marks") == [(507,)]
+
+
 @pytest.mark.parametrize("delayed_index", [0, 1])
 def test_prepared_transaction_commits_after_an_insert_of_another_key(pair, delayed_index):
     create_accounts(pair, account_count=20, shard_count=2)

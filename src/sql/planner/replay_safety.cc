@@ -117,10 +117,12 @@ bool IsPrimaryKeyLookup(const Relation& source, const WriteAction& action) {
          std::ranges::all_of(source.conditions, IsTotalCondition);
 }
 
-bool HasOnlySuppliedRows(const Relation& source) {
+bool HasOnlySuppliedRows(const Relation& source, const catalog::Table& table) {
   if (source.IsStep() || source.kind == Relation::Kind::kInput || IsDirectRowList(source)) {
     return true;
   }
+  // SQLite draws the row id of a VALUES clause once more for a BEFORE trigger, which replay omits.
+  if (catalog::FindPrimaryKey(table) == nullptr) return false;
   return source.kind == Relation::Kind::kValues && source.rows.size() == 1 &&
          std::ranges::all_of(source.rows[0], IsExactExpression);
 }
@@ -137,7 +139,7 @@ bool IsReplaySafe(const Relation& write, std::string_view sql) {
       return false;
     }
   }
-  return action.command == Command::kInsert ? HasOnlySuppliedRows(*source)
+  return action.command == Command::kInsert ? HasOnlySuppliedRows(*source, *write.table)
                                             : IsPrimaryKeyLookup(*source, action);
 }
 

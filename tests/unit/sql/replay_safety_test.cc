@@ -19,7 +19,7 @@ TEST_F(ReplaySafetyTest, ConstantRowsAndExactPointWritesQualify) {
         "INSERT INTO events (parcel_id, event_id, depot_id) VALUES (1, 2, 3) RETURNING event_id",
         "INSERT INTO events (parcel_id, event_id, depot_id) VALUES (1, 8, 1), (2, 9, 1)",
         "INSERT INTO parcels (parcel_id, depot_id, weight) VALUES ($1, 1, $2)",
-        "INSERT INTO labels (body) VALUES ($1)", "INSERT INTO notes (body) VALUES ('a')",
+        "INSERT INTO labels (body) VALUES ($1)", "INSERT INTO notes (body) VALUES ('a'), ('b')",
         "UPDATE parcels SET depot_id = $2, scan_count = scan_count + 1 WHERE parcel_id = $1",
         "UPDATE parcels SET weight = weight - $2 WHERE parcel_id = $1::int AND weight > $2",
         "UPDATE events SET occurred_at = now() WHERE event_id = 2 AND parcel_id = 1",
@@ -31,7 +31,7 @@ TEST_F(ReplaySafetyTest, ConstantRowsAndExactPointWritesQualify) {
 TEST_F(ReplaySafetyTest, EveryOtherWriteIsResolved) {
   for (const char* query :
        {"UPDATE parcels SET scan_count = 0", "DELETE FROM events WHERE parcel_id = 1",
-        "DELETE FROM notes WHERE note_id = 1",
+        "DELETE FROM notes WHERE note_id = 1", "INSERT INTO notes VALUES (1, 'a')",
         "DELETE FROM parcels WHERE parcel_id = 1 OR parcel_id = 2",
         "DELETE FROM parcels WHERE parcel_id = scan_count",
         "DELETE FROM parcels WHERE parcel_id = 1 AND random() < 0.5",
