@@ -238,8 +238,9 @@ def test_loss_of_the_last_placement_waits_for_an_operator(start_cluster, choice,
     cluster.start_node(leader, follower)
     wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.shards WHERE is_distrusted"))
     runbook = (REPOSITORY / "docs" / "operations.md").read_text()
-    runbook_query = re.search(r"SELECT p\.shard_id[^;]*", runbook)[0]
-    assert (shard_id, leader, "active", True, True) in cluster.query(runbook_query)
+    runbook_query = re.search(r"SELECT shard_id, unavailable_reason[^;]*", runbook)[0]
+    expected_reason = f"{leader} came back with an old or empty disk"
+    assert (shard_id, expected_reason) in cluster.query(runbook_query)
 
     chosen = follower if choice == "former" else leader
     description = cluster.query_value(accept_call, [shard_id, chosen, False])
