@@ -1,5 +1,6 @@
 #include "sql/compiler.h"
 
+#include "sql/generator/sql_generator.h"
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
 #include "sql/planner/normalize.h"
@@ -59,6 +60,28 @@ std::vector<Relation*> ListFinalChecks(const BoundStatement& statement) {
   return checks;
 }
 
+// Returns the plan without its steps.
+Plan DescribeStatement(const BoundStatement& statement, const StatementContext& context) {
+  return {.command = statement.command,
+          .parameter_types = statement.parameter_types,
+          .returns_rows = statement.returns_rows,
+          .result_columns = DescribeColumns(statement.query, context),
+          .tables = statement.tables,
+          .checked_sequence_ids = statement.checked_sequence_ids,
+          .has_unconverted_literals = statement.has_unconverted_literals};
+}
+
+Result<Plan> PlanPreparedStatement(const BoundStatement& statement, StatementContext* context) {
+  Result<Plan> plan = PlanStatement(statement, context);
+  const Status status = plan.status();
+  if (status.ok() || !status.error().sqlstate.starts_with("22")) return plan;
+  Plan failure = DescribeStatement(statement, *context);
+  std::string sql = "SELECT " + RenderRaise(status.error().sqlstate, status.error().message);
+  for (size_t i = 0; i < failure.result_columns.size(); ++i) sql += ", NULL";
+  failure.steps = {{.sql = std::move(sql), .column_count = failure.result_columns.size() + 1}};
+  return failure;
+}
+
 }  // namespace
 
 BinderOptions MakeBinderOptions(const ParsedStatement& statement, const Catalogs& catalogs) {
@@ -67,11 +90,7 @@ BinderOptions MakeBinderOptions(const ParsedStatement& statement, const Catalogs
 
 Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* context,
                            ExpressionList* template_parameters) {
-  Plan plan{.command = statement.command,
-            .parameter_types = statement.parameter_types,
-            .returns_rows = statement.returns_rows,
-            .result_columns = DescribeColumns(statement.query, *context),
-            .tables = statement.tables};
+  Plan plan = DescribeStatement(statement, *context);
   std::vector<VariableId> columns;
   for (const NamedValue& output : statement.query.outputs) {
     if (statement.returns_rows) columns.push_back(output.value->id);
@@ -113,17 +132,21 @@ bool IsPlannable(const pg_query::Node& statement) {
 }
 
 Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
-                     std::span<const types::Oid> parameter_types) {
+                     std::span<const types::Oid> parameter_types,
+                     const types::EvaluationContext* preparation_context) {
   const bool is_explain = statement.node->has_explain_stmt();
   const pg_query::ExplainStmt& explain = statement.node->explain_stmt();
   ASSIGN_OR_RETURN(const bool is_verbose, ReadExplainOptions(explain.options()));
   BinderOptions options = MakeBinderOptions(statement, catalogs);
   options.parameter_types = parameter_types;
+  options.literal_context = preparation_context;
   StatementContext context;
   ASSIGN_OR_RETURN(
       const BoundStatement bound,
       Binder(options, &context).BindStatement(is_explain ? explain.query() : *statement.node));
-  ASSIGN_OR_RETURN(Plan plan, PlanStatement(bound, &context));
+  ASSIGN_OR_RETURN(Plan plan, preparation_context != nullptr
+                                  ? PlanPreparedStatement(bound, &context)
+                                  : PlanStatement(bound, &context));
   if (is_explain) return MakeExplainPlan(plan, catalogs.user, is_verbose);
   return plan;
 }

@@ -7,6 +7,7 @@
 #include "sql/parser.h"
 #include "sql/plan.h"
 #include "sql/system_catalog.h"
+#include "types/context.h"
 #include "types/type.h"
 
 namespace kintsugi::catalog {
@@ -26,8 +27,11 @@ bool IsPlannable(const pg_query::Node& statement);
 
 // `parameter_types` are the types that the client declared. 0, unknown and missing ones are
 // inferred. A caller that supplies no parameters must refuse a plan that has some (42P02).
+// With `preparation_context` the plan is that of a prepared statement: literals are converted in
+// that context, and an error in a constant expression is raised only when the plan runs.
 Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
-                     std::span<const types::Oid> parameter_types = {});
+                     std::span<const types::Oid> parameter_types = {},
+                     const types::EvaluationContext* preparation_context = nullptr);
 
 // The next two functions read only the relation, column list, query and WHERE of `statement`, a
 // CopyStmt, and leave its options to the caller.

@@ -64,8 +64,9 @@ enum class Route {
   kPartitionedInput,
   // Runs `sql` in the reference writer, where each reference table is the real table t<table_id>.
   kReferenceWrite,
-  // No SQL. Appends the next value of `sequence_id` to each row of inputs[0], and records the last
-  // for currval and lastval. Without inputs, returns one row with one value.
+  // No SQL. Appends the next `sequence_value_count` values of `sequence_id` to each row of
+  // inputs[0], and records the last for currval and lastval. If `argument_count` is 1, a row whose
+  // last column is not true gets NULL instead. Without inputs, returns one row with one value.
   kNextSequenceValue,
   // No SQL. Calls `routine_id` once per row of inputs[0], in order. The arguments are the row's
   // last `argument_count` columns. For each row that the call returns, the
@@ -91,6 +92,7 @@ struct Step {
   std::optional<ValueSource> row_key;
 
   uint32_t sequence_id = 0;
+  size_t sequence_value_count = 1;
   uint32_t routine_id = 0;  // SystemFunction::routine_id.
   size_t argument_count = 0;
 
@@ -143,6 +145,10 @@ struct Plan {
   bool returns_rows = false;
   std::vector<ResultColumn> result_columns;
   std::vector<TableAccess> tables;  // Sorted by table_id.
+  // The sequences that need a privilege: all that are used other than for an identity column.
+  std::vector<uint32_t> checked_sequence_ids;
+  // Each run converts a literal whose value depends on the time or the time zone.
+  bool has_unconverted_literals = false;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;
   // The write step whose changed rows, summed over its shards, are the count in the command tag.

@@ -45,6 +45,11 @@ struct SystemFunction {
   // A routine may be called in FROM and in the outermost select list.
   uint32_t routine_id = 0;
   bool returns_set = false;  // Otherwise each call returns exactly one row.
+  bool is_volatile = false;  // A host function that is evaluated for each row.
+  // What a routine does to the sequence in its first argument, or without arguments to any
+  // sequence.
+  enum class SequenceAccess { kNone, kRead, kChange };
+  SequenceAccess sequence_access = SequenceAccess::kNone;
 };
 
 // The relations and functions that the compiler finds neither in the catalog nor in src/types.

@@ -74,7 +74,6 @@ struct ExecuteOptions {
   // Mixed into the random seed. Pass the shard id, so that shards generate different UUIDs.
   uint64_t random_salt = 0;
   types::HostFunctions* host_functions = nullptr;
-  int extra_float_digits = 1;
 };
 
 enum class ExecuteOutcome : uint8_t {

@@ -94,13 +94,16 @@ struct Cast {
 // Covers equal types, unknown to any type, arrays and conversions through text.
 std::optional<Cast> FindCast(Oid source, Oid target);
 bool CanCoerce(Oid source, Oid target, CoercionContext context);
+// Whether the cast follows extra_float_digits although it is immutable, as it is in PostgreSQL.
+bool PrintsFloat(Oid source, Oid target);
 
 // These convert to `target.oid` and then apply `target.typmod`, unless the source already has it.
 // Only an explicit cast truncates strings silently. They require that FindCast succeeds.
 Result<Value> EvaluateCast(ValueView value, Type source, Type target, CoercionContext coercion,
                            const EvaluationContext& context);
-// Returns `sql` itself if there is nothing to do.
-std::string RenderCast(std::string sql, Type source, Type target, CoercionContext coercion);
+// Returns `sql` itself if there is nothing to do. An index's keys ignore extra_float_digits.
+std::string RenderCast(std::string sql, Type source, Type target, CoercionContext coercion,
+                       bool is_in_index = false);
 
 // Evaluation without SQLite.
 

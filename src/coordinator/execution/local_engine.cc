@@ -30,8 +30,7 @@ class BackgroundRun final : public types::HostFunctions {
         options_{.reference_snapshot = references_.get(),
                  .is_read_only = true,
                  .is_cancelled = &is_detached_,
-                 .host_functions = host_functions_ == nullptr ? nullptr : this,
-                 .extra_float_digits = statement.extra_float_digits} {
+                 .host_functions = host_functions_ == nullptr ? nullptr : this} {
     for (const auto& input : batched_inputs_) batched_input_pointers_.push_back(input.get());
     options_.batched_inputs = batched_input_pointers_;
   }
@@ -97,13 +96,12 @@ Task<Status> LocalEngine::Run(LocalStatement statement, RowSink* sink, Cancellat
   }
   if (input_size_bytes <= kBatchSizeBytes && statement.batched_inputs.empty()) {
     CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Database> database, AcquireDatabase());
-    const storage::ExecuteResult result = database->Execute(
-        statement.statement, {.reference_snapshot = statement.references.get(),
-                              .is_read_only = true,
-                              .work_budget = kInlineWorkBudget,
-                              .max_result_bytes = kBatchSizeBytes,
-                              .host_functions = statement.host_functions,
-                              .extra_float_digits = statement.extra_float_digits});
+    const storage::ExecuteResult result =
+        database->Execute(statement.statement, {.reference_snapshot = statement.references.get(),
+                                                .is_read_only = true,
+                                                .work_budget = kInlineWorkBudget,
+                                                .max_result_bytes = kBatchSizeBytes,
+                                                .host_functions = statement.host_functions});
     if (result.outcome != storage::ExecuteOutcome::kStorageFault) {
       ReleaseDatabase(std::move(database));
     }

@@ -22,7 +22,6 @@ struct LocalStatement {
   std::vector<std::shared_ptr<const storage::InputBatches>> batched_inputs;
   std::shared_ptr<const storage::ReferenceSnapshot> references;
   types::HostFunctions* host_functions = nullptr;
-  int extra_float_digits = 1;
 };
 
 // Runs one event loop's local statements. A statement runs on the loop until it exceeds a small

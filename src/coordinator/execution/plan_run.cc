@@ -31,6 +31,24 @@ std::optional<std::string_view> ReadRow(types::RowReader& reader,
   return start.substr(0, start.size() - reader.remaining().size());
 }
 
+struct SequenceRow {
+  std::string_view bytes;
+  bool draws = false;  // Whether the row takes the branch that calls nextval.
+};
+
+Result<std::vector<SequenceRow>> ReadSequenceRows(const sql::Step& step, const RowBatch& batch) {
+  std::vector<SequenceRow> rows;
+  types::RowReader reader(batch.rows);
+  std::vector<types::ValueView> values(batch.column_count);
+  while (rows.size() < batch.row_count) {
+    const std::optional<std::string_view> row = ReadRow(reader, values);
+    if (!row) return MakeMalformedRowsError(batch);
+    rows.push_back(
+        {*row, step.argument_count == 0 || values.back() == types::ValueView::Integer(1)});
+  }
+  return rows;
+}
+
 Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellation) {
   if (sink == nullptr || batch.row_count == 0) co_return Status();
   while (sink->IsFull()) CO_RETURN_IF_ERROR(co_await sink->WaitUntilWritable(cancellation));
@@ -104,8 +122,7 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
     const std::span<const ShardTarget> no_targets;
     CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, no_targets));
   }
-  LocalStatement local{.host_functions = session_.host.GetHostFunctions(),
-                       .extra_float_digits = session_.settings.extra_float_digits};
+  LocalStatement local{.host_functions = session_.host.GetHostFunctions()};
   FillStatement(step, local.statement);
   for (size_t index = 0; index < step.inputs.size(); ++index) {
     const sql::RowSource& source = step.inputs[index];
@@ -153,16 +170,22 @@ Task<Status> PlanRun::RunSequenceStep(const sql::Step& step, RowSink* sink) {
   }
   for (size_t index = 0; index < input->GetBatchCount(); ++index) {
     CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await input->ReadBatch(index));
+    CO_ASSIGN_OR_RETURN(const std::vector<SequenceRow> rows, ReadSequenceRows(step, batch));
+    const uint64_t value_count =
+        step.sequence_value_count *
+        std::count_if(rows.begin(), rows.end(), [](const SequenceRow& row) { return row.draws; });
     CO_ASSIGN_OR_RETURN(const std::vector<int64_t> sequence_values,
-                        co_await session_.DrawSequenceValues(step.sequence_id, batch.row_count));
-    RowBatch output{.row_count = batch.row_count, .column_count = batch.column_count + 1};
-    types::RowReader reader(batch.rows);
-    std::vector<types::ValueView> values(batch.column_count);
-    for (const int64_t sequence_value : sequence_values) {
-      const std::optional<std::string_view> row = ReadRow(reader, values);
-      if (!row) co_return MakeMalformedRowsError(batch);
-      output.rows.append(*row);
-      types::AppendValue(types::ValueView::Integer(sequence_value), &output.rows);
+                        co_await session_.DrawSequenceValues(step.sequence_id, value_count));
+    RowBatch output{.row_count = batch.row_count,
+                    .column_count = batch.column_count + step.sequence_value_count};
+    auto next_value = sequence_values.begin();
+    for (const SequenceRow& row : rows) {
+      output.rows.append(row.bytes);
+      for (size_t i = 0; i < step.sequence_value_count; ++i) {
+        types::AppendValue(
+            row.draws ? types::ValueView::Integer(*next_value++) : types::ValueView(),
+            &output.rows);
+      }
     }
     CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.cancellation));
   }
@@ -226,6 +249,12 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
   }
   statement.clear_inputs();
   session_.FillContext(*statement.mutable_context());
+  // A CHECK constraint must not see an earlier clock than the step that computed its row.
+  const int64_t clock_offset_us =
+      plan_.steps.size() == 1
+          ? 0
+          : session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  statement.mutable_context()->set_clock_offset_us(std::max<int64_t>(clock_offset_us, 0));
 }
 
 Task<Status> PlanRun::AddInputs(const sql::Step& step, size_t first_index,

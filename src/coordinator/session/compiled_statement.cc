@@ -40,29 +40,15 @@ CompiledStatementPtr MakeStatement(Kind kind, const sql::ParsedStatement& parsed
   return statement;
 }
 
-bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
-  const catalog::Table* table = catalog.FindTable(sequence.owner_table_id());
-  if (table == nullptr) return false;
-  const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
-  return column != nullptr && column->identity() != catalog::IDENTITY_NONE;
-}
-
 Status CheckSequencePrivileges(const sql::Plan& plan, const catalog::Catalog& catalog,
                                catalog::RoleId role_id) {
-  for (const sql::Step& step : plan.steps) {
-    if (step.route != sql::Route::kNextSequenceValue) continue;
-    const catalog::Sequence* sequence = catalog.FindSequence(step.sequence_id);
+  for (const uint32_t sequence_id : plan.checked_sequence_ids) {
+    const catalog::Sequence* sequence = catalog.FindSequence(sequence_id);
     if (sequence == nullptr ||
         catalog.HasPrivileges(role_id, sequence->access(), catalog::PRIVILEGE_USAGE) ||
         catalog.HasPrivileges(role_id, sequence->access(), catalog::PRIVILEGE_UPDATE)) {
       continue;
     }
-    // Writing a table implies the use of its identity columns' sequences.
-    bool writes_owner = false;
-    for (const sql::Step& other : plan.steps) {
-      writes_owner |= other.IsWrite() && other.written_table_id == sequence->owner_table_id();
-    }
-    if (writes_owner && IsIdentitySequence(*sequence, catalog)) continue;
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}",
                      sequence->name());
   }
@@ -87,7 +73,8 @@ sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,
 Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
                                               bool is_whole_query,
                                               std::span<const types::Oid> parameter_types,
-                                              const catalog::Catalog& catalog) {
+                                              const catalog::Catalog& catalog,
+                                              const types::EvaluationContext* preparation_context) {
   for (const types::Oid type : parameter_types) {
     if (type != types::oid::kInvalid && types::FindType(type) == nullptr) {
       return sql::MakeUnsupportedError(fmt::format("the parameter type with OID {}", type));
@@ -99,7 +86,7 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
   if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
     kind = Kind::kPlan;
     ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
-                       return sql::Compile(parsed, catalogs, parameter_types);
+                       return sql::Compile(parsed, catalogs, parameter_types, preparation_context);
                      }));
   } else if (kind == Kind::kUtility && parsed.node->has_declare_cursor_stmt()) {
     kind = Kind::kCursor;

@@ -47,11 +47,11 @@ struct CompiledStatement {
 
 using CompiledStatementPtr = std::shared_ptr<const CompiledStatement>;
 
-// `parsed.node` is null for an empty query.
-Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
-                                              bool is_whole_query,
-                                              std::span<const types::Oid> parameter_types,
-                                              const catalog::Catalog& catalog);
+// `parsed.node` is null for an empty query. `preparation_context` is as for sql::Compile.
+Result<CompiledStatementPtr> CompileStatement(
+    const sql::ParsedStatement& parsed, bool is_whole_query,
+    std::span<const types::Oid> parameter_types, const catalog::Catalog& catalog,
+    const types::EvaluationContext* preparation_context = nullptr);
 Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
                                                     const sql::LiteralScan& scan,
                                                     const catalog::Catalog& catalog);

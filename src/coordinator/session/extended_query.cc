@@ -30,7 +30,12 @@ Task<Status> Session::HandleParse(std::string_view payload) {
                         co_await CompileParsed(statements[0], true, message.parameter_types));
   }
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(statement.get()));
-  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(statement)));
+  PreparedStatement prepared{.compiled = std::move(statement)};
+  if (!message.statement_name.empty() && prepared.compiled->plan().has_unconverted_literals) {
+    CO_ASSIGN_OR_RETURN(prepared, PrepareInSessionContext(state_, prepared.compiled->parsed,
+                                                          message.parameter_types));
+  }
+  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
   pgwire::AppendSignal(pgwire::Signal::kParseComplete, state_.stream.output());
   co_return Status();
 }

@@ -15,9 +15,9 @@ void MarkClosed(Portal& portal) {
 
 }  // namespace
 
-Status PreparedStatementTable::Add(std::string_view name, CompiledStatementPtr compiled) {
-  auto statement =
-      std::make_shared<PreparedStatement>(PreparedStatement{std::move(compiled), !name.empty()});
+Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prepared) {
+  prepared.is_named = !name.empty();
+  auto statement = std::make_shared<PreparedStatement>(std::move(prepared));
   if (name.empty()) {
     unnamed_ = std::move(statement);
     return {};

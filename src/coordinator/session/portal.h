@@ -18,6 +18,8 @@ namespace kintsugi::coordinator {
 struct PreparedStatement {
   CompiledStatementPtr compiled;
   bool is_named = false;
+  // If set, `compiled` is the session's own, with its literals converted in this context.
+  std::shared_ptr<const types::EvaluationContext> preparation_context;
 };
 
 struct Portal {
@@ -38,7 +40,7 @@ struct Portal {
 class PreparedStatementTable {
  public:
   // Fails with 42P05 for a name in use, and with 54000 above the limit.
-  Status Add(std::string_view name, CompiledStatementPtr compiled);
+  Status Add(std::string_view name, PreparedStatement prepared);
   // Fails with 26000.
   Result<std::shared_ptr<PreparedStatement>> Find(std::string_view name) const;
   void Remove(std::string_view name);

@@ -69,13 +69,13 @@ Result<CommandTag> ExecutePrepare(SessionContext& session, const sql::ParsedStat
                                             name.array_bounds_size() > 0));
     parameter_types.push_back(type.oid);
   }
-  ASSIGN_OR_RETURN(CompiledStatementPtr compiled,
-                   CompileForSession(session, GetInnerStatement(parsed, statement.query()), false,
-                                     parameter_types));
-  if (compiled->kind != CompiledStatement::Kind::kPlan) {
+  ASSIGN_OR_RETURN(PreparedStatement prepared,
+                   PrepareInSessionContext(session, GetInnerStatement(parsed, statement.query()),
+                                           parameter_types));
+  if (prepared.compiled->kind != CompiledStatement::Kind::kPlan) {
     return sql::MakeUnsupportedError(sql::DescribeNode(statement.query()));
   }
-  RETURN_IF_ERROR(session.prepared_statements.Add(statement.name(), std::move(compiled)));
+  RETURN_IF_ERROR(session.prepared_statements.Add(statement.name(), std::move(prepared)));
   return CommandTag{"PREPARE"};
 }
 

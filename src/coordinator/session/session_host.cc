@@ -49,6 +49,9 @@ Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
 }
 
 Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView> arguments) {
+  if (name == kClockFunction) {
+    return Value::Integer(types::ConvertUnixToTimestamp(session_.context.loop().GetWallTimeUs()));
+  }
   return CallHostFunction(name, arguments, GetSystemContext());
 }
 
@@ -133,8 +136,13 @@ Task<Result<Value>> SessionHost::SetSequenceValue(Arguments arguments) {
   if (HasNull(arguments)) co_return Value::Null();
   CO_RETURN_IF_ERROR(CheckSequenceAccess(arguments[0].integer(), catalog::PRIVILEGE_UPDATE));
   CO_RETURN_IF_ERROR(session_.CheckWritable("setval()"));
-  CO_RETURN_IF_ERROR(co_await session_.executor.SetSequenceValue(
-      arguments[0].integer(), arguments[1].integer(), arguments[2].integer() != 0));
+  const Status status = co_await session_.executor.SetSequenceValue(
+      arguments[0].integer(), arguments[1].integer(), arguments[2].integer() != 0);
+  // The session's catalog has the sequence, but the committed one does not.
+  if (status.HasCode(sqlstate::kUndefinedTable) && session_.executor.is_in_transaction()) {
+    co_return sql::MakeUnsupportedError("setval of a sequence that is not committed");
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return Value(arguments[1]);
 }
 

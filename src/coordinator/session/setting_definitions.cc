@@ -169,6 +169,7 @@ constexpr Definition kDefinitions[] = {
     {"default_transaction_deferrable", "off", NormalizeBoolean},
     {"default_transaction_isolation", "read committed", NormalizeIsolation},
     {"default_transaction_read_only", "off", NormalizeBoolean, true},
+    {"default_with_oids", "off", NormalizeFixed},
     {"enable_bitmapscan", "on", NormalizeBoolean},
     {"enable_hashjoin", "on", NormalizeBoolean},
     {"enable_indexscan", "on", NormalizeBoolean},

@@ -1,8 +1,12 @@
 #include "coordinator/session/settings.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 
 #include "coordinator/session/setting_definitions.h"
+#include "types/postgres_names.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -15,8 +19,26 @@ constexpr std::string_view kCharacteristicPrefix = "transaction_";
 
 Result<std::string> GetKey(std::string_view name, const SettingDefinition* definition) {
   if (definition != nullptr) return std::string(definition->name);
-  if (name.find('.') != std::string_view::npos) return absl::AsciiStrToLower(std::string(name));
+  std::string key = absl::AsciiStrToLower(std::string(name));
+  if (name.find('.') != std::string_view::npos) return key;
+  if (types::IsPostgresSetting(key)) {
+    return MakeError(sqlstate::kFeatureNotSupported, "parameter \"{}\" is not supported", name);
+  }
   return MakeError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+}
+
+// An application's parameter is named by simple identifiers with dots between them.
+Status CheckCustomName(const std::string& name) {
+  const auto is_identifier_byte = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
+  };
+  for (const absl::string_view part : absl::StrSplit(name, '.')) {
+    if (part.empty() || absl::ascii_isdigit(part[0]) || part[0] == '$' ||
+        !std::all_of(part.begin(), part.end(), is_identifier_byte)) {
+      return MakeError(sqlstate::kInvalidName, "invalid configuration parameter name \"{}\"", name);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -66,6 +88,7 @@ Status Settings::Set(std::string_view name, std::optional<std::string_view> valu
                      kMaxValueBytes);
   }
   if (definition == nullptr) {
+    RETURN_IF_ERROR(CheckCustomName(key));
     // PostgreSQL keeps a custom parameter defined, as an empty string, after a rollback or reset.
     if (defaults_.size() < kMaxValueCount) defaults_.try_emplace(key);
   } else if (definition->normalize == nullptr) {
@@ -149,6 +172,14 @@ void Settings::RollBackTo(const Savepoint& savepoint) {
   current_ = savepoint;
   effective_ = &current_->effective;
   ++version_;
+}
+
+void Settings::Release(const Savepoint& savepoint) {
+  if (savepoint->effective.is_read_only == effective_->is_read_only) return;
+  State state = *current_;
+  state.transaction_values["transaction_read_only"] =
+      savepoint->effective.is_read_only ? "on" : "off";
+  Publish(std::move(state));
 }
 
 // Every stored value has been normalized, so none of these conversions fails.

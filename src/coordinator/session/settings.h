@@ -44,7 +44,7 @@ class Settings {
   // Rises whenever a value may have changed.
   uint64_t version() const { return version_; }
 
-  // Fails with 42704 for an unknown name.
+  // Fails with 42704 for an unknown name, and with 0A000 for one that only PostgreSQL has.
   Result<std::string> Get(std::string_view name) const;
   // nullopt restores the default. A name with a dot is an application's own parameter.
   Status Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
@@ -58,6 +58,8 @@ class Settings {
   void Rollback() { RollBackTo(committed_); }
   Savepoint CreateSavepoint() const { return current_; }
   void RollBackTo(const Savepoint& savepoint);
+  // Keeps all changes since `savepoint`, except that of transaction_read_only.
+  void Release(const Savepoint& savepoint);
 
   // Appends ParameterStatus for each reported parameter that changed since the last call.
   void AppendChanges(std::string& output);

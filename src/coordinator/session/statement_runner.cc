@@ -169,8 +169,12 @@ Status Revalidate(SessionContext& session, PreparedStatement& statement) {
   if (stale.IsCurrent(*session.catalog)) return {};
   std::vector<types::Oid> parameter_types;
   for (const types::Type type : stale.plan().parameter_types) parameter_types.push_back(type.oid);
-  ASSIGN_OR_RETURN(CompiledStatementPtr fresh,
-                   CompileForSession(session, stale.parsed, stale.is_whole_query, parameter_types));
+  ASSIGN_OR_RETURN(
+      CompiledStatementPtr fresh,
+      statement.preparation_context != nullptr
+          ? CompileStatement(stale.parsed, false, parameter_types, *session.catalog,
+                             statement.preparation_context.get())
+          : CompileForSession(session, stale.parsed, stale.is_whole_query, parameter_types));
   if (stale.kind == Kind::kPlan && !HaveSameResult(stale.plan(), fresh->plan())) {
     // PostgreSQL holds table locks from Parse on, so a client of the unnamed statement does not
     // expect 0A000 here.
@@ -190,6 +194,19 @@ Result<CompiledStatementPtr> CompileForSession(SessionContext& session,
     RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
   }
   return session.plan_cache.Compile(parsed, is_whole_query, parameter_types, *session.catalog);
+}
+
+Result<PreparedStatement> PrepareInSessionContext(SessionContext& session,
+                                                  const sql::ParsedStatement& parsed,
+                                                  std::span<const types::Oid> parameter_types) {
+  auto context = std::make_shared<types::EvaluationContext>();
+  context->transaction_timestamp = session.evaluation.transaction_timestamp;
+  context->time_zone = session.evaluation.time_zone;
+  ASSIGN_OR_RETURN(
+      CompiledStatementPtr compiled,
+      CompileStatement(parsed, false, parameter_types, *session.catalog, context.get()));
+  return PreparedStatement{.compiled = std::move(compiled),
+                           .preparation_context = std::move(context)};
 }
 
 Status CheckNoParameters(const CompiledStatement& statement) {

@@ -41,4 +41,10 @@ Status CheckNoParameters(const CompiledStatement& statement);
 Status DescribeResult(SessionContext& session, const CompiledStatement& statement,
                       pgwire::FormatCodes formats);
 
+// Compiles a statement that is not shared with other sessions. As in PostgreSQL, its literals keep
+// the values that they have at the current time and in the current time zone.
+Result<PreparedStatement> PrepareInSessionContext(SessionContext& session,
+                                                  const sql::ParsedStatement& parsed,
+                                                  std::span<const types::Oid> parameter_types);
+
 }  // namespace kintsugi::coordinator

@@ -78,6 +78,7 @@ Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
   ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
   executor_.ReleaseSavepoint(index);
   portals_.ReleaseSavepoint(index);
+  settings_.Release(savepoints_[index].settings);
   savepoints_.resize(index);
   return {};
 }

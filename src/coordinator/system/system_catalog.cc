@@ -14,6 +14,7 @@ namespace kintsugi::coordinator {
 namespace {
 
 namespace oid = types::oid;
+using SequenceAccess = sql::SystemFunction::SequenceAccess;
 
 // With more shards than this, a view takes long enough to delay the loop's other clients.
 constexpr size_t kMaxInlineShardCount = 1024;
@@ -28,6 +29,10 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     for (const AdminFunction& function : GetAdminFunctions()) {
       Add(function.schema, function.name, function.declaration).routine_id = routine_id++;
     }
+    Add(kCatalogSchema.name, kClockFunction,
+        {.result_columns = {{"", oid::kTimestamptz}},
+         .host_function = std::string(kClockFunction),
+         .is_volatile = true});
     // No table is a partition, so the set is always empty.
     Add(kCatalogSchema.name, "pg_partition_ancestors",
         {.arguments = {{"partitionid", oid::kRegclass}},
@@ -76,11 +81,13 @@ class BuiltInCatalog final : public sql::SystemCatalog {
   }
 
   void AddRoutine(std::string_view name, SessionRoutine routine, types::Oid result_type,
-                  std::vector<sql::SystemArgument> arguments) {
+                  std::vector<sql::SystemArgument> arguments,
+                  SequenceAccess sequence_access = SequenceAccess::kNone) {
     Add(kCatalogSchema.name, name,
         {.arguments = std::move(arguments),
          .result_columns = {{"", result_type}},
-         .routine_id = static_cast<uint32_t>(routine)});
+         .routine_id = static_cast<uint32_t>(routine),
+         .sequence_access = sequence_access});
   }
 
   void AddSessionRoutines() {
@@ -95,9 +102,11 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     AddRoutine("set_config", SessionRoutine::kSetConfig, oid::kText,
                {{"", oid::kText}, {"", oid::kText}, {"", oid::kBool}});
     AddRoutine("setval", SessionRoutine::kSetSequenceValue, oid::kInt8,
-               {{"", oid::kRegclass}, {"", oid::kInt8}, {"", oid::kBool, "true"}});
-    AddRoutine("currval", SessionRoutine::kGetSequenceValue, oid::kInt8, {{"", oid::kRegclass}});
-    AddRoutine("lastval", SessionRoutine::kGetSequenceValue, oid::kInt8, {});
+               {{"", oid::kRegclass}, {"", oid::kInt8}, {"", oid::kBool, "true"}},
+               SequenceAccess::kChange);
+    AddRoutine("currval", SessionRoutine::kGetSequenceValue, oid::kInt8, {{"", oid::kRegclass}},
+               SequenceAccess::kRead);
+    AddRoutine("lastval", SessionRoutine::kGetSequenceValue, oid::kInt8, {}, SequenceAccess::kRead);
     AddRoutine("pg_sleep", SessionRoutine::kSleep, oid::kVoid, {{"", oid::kFloat8}});
   }
 

@@ -15,6 +15,9 @@
 // catalog or the session.
 namespace kintsugi::coordinator {
 
+// The host function that the session evaluates itself.
+inline constexpr std::string_view kClockFunction = "clock_timestamp";
+
 // The routine ids of the functions that the session implements.
 enum class SessionRoutine : uint32_t {
   kDistributeTable = 1,  // create_distributed_table and create_reference_table

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
 
 namespace kintsugi::sql {
@@ -15,6 +16,10 @@ std::string FormatOid(types::Oid type) { return types::FormatType(type); }
 }  // namespace
 
 Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type) {
+  if (IsCollateClause(*value)) {
+    ASSIGN_OR_RETURN(ExpressionPtr operand, CoerceUnknown(value->arguments[0], type));
+    return IsCollatable(type) ? MakeCollateClause(std::move(operand), value->text) : operand;
+  }
   if (value->kind == Kind::kParameter) {
     types::Oid& parameter_type = parameter_types_[value->id];
     if (parameter_type != oid::kUnknown && parameter_type != type) {
@@ -29,10 +34,18 @@ Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type
   const bool is_constant = value->kind == Kind::kConstant;
   const ExpressionPtr cast = MakeCast(std::move(value), type, CoercionContext::kImplicit);
   if (!is_constant) return cast;
-  if (options_.literal_context != nullptr && !IsHostNode(*cast)) {
-    return FoldNode(cast, *options_.literal_context, context_);
+  if (type == oid::kRegtype && options_.catalog != nullptr) {
+    const std::string_view name = context_->ReadConstant(*cast->arguments[0]).bytes();
+    if (options_.catalog->FindTable(name) != nullptr && !types::ParseTypeName(name).ok()) {
+      return MakeRowTypeError(name);
+    }
   }
-  return FoldLiteralCast(cast, context_);
+  if (IsHostNode(*cast)) return FoldLiteralCast(cast, context_);
+  if (options_.literal_context != nullptr)
+    return FoldNode(cast, *options_.literal_context, context_);
+  ASSIGN_OR_RETURN(ExpressionPtr result, FoldLiteralCast(cast, context_));
+  has_unconverted_literals_ |= result == cast;
+  return result;
 }
 
 Result<ExpressionPtr> Binder::Coerce(ExpressionPtr value, types::Type type,

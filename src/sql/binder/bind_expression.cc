@@ -3,6 +3,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/table_expression.h"
+#include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
 #include "types/array.h"
 #include "types/io.h"
@@ -26,6 +27,13 @@ int GetLocation(const Node& node) {
   const google::protobuf::Message& message = Node::GetReflection()->GetMessage(node, field);
   const auto* location = message.GetDescriptor()->FindFieldByName("location");
   return location == nullptr ? -1 : message.GetReflection()->GetInt32(message, location);
+}
+
+// Those of pg_catalog and information_schema have only some of PostgreSQL's columns.
+bool HasPartialRelation(const Scope& scope) {
+  return std::any_of(scope.items.begin(), scope.items.end(),
+                     [](const ScopeItem& item) { return item.is_partial; }) ||
+         (scope.parent != nullptr && HasPartialRelation(*scope.parent));
 }
 
 }  // namespace
@@ -177,12 +185,15 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
   const std::string& name = last.string().sval();
   ExpressionPtr column;
   std::string description = fmt::format("\"{}\"", name);
+  bool may_be_omitted = false;
   if (node.fields_size() > 1) {
     ASSIGN_OR_RETURN(const ScopeItem* item, FindQualifiedItem(node, *clause.scope));
     ASSIGN_OR_RETURN(column, FindItemColumn(*item, name));
     description = fmt::format("{}.{}", item->name, name);
+    may_be_omitted = item->is_partial;
   } else {
     ASSIGN_OR_RETURN(column, FindVisibleColumn(*clause.scope, name));
+    may_be_omitted = column == nullptr && HasPartialRelation(*clause.scope);
     if (const ScopeItem* item = column ? nullptr : FindScopeItem(*clause.scope, name)) {
       if (!item->is_scalar) return MakeUnsupportedError("a whole-row reference in this position");
       column = item->columns[0].value;
@@ -195,12 +206,17 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
   for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
     if (name == system_name) return MakeUnsupportedError("the system column " + name);
   }
+  if (may_be_omitted) return MakeUnsupportedError("the system catalog column " + description);
   return MakeError(sqlstate::kUndefinedColumn, "column {} does not exist", description);
 }
 
 Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Clause& clause) {
-  ASSIGN_OR_RETURN(const types::Type type,
-                   AddLocation(ResolveTypeName(node.type_name()), node.type_name().location()));
+  Result<types::Type> resolved = ResolveTypeName(node.type_name());
+  if (!resolved.ok() && options_.catalog != nullptr) {
+    const std::string name = GetNames(node.type_name().names()).back();
+    if (options_.catalog->FindTable(name) != nullptr) resolved = MakeRowTypeError(name);
+  }
+  ASSIGN_OR_RETURN(const types::Type type, AddLocation(resolved, node.type_name().location()));
   const types::Oid element_type = types::GetElementType(type.oid);
   ASSIGN_OR_RETURN(ExpressionPtr value,
                    node.arg().has_a_array_expr() && element_type != oid::kInvalid
@@ -210,20 +226,15 @@ Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Cla
   return AddLocation(CoerceExplicitly(std::move(value), type), location);
 }
 
-// Accepts the names of the one collation that there is.
 Result<ExpressionPtr> Binder::BindCollation(const pg_query::CollateClause& node,
                                             const Clause& clause) {
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
-  const types::Category category = types::GetTypeInfo(value->type.oid).category;
-  if (category != types::Category::kString && category != types::Category::kUnknown &&
-      category != types::Category::kArray) {
+  if (!IsCollatable(value->type.oid)) {
     return MakeError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}",
                      types::FormatType(value->type.oid));
   }
   const std::string name = GetNames(node.collname()).back();
-  for (const std::string_view known : {"default", "C", "POSIX", "C.UTF-8", "C.utf8", "ucs_basic"}) {
-    if (name == known) return value;
-  }
+  if (IsSupportedCollation(name)) return MakeCollateClause(std::move(value), name);
   return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
 }
 
@@ -232,7 +243,13 @@ Result<ExpressionPtr> Binder::BindLogical(const pg_query::BoolExpr& node, const 
   const bool is_not = node.boolop() == pg_query::NOT_EXPR;
   const std::string_view name = is_and ? "AND" : is_not ? "NOT" : "OR";
   ExpressionList arguments;
+  BranchConditions branch(clause.scope);
   for (const Node& argument : node.args()) {
+    // The order of the operands is fixed in a value, but not in a filter.
+    if (!arguments.empty() &&
+        (clause.Allows(Clause::kStepCalls) || clause.Allows(Clause::kSingleNextValue))) {
+      branch.Add(MakeNot(MakeNotDistinct(arguments.back(), MakeBoolean(!is_and))));
+    }
     const unsigned skipped_features = arguments.empty() ? 0U : Clause::kRoutines;
     ASSIGN_OR_RETURN(ExpressionPtr value,
                      BindExpression(argument, clause.Without(skipped_features, clause.name)));
@@ -273,13 +290,21 @@ Result<ExpressionPtr> Binder::BindCase(const pg_query::CaseExpr& node, const Cla
     ASSIGN_OR_RETURN(operand, ResolveUnknown(operand));
   }
   ExpressionList arguments;
+  BranchConditions unmatched(clause.scope);
   for (const Node& when : node.args()) {
     ASSIGN_OR_RETURN(ExpressionPtr condition, BindExpression(when.case_when().expr(), clause));
     if (operand != nullptr) {
       ASSIGN_OR_RETURN(condition, ApplyOperator("=", {operand, condition}));
     }
-    ASSIGN_OR_RETURN(arguments.emplace_back(), CoerceArgument(condition, oid::kBool, "CASE/WHEN"));
-    ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(when.case_when().result(), clause));
+    ASSIGN_OR_RETURN(condition, CoerceArgument(condition, oid::kBool, "CASE/WHEN"));
+    arguments.push_back(condition);
+    const ExpressionPtr is_taken = MakeNotDistinct(condition, MakeBoolean(true));
+    {
+      BranchConditions matched(clause.scope);
+      matched.Add(is_taken);
+      ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(when.case_when().result(), clause));
+    }
+    unmatched.Add(MakeNot(is_taken));
   }
   arguments.push_back(MakeNull(oid::kUnknown));
   if (node.has_defresult()) {
@@ -306,9 +331,13 @@ Result<ExpressionPtr> Binder::BindCase(const pg_query::CaseExpr& node, const Cla
 
 Result<ExpressionPtr> Binder::BindCoalesce(const pg_query::CoalesceExpr& node,
                                            const Clause& clause) {
-  ASSIGN_OR_RETURN(
-      ExpressionList arguments,
-      BindList(node.args(), clause.Without(Clause::kSetCalls | Clause::kRoutines, clause.name)));
+  const Clause inner = clause.Without(Clause::kSetCalls | Clause::kRoutines, clause.name);
+  ExpressionList arguments;
+  BranchConditions branch(clause.scope);
+  for (const Node& argument : node.args()) {
+    ASSIGN_OR_RETURN(arguments.emplace_back(), BindExpression(argument, inner));
+    branch.Add(MakeIsNull(arguments.back()));
+  }
   ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&arguments, "COALESCE"));
   return MakeExpression(Kind::kCoalesce, type, std::move(arguments));
 }

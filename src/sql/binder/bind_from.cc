@@ -99,6 +99,7 @@ ScopeItem Binder::MakeTableItem(const catalog::Table& table, Kind kind) {
         context_->AddVariable(Variable{GetColumnType(column), table.id(), column.id()});
     item.relation->variables.push_back(variable);
     item.columns.push_back({column.name(), context_->MakeReference(variable)});
+    item.field_names.push_back(column.name());
   }
   item.relation->variables.push_back(context_->AddVariable(oid::kInt8));
   return item;
@@ -111,7 +112,10 @@ Result<ScopeItem> Binder::BindNamedRelation(const pg_query::RangeVar& node, cons
     }
   }
   if (const SystemRelation* relation = FindSystemRelation(node)) {
-    return BindSystemRelation(*relation);
+    ASSIGN_OR_RETURN(ScopeItem item, BindSystemRelation(*relation));
+    item.is_partial = node.schemaname() != "kintsugi";
+    for (const NamedValue& column : item.columns) item.field_names.push_back(column.name);
+    return item;
   }
   ASSIGN_OR_RETURN(const catalog::Table* table, FindUserTable(node));
   GetAccess(table->id()).needs_select = true;
@@ -231,7 +235,8 @@ ScopeItem Binder::MakeFunctionItem(const ExpressionPtr& call, VariableId result)
   std::vector<types::OutputColumn> columns = function.output_columns;
   if (columns.empty()) columns.push_back({"", call->type.oid});
   for (const types::OutputColumn& column : columns) {
-    const VariableId variable = result != 0 ? result : context_->AddVariable(column.type);
+    const VariableId variable =
+        result != 0 ? result : context_->AddVariable(column.type, call->arguments);
     item.relation->variables.push_back(variable);
     item.columns.push_back({column.name, context_->MakeReference(variable)});
   }
@@ -288,7 +293,7 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
   }
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
   ASSIGN_OR_RETURN(value, ResolveUnknown(value));
-  const std::vector<VariableId> variables = {context_->AddVariable(value->type),
+  const std::vector<VariableId> variables = {context_->AddVariable(value->type, {value}),
                                              context_->AddVariable(oid::kInt8)};
   item.columns.push_back({"", context_->MakeReference(variables[0])});
   item.relation = MakeRelation({.kind = Kind::kValues,

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "sql/binder/binder.h"
+#include "sql/tree/collation.h"
 #include "types/io.h"
 
 namespace kintsugi::sql {
@@ -44,6 +45,23 @@ Status CheckNoAggregateSyntax(const pg_query::FuncCall& node, std::string_view n
   if (syntax.empty()) return {};
   return MakeError(sqlstate::kWrongObjectType, "{} specified, but {} is not an aggregate function",
                    syntax, name);
+}
+
+const Expression& StripImplicitCasts(const Expression& value) {
+  const bool is_implicit =
+      value.kind == Kind::kCast && value.coercion == types::CoercionContext::kImplicit;
+  return is_implicit ? StripImplicitCasts(*value.arguments[0]) : value;
+}
+
+// A date or timestamp can be compared with a value of a type whose range does not include it.
+void ConvertComparedTimes(const types::ResolvedCall& call, ExpressionList* operands) {
+  for (size_t i = 0; i < operands->size(); ++i) {
+    ExpressionPtr& operand = (*operands)[i];
+    const types::Oid source = operand->type.oid;
+    const types::Oid target = call.argument_types[i];
+    if (source == target || (source != oid::kDate && source != oid::kTimestamp)) continue;
+    operand = MakeFunctionCall("comparable " + types::GetTypeInfo(target).name, {operand});
+  }
 }
 
 // Returns the arguments of make_interval by position. Omitted ones are zero.
@@ -93,8 +111,12 @@ Result<ExpressionPtr> Binder::ApplyOverload(OverloadResolver resolve, std::strin
                                             ExpressionList arguments) {
   std::vector<types::Oid> oids;
   for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
-  ASSIGN_OR_RETURN(const types::ResolvedCall call, resolve(name, oids));
+  ASSIGN_OR_RETURN(types::ResolvedCall call, resolve(name, oids));
+  if (!call.function->comparison.empty()) ConvertComparedTimes(call, &arguments);
   RETURN_IF_ERROR(CoerceArguments(call, &arguments));
+  if (call.function->c_collation_variant != nullptr && HasCCollation(arguments, *context_)) {
+    call.function = call.function->c_collation_variant;
+  }
   return MakeCall(call, std::move(arguments));
 }
 
@@ -232,15 +254,20 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
   for (const Node& item : node.agg_order()) {
     ASSIGN_OR_RETURN(ExpressionPtr value,
                      BindExpression(item.sort_by().node(), GetAggregateArgumentClause(clause)));
-    ASSIGN_OR_RETURN(const OrderKey key, BindOrderKey(item.sort_by(), std::move(value)));
-    const auto is_key = [&](const ExpressionPtr& argument) {
-      return context_->AreEqual(*argument, *key.expression);
-    };
-    if (node.agg_distinct() && std::none_of(arguments.begin(), arguments.end(), is_key)) {
-      return MakeError(
-          sqlstate::kInvalidColumnReference,
-          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    if (node.agg_distinct()) {
+      const auto argument =
+          std::find_if(arguments.begin(), arguments.end(), [&](const ExpressionPtr& candidate) {
+            return context_->AreEqual(*candidate, *value) ||
+                   context_->AreEqual(StripImplicitCasts(*candidate), *value);
+          });
+      if (argument == arguments.end()) {
+        return MakeError(
+            sqlstate::kInvalidColumnReference,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+      }
+      value = *argument;
     }
+    ASSIGN_OR_RETURN(const OrderKey key, BindOrderKey(item.sort_by(), std::move(value)));
     call.arguments.push_back(key.expression);
     call.clauses.sort_orders.push_back(key.order);
   }

@@ -42,13 +42,22 @@ Result<bool> AcceptsValue(const pg_query::InsertStmt& node, const catalog::Colum
 
 // Compiles an expression of a conflict target as the index's definition was compiled.
 Result<std::string> CompileIndexText(const Node& node, const catalog::Table& table,
-                                     TableExpressionKind kind) {
-  TableExpressionOptions options{.kind = kind, .table_name = table.name()};
+                                     const std::string& table_name, TableExpressionKind kind) {
+  TableExpressionOptions options{.kind = kind, .table_name = table_name};
   for (const catalog::Column& column : table.columns()) {
     options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
   }
   ASSIGN_OR_RETURN(TableExpression expression, CompileTableExpression(node, options));
   return std::move(expression.sql);
+}
+
+// An index of an earlier version may store other text for the same expression.
+std::string RecompileIndexText(const catalog::Expression& stored, const catalog::Table& table,
+                               TableExpressionKind kind) {
+  const auto node = ParseExpression(stored.source());
+  if (!node.ok()) return stored.sql();
+  const Result<std::string> sql = CompileIndexText(**node, table, table.name(), kind);
+  return sql.ok() ? *sql : stored.sql();
 }
 
 }  // namespace
@@ -76,10 +85,19 @@ Result<std::vector<const catalog::Column*>> FindColumns(const catalog::Table& ta
 Result<ExpressionPtr> Binder::BindDefault(const catalog::Column& column, const Clause& clause) {
   const types::Type type = GetColumnType(column);
   if (column.sequence_id() != 0) {
+    if (column.identity() == catalog::IDENTITY_NONE) {
+      checked_sequence_ids_.insert(column.sequence_id());
+    }
     ASSIGN_OR_RETURN(ExpressionPtr value, DeferNextValue(column.sequence_id(), clause));
     return CoerceToColumn(std::move(value), column.name(), type, "default expression");
   }
   if (column.default_value().sql().empty()) return MakeNull(type);
+  // The stored text could run on a shard, but only a coordinator reads the clock for each row.
+  if (column.default_value().source().find("clock_timestamp()") != std::string::npos) {
+    ASSIGN_OR_RETURN(ExpressionPtr value,
+                     BindSystemExpression(column.default_value().source(), {}));
+    return CoerceToColumn(std::move(value), column.name(), type, "default expression");
+  }
   return MakeExpression(
       {.kind = Expression::Kind::kStoredSql, .type = type, .text = column.default_value().sql()});
 }
@@ -184,7 +202,8 @@ Status Binder::CompleteInsert(WriteTarget* target) {
 }
 
 Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& node,
-                                                   const catalog::Table& table) {
+                                                   const catalog::Table& table,
+                                                   const std::string& table_name) {
   if (!node.conname().empty()) {
     const catalog::Constraint* constraint = catalog::FindConstraint(table, node.conname());
     if (constraint == nullptr) {
@@ -204,9 +223,9 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
     const pg_query::IndexElem& element = item.index_elem();
     RETURN_IF_ERROR(CheckHandledFields(element, {"name", "expr"}));
     if (element.has_expr()) {
-      ASSIGN_OR_RETURN(
-          const std::string sql,
-          CompileIndexText(element.expr(), table, TableExpressionKind::kIndexExpression));
+      ASSIGN_OR_RETURN(const std::string sql,
+                       CompileIndexText(element.expr(), table, table_name,
+                                        TableExpressionKind::kIndexExpression));
       keys.insert(sql);
     } else if (const catalog::Column* column = catalog::FindColumn(table, element.name())) {
       keys.insert(catalog::GetPhysicalColumnName(column->id()));
@@ -216,7 +235,7 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
   }
   std::string predicate;
   if (node.has_where_clause()) {
-    ASSIGN_OR_RETURN(predicate, CompileIndexText(node.where_clause(), table,
+    ASSIGN_OR_RETURN(predicate, CompileIndexText(node.where_clause(), table, table_name,
                                                  TableExpressionKind::kIndexPredicate));
   }
   Status failure = MakeError(
@@ -225,13 +244,19 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
   // Every matching index is an arbiter, and a whole one has all the conflicts of a partial one.
   const catalog::Index* partial_index = nullptr;
   for (const catalog::Index& index : table.indexes()) {
+    if (!index.is_unique()) continue;
     std::set<std::string> index_keys;
     for (const catalog::IndexKey& key : index.keys()) {
-      index_keys.insert(key.column_id() != 0 ? RenderIndexKey(key) : key.expression().sql());
+      index_keys.insert(
+          key.column_id() != 0
+              ? RenderIndexKey(key)
+              : RecompileIndexText(key.expression(), table, TableExpressionKind::kIndexExpression));
     }
-    if (!index.is_unique() || index_keys != keys) continue;
+    if (index_keys != keys) continue;
     if (index.predicate().sql().empty()) return &index;
-    if (index.predicate().sql() == predicate) partial_index = &index;
+    if (RecompileIndexText(index.predicate(), table, TableExpressionKind::kIndexPredicate) ==
+        predicate)
+      partial_index = &index;
     if (predicate.empty()) continue;
     failure = MakeUnsupportedError("an ON CONFLICT predicate that differs from the index's");
   }
@@ -244,7 +269,7 @@ Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& no
   const catalog::Table& table = *target.table;
   ConflictClause conflict;
   if (node.has_infer()) {
-    ASSIGN_OR_RETURN(const catalog::Index* index, InferArbiter(node.infer(), table));
+    ASSIGN_OR_RETURN(const catalog::Index* index, InferArbiter(node.infer(), table, target.name));
     for (const catalog::IndexKey& key : index->keys()) {
       const catalog::Column* column = catalog::FindColumn(table, key.column_id());
       conflict.keys.push_back(RenderIndexKey(key));
@@ -268,11 +293,13 @@ Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& no
   }
   conflict.existing_variables = scope.items[0].relation->variables;
   conflict.excluded_variables = scope.items[1].relation->variables;
+  is_in_single_row_conflict_ = HasAtMostOneRow(*target.source);
   ASSIGN_OR_RETURN(conflict.assignments, BindAssignments(node.target_list(), table, scope.items[0],
                                                          {&scope, "ON CONFLICT DO UPDATE"}));
   if (node.has_where_clause()) {
     ASSIGN_OR_RETURN(conflict.condition, BindCondition(node.where_clause(), {&scope, "WHERE"}));
   }
+  is_in_single_row_conflict_ = false;
   return conflict;
 }
 

@@ -47,10 +47,25 @@ ExpressionPtr MergeEqualities(const ExpressionList& comparisons) {
 
 }  // namespace
 
+Result<ExpressionList> Binder::BindRowFields(const NodeList& nodes, const Clause& clause) {
+  ExpressionList fields;
+  for (const Node& node : nodes) {
+    if (!IsStar(node)) {
+      ASSIGN_OR_RETURN(fields.emplace_back(), BindExpression(node, clause));
+      continue;
+    }
+    std::vector<NamedValue> columns;
+    RETURN_IF_ERROR(ExpandStar(node.column_ref(), *clause.scope, &columns));
+    for (const NamedValue& column : columns) fields.push_back(column.value);
+    RETURN_IF_ERROR(CheckListSize(fields.size(), "fields in one row"));
+  }
+  if (fields.empty()) return MakeUnsupportedError("a row of no fields");
+  return fields;
+}
+
 Result<ExpressionList> Binder::BindRow(const Node& node, const Clause& clause) {
   if (node.has_row_expr()) {
-    if (node.row_expr().args().empty()) return MakeUnsupportedError("a row of no fields");
-    return BindList(node.row_expr().args(), clause);
+    return BindRowFields(node.row_expr().args(), clause);
   }
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
   return ExpressionList(1, value);
@@ -220,20 +235,30 @@ Result<ExpressionPtr> Binder::BindBetween(const pg_query::A_Expr& node, const Cl
       node.kind() == pg_query::AEXPR_NOT_BETWEEN || node.kind() == pg_query::AEXPR_NOT_BETWEEN_SYM;
   const bool is_symmetric =
       node.kind() == pg_query::AEXPR_BETWEEN_SYM || node.kind() == pg_query::AEXPR_NOT_BETWEEN_SYM;
-  ASSIGN_OR_RETURN(ExpressionList value, BindRow(node.lexpr(), clause));
+  // Each comparison can infer a parameter's type, which the operands that are bound later have.
+  ExpressionList value;
   ExpressionList bounds[2];
-  for (int i = 0; i < 2; ++i) {
-    RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr().list().items(i)));
-    ASSIGN_OR_RETURN(bounds[i], BindRow(node.rexpr().list().items(i), clause));
-  }
+  const auto bind_operand = [&](const Node& operand, ExpressionList* fields) -> Status {
+    RETURN_IF_ERROR(CheckSameShape(node.lexpr(), operand));
+    if (fields->empty()) {
+      ASSIGN_OR_RETURN(*fields, BindRow(operand, clause));
+    }
+    for (ExpressionPtr& field : *fields) {
+      if (field->kind != Kind::kParameter) continue;
+      ASSIGN_OR_RETURN(field, Coerce(field, parameter_types_[field->id]));
+    }
+    return {};
+  };
+  const auto compare = [&](std::string_view symbol, int index) -> Result<ExpressionPtr> {
+    RETURN_IF_ERROR(bind_operand(node.lexpr(), &value));
+    RETURN_IF_ERROR(bind_operand(node.rexpr().list().items(index), &bounds[index]));
+    return CompareRows(symbol, value, bounds[index]);
+  };
   ExpressionList ranges;
   for (int low = 0; low < (is_symmetric ? 2 : 1); ++low) {
     ExpressionList tests(2);
-    ASSIGN_OR_RETURN(tests[0], CompareRows(is_negated ? "<" : ">=", value, bounds[low]));
-    if (value[0]->kind == Kind::kParameter) {  // The first comparison has inferred its type.
-      ASSIGN_OR_RETURN(value[0], Coerce(value[0], parameter_types_[value[0]->id]));
-    }
-    ASSIGN_OR_RETURN(tests[1], CompareRows(is_negated ? ">" : "<=", value, bounds[1 - low]));
+    ASSIGN_OR_RETURN(tests[0], compare(is_negated ? "<" : ">=", low));
+    ASSIGN_OR_RETURN(tests[1], compare(is_negated ? ">" : "<=", 1 - low));
     ranges.push_back(is_negated ? MakeOr(std::move(tests)) : MakeAnd(std::move(tests)));
   }
   return is_negated ? MakeAnd(std::move(ranges)) : MakeOr(std::move(ranges));
@@ -291,6 +316,7 @@ Result<ExpressionPtr> Binder::BindSubquery(const pg_query::SubLink& node, const 
   }
   const ExpressionPtr& output = query.outputs[0].value;
   if (node.sub_link_type() == pg_query::EXPR_SUBLINK) {
+    subquery_names_[&node] = query.outputs[0].name;
     return MakeExpression({.kind = Kind::kScalarSubquery,
                            .type = output->type,
                            .relation = query.relation,

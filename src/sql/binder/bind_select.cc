@@ -13,10 +13,6 @@ namespace oid = types::oid;
 constexpr unsigned kTargetFeatures = Clause::kAggregates | Clause::kWindows | Clause::kSetCalls |
                                      Clause::kStepCalls | Clause::kRoutines;
 
-bool IsStar(const Node& node) {
-  return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();
-}
-
 // Returns the member of `candidates` that equals `value`, or null.
 ExpressionPtr FindEqual(const ExpressionList& candidates, const Expression& value,
                         StatementContext* context) {
@@ -48,6 +44,10 @@ Status LockTables(Relation* relation, bool fails_if_locked, std::vector<TableId>
 
 }  // namespace
 
+bool IsStar(const Node& node) {
+  return node.has_column_ref() && node.column_ref().fields().rbegin()->has_a_star();
+}
+
 Result<ScopeItem> Binder::BindValues(const NodeList& rows, Scope* outer) {
   Scope scope{.parent = outer};
   Relation values{.kind = Kind::kValues};
@@ -63,7 +63,9 @@ Result<ScopeItem> Binder::BindValues(const NodeList& rows, Scope* outer) {
     std::vector<ExpressionPtr*> column;
     for (ExpressionList& row : values.rows) column.push_back(&row[i]);
     ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(column, "VALUES"));
-    values.variables.push_back(context_->AddVariable(type));
+    ExpressionList inputs;
+    for (const ExpressionPtr* value : column) inputs.push_back(*value);
+    values.variables.push_back(context_->AddVariable(type, inputs));
     item.columns.push_back(
         {fmt::format("column{}", i + 1), context_->MakeReference(values.variables.back())});
   }
@@ -103,8 +105,9 @@ Result<std::vector<NamedValue>> Binder::BindTargets(const NodeList& nodes, const
       RETURN_IF_ERROR(ExpandStar(target.val().column_ref(), *clause.scope, &targets));
     } else {
       ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(target.val(), clause));
-      targets.push_back(
-          {target.name().empty() ? GetResultColumnName(target.val()) : target.name(), value});
+      targets.push_back({target.name().empty() ? GetResultColumnName(target.val(), subquery_names_)
+                                               : target.name(),
+                         value});
     }
     RETURN_IF_ERROR(CheckListSize(targets.size(), "result columns"));
   }

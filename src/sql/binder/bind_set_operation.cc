@@ -95,7 +95,8 @@ Result<BoundQuery> Binder::CombineQueries(const pg_query::SelectStmt& node, Boun
     if (!operation.keeps_duplicates) {
       RETURN_IF_ERROR(CoerceToComparable(left.outputs[i].value, "equality").status());
     }
-    operation.variables.push_back(context_->AddVariable(type));
+    operation.variables.push_back(
+        context_->AddVariable(type, {left.outputs[i].value, right.outputs[i].value}));
     result.outputs.push_back(
         {left.outputs[i].name, context_->MakeReference(operation.variables.back())});
   }
@@ -153,7 +154,7 @@ Result<BoundQuery> Binder::BindRecursiveQuery(const pg_query::CommonTableExpr& n
   for (const NamedValue& output : left.outputs) {
     const bool is_unknown = output.value->type.oid == types::oid::kUnknown;
     entry.table->outputs.push_back(
-        context_->AddVariable(is_unknown ? types::oid::kText : output.value->type));
+        context_->AddVariable(is_unknown ? types::oid::kText : output.value->type, {output.value}));
   }
   ASSIGN_OR_RETURN(BoundQuery right, BindSelect(select.rarg(), scope));
   if (entry.table->reference_count == 0) {

@@ -41,18 +41,6 @@ std::optional<ExpressionList> MatchArguments(const SystemFunction& function, con
 
 }  // namespace
 
-std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node) {
-  if (GetNames(node.funcname()).back() != "nextval" || node.args_size() != 1) return std::nullopt;
-  const Node* argument = &node.args(0);
-  while (argument->has_type_cast()) {
-    const std::string type = GetNames(argument->type_cast().type_name().names()).back();
-    if (type != "regclass" && type != "text") return std::nullopt;
-    argument = &argument->type_cast().arg();
-  }
-  if (!argument->a_const().has_sval()) return std::nullopt;
-  return argument->a_const().sval().sval();
-}
-
 Result<ExpressionList> Binder::BindArguments(const pg_query::FuncCall& node, const Clause& clause) {
   ExpressionList arguments;
   const std::string& name = node.funcname().rbegin()->string().sval();
@@ -89,6 +77,7 @@ Result<const SystemFunction*> Binder::ResolveSystemFunction(const pg_query::Func
     std::optional<ExpressionList> matched =
         MatchArguments(*function, node.args(), *arguments, &score);
     if (!matched || score <= best_score) continue;
+    if (function->is_volatile && is_in_single_row_conflict_) continue;
     best = function;
     best_score = score;
     best_arguments = *std::move(matched);
@@ -137,79 +126,10 @@ Result<ExpressionPtr> Binder::ApplySystemFunction(const SystemFunction& function
     return MakeExpression({.kind = Kind::kHostCall,
                            .type = type,
                            .arguments = std::move(arguments),
-                           .text = function.host_function});
+                           .text = function.host_function,
+                           .is_volatile = function.is_volatile});
   }
-  if (!clause.Allows(Clause::kStepCalls) || !clause.Allows(Clause::kRoutines)) {
-    return MakeUnsupportedError(
-        fmt::format("{} in a conditional expression, or outside FROM and the select list,", name));
-  }
-  const VariableId variable = context_->AddVariable(type);
-  clause.scope->step_calls.push_back(
-      {.variable = variable, .routine = &function, .arguments = std::move(arguments)});
-  return context_->MakeReference(variable);
-}
-
-Result<ExpressionPtr> Binder::BindNextValue(const pg_query::FuncCall& node, const Clause& clause) {
-  const std::optional<std::string> argument = GetSequenceArgument(node);
-  if (options_.catalog == nullptr) {
-    return MakeUnsupportedError(fmt::format("nextval as a part of {}", clause.name));
-  }
-  if (!argument) return MakeUnsupportedError("nextval of anything but a string constant");
-  // The grammar of a column reference is that of a relation's name.
-  const auto parsed = ParseExpression(*argument);
-  if (!parsed.ok() || !(*parsed)->has_column_ref()) {
-    return MakeError(sqlstate::kInvalidName, "invalid name syntax");
-  }
-  const std::vector<std::string> names = GetNames((*parsed)->column_ref().fields());
-  if (names.size() == 1 || (names.size() == 2 && names[0] == catalog::kSchemaName)) {
-    if (const catalog::Sequence* sequence = options_.catalog->FindSequence(names.back())) {
-      return DeferNextValue(sequence->id(), clause);
-    }
-    if (options_.catalog->FindTable(names.back()) != nullptr) {
-      return MakeError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", names.back());
-    }
-  }
-  return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", names.back());
-}
-
-Result<ExpressionPtr> Binder::DeferNextValue(uint32_t sequence_id, const Clause& clause) {
-  if (clause.Allows(Clause::kSingleNextValue)) {
-    return MakeExpression({.kind = Kind::kNextValue, .type = oid::kInt8, .id = sequence_id});
-  }
-  if (!clause.Allows(Clause::kStepCalls)) {
-    return MakeUnsupportedError(fmt::format("nextval in {}", clause.name));
-  }
-  const VariableId variable = context_->AddVariable(oid::kInt8);
-  clause.scope->step_calls.push_back({.variable = variable, .sequence_id = sequence_id});
-  return context_->MakeReference(variable);
-}
-
-RelationPtr Binder::MakeRoutine(RelationPtr child, const SystemFunction& routine,
-                                ExpressionList arguments, std::vector<VariableId> results) {
-  std::vector<Definition> definitions;
-  std::vector<VariableId> argument_variables;
-  for (ExpressionPtr& argument : arguments) {
-    argument_variables.push_back(context_->AddDefinition(std::move(argument), &definitions));
-  }
-  return MakeRelation({.kind = Relation::Kind::kRoutine,
-                       .children = {MakeCompute(std::move(child), std::move(definitions))},
-                       .variables = std::move(results),
-                       .child_outputs = {std::move(argument_variables)},
-                       .object_id = routine.routine_id});
-}
-
-RelationPtr Binder::ApplyStepCalls(RelationPtr relation, const std::vector<StepCall>& calls) {
-  for (const StepCall& call : calls) {
-    if (call.routine != nullptr) {
-      relation = MakeRoutine(std::move(relation), *call.routine, call.arguments, {call.variable});
-    } else {
-      relation = MakeRelation({.kind = Relation::Kind::kSequence,
-                               .children = {std::move(relation)},
-                               .variables = {call.variable},
-                               .object_id = call.sequence_id});
-    }
-  }
-  return relation;
+  return DeferRoutine(function, name, std::move(arguments), clause);
 }
 
 }  // namespace kintsugi::sql

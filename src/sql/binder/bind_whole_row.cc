@@ -11,16 +11,18 @@ namespace oid = types::oid;
 
 constexpr size_t kMaxArgumentCount = 100;
 
-// The text of row_to_json for a row with these columns.
-ExpressionPtr MakeRowJsonText(const std::vector<NamedValue>& columns) {
+// The text of row_to_json for a row of `item`.
+ExpressionPtr MakeRowJsonText(const ScopeItem& item) {
   const auto to_json_text = [](ExpressionPtr value) {
     return MakeCast(MakeFunctionCall("to_json", {std::move(value)}), oid::kText,
                     types::CoercionContext::kExplicit);
   };
   ExpressionList parts = {MakeText("{")};
-  for (const NamedValue& column : columns) {
+  for (size_t i = 0; i < item.columns.size(); ++i) {
+    const NamedValue& column = item.columns[i];
     if (parts.size() > 1) parts.push_back(MakeText(","));
-    parts.push_back(to_json_text(MakeText(column.name)));
+    parts.push_back(
+        to_json_text(MakeText(item.field_names.empty() ? column.name : item.field_names[i])));
     parts.push_back(MakeText(":"));
     parts.push_back(MakeExpression(Kind::kCoalesce, oid::kText,
                                    {to_json_text(column.value), MakeText("null")}));
@@ -79,7 +81,7 @@ Result<Binder::WholeRow> Binder::BindWholeRow(const pg_query::Node& node, const 
     return MakeUnsupportedError("a whole-row reference in a table definition");
   for (const NamedValue& column : item->columns) RecordColumnRead(*column.value);
   ASSIGN_OR_RETURN(row.presence, BindRowPresence(*item, clause.scope));
-  row.text = MakeChoice(row.presence, MakeRowJsonText(item->columns), MakeNull(oid::kText));
+  row.text = MakeChoice(row.presence, MakeRowJsonText(*item), MakeNull(oid::kText));
   return row;
 }
 

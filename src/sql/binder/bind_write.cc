@@ -50,8 +50,14 @@ Result<ExpressionPtr> Binder::BindRowAssignment(const pg_query::MultiAssignRef& 
   const Status count_error =
       MakeError(sqlstate::kSyntaxError, "number of columns does not match number of values");
   if (node.source().has_row_expr()) {
-    if (node.source().row_expr().args_size() != node.ncolumns()) return count_error;
-    return BindExpression(node.source().row_expr().args(node.colno() - 1), clause);
+    const NodeList& items = node.source().row_expr().args();
+    if (std::any_of(items.begin(), items.end(), IsStar)) {
+      ASSIGN_OR_RETURN(const ExpressionList fields, BindRowFields(items, clause));
+      if (std::ssize(fields) != node.ncolumns()) return count_error;
+      return fields[node.colno() - 1];
+    }
+    if (items.size() != node.ncolumns()) return count_error;
+    return BindExpression(items[node.colno() - 1], clause);
   }
   if (node.source().sub_link().sub_link_type() != pg_query::EXPR_SUBLINK) {
     return MakeError(

@@ -130,6 +130,9 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   }
   for (const auto& access : accesses_) statement.tables.push_back(access.second);
   statement.modifying_tables = modifying_tables_;
+  statement.checked_sequence_ids.assign(checked_sequence_ids_.begin(), checked_sequence_ids_.end());
+  statement.has_unconverted_literals = has_unconverted_literals_;
+  RETURN_IF_ERROR(CheckSequenceCallOrder());
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
   return statement;

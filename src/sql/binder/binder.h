@@ -34,7 +34,12 @@ struct BoundStatement {
   std::vector<RelationPtr> modifying_tables;  // The writes of data-modifying WITH queries.
   std::vector<types::Type> parameter_types;
   std::vector<TableAccess> tables;
+  std::vector<uint32_t> checked_sequence_ids;
+  bool has_unconverted_literals = false;
 };
+
+// The name of the result column of each scalar subquery.
+using SubqueryNames = std::map<const pg_query::SubLink*, std::string>;
 
 struct BinderOptions {
   std::string_view query;
@@ -76,6 +81,11 @@ class Binder {
   struct WholeRow {
     ExpressionPtr text;      // As JSON.
     ExpressionPtr presence;  // False where an outer join added the row. Null if none can.
+  };
+  // The step calls of one query.
+  struct StepCallList {
+    std::vector<StepCall> calls;
+    bool has_many_rows = false;
   };
   struct SelectClauses;
   struct WriteTarget;
@@ -145,6 +155,7 @@ class Binder {
   Result<ExpressionPtr> BindOperator(const pg_query::A_Expr& node, const Clause& clause);
   // Binds a row constructor's fields, or any other expression as one field.
   Result<ExpressionList> BindRow(const pg_query::Node& node, const Clause& clause);
+  Result<ExpressionList> BindRowFields(const NodeList& nodes, const Clause& clause);
   Result<ExpressionList> BindSubqueryRow(const pg_query::SubLink& node, const Clause& clause);
   Result<ExpressionPtr> ApplyOperator(std::string_view symbol, ExpressionList arguments);
   Result<ExpressionPtr> CompareRows(std::string_view symbol, const ExpressionList& left,
@@ -198,8 +209,16 @@ class Binder {
   Result<ExpressionPtr> ApplySystemFunction(const SystemFunction& function, std::string_view name,
                                             ExpressionList arguments, const Clause& clause);
   Result<ExpressionList> BindArguments(const pg_query::FuncCall& node, const Clause& clause);
+
+  // bind_step_call.cc
   Result<ExpressionPtr> BindNextValue(const pg_query::FuncCall& node, const Clause& clause);
   Result<ExpressionPtr> DeferNextValue(uint32_t sequence_id, const Clause& clause);
+  Result<ExpressionPtr> DeferRoutine(const SystemFunction& routine, std::string_view name,
+                                     ExpressionList arguments, const Clause& clause);
+  // Returns 0 if only the run can tell which sequence `argument` names.
+  uint32_t FindSequenceId(const Expression& argument);
+  // Refuses calls whose results depend on running row by row and not call by call.
+  Status CheckSequenceCallOrder() const;
   RelationPtr ApplyStepCalls(RelationPtr relation, const std::vector<StepCall>& calls);
   RelationPtr MakeRoutine(RelationPtr child, const SystemFunction& routine,
                           ExpressionList arguments, std::vector<VariableId> results);
@@ -261,8 +280,10 @@ class Binder {
   Result<ExpressionPtr> BindDefault(const catalog::Column& column, const Clause& clause);
   Result<ConflictClause> BindConflict(const pg_query::OnConflictClause& node,
                                       const WriteTarget& target, Scope* outer);
+  // `table_name` is the table's name or alias in the statement.
   Result<const catalog::Index*> InferArbiter(const pg_query::InferClause& node,
-                                             const catalog::Table& table);
+                                             const catalog::Table& table,
+                                             const std::string& table_name);
 
   // bind_write.cc
   Result<WriteTarget> BindWriteTarget(const pg_query::RangeVar& node, Command command);
@@ -283,6 +304,12 @@ class Binder {
   std::vector<types::Oid> parameter_types_;
   std::map<TableId, TableAccess> accesses_;
   std::set<size_t> bound_literals_;
+  bool has_unconverted_literals_ = false;
+  std::set<uint32_t> checked_sequence_ids_;
+  std::vector<StepCallList> step_call_lists_;
+  SubqueryNames subquery_names_;
+  // Set in the ON CONFLICT clause of one row, where a shard evaluates clock_timestamp() once.
+  bool is_in_single_row_conflict_ = false;
   std::vector<RelationPtr> modifying_tables_;
   RelationPtr last_write_;
   const pg_query::WithClause* top_level_with_ = nullptr;
@@ -295,8 +322,12 @@ class Binder {
 Status CheckListSize(size_t size, std::string_view items);
 Status CheckTreeDepth(uint32_t depth);
 
+// Whether `node` is * or name.*.
+bool IsStar(const pg_query::Node& node);
+
 // The name that PostgreSQL gives the result column `node`.
-std::string GetResultColumnName(const pg_query::Node& node);
+std::string GetResultColumnName(const pg_query::Node& node,
+                                const SubqueryNames& subquery_names = {});
 
 // The argument of nextval('name') or nextval('name'::regclass), if `node` is such a call.
 std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node);

@@ -69,7 +69,9 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
   for (ExpressionPtr* slot : slots) {
     ASSIGN_OR_RETURN(*slot, grouping.Rewrite(*slot));
   }
-  *relation = grouping.MakeAggregation(*relation);
+  // Without keys and aggregates there is one group whatever the rows are, so they are not read.
+  const bool reads_rows = !clauses->group_keys.empty() || !scope->aggregates.empty();
+  *relation = reads_rows ? grouping.MakeAggregation(*relation) : MakeEmptyRow();
   if (clauses->having != nullptr) *relation = MakeFilter(*relation, {clauses->having});
   return {};
 }
@@ -153,7 +155,13 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
   std::vector<ExpressionPtr*> deferred_values;
   for (NamedValue& target : clauses->targets) {
     if (target.value->type.oid == oid::kUnknown) continue;
-    (defers_steps && needs_step(target.value) ? deferred_values : values).push_back(&target.value);
+    // A host function sees the effects of the calls before it, such as pg_sleep and set_config.
+    const bool follows_step =
+        !deferred_values.empty() && ContainsNode(*target.value, IsHostNode) &&
+        std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
+                     [&](const OrderKey& key) { return key.expression == target.value; });
+    const bool is_deferred = defers_steps && (needs_step(target.value) || follows_step);
+    (is_deferred ? deferred_values : values).push_back(&target.value);
   }
   for (OrderKey& key : clauses->order_keys) values.push_back(&key.expression);
   for (ExpressionPtr& key : clauses->distinct_on_keys) values.push_back(&key);
@@ -171,16 +179,27 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
     relation = MakeDistinctOn(relation, clauses->distinct_on_keys, clauses->order_keys, context_);
   }
   if (clauses->keeps_ties) relation = KeepTies(relation, clauses);
-  if (!clauses->order_keys.empty() || clauses->limit != nullptr || clauses->offset != nullptr) {
+  const bool has_deferred_steps = defers_steps && !scope.step_calls.empty();
+  // The calls also run for the rows that OFFSET skips.
+  const bool defers_offset = has_deferred_steps && clauses->offset != nullptr;
+  const ExpressionPtr offset = defers_offset && !clauses->limit ? nullptr : clauses->offset;
+  if (!clauses->order_keys.empty() || clauses->limit != nullptr || offset != nullptr) {
     relation = MakeRelation({.kind = Kind::kOrder,
                              .children = {relation},
                              .order_keys = clauses->order_keys,
                              .limit = clauses->limit,
-                             .offset = clauses->offset});
+                             .offset = offset,
+                             .keeps_offset_rows = defers_offset});
   }
-  if (defers_steps && !scope.step_calls.empty()) {
+  if (has_deferred_steps) {
     relation = ApplyStepCalls(relation, scope.step_calls);
     MaterializeValues(deferred_values, &relation);
+  }
+  if (defers_offset) {
+    relation = MakeRelation({.kind = Kind::kOrder,
+                             .children = {relation},
+                             .order_keys = clauses->order_keys,
+                             .offset = clauses->offset});
   }
   return relation;
 }

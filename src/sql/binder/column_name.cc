@@ -49,24 +49,20 @@ ColumnName GetLastName(const NodeList& nodes) {
   return {};
 }
 
-ColumnName GetSubqueryName(const pg_query::SubLink& node) {
+ColumnName GetSubqueryName(const pg_query::SubLink& node, const SubqueryNames& subquery_names) {
   if (node.sub_link_type() == pg_query::EXISTS_SUBLINK) return MakeStrongName("exists");
   if (node.sub_link_type() == pg_query::ARRAY_SUBLINK) return MakeStrongName("array");
-  if (node.sub_link_type() != pg_query::EXPR_SUBLINK) return {};
-  const pg_query::SelectStmt* select = &node.subselect().select_stmt();
-  while (select->has_larg()) select = &select->larg();
-  if (select->target_list().empty()) return MakeStrongName("column1");
-  const pg_query::ResTarget& target = select->target_list(0).res_target();
-  return MakeStrongName(target.name().empty() ? GetResultColumnName(target.val()) : target.name());
+  const auto entry = subquery_names.find(&node);
+  return entry == subquery_names.end() ? ColumnName() : MakeStrongName(entry->second);
 }
 
-ColumnName FindColumnName(const pg_query::Node& node) {
+ColumnName FindColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names) {
   switch (node.node_case()) {
     case pg_query::Node::kColumnRef:
       return GetLastName(node.column_ref().fields());
     case pg_query::Node::kAIndirection: {
       const ColumnName field = GetLastName(node.a_indirection().indirection());
-      return field.is_strong ? field : FindColumnName(node.a_indirection().arg());
+      return field.is_strong ? field : FindColumnName(node.a_indirection().arg(), subquery_names);
     }
     case pg_query::Node::kFuncCall:
       return GetLastName(node.func_call().funcname());
@@ -74,16 +70,16 @@ ColumnName FindColumnName(const pg_query::Node& node) {
       return node.a_expr().kind() == pg_query::AEXPR_NULLIF ? MakeStrongName("nullif")
                                                             : ColumnName();
     case pg_query::Node::kTypeCast: {
-      const ColumnName inner = FindColumnName(node.type_cast().arg());
+      const ColumnName inner = FindColumnName(node.type_cast().arg(), subquery_names);
       if (inner.is_strong) return inner;
       return {GetLastName(node.type_cast().type_name().names()).text};
     }
     case pg_query::Node::kCollateClause:
-      return FindColumnName(node.collate_clause().arg());
+      return FindColumnName(node.collate_clause().arg(), subquery_names);
     case pg_query::Node::kSubLink:
-      return GetSubqueryName(node.sub_link());
+      return GetSubqueryName(node.sub_link(), subquery_names);
     case pg_query::Node::kCaseExpr: {
-      const ColumnName inner = FindColumnName(node.case_expr().defresult());
+      const ColumnName inner = FindColumnName(node.case_expr().defresult(), subquery_names);
       return inner.is_strong ? inner : ColumnName{"case"};
     }
     case pg_query::Node::kAArrayExpr:
@@ -101,6 +97,8 @@ ColumnName FindColumnName(const pg_query::Node& node) {
 
 }  // namespace
 
-std::string GetResultColumnName(const pg_query::Node& node) { return FindColumnName(node).text; }
+std::string GetResultColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names) {
+  return FindColumnName(node, subquery_names).text;
+}
 
 }  // namespace kintsugi::sql

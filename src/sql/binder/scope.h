@@ -27,6 +27,9 @@ struct ScopeItem {
   bool is_nullable = false;  // On the nullable side of an outer join.
   bool is_scalar = false;    // A function of one unnamed column, which the item's name stands for.
   RelationPtr relation;      // Null for a join.
+  // A table's own column names, which its whole row keeps under an alias. Otherwise empty.
+  std::vector<std::string> field_names;
+  bool is_partial = false;  // A system relation that lacks some of its columns in PostgreSQL.
 };
 
 struct CommonTableEntry {
@@ -43,7 +46,7 @@ struct StepCall {
   VariableId variable = 0;
   uint32_t sequence_id = 0;
   const SystemFunction* routine = nullptr;
-  ExpressionList arguments;
+  ExpressionList arguments;  // For nextval: nothing, or the condition under which it is called.
 };
 
 // One level of names, and the calls that its query's expressions have deferred to operators.
@@ -59,6 +62,24 @@ struct Scope {
   std::vector<Definition> windows;
   std::vector<Definition> set_calls;
   std::vector<StepCall> step_calls;
+  // The expression that is being bound is evaluated only where all of these are true.
+  ExpressionList branch_conditions;
+};
+
+// Adds to a scope's branch conditions until it is destroyed.
+class BranchConditions {
+ public:
+  explicit BranchConditions(Scope* scope)
+      : conditions_(scope->branch_conditions), outer_count_(conditions_.size()) {}
+  BranchConditions(const BranchConditions&) = delete;
+  BranchConditions& operator=(const BranchConditions&) = delete;
+  ~BranchConditions() { conditions_.resize(outer_count_); }
+
+  void Add(ExpressionPtr condition) { conditions_.push_back(std::move(condition)); }
+
+ private:
+  ExpressionList& conditions_;
+  const size_t outer_count_;
 };
 
 // Where an expression occurs.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/check.h"
+#include "sql/tree/collation.h"
 #include "types/io.h"
 
 namespace kintsugi::sql {
@@ -47,6 +48,9 @@ class Deparser {
       case Kind::kCall:
         return DeparseCall(expression, texts);
       case Kind::kCast:
+        if (IsCollateClause(expression)) {
+          return fmt::format("({} COLLATE {})", texts[0], types::QuoteIdentifier(expression.text));
+        }
         return fmt::format("({})::{}", texts[0], FormatCastType(expression.type));
       case Kind::kAnd:
         return fmt::format("({})", fmt::join(texts, " AND "));
@@ -106,6 +110,7 @@ class Deparser {
       return texts.size() == 1 ? fmt::format("({} {})", name, texts[0])
                                : fmt::format("({} {} {})", texts[0], name, texts[1]);
     }
+    if (name.starts_with("comparable ")) return texts[0];
     if (name == "array_subscript") return fmt::format("({})[{}]", texts[0], texts[1]);
     if (name == "array_slice") return fmt::format("({})[{}:{}]", texts[0], texts[1], texts[2]);
     if (const auto form = kSpecialForms.find(name); form != kSpecialForms.end()) {

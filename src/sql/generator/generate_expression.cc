@@ -185,7 +185,8 @@ std::string SqlGenerator::RenderCast(const Expression& cast) {
   // Without a modifier the context changes nothing, and equal casts should have equal text.
   const std::string sql =
       types::RenderCast(operand, argument->type, cast.type,
-                        cast.type.typmod < 0 ? types::CoercionContext::kImplicit : cast.coercion);
+                        cast.type.typmod < 0 ? types::CoercionContext::kImplicit : cast.coercion,
+                        is_index_definition_);
   // SQLite's planner confuses the comparisons of one column under two collations.
   const bool changes_only_collation =
       environment_ != nullptr && sql == operand &&

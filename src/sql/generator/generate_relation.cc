@@ -42,6 +42,17 @@ std::vector<T> SelectUsed(const Relation& relation, const std::vector<T>& values
   return used;
 }
 
+// SQLite accepts a work table only in the FROM clause of the recursive term itself.
+Status MakeNestedRecursionError() {
+  return MakeUnsupportedError("a recursive term that groups, sorts or nests its reference");
+}
+
+bool ReadsOuterWorkTable(const Relation& relation) {
+  return ContainsRelation(relation, [&](const Relation& node) {
+    return node.kind == Kind::kWorkTable && GetFreeVariables(relation).contains(node.recursion_id);
+  });
+}
+
 }  // namespace
 
 void SqlGenerator::Fail(const Status& status) {
@@ -126,9 +137,7 @@ SqlGenerator::Block SqlGenerator::BindColumns(const std::string& table,
 }
 
 SqlGenerator::Block SqlGenerator::Wrap(const Block& block, const VariableSet& variables) {
-  if (block.has_work_table) {
-    Fail(MakeUnsupportedError("a recursive term that groups, sorts or nests its reference"));
-  }
+  if (block.has_work_table) Fail(MakeNestedRecursionError());
   const std::vector<VariableId> columns(variables.begin(), variables.end());
   Block inner = block;
   // A merged expression is evaluated at each of its uses.
@@ -225,6 +234,8 @@ SqlGenerator::Block SqlGenerator::BuildValues(const Relation& values) {
 
 SqlGenerator::Block SqlGenerator::BuildCommonTable(const Relation& reference) {
   const CommonTable& table = *reference.common_table;
+  if (!work_table_names_.empty() && ReadsOuterWorkTable(*table.body))
+    Fail(MakeNestedRecursionError());
   std::vector<VariableId> outputs;
   std::vector<VariableId> columns;
   for (size_t i = 0; i < table.outputs.size(); ++i) {
@@ -376,6 +387,8 @@ SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
                    kMaxCompoundTermCount));
   }
   const std::string name = fmt::format("w{}", ++name_count_);
+  if (!work_table_names_.empty() && ReadsOuterWorkTable(operation))
+    Fail(MakeNestedRecursionError());
   if (operation.kind == Kind::kRecursiveUnion) work_table_names_[operation.recursion_id] = name;
   const std::vector<VariableId> columns = SelectUsed(operation, operation.variables);
   std::vector<std::string> selects;

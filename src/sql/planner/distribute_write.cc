@@ -25,7 +25,8 @@ bool HasHostCall(const Relation& relation) {
 }
 
 Status MakeHostCallError() {
-  return MakeUnsupportedError("a catalog function of the written row in this kind of write");
+  return MakeUnsupportedError(
+      "clock_timestamp, or a catalog function of the written row, in this kind of write");
 }
 
 // Searches the chain of computations at the top of `source`.

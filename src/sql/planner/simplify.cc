@@ -102,6 +102,9 @@ class Simplifier {
         GetNodeVolatility(*node) != types::Volatility::kImmutable) {
       return node;
     }
+    if (node->kind == Kind::kCast && types::PrintsFloat(arguments[0]->type.oid, node->type.oid)) {
+      return node;
+    }
     return FoldNode(node, {}, context_);
   }
 

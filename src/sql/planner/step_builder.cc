@@ -119,8 +119,15 @@ Result<ValueSource> StepBuilder::GetValueSource(const ExpressionPtr& value) {
     source = {.kind = ValueSource::Kind::kParameter, .index = template_parameters_.size()};
     template_parameters_.push_back(value);
   } else if (value->kind == Expression::Kind::kNextValue) {
-    source.index = AppendStep({.route = Route::kNextSequenceValue, .sequence_id = value->id}, {0})
-                       .source.index;
+    Step step{.route = Route::kNextSequenceValue, .sequence_id = value->id};
+    if (value->guard != nullptr) {
+      ASSIGN_OR_RETURN(const ExpressionPtr guard, SimplifyExpression(value->guard, context_));
+      ASSIGN_OR_RETURN(const ValueSource result, AddEvaluation({guard}));
+      step.inputs = {{.index = result.index, .column_count = 1}};
+      step.argument_count = source.column = 1;
+    }
+    source.index =
+        AppendStep(std::move(step), std::vector<VariableId>(source.column + 1)).source.index;
   } else {
     const bool is_wrapped = value->kind == Expression::Kind::kOnce;
     ASSIGN_OR_RETURN(source, AddEvaluation({is_wrapped ? value->arguments[0] : value}));
@@ -241,14 +248,18 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
 
 Result<StepBuilder::Rows> StepBuilder::AddCall(const Relation& call) {
   const Relation& child = *call.children[0];
-  Step step{.route = Route::kNextSequenceValue, .sequence_id = call.object_id};
-  Result<Rows> input = Rows();
+  Step step{.route = Route::kRoutine, .routine_id = call.object_id};
   if (call.kind == Kind::kSequence) {
+    step = {.route = Route::kNextSequenceValue,
+            .sequence_id = call.object_id,
+            .sequence_value_count = call.variables.size()};
+  }
+  Result<Rows> input = Rows();
+  if (call.child_outputs.empty()) {
     input = GetRows(child);
   } else {
     const std::vector<VariableId>& arguments = call.child_outputs[0];
-    step = {
-        .route = Route::kRoutine, .routine_id = call.object_id, .argument_count = arguments.size()};
+    step.argument_count = arguments.size();
     std::vector<VariableId> columns = ListUsedVariables(child);
     std::erase_if(columns, [&](VariableId column) {
       return std::find(arguments.begin(), arguments.end(), column) != arguments.end();

@@ -194,6 +194,7 @@ types::Volatility GetNodeVolatility(const Expression& expression) {
       if (expression.arguments[0]->type.oid == oid::kUnknown) return types::Volatility::kStable;
       return types::FindCast(expression.arguments[0]->type.oid, expression.type.oid)->volatility;
     case Kind::kHostCall:
+      return expression.is_volatile ? types::Volatility::kVolatile : types::Volatility::kStable;
     case Kind::kNextValue:
     case Kind::kOnce:
       return types::Volatility::kStable;

@@ -92,7 +92,7 @@ struct Expression {
     kAggregate,   // `call` with `clauses`. Only as a definition of an aggregation.
     kWindow,      // `call` with `clauses`. Only as a definition of a window relation.
     kFirstValue,  // An aggregate: the only value of the argument that is not NULL.
-    kNextValue,   // The next value of sequence `id`, drawn once per statement.
+    kNextValue,   // The next value of sequence `id`, drawn once per statement if `guard` holds.
     kOnce,        // The argument, evaluated once per statement on the coordinator.
     // The SQLite text `text`, which names no column. With arguments it is a query that takes them
     // as parameters, and runs for its error.
@@ -111,6 +111,9 @@ struct Expression {
   types::CoercionContext coercion = types::CoercionContext::kImplicit;
   RelationPtr relation;
   std::vector<VariableId> outputs;
+  // Not an argument, because a rewritten copy of a kNextValue node would draw another value.
+  ExpressionPtr guard;
+  bool is_volatile = false;  // For kHostCall.
 
   // In a statement template, a constant is either literal number `literal_index`, or computed by
   // `origin` from such literals, or the same in every instance of the template.

@@ -1,12 +1,18 @@
 #include "sql/tree/statement_context.h"
 
+#include "sql/tree/collation.h"
+
 namespace kintsugi::sql {
 
 using Kind = Expression::Kind;
 
+VariableId StatementContext::AddVariable(types::Type type, const ExpressionList& inputs) {
+  return AddVariable(Variable{.type = type, .has_c_collation = HasCCollation(inputs, *this)});
+}
+
 VariableId StatementContext::AddDefinition(ExpressionPtr expression,
                                            std::vector<Definition>* definitions) {
-  const VariableId variable = AddVariable(expression->type);
+  const VariableId variable = AddVariable(expression->type, {expression});
   definitions->push_back({variable, std::move(expression)});
   return variable;
 }

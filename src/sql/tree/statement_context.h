@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -18,6 +19,7 @@ struct Variable {
   // The table column that the variable scans, or zeros.
   TableId table_id = 0;
   uint32_t column_id = 0;
+  std::optional<bool> has_c_collation;  // If absent, the collation is that of the type.
 };
 
 // The state that all passes over one statement share.
@@ -28,6 +30,8 @@ class StatementContext {
     return static_cast<VariableId>(variables_.size() - 1);
   }
   VariableId AddVariable(types::Type type) { return AddVariable(Variable{.type = type}); }
+  // Adds a variable whose collation derives from `inputs`.
+  VariableId AddVariable(types::Type type, const ExpressionList& inputs);
   const Variable& GetVariable(VariableId id) const { return variables_[id]; }
   ExpressionPtr MakeReference(VariableId id) const { return MakeVariable(id, variables_[id].type); }
   // Appends a definition of a new variable as `expression`, and returns the variable.

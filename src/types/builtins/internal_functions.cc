@@ -52,6 +52,15 @@ Value ApplyToPackedValues(const Call& call) {
       {arguments, {descriptor.types.data(), descriptor.types.size()}, call.context});
 }
 
+template <bool kUsesFloatDigits>
+Value CastValue(const Call& call, ValueView value, Oid source, Oid target, int32_t typmod,
+                bool is_explicit) {
+  if (!kUsesFloatDigits && call.context->extra_float_digits <= 0 && PrintsFloat(source, target)) {
+    return ConvertValue(value, source, {target, typmod}, is_explicit, {});
+  }
+  return ConvertValue(value, source, {target, typmod}, is_explicit, *call.context);
+}
+
 Value CallHostFunction(const Call& call, std::string_view name) {
   if (call.context->host_functions == nullptr) {
     FailUnsupported(fmt::format("function {} in this context", name));
@@ -77,11 +86,9 @@ int64_t CheckWindowArgument(ValueView argument, std::string_view function) {
 }  // namespace
 
 void RegisterInternalFunctions(Registry& registry) {
-  registry.Add("$cast", {kOpaque, kOid, kOid, kInt4, kBool}, kOpaque,
-               [](const Call& call, ValueView value, Oid source, Oid target, int32_t typmod,
-                  bool is_explicit) {
-                 return ConvertValue(value, source, {target, typmod}, is_explicit, *call.context);
-               });
+  const Registry::Parameters cast_parameters = {kOpaque, kOid, kOid, kInt4, kBool};
+  registry.Add("$cast", cast_parameters, kOpaque, CastValue<false>);
+  registry.Add("$cast_with_float_digits", cast_parameters, kOpaque, CastValue<true>);
   registry.Add("$real_from_bits", {kInt8}, kFloat8,
                [](int64_t bits) { return std::bit_cast<double>(bits); });
   registry.Add("$window_argument", {kInt4, kText}, kInt4, CheckWindowArgument).SetNonStrict();

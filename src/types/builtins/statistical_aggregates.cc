@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "types/builtins/builtins.h"
+#include "types/values/numeric_text.h"
 
 namespace kintsugi::types {
 namespace {
@@ -31,7 +32,8 @@ Numeric ComputeExactSquare(const Numeric& value) {
   return {value.coefficient() * value.coefficient(), 2 * value.scale()};
 }
 
-// The state is the count, the sum and the sum of squares.
+// The state is the count, the sum and the sum of squares. Its fourth element holds the digits of
+// that sum which lie beyond the largest scale that can be stored.
 class ExactMoments : public Accumulator {
  public:
   ExactMoments(Statistic statistic, Step step) : statistic_(statistic), step_(step) {}
@@ -54,7 +56,13 @@ class ExactMoments : public Accumulator {
     const Numeric count(count_);
     const Numeric sum = sum_ + Numeric::FromInt128(integer_sum_);
     if (step_ == Step::kPartial) {
-      const Value state[] = {EncodeResult(count), EncodeResult(sum), EncodeResult(sum_of_squares_)};
+      const int scale = std::min(sum_of_squares_.scale(), kMaxNumericScale);
+      const Numeric leading =
+          sum_of_squares_.is_finite() ? sum_of_squares_.Round(scale) : sum_of_squares_;
+      const Numeric trailing((sum_of_squares_ - leading).coefficient(),
+                             sum_of_squares_.scale() - scale);
+      const Value state[] = {EncodeResult(count), EncodeResult(sum), EncodeResult(leading),
+                             EncodeResult(trailing)};
       return MakeArray(kNumeric, state);
     }
     if (!statistic_.is_spread) return EncodeResult(sum / count);
@@ -71,10 +79,13 @@ class ExactMoments : public Accumulator {
 
  private:
   void Merge(const std::vector<ValueView>& state) {
-    if (state.size() != 3) return;
+    if (state.size() < 3) return;
     count_ += Numeric::Decode(state[0].bytes()).coefficient().get_si();
     sum_ += Numeric::Decode(state[1].bytes());
     sum_of_squares_ += Numeric::Decode(state[2].bytes());
+    const Numeric trailing = state.size() > 3 ? Numeric::Decode(state[3].bytes()) : Numeric();
+    if (trailing.is_zero()) return;
+    sum_of_squares_ += Numeric(trailing.coefficient(), trailing.scale() + kMaxNumericScale);
   }
 
   const Statistic statistic_;

@@ -103,6 +103,13 @@ bool CanCoerce(Oid source, Oid target, CoercionContext context) {
   return cast && cast->context <= context;
 }
 
+bool PrintsFloat(Oid source, Oid target) {
+  if (IsElementwise(source, target)) {
+    return PrintsFloat(GetElementType(source), GetElementType(target));
+  }
+  return (source == oid::kFloat4 || source == oid::kFloat8) && IsString(target);
+}
+
 Value ConvertValue(ValueView value, Oid source, Type target, bool is_explicit,
                    const EvaluationContext& context) {
   if (value.is_null()) return {};

@@ -123,13 +123,15 @@ std::string RenderLiteral(ValueView value) {
   return RenderInternalCall("$real_from_bits", {&bits, 1});
 }
 
-std::string RenderCast(std::string sql, Type source, Type target, CoercionContext coercion) {
+std::string RenderCast(std::string sql, Type source, Type target, CoercionContext coercion,
+                       bool is_in_index) {
   const std::optional<Cast> cast = FindCast(source.oid, target.oid);
   if (source == target || (cast && cast->is_identity && target.typmod < 0)) return sql;
   const std::string arguments[] = {std::move(sql), std::to_string(source.oid),
                                    std::to_string(target.oid), std::to_string(target.typmod),
                                    coercion == CoercionContext::kExplicit ? "1" : "0"};
-  return RenderInternalCall("$cast", arguments);
+  const bool uses_float_digits = !is_in_index && PrintsFloat(source.oid, target.oid);
+  return RenderInternalCall(uses_float_digits ? "$cast_with_float_digits" : "$cast", arguments);
 }
 
 std::string RenderCall(const ResolvedCall& call, Operands arguments) {

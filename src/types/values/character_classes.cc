@@ -12,7 +12,11 @@
 namespace kintsugi::types {
 namespace {
 
-constexpr std::string_view kAlphanumeric = "[[:Alphabetic:][:Nd:]]";
+// The subtracted characters have these properties only since Unicode 15.
+constexpr std::string_view kAlphanumeric =
+    R"([[[:Alphabetic:][:Nd:]]-[\u0c04\u0f82\u0f83\U00011080\U00011081]])";
+constexpr std::string_view kLowerCase =
+    R"([[[:Lowercase:]\u01c5\u01c8\u01cb\u01f2]-[\u10fc\ua7f2-\ua7f4\uab69]])";
 
 // `members` is in the syntax of ICU's sets.
 icu::UnicodeSet MakeSet(std::string_view members) {
@@ -47,7 +51,7 @@ std::optional<std::string_view> FindLocaleClass(std::string_view name) {
   static const auto* const classes = new std::map<std::string_view, std::string>{
       {"alnum", RenderRanges(kAlphanumeric)},
       {"alpha", RenderRanges(fmt::format("{}-[0-9]", kAlphanumeric))},
-      {"lower", RenderRanges(R"([:Lowercase:]\u01c5\u01c8\u01cb\u01f2)")},
+      {"lower", RenderRanges(kLowerCase)},
       {"punct", RenderRanges(fmt::format(R"([^{}[:Cn:][:Cc:][:Cs:][:Z:]]\u00a0\u2007\u202f)",
                                          kAlphanumeric))},
       {"upper", RenderRanges("[:Uppercase:][:Lt:]")},

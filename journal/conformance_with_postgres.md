@@ -1,0 +1,32 @@
+# Conformance with PostgreSQL
+
+## Problem
+
+A million generated statements agreed with PostgreSQL, yet ordinary ones did not. The generator uses only
+supported names, one statement at a time, so it never reached session state, sequences or refusals.
+
+## Method
+
+We ran 76 of PostgreSQL 15's regression files statement by statement on Kintsugi and on PostgreSQL 15.18, once with
+plain and once with distributed tables: 30,434 statements. A statement that Kintsugi refuses is not sent to
+PostgreSQL, so both keep the same state. The files are not in this repository.
+
+On 0.3.0, 64 distinct statements gave another value and 360 failed with an error other than `0A000`. The first guess,
+that each other value was our fault, was wrong: most depend on the order of unsorted rows, and in five the branch's
+expected output agrees with Kintsugi and not with 15.18.
+
+Lists of PostgreSQL's names that were filtered by judgment were the largest cause of wrong errors.
+`tests/cluster/test_refusals.py` now derives every function, operator, cast, setting and zone abbreviation from a running
+PostgreSQL.
+
+## Decisions
+
+| question | options | choice |
+|---|---|---|
+| `nextval` in a branch | Refuse it; draw lazily inside SQLite; give the draw a guard. | A guard. Refusing breaks `coalesce($1, nextval(...))`, and a draw may wait for Raft, which a SQLite function cannot. The guard is evaluated twice, so a volatile one is refused. |
+| Several calls on one sequence per row | Run all steps row by row; refuse. | Row by row costs a metadata commit per row. Plain `nextval` calls share one step, `currval` after `nextval` reads its column, and the rest is refused. |
+| `clock_timestamp()` | A counter added to the statement's time; the coordinator's clock. | The clock. A counter would replay, but is not the time after a lock wait. An `UPDATE` with the call becomes a multi-step write. A `CHECK` still runs on the shard, so each step carries the time at which it was sent: otherwise `CHECK (at <= clock_timestamp())` would reject its own default. |
+| `COLLATE "C"` | Refuse it; a field on every expression; a cast node. | A cast node, from which the binder derives the collation on demand. psql's own queries use `COLLATE`, and `name` has that collation implicitly. |
+| Character classes | RE2's general categories; the C library's tables; ICU's properties. | ICU's, cut to Unicode 14, because the C library's locales may not be installed. With the categories, `\w` missed 1,404 of the first 131,071 code points, among them the vowel signs of Hindi. The corrected functions have new ids, since an index that 0.3 built must keep its keys. |
+| A client's half-close | Treat it as a close; ignore it until the next read, as PostgreSQL does; probe. | Probe with a ParameterStatus message. Ignoring it would let the query of a client that has gone run on. |
+| Literals of a prepared statement | Extra parameters; a plan of the session's own. | Its own plan, for `PREPARE` and for a named statement that has such a literal. Other statements still share plans. |

@@ -1,0 +1,110 @@
+"""What PostgreSQL accepts and Kintsugi lacks is refused with 0A000, in the words of SQL."""
+
+import psycopg
+import pytest
+
+from sql_outcomes import get_outcome
+
+REFUSED = b"0A000"
+
+
+@pytest.fixture
+def kintsugi(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS depots (id int PRIMARY KEY)")
+        yield connection
+
+
+@pytest.fixture
+def reference(postgres_url):
+    with psycopg.connect(postgres_url, autocommit=True) as connection:
+        connection.execute("CREATE TABLE depots (id int PRIMARY KEY)")
+        yield connection
+
+
+def list_wrong_errors(kintsugi, reference, statements):
+    """Returns the statements that succeed on PostgreSQL, and fail without being refused."""
+    errors = []
+    for statement in statements:
+        actual, message = get_outcome(kintsugi, statement)
+        if message and actual != REFUSED and not get_outcome(reference, statement)[1]:
+            errors.append(f"{statement}: {actual.decode()}")
+    return errors
+
+
+def get_type_names(kintsugi, reference):
+    """Maps each supported type to its name, and each polymorphic one to an instance."""
+    oids = [oid for oid, in kintsugi.execute("SELECT oid FROM pg_type")]
+    names = dict(reference.execute("SELECT oid, quote_ident(typname) FROM pg_type "
+                                   "WHERE oid = ANY (%s::oid[]) AND typtype = 'b'", [oids]))
+    for oid, name in reference.execute("SELECT oid, typname FROM pg_type WHERE typname ~ '^any' "
+                                       "AND typname !~ 'range|enum'"):
+        names[oid] = "int[]" if name.endswith("array") and "non" not in name else "int"
+    return names
+
+
+def test_every_function_of_postgres_is_supported_or_refused(kintsugi, reference):
+    type_names = get_type_names(kintsugi, reference)
+    statements = []
+    for name, types in reference.execute(
+            "SELECT quote_ident(proname), ARRAY(SELECT unnest(proargtypes)) FROM pg_proc "
+            "WHERE pronamespace = 'pg_catalog'::regnamespace"):
+        if all(oid in type_names for oid in types):
+            arguments = ", ".join(f"NULL::{type_names[oid]}" for oid in types)
+            statements.append(f"EXPLAIN SELECT {name}({arguments})")
+    assert len(statements) > 1000
+    assert list_wrong_errors(kintsugi, reference, statements) == []
+
+
+def test_every_operator_and_cast_of_postgres_is_supported_or_refused(kintsugi, reference):
+    type_names = get_type_names(kintsugi, reference)
+    operands = {0: "", **{oid: f"NULL::{name}" for oid, name in type_names.items()}}
+    statements = [f"SELECT {operands[left]} {symbol} {operands[right]}" for left, symbol, right
+                  in reference.execute("SELECT oprleft, oprname, oprright FROM pg_operator")
+                  if left in operands and right in operands]
+    statements += [f"SELECT NULL::{source}::{target}"
+                   for source in type_names.values() for target in type_names.values()]
+    assert list_wrong_errors(kintsugi, reference, statements) == []
+
+
+def test_every_setting_of_postgres_is_supported_or_refused(kintsugi, reference):
+    statements = [f'SHOW "{name}"' for name, in reference.execute("SELECT name FROM pg_settings")]
+    assert list_wrong_errors(kintsugi, reference, statements) == []
+
+
+def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
+    for name, in reference.execute("SELECT abbrev FROM pg_timezone_abbrevs").fetchall():
+        statement = (f"SELECT timestamptz '2012-07-01 12:00 {name}', "
+                     f"timestamp '1990-01-01' AT TIME ZONE '{name}'")
+        expected, _ = get_outcome(reference, statement)
+        assert get_outcome(kintsugi, statement)[0] in (expected, REFUSED)
+
+
+@pytest.mark.parametrize("statement, construct", [
+    ("SELECT NULL::depots", 'row type of table "depots"'),
+    ("SELECT 'depots'::regtype", 'row type of table "depots"'),
+    ("SELECT to_regtype('public.depots[]')", 'row type of table "depots"'),
+    ("CREATE TABLE routes (origin depots)", 'row type of table "depots"'),
+    ("SELECT 1::information_schema.cardinal_number", "cardinal_number"),
+    ("SELECT attmissingval FROM pg_attribute", "attmissingval"),
+    ("SET lc_numeric = 'C'", "lc_numeric"),
+    ("SELECT current_setting('log_min_duration_statement', true)", "log_min_duration_statement"),
+    ("SET TIME ZONE 'EST5EDT,M3.2.0,M11.1.0'", "POSIX time zone"),
+    ("WITH RECURSIVE r(n) AS (SELECT 1 UNION (SELECT n FROM r UNION SELECT 2)) TABLE r",
+     "recursive term"),
+    ("WITH RECURSIVE r(n) AS (SELECT 1 UNION (WITH w AS (TABLE r) SELECT w.n FROM w, w AS v)) "
+     "TABLE r", "recursive term"),
+    ("CREATE TABLE routes (id int) PARTITION BY HASH (id)", "PARTITION BY"),
+    ("CREATE TABLE routes () INHERITS (depots)", "INHERITS"),
+    ("CREATE VIEW routes AS TABLE depots", "CREATE VIEW"),
+    ("DROP MATERIALIZED VIEW IF EXISTS routes", "materialized view"),
+    ("ALTER TABLE depots ENABLE TRIGGER ALL", "ENABLE TRIGGER ALL"),
+    ("ALTER TABLE depots FORCE ROW LEVEL SECURITY", "FORCE ROW LEVEL SECURITY"),
+    ("SET CONSTRAINTS ALL DEFERRED", "SET CONSTRAINTS"),
+    ("CREATE FOREIGN DATA WRAPPER routes", "CREATE FOREIGN DATA WRAPPER"),
+])
+def test_refusal_names_the_construct(kintsugi, reference, statement, construct):
+    assert get_outcome(reference, statement)[1] == b""
+    sqlstate, message = get_outcome(kintsugi, statement)
+    assert sqlstate == REFUSED
+    assert construct in message.decode()
