@@ -141,6 +141,10 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result,
       break;
     case rpc::LogEntry::SCHEMA_CHANGE:
       schema_version_ = entry.schema_version();
+      for (auto& [key, prepared] : prepared_) {
+        prepared.header.set_is_migrated(true);
+        prepared.header.mutable_dropped_table_names()->MergeFrom(entry.dropped_table_names());
+      }
       break;
     case rpc::LogEntry::PREPARE: {
       const TransactionKey key = MakeTransactionKey(entry.prepared().id());

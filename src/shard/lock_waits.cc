@@ -52,13 +52,13 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
     transactions_.End(*blocker);
     return true;
   });
-  const int64_t waited_us = MeasureWaitUs(request);
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  const int64_t waited_us = request.MeasureWaitUs(now_us);
   if (blockers.empty()) {
     return must_yield && waited_us < kYieldDurationUs ? Verdict::kWait : Verdict::kGranted;
   }
   if (HasTimedOut(request, waited_us)) return Verdict::kTimedOut;
 
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
   if (transaction != nullptr && CanDeadlock(request) &&
       now_us - request.last_probe_time_us >= kProbeIntervalUs) {
@@ -83,19 +83,14 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
            std::ranges::any_of(request.key_hashes(),
                                [&](uint64_t key_hash) { return running_keys.contains(key_hash); });
   };
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   bool has_expired_wait = false;
   for (const RequestPointer& request : queue) {
     if (request->request.operation() != rpc::WRITE || request->is_cancelled) continue;
-    if (!has_conflict(*request) || !HasTimedOut(*request, MeasureWaitUs(*request))) continue;
+    if (!has_conflict(*request) || !HasTimedOut(*request, request->MeasureWaitUs(now_us))) continue;
     request->is_cancelled = request->has_lock_timed_out = has_expired_wait = true;
   }
   return has_expired_wait;
-}
-
-int64_t LockWaits::MeasureWaitUs(PendingRequest& request) {
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-  if (request.blocked_since_us == 0) request.blocked_since_us = now_us;
-  return now_us - request.blocked_since_us;
 }
 
 void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request) {

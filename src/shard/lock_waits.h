@@ -33,8 +33,6 @@ class LockWaits {
   void ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request);
 
  private:
-  // Starts the wait of `request` if it is new, and returns its duration.
-  int64_t MeasureWaitUs(PendingRequest& request);
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   void SendProbes(const rpc::TransactionId& initiator, const std::vector<Transaction*>& blockers,
                   uint32_t hop_count);

@@ -37,6 +37,12 @@ struct PendingRequest {
            request.statement().sql().empty();
   }
 
+  // Starts the request's wait for other transactions if it is new, and returns its duration.
+  int64_t MeasureWaitUs(int64_t now_us) {
+    if (blocked_since_us == 0) blocked_since_us = now_us;
+    return now_us - blocked_since_us;
+  }
+
   bool HasLargeInput() const {
     constexpr uint64_t kMaxShortInputRowCount = 256;
     uint64_t row_count = 0;

@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "replication/migration_script.h"
+#include "replication/prepared_migration.h"
 #include "replication/replay.h"
 
 namespace kintsugi::shard {
@@ -27,7 +28,7 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
     return std::nullopt;
   }
   request.needs_migration = true;
-  return UpgradeSchema(message.schema_version());
+  return UpgradeSchema(request);
 }
 
 bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
@@ -43,17 +44,42 @@ bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
                                         message.statement().sql());
 }
 
-Step SchemaUpgrader::UpgradeSchema(uint64_t version) {
-  // A prepared transaction must be able to commit as it was prepared.
-  if (!store_.state().prepared().empty()) return Step::kBlocked;
+Step SchemaUpgrader::WaitForOutcome(PendingRequest& request,
+                                    const rpc::PreparedTransaction& prepared) {
+  KINTSUGI_PROBE("leader.migration_waits_for_prepared");
+  const int64_t lock_timeout_ms = request.request.lock_timeout_ms();
+  const int64_t timeout_ms =
+      lock_timeout_ms != 0 ? lock_timeout_ms : host_.config().request_timeout_ms;
+  if (request.MeasureWaitUs(host_.loop().GetMonotonicTimeUs()) <
+      timeout_ms * kMicrosecondsPerMillisecond) {
+    return Step::kBlocked;
+  }
+  return responder_.Fail(request, MakeError(sqlstate::kLockNotAvailable,
+                                            "a schema change of shard {} waits for a prepared "
+                                            "transaction, whose outcome is on shard {}",
+                                            store_.shard_id(), prepared.deciding_shard_id()));
+}
+
+Step SchemaUpgrader::UpgradeSchema(PendingRequest& request) {
+  const uint64_t version = request.request.schema_version();
   if (!context_.MayLog() || store_.is_busy()) return Step::kStalled;
   std::optional<replication::MigrationScript> script = replication::BuildMigrationScript(
       host_.cluster(), context_.colocation_id, store_.state().schema_version(), version);
   if (!script) return Step::kBlocked;
+  for (const auto& [key, prepared] : store_.state().prepared()) {
+    if (!replication::CanSurviveMigration(prepared, script->rebuilt_table_names)) {
+      return WaitForOutcome(request, prepared.header);
+    }
+  }
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;
   auto entry = std::make_shared<rpc::LogEntry>();
   entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
   entry->set_schema_version(script->final_version);
+  if (!store_.state().prepared().empty()) {
+    KINTSUGI_PROBE("leader.migration_passes_prepared");
+    for (const std::string& name : script->dropped_table_names)
+      entry->add_dropped_table_names(name);
+  }
   entry->add_statements()->mutable_statement()->set_sql(std::move(script->sql));
   auto status = std::make_shared<Status>();
   store_.RunInBackground(

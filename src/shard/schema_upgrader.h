@@ -16,7 +16,8 @@ class SchemaUpgrader {
 
  private:
   bool CanRunOnOldSchema(const PendingRequest& request) const;
-  Step UpgradeSchema(uint64_t version);
+  Step UpgradeSchema(PendingRequest& request);
+  Step WaitForOutcome(PendingRequest& request, const rpc::PreparedTransaction& prepared);
 
   LeaderContext& context_;
   Host& host_;

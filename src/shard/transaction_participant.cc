@@ -191,9 +191,9 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
   storage::Database* database = scheduler_.Acquire(nullptr, transaction->is_long);
   if (database == nullptr) return Step::kStalled;
   // The state keeps these statements until this request logs its entry.
-  auto replay = [statements = &store_.state().prepared().at(transaction->key()).statements,
+  auto replay = [prepared = &store_.state().prepared().at(transaction->key()),
                  shard_id = store_.shard_id()](storage::Database& connection) {
-    return replication::ReplayStatements(connection, shard_id, *statements).status();
+    return replication::ReplayPrepared(connection, shard_id, *prepared);
   };
   if (!transaction->is_long) return LogCommitPrepared(*request, *transaction, replay(*database));
 
