@@ -1,14 +1,16 @@
 #include "shard/shard_reader.h"
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/empty_shard_cache.h"
 #include "shard/statement_results.h"
 
 namespace kintsugi::shard {
 namespace {
 
-constexpr uint64_t kMaxShortResultBytes = 256 << 10;
-constexpr size_t kMaxSnapshotReadCount = 256;
+const ShrinkableLimit<uint64_t> kMaxShortResultBytes("reader.max_short_result_bytes", 256 << 10,
+                                                     128);
+const ShrinkableLimit<size_t> kMaxSnapshotReadCount("reader.max_snapshot_read_count", 256, 1);
 
 bool NeedsBackground(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||

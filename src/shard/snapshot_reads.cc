@@ -1,13 +1,14 @@
 #include "shard/snapshot_reads.h"
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/responses.h"
 #include "shard/snapshot_errors.h"
 
 namespace kintsugi::shard {
 namespace {
 
-constexpr uint64_t kPartSizeBytes = 256 << 10;
+const ShrinkableLimit<uint64_t> kPartSizeBytes("reader.part_size_bytes", 256 << 10, 128);
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/shrinkable_limit.h"
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
 #include "storage/compaction.h"
@@ -24,8 +25,9 @@ constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 // shares of the file's pages.
 constexpr double kMinFreeShare = 1.0 / 64;
 constexpr double kMinFreeShareForScan = 1.0 / 4;
-constexpr uint32_t kMinFreePageCount = 16;
-constexpr uint32_t kMaxQuickScanPageCount = (256 << 20) / kPageSize;
+const ShrinkableLimit<uint32_t> kMinFreePageCount("compaction.min_free_page_count", 16, 1);
+const ShrinkableLimit<uint32_t> kMaxQuickScanPageCount("compaction.max_quick_scan_page_count",
+                                                       (256 << 20) / kPageSize, 16);
 
 // Returns the one value that `sql` selects.
 Result<types::Value> SelectValue(Database& database, std::string sql) {

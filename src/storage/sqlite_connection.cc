@@ -1,5 +1,6 @@
 #include "storage/sqlite_connection.h"
 
+#include "common/shrinkable_limit.h"
 #include "storage/distinct_counter.h"
 #include "storage/page_cache.h"
 #include "storage/pending_triggers.h"
@@ -13,7 +14,8 @@ namespace kintsugi::storage {
 namespace {
 
 // Each change of the trigger mode makes SQLite prepare all statements again.
-constexpr int kWritesBeforeDisablingTriggers = 500;
+const ShrinkableLimit<int> kWritesBeforeDisablingTriggers(
+    "connection.writes_before_disabling_triggers", 500, 2);
 
 constexpr const char* kCommonPragmas =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA secure_delete=OFF; PRAGMA foreign_keys=OFF;"

@@ -26,8 +26,11 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"page_checksum", "damage_shard_files"},
       {"read_proof", "isolate_leader"},
       {"reads_wait_for_recovered", "lose_unsynced_commit"},
+      {"resolve_unsafe_writes", "restart_with_cold_caches"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
+      {"row_hook_reads_disk", "restart_with_cold_caches"},
       {"seal_epoch", "hide_takeover"},
+      {"stable_row_ids", "restart_with_cold_caches"},
       {"store_sole_position", "restart_all_with_old_sole_placement"},
       {"target_fences_reads", "hide_activation"},
       {"void_proposals_by_incarnation", "delay_proposal_past_restart"}};

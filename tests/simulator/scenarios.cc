@@ -34,6 +34,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
       {"queue_writes_during_restart", &Simulation::QueueWritesDuringRestart},
       {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
+      {"change_schema_while_prepared", &Simulation::ChangeSchemaWhilePrepared},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
       {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
       {"delay_metadata", &Simulation::DelayMetadata},
@@ -219,6 +220,18 @@ void Simulation::RestartWithColdCaches(const Cast&) {
     RunFor(2 * kSecondUs);
     for (Machine* worker : cluster_.workers()) worker->Crash(/*is_power_loss=*/false);
   }
+  RunFor(2 * kSecondUs);
+}
+
+// A participant can learn the decision neither from the coordinator nor from the deciding shard.
+void Simulation::ChangeSchemaWhilePrepared(const Cast& cast) {
+  workload_.set_suspended(false);
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.secondary, 3 * kSecondUs)) return;
+  Impose("power_loss", cast.secondary);
+  for (const Machine* from : cluster_.workers()) {
+    for (const Machine* to : cluster_.workers()) Cut(*from, *to);
+  }
+  RunOperation(&Workload::TruncateAndReadScratch, cast.primary, 6 * kSecondUs);
   RunFor(2 * kSecondUs);
 }
 

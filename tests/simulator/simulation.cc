@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "simulator/file_audit.h"
 #include "simulator/simulation_driver.h"
 
 namespace kintsugi::simulator {
@@ -43,6 +44,7 @@ SimulationReport Simulation::Run() {
     int64_t episode_count = scenario_name_.empty() ? random_.DrawBetween(1, 3) : 1;
     while (episode_count-- > 0 && !is_ended()) RunEpisode();
     if (!is_ended()) RequireAudit();
+    if (!is_ended()) AuditWorkerFiles();
   }
   for (const auto& [name, probe] : GetProbes()) {
     counters_[fmt::format("probe/{}", name)] += probe->hit_count();
@@ -372,6 +374,18 @@ void Simulation::RequireAudit() {
     RunFor(kSecondUs / 2);
   }
   RequireHealth();
+}
+
+void Simulation::AuditWorkerFiles() {
+  for (Machine* worker : cluster_.workers()) {
+    if (worker->has_flipped_bits) continue;
+    Disk backup = worker->disk().CreateBackup(random_);
+    const Status status = AuditShardFiles(backup, worker->config().data_directory + "/shards");
+    if (!status.ok()) {
+      verdict_.ReportViolation(
+          fmt::format("malformed shard file: {}: {}", worker->name(), status.ToString()));
+    }
+  }
 }
 
 std::vector<std::string> ListScenarioNames() {

@@ -69,6 +69,7 @@ class Simulation {
   void DamageShardFiles(const Cast& cast);
   void QueueWritesDuringRestart(const Cast& cast);
   void RestartWithColdCaches(const Cast& cast);
+  void ChangeSchemaWhilePrepared(const Cast& cast);
   // These return whether the statement succeeded within `timeout_us`.
   bool WriteThrough(const Machine& coordinator, int64_t timeout_us);
   bool ReadThrough(const Machine& coordinator, int64_t timeout_us);
@@ -99,6 +100,7 @@ class Simulation {
   void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
                   const Machine& successor);
   void RequireAudit();
+  void AuditWorkerFiles();
 
   bool RunUntil(Function<bool()> condition, int64_t timeout_us);
   void RunFor(int64_t duration_us);

@@ -329,11 +329,16 @@ Task<> Workload::RunTransaction(Session& session) {
     history_.ObserveList(names[i], ParsePrecedingItems(values.back(), write_id), known_length);
     co_await Sleep(cluster_->client_loop(), random_.DrawLogarithmic(10, 50'000));
   }
+  const int64_t start_time_us = cluster_->scheduler().now_us();
+  const size_t scratch_key = scratch_inserts_.size();
+  const bool inserts_scratch_row = result.ok() && random_.DrawPercent(50);
+  if (inserts_scratch_row) result = co_await StartScratchInsert(session);
   const bool commits = result.ok() && random_.DrawPercent(85);
   history_.SetWriteState(write_id, commits ? WriteState::kUndecided : WriteState::kRefused);
   auto end = session.Query(commits ? "COMMIT" : "ROLLBACK");
   result = co_await end;
   if (!commits) co_return;
+  if (inserts_scratch_row) scratch_inserts_[scratch_key] = EndInterval(start_time_us, result);
   EndWrite(write_id, result);
   for (size_t i = 0; i < values.size() && result.ok(); ++i) {
     history_.ObserveList(names[i], ParseItems(values[i]), 0);
@@ -371,13 +376,18 @@ Task<> Workload::WriteLargeReferenceRow(Session& session) {
 }
 
 // Large rows make copies take several chunks, and fill log segments.
+Task<QueryResult> Workload::StartScratchInsert(Session& session) {
+  scratch_inserts_.emplace_back();
+  const std::string padding(random_.DrawLogarithmic(100, 30'000), 'x');
+  return session.Query(random_.DrawPercent(50) ? "INSERT INTO scratch VALUES ($1, $2)"
+                                               : "INSERT INTO scratch VALUES ($1, $2 || random())",
+                       scratch_inserts_.size() - 1, padding);
+}
+
 Task<> Workload::InsertScratchRow(Session& session) {
   const int64_t start_time_us = cluster_->scheduler().now_us();
   const size_t key = scratch_inserts_.size();
-  scratch_inserts_.emplace_back();
-  const std::string padding(random_.DrawLogarithmic(100, 30'000), 'x');
-  auto query = session.Query("INSERT INTO scratch VALUES ($1, $2)", key, padding);
-  const QueryResult result = co_await query;
+  const QueryResult result = co_await StartScratchInsert(session);
   scratch_inserts_[key] = EndInterval(start_time_us, result);
 }
 
@@ -388,6 +398,13 @@ Task<> Workload::TruncateScratch(Session& session) {
   if (result.ok() || result.is_outcome_unknown()) {
     truncations_.push_back(EndInterval(start_time_us, result));
   }
+}
+
+Task<bool> Workload::TruncateAndReadScratch(Session& session) {
+  if (has_schema_changes_) co_await TruncateScratch(session);
+  auto query = session.Query("SELECT count(*) FROM scratch");
+  const QueryResult result = co_await query;
+  co_return result.ok();
 }
 
 // Once there are enough columns, checks one through this session's coordinator.

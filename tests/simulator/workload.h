@@ -36,6 +36,8 @@ class Workload {
     return AppendConditionallyTo(session, {"lists", 0});
   }
   Task<bool> ReadFirstList(Session& session) { return ReadFrom(session, {"lists", 0}); }
+  // Makes every shard migrate, unless this run has no schema changes.
+  Task<bool> TruncateAndReadScratch(Session& session);
 
   // Reads everything, and checks it against the history. Returns false if a query failed.
   bool AuditData(Session& session);
@@ -90,6 +92,8 @@ class Workload {
   Task<bool> ReadFrom(Session& session, List list);
   Task<bool> AppendTo(Session& session, List list);
   Task<bool> AppendConditionallyTo(Session& session, List list);
+  // The new row's key is the index of the element that this adds to `scratch_inserts_`.
+  Task<QueryResult> StartScratchInsert(Session& session);
   Task<QueryResult> StartAppend(Session& session, const List& list, WriteId write_id);
   std::string DrawExtraCondition();
   List DrawList();

@@ -1,0 +1,29 @@
+#include "simulator/file_audit.h"
+
+#include "simulator/io/file_system.h"
+#include "storage/shard_file.h"
+#include "types/row.h"
+
+namespace kintsugi::simulator {
+
+Status AuditShardFiles(Disk& disk, const std::string& directory_path) {
+  SimulatedFileSystem file_system(&disk, /*seed=*/0);
+  ASSIGN_OR_RETURN(const auto directory,
+                   storage::ShardDirectory::Open(&file_system, directory_path, {}));
+  rpc::Statement check;
+  check.set_sql("PRAGMA integrity_check");
+  for (const ShardId shard_id : directory->initial_shard_ids()) {
+    storage::ShardFile file(directory, shard_id);
+    RETURN_IF_ERROR(file.Open());
+    const storage::ExecuteResult result = file.database().Execute(check, {});
+    RETURN_IF_ERROR(result.status);
+    types::ValueView finding;
+    KINTSUGI_CHECK(types::RowReader(result.rows).ReadValue(&finding));
+    if (finding.bytes() != "ok") {
+      return MakeError(sqlstate::kDataCorrupted, "shard {}: {}", shard_id, finding.bytes());
+    }
+  }
+  return {};
+}
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+#include "simulator/io/disk.h"
+
+namespace kintsugi::simulator {
+
+// Runs SQLite's integrity check on each shard file in `directory_path`. It finds what a comparison
+// of rows cannot, such as a wrong index entry or a page that is both free and in use. Opening the
+// files changes `disk`, so pass a backup.
+Status AuditShardFiles(Disk& disk, const std::string& directory_path);
+
+}  // namespace kintsugi::simulator
