@@ -8,7 +8,7 @@ import threading
 import time
 import traceback
 
-from . import monitor, row_workloads, workloads
+from . import monitor, row_workloads, snapshot_workloads, workloads
 from .history import HistoryWriter
 from .schema import COUNTERS_PER_SESSION
 from .workloads import LOCK_HOLDER_TIMEOUT, LONG_TIMEOUT, Session
@@ -38,6 +38,8 @@ def plan_sessions(coordinator_count, rate):
               (partial(workloads.run_append, table="reference_lists"), 0.005, 1, LONG_TIMEOUT),
               (partial(workloads.run_read, table="reference_lists"), 0.07, 1, SHORT_TIMEOUT),
               (workloads.run_transfer, 0.01, 1, LONG_TIMEOUT),
+              (snapshot_workloads.run_snapshot_read, 0.02, 1, SHORT_TIMEOUT),
+              (snapshot_workloads.run_snapshot_read, 0.02, 1, LONG_TIMEOUT),
               (workloads.run_foreign_key_race, 0.002, 1, LONG_TIMEOUT),
               (row_workloads.run_event_insert, 0.02, 1, SHORT_TIMEOUT),
               (row_workloads.run_event_insert, 0.02, 1, LONG_TIMEOUT),
@@ -55,6 +57,7 @@ def plan_sessions(coordinator_count, rate):
                  for index in range(coordinator_count)]
     sessions.append((partial(row_workloads.run_event_insert,
                              methods=[(row_workloads.insert_large_row, 1)]), 0.3, LONG_TIMEOUT))
+    sessions.append((snapshot_workloads.run_ordered_writes, 20, LONG_TIMEOUT))
     sessions.append((row_workloads.run_scan, 0.5, LONG_TIMEOUT))
     sessions.append((row_workloads.run_column_change, 0.3, LONG_TIMEOUT))
     sessions.append((workloads.run_default_change, 0.3, LONG_TIMEOUT))

@@ -8,6 +8,7 @@ from . import checks, row_checks
 from .history import ACKNOWLEDGED, get_first_key
 from .list_checks import check_lists
 from .schema import LIST_TABLES
+from .snapshot_checks import SNAPSHOT_KINDS, check_snapshots
 from .workloads import get_id_at
 
 EXAMPLE_COUNT = 3
@@ -57,6 +58,7 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
             check_lists(select("append", "read"), {table: state[table] for table in LIST_TABLES},
                         key_limit),
             checks.check_audits(by_kind["audit"]),
+            check_snapshots(select(*SNAPSHOT_KINDS)),
             checks.check_foreign_keys(select("insert_parent", "delete_parent", "insert_child"),
                                       state["parents"], state["children"], id_limit),
             checks.check_truncates(select("truncate", "read_before_truncate",

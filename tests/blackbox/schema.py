@@ -5,6 +5,8 @@ import hashlib
 LIST_TABLES = ("lists", "plain_lists", "reference_lists")
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 1000
+# The table of each key that snapshot_workloads.run_ordered_writes increments.
+STEP_TABLES = ("steps",) * 4 + ("plain_steps", "reference_steps") + ("steps",) * 4
 COUNTER_SHARD_COUNT = 6
 COUNTERS_PER_SESSION = 30
 STATIC_ROW_BYTES = 4096
@@ -96,6 +98,11 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     create_colocated_table("accounts", "balance bigint NOT NULL")
     for key in range(ACCOUNT_COUNT):
         client.execute("INSERT INTO accounts VALUES ($1, $2)", key, INITIAL_BALANCE)
+    create_colocated_table("steps", "value bigint NOT NULL")
+    create_reference_table("reference_steps", "value bigint NOT NULL")
+    client.execute("CREATE TABLE plain_steps (key bigint PRIMARY KEY, value bigint NOT NULL)")
+    for key, table in enumerate(STEP_TABLES):
+        client.execute(f"INSERT INTO {table} VALUES ($1, 0)", key)
     create_colocated_table("truncated_rows", "note text")
     create_colocated_table("versions", "version bigint DEFAULT 0")
     create_reference_table("sites", "name text")

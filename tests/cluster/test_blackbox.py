@@ -199,6 +199,7 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, **settings):
     assert cluster.list_placement_faults(driver.damaged_names) == []
     assert bool(cluster.list_placement_faults()) == bool(driver.damaged_names)
     for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
+                 "read_balances", "repeatable_read", "self_join", "read_steps", "write_step",
                  "truncate", "read_default", "insert_events", "count_events", "read_counter",
                  "next_value", "scan", "read_column", "read_bulk_load", "read_session_state"):
         assert report["outcomes"][kind]["acknowledged"] > 0
