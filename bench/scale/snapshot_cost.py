@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the parcel mix at saturation, alone and beside continuous cross-shard reads, and the
 time of a count over many shards. Prints one line of JSON for each. KINTSUGI_BINARY names the
-build."""
+servers' build; the load generator is always this checkout's."""
 
 import argparse
 import contextlib
@@ -14,6 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from measurement import Report, create_cluster, harness, load_parcels, measure_seconds
 
+LOAD_GENERATOR = [harness.REPOSITORY / "build" / "kintsugi", "bench", "--connections=1024",
+                  "--pipeline=4"]
 WARMUP_SECONDS = 1
 COUNT = "SELECT count(*) FROM parcels"
 READS = {
@@ -41,8 +43,8 @@ def measure_mix(cluster: harness.Cluster, sql: str | None, seconds: int) -> Repo
         readers = [executor.submit(repeat_read, cluster, coordinator, sql, stop_event)
                    for coordinator in range(len(cluster.urls)) if sql]
         try:
-            elapsed_seconds = measure_seconds(lambda: harness.run_kintsugi(
-                "bench", "--dir", cluster.directory, "--json", report_file.name,
+            elapsed_seconds = measure_seconds(lambda: harness.run_command(
+                *LOAD_GENERATOR, "--dir", cluster.directory, "--json", report_file.name,
                 f"--warmup={WARMUP_SECONDS}", f"--duration={seconds}", "--no-verify-placements"))
         finally:
             stop_event.set()
