@@ -202,7 +202,7 @@ Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
 
   if (target->has_joined_source &&
       (target->action.command == Command::kUpdate || returns_source_columns)) {
-    // A row that joins several rows is written once. Both placements must choose the same one.
+    // A row that joins several rows is written once, by a choice that no query plan changes.
     ExpressionList identity;
     for (const size_t index : GetIdentityIndexes(table)) {
       identity.push_back(context_->MakeReference(target->action.target_variables[index]));
