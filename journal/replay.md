@@ -40,7 +40,7 @@ Choices within it:
 
 - A one-row insert into a table without a key was first logged as written, with the counter's value. SQLite evaluates a
   `VALUES` row id a second time for a `BEFORE` trigger, so the follower drew another id. The first tests had no `NOT NULL`;
-  the simulator's generated SQL found it. Such inserts are now resolved.
+  the wider checkers found it. Such inserts are now resolved.
 - When shards began to follow `extra_float_digits`, an index on `x::text` got other keys under another setting. Index
   expressions are the one thing that replay still evaluates, so they must read nothing from the statement's context.
 - A second mass `UPDATE` in one transaction lost its leader, in 0.3 too. Its first attempt exceeded the event loop's
