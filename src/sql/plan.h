@@ -21,6 +21,8 @@ struct ValueSource {
     kConstant,   // `constant`.
     // Column `column` of the first row of the earlier step `index`, or NULL if it has no row.
     kStepResult,
+    // Field `column` of the error that the earlier step `index` deferred: see deferred_error.h.
+    kStepError,
   };
   Kind kind = Kind::kConstant;
   size_t index = 0;
@@ -95,6 +97,10 @@ struct Step {
   size_t sequence_value_count = 1;
   uint32_t routine_id = 0;  // SystemFunction::routine_id.
   size_t argument_count = 0;
+
+  // The step belongs to a subquery that no row may need. After a deferrable error it has no rows,
+  // and a later step raises the error if it reads them.
+  bool defers_error = false;
 
   // The table that the step writes, or 0 for a read.
   TableId written_table_id = 0;

@@ -134,8 +134,7 @@ Status SqliteConnection::Configure() {
   ExecuteOutcome outcome{};
   if (code != SQLITE_OK) return TranslateError(code, &outcome);
 
-  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), ~sqlite_optimization::kAllowed);
-  sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
+  AllowOptimizations(sqlite_optimization::kAllowed);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DML, 0, nullptr);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_DQS_DDL, 0, nullptr);
   sqlite3_limit(handle(), SQLITE_LIMIT_ATTACHED, 0);
@@ -251,6 +250,14 @@ void SqliteConnection::NoteSchemaChange() {
 TableLayouts& SqliteConnection::table_layouts() {
   if (std::exchange(are_table_layouts_stale_, false)) table_layouts_.Clear();
   return table_layouts_;
+}
+
+void SqliteConnection::AllowOptimizations(unsigned optimizations) {
+  if (std::exchange(allowed_optimizations_, optimizations) == optimizations) return;
+  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), ~optimizations);
+  // Plans never depend on parameter values. Changing this option also expires the cached plans.
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 0, nullptr);
+  sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
 }
 
 void SqliteConnection::ChooseTriggerMode(bool needs_triggers, bool is_large_write) {

@@ -48,6 +48,8 @@ class SqliteConnection {
   // Enables or disables triggers for the next write, which `needs_triggers` or is correct both
   // ways.
   void ChooseTriggerMode(bool needs_triggers, bool is_large_write);
+  // Plans later statements with these bits of sqlite_optimizations.h.
+  void AllowOptimizations(unsigned optimizations);
   // Creates a shard's pending triggers, without interruption. Any error is a permanent fault.
   Status CreatePendingTriggers();
   // Notes that the schema has changed, or that a change of it was undone.
@@ -95,6 +97,7 @@ class SqliteConnection {
   Status permanent_fault_;
   // Zero while triggers are disabled.
   int writes_until_triggers_disabled_ = 1;
+  unsigned allowed_optimizations_ = 0;
   bool may_have_pending_triggers_ = false;
   std::mutex use_mutex_;
   std::atomic<uint64_t> pending_cache_limit_bytes_ = 0;

@@ -22,4 +22,7 @@ inline constexpr unsigned kAllowed = kQueryFlattener | kWindowInverse | kGroupBy
                                      kOrderByIndexInJoin | kTransitiveConstraints | kPushDown |
                                      kSimplifyLeftJoin | kMinMax | kFlattenUnionAll;
 
+// The result of a statement that version 0.3 logged may depend on its plan, or on a planner fault.
+inline constexpr unsigned kAllowedInVersion03 = ~0x180000U;
+
 }  // namespace kintsugi::storage::sqlite_optimization

@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
+#include "storage/sqlite_optimizations.h"
 #include "types/postponed_checks.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
@@ -115,6 +116,9 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
   context.host_functions = options_.host_functions;
   context.error = {};
+  connection_.AllowOptimizations(options_.is_replay && !ignores_triggers_
+                                     ? sqlite_optimization::kAllowedInVersion03
+                                     : sqlite_optimization::kAllowed);
   connection_.set_current_run(this);
   return !ChargeWork(0) || FailWithStopReason();
 }

@@ -160,6 +160,12 @@ UPDATE t SET v = CASE WHEN k > 0 THEN v + 1 ELSE (SELECT sum(10 / v) FROM t) END
 COMMIT
 TABLE t
 
+-- filter_precedes_the_arguments
+CREATE TABLE t (k int, v int)
+INSERT INTO t VALUES (1, 0), (2, 5)
+SELECT array_agg(DISTINCT 10 / v ORDER BY 10 / v) FILTER (WHERE v <> 0) FROM t
+SELECT sum(10 / v) FILTER (WHERE v <> 0) OVER (ORDER BY k) FROM t
+
 -- materialized_query_filters_first
 CREATE TABLE t (k int, kind text, v text)
 CREATE TABLE kinds (k int, kind text)

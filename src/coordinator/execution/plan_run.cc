@@ -7,6 +7,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/local_engine.h"
 #include "io/future.h"
+#include "sql/deferred_error.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
@@ -72,7 +73,12 @@ Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
   if (temporary_space_ == nullptr) temporary_space_ = session_.context.MakeTemporarySpace();
   for (size_t index = 0; index < step_count; ++index) {
     auto result = std::make_unique<StepResult>(session_.context, temporary_space_);
-    CO_RETURN_IF_ERROR(co_await RunStep(plan_.steps[index], &result->rows));
+    Status status = co_await RunStep(plan_.steps[index], &result->rows);
+    if (!status.ok()) {
+      if (!sql::DefersError(plan_.steps[index], status)) co_return status;
+      result = std::make_unique<StepResult>(session_.context, temporary_space_);
+      result->deferred_error = std::move(status);
+    }
     if (result->rows.row_count() > 0) {
       CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await result->rows.ReadBatch(0));
       std::vector<types::ValueView> values(batch.column_count);
@@ -234,6 +240,8 @@ types::ValueView PlanRun::GetValue(const sql::ValueSource& source) const {
       const std::vector<types::Value>& row = results_.at(source.index)->first_row;
       return row.empty() ? types::ValueView() : row.at(source.column).view();
     }
+    case sql::ValueSource::Kind::kStepError:
+      return sql::GetErrorField(results_.at(source.index)->deferred_error, source.column);
     default:
       return source.constant;
   }

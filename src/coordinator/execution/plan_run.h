@@ -55,6 +55,7 @@ class PlanRun final : private SchemaGuard {
 
     RowSpool rows;
     std::vector<types::Value> first_row;  // Empty if there is no row.
+    Status deferred_error;
   };
 
   // plan_run.cc.

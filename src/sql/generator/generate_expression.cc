@@ -151,6 +151,15 @@ bool SqlGenerator::NeedsTotalOrder(const Relation& rows) const {
                           [](const Relation& node) { return node.kind == Relation::Kind::kTable; });
 }
 
+// Only the columns of a shard's own tables declare their type's collation.
+bool SqlGenerator::LacksCollation(const Expression& operand) const {
+  if (operand.kind == Kind::kCast) return LacksCollation(*operand.arguments[0]);
+  const auto binding = bindings_.find(operand.kind == Kind::kVariable ? operand.id : 0);
+  if (environment_ == nullptr || binding == bindings_.end()) return false;
+  const Relation* scan = binding->second.scan;
+  return scan == nullptr || scan->table->kind() == catalog::TABLE_REFERENCE;
+}
+
 std::vector<std::string> SqlGenerator::RenderList(const ExpressionList& expressions, size_t first) {
   std::vector<std::string> texts;
   for (size_t i = first; i < expressions.size(); ++i) texts.push_back(Render(expressions[i]));
@@ -212,7 +221,12 @@ std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
     links.push_back(link);
   }
   if (links.size() <= kMaxNestedCallCount) {
-    return types::RenderCall(expression->call, RenderList(expression->arguments));
+    std::vector<std::string> operands = RenderList(expression->arguments);
+    // SQLite turns `x = column OR y = column` into an IN that has only the column's collation.
+    if (IsNativeEquality(*expression) && LacksCollation(*expression->arguments[1])) {
+      operands[1] = AddCollation(operands[1], expression->arguments[1]->type.oid);
+    }
+    return types::RenderCall(expression->call, operands);
   }
   std::vector<types::ResolvedCall> calls;
   std::vector<std::string> operands = {Render(links.back()->arguments[0])};

@@ -150,6 +150,7 @@ class SqlGenerator {
   std::string RenderArrayComparison(const Expression& expression, Usage usage);
   std::string RenderScalarSubquery(const Expression& expression);
   std::string RenderAggregate(const Expression& call, const Relation& child);
+  bool LacksCollation(const Expression& operand) const;
   bool NeedsTotalOrder(const Relation& rows) const;
   bool MayMatchIndexDefinition(const Expression& expression) const;
 

@@ -12,6 +12,24 @@ namespace oid = types::oid;
 
 bool IsConstant(const ExpressionPtr& expression) { return expression->kind == Kind::kConstant; }
 
+// A window, and the shards' part of a DISTINCT aggregate, evaluate the arguments before FILTER.
+ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
+  const CallClauses& clauses = call->clauses;
+  if (!clauses.has_filter || (call->kind != Kind::kWindow && !clauses.is_distinct)) return call;
+  const ExpressionPtr& filter = call->arguments[clauses.argument_count];
+  if (IsVolatile(*filter)) return call;
+  ExpressionList arguments = call->arguments;
+  // The sort keys of a DISTINCT aggregate repeat its arguments.
+  const size_t count = clauses.is_distinct ? arguments.size() : clauses.argument_count;
+  for (size_t i = 0; i < count; ++i) {
+    ExpressionPtr& value = arguments[i];
+    if (i == clauses.argument_count || (value->arguments.empty() && value->relation == nullptr))
+      continue;
+    value = MakeExpression(Kind::kCase, value->type, {filter, value, MakeNull(value->type)});
+  }
+  return ReplaceArguments(call, std::move(arguments));
+}
+
 class Simplifier {
  public:
   explicit Simplifier(StatementContext* context) : context_(context) {}
@@ -34,7 +52,7 @@ class Simplifier {
     }
     if (expression->relation != nullptr) RETURN_IF_ERROR(Simplify(expression->relation.get()));
     ASSIGN_OR_RETURN(const ExpressionPtr node, SimplifyArguments(expression));
-    return Fold(node);
+    return Fold(GuardFilteredArguments(node));
   }
 
   Status Simplify(Relation* relation) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog.h"
+#include "sql/deferred_error.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/replay_safety.h"
@@ -54,6 +55,13 @@ class StepBuilder::Environment : public SqlEnvironment {
     return entry->second;
   }
 
+  size_t AddErrorParameters(const ExpressionPtr& value) override {
+    if (value->kind != Expression::Kind::kOnce || !IsHostNode(*value->arguments[0])) return 0;
+    const size_t step_index = builder_->value_sources_.at(value).index;
+    builder_->plan_->steps[step_index].defers_error = true;
+    return AddStepErrorParameters(step_index);
+  }
+
   bool IsInput(const Relation& relation) const override {
     return relation.IsStep() || relation.kind == Kind::kInput || IsDirectRowList(relation);
   }
@@ -63,8 +71,18 @@ class StepBuilder::Environment : public SqlEnvironment {
     const bool is_values = rows.source.kind == RowSource::Kind::kValues;
     const InputKey key = {rows.source.kind, rows.source.index, is_values ? rows.columns[0] : 0};
     const auto [entry, is_new] = input_numbers_.try_emplace(key, step_->inputs.size() + 1);
+    const size_t error_parameter = rows.source.kind == RowSource::Kind::kStepResult
+                                       ? AddStepErrorParameters(rows.source.index)
+                                       : 0;
     if (is_new) step_->inputs.push_back(std::move(rows.source));
-    return Input{entry->second, std::move(rows.columns)};
+    return Input{entry->second, std::move(rows.columns), error_parameter};
+  }
+
+  Result<Input> AddConditionalInput(const Relation& relation) override {
+    const bool was_conditional = std::exchange(builder_->is_conditional_, true);
+    Result<Input> input = AddInput(relation);
+    builder_->is_conditional_ = was_conditional;
+    return input;
   }
 
   void AddScan(const Relation& scan) override {
@@ -96,6 +114,17 @@ class StepBuilder::Environment : public SqlEnvironment {
 
  private:
   using InputKey = std::tuple<RowSource::Kind, size_t, VariableId>;
+
+  // Returns the number of the first parameter, or 0 if that step does not defer its error.
+  size_t AddStepErrorParameters(size_t step_index) {
+    if (!builder_->plan_->steps[step_index].defers_error) return 0;
+    const auto [entry, is_new] = parameter_numbers_.try_emplace(
+        {ValueSource::Kind::kStepError, step_index}, step_->parameters.size() + 1);
+    for (size_t field = 0; is_new && field < kDeferredErrorFieldCount; ++field) {
+      step_->parameters.push_back({ValueSource::Kind::kStepError, step_index, field});
+    }
+    return entry->second;
+  }
 
   StepBuilder* const builder_;
   Step* const step_;
@@ -214,6 +243,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   Environment environment(this, &step, relation.location);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
   RETURN_IF_ERROR(SetRoute(relation, &step));
+  step.defers_error = is_conditional_ && !step.locks_rows;
   if (columns.empty()) columns.push_back(0);
   return AppendStep(std::move(step), std::move(columns));
 }
@@ -298,10 +328,11 @@ Result<StepBuilder::Rows> StepBuilder::GetRows(const Relation& relation) {
 Status StepBuilder::AddSteps(const Relation& relation) { return GetRows(relation).status(); }
 
 Status StepBuilder::AddResult(const Relation& relation, const std::vector<VariableId>& columns) {
-  if (relation.kind == Kind::kWrite && !rows_.contains(&relation)) {
-    return AddWriteStep(relation, columns).status();
-  }
-  return AddQuery(relation, columns).status();
+  const bool is_new_write = relation.kind == Kind::kWrite && !rows_.contains(&relation);
+  RETURN_IF_ERROR(
+      (is_new_write ? AddWriteStep(relation, columns) : AddQuery(relation, columns)).status());
+  RestrictDeferredErrors(plan_);
+  return {};
 }
 
 }  // namespace kintsugi::sql

@@ -53,6 +53,7 @@ class StepBuilder {
   std::map<const Relation*, Rows> rows_;
   std::map<ExpressionPtr, ValueSource> value_sources_;
   ExpressionList template_parameters_;
+  bool is_conditional_ = false;  // Whether the steps that are being added serve a subquery.
   std::vector<RelationPtr> evaluations_;  // Keeps the keys of rows_ alive.
 };
 

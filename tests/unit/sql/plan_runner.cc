@@ -1,6 +1,7 @@
 #include "unit/sql/plan_runner.h"
 
 #include "sql/ddl/shard_schema.h"
+#include "sql/deferred_error.h"
 #include "types/array.h"
 #include "types/hash.h"
 #include "types/io.h"
@@ -67,6 +68,9 @@ Result<Plan> PlanRunner::CompileText(std::string_view query) const {
 types::Value PlanRunner::GetValue(const ValueSource& source) const {
   if (source.kind == ValueSource::Kind::kParameter) return parameters_.at(source.index);
   if (source.kind == ValueSource::Kind::kConstant) return source.constant;
+  if (source.kind == ValueSource::Kind::kStepError) {
+    return types::Value(GetErrorField(results_.at(source.index).deferred_error, source.column));
+  }
   const std::vector<types::Value>& values = results_.at(source.index).values;
   return values.empty() ? types::Value() : values[source.column];
 }
@@ -185,7 +189,10 @@ std::string PlanRunner::RunPlan(const Plan& plan, const std::vector<types::Value
   copy_rows_ = copy_rows;
   results_.clear();
   for (const Step& step : plan.steps) {
-    const Result<RowSet> result = RunStep(step);
+    Result<RowSet> result = RunStep(step);
+    if (!result.ok() && DefersError(step, result.status())) {
+      result = RowSet{.column_count = step.column_count, .deferred_error = result.status()};
+    }
     if (result.status().HasCode(sqlstate::kInternalError))
       return result.status().ToString() + step.sql;
     if (!result.ok()) return "error " + result.status().error().sqlstate;

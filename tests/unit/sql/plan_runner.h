@@ -37,6 +37,7 @@ class PlanRunner : private SystemCatalog {
     size_t column_count = 0;
     std::vector<types::Value> values;
     uint64_t changed_row_count = 0;
+    Status deferred_error;
   };
 
   const SystemRelation* FindRelation(std::string_view, std::string_view) const override {

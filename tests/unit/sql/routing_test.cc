@@ -83,6 +83,21 @@ TEST_F(RoutingTest, TypedComparisonsUseIndexes) {
   }
 }
 
+TEST_F(RoutingTest, RowInSubquerySearchesTheWholeKey) {
+  const Plan plan = MustCompile(
+      "SELECT * FROM events WHERE (parcel_id, event_id) IN "
+      "(SELECT parcel_id, scan_count FROM parcels WHERE weight = 3)");
+  EXPECT_THAT(runner.ExplainStep(plan.steps[0]), HasSubstr("PRIMARY KEY (c1=? AND c2=?)"));
+}
+
+TEST_F(RoutingTest, JoinKeyConstantReachesAGroupedSubquery) {
+  const char* query =
+      "SELECT n FROM parcels JOIN (SELECT parcel_id, count(*) n FROM events GROUP BY 1) e "
+      "USING (parcel_id) WHERE parcels.parcel_id = 2";
+  EXPECT_EQ(RunQuery(query), "3");
+  EXPECT_THAT(runner.ExplainStep(MustCompile(query).steps[0]), HasSubstr("SEARCH r2 USING"));
+}
+
 TEST_F(RoutingTest, EachShardSearchesOnlyForItsOwnKeysOfALongList) {
   const std::string filter = " WHERE parcel_id IN ($1 + 1, $1 + 2, 2, 4, NULL, 90, 91)";
   for (const std::string& query :

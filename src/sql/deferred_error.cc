@@ -1,0 +1,45 @@
+#include "sql/deferred_error.h"
+
+#include <algorithm>
+#include <set>
+
+namespace kintsugi::sql {
+
+bool DefersError(const Step& step, const Status& status) {
+  // The classes of errors that evaluating an expression raises.
+  constexpr std::string_view kClasses[] = {"0A", "21", "22", "3F", "42"};
+  return step.defers_error && std::ranges::any_of(kClasses, [&](std::string_view error_class) {
+           return status.error().sqlstate.starts_with(error_class);
+         });
+}
+
+types::ValueView GetErrorField(const Status& status, size_t field_index) {
+  if (status.ok()) return {};
+  KINTSUGI_CHECK(field_index < kDeferredErrorFieldCount);
+  const Error& error = status.error();
+  const std::string_view fields[] = {error.sqlstate, error.message, error.detail};
+  return types::ValueView::Text(fields[field_index]);
+}
+
+void RestrictDeferredErrors(Plan* plan) {
+  for (const Step& step : plan->steps) {
+    std::set<size_t> required;
+    const auto require_value = [&](const ValueSource& value) {
+      if (value.kind == ValueSource::Kind::kStepResult) required.insert(value.index);
+    };
+    const auto require_rows = [&](const RowSource& rows) {
+      if (rows.kind == RowSource::Kind::kStepResult) required.insert(rows.index);
+    };
+    std::ranges::for_each(step.parameters, require_value);
+    std::ranges::for_each(step.inputs, require_rows);
+    for (const ValueSource& parameter : step.parameters) {
+      if (parameter.kind == ValueSource::Kind::kStepError) required.erase(parameter.index);
+    }
+    // The executor reads these itself.
+    for (const KeySource& key : step.keys) require_value(key.value);
+    if (step.route == Route::kPartitionedInput) require_rows(step.inputs[0]);
+    for (const size_t index : required) plan->steps[index].defers_error = false;
+  }
+}
+
+}  // namespace kintsugi::sql
