@@ -11,6 +11,8 @@ namespace kintsugi::simulator {
 namespace {
 
 constexpr int64_t kRecoveryTimeoutUs = 90 * kSecondUs;
+// The operator waits this long for a placement to recover by itself.
+constexpr int64_t kOperatorDelayUs = 15 * kSecondUs;
 constexpr int64_t kTriggerTimeoutUs = 4 * kSecondUs;
 constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
 // Longer than any message of an ended fault stays in the network.
@@ -285,12 +287,14 @@ void Simulation::InjectFault(const Fault& fault, Machine& victim, int64_t durati
 }
 
 void Simulation::RequireHealth() {
-  const int64_t deadline_us = scheduler_.now_us() + kRecoveryTimeoutUs;
+  const int64_t start_time_us = scheduler_.now_us();
   while (!verdict_.has_violation()) {
     const std::string problem = DiagnoseCluster();
     if (problem.empty()) break;
-    if (scheduler_.now_us() > deadline_us) verdict_.ReportViolation("no progress: " + problem);
+    const int64_t elapsed_us = scheduler_.now_us() - start_time_us;
+    if (elapsed_us > kRecoveryTimeoutUs) verdict_.ReportViolation("no progress: " + problem);
     AcceptExplainedLosses();
+    if (elapsed_us > kOperatorDelayUs) AcceptFailedRecoveries(elapsed_us > 2 * kOperatorDelayUs);
     RunFor(kSecondUs / 2);
   }
   for (Machine* machine : cluster_.machines()) {
@@ -339,15 +343,34 @@ void Simulation::AcceptExplainedLosses() {
       "WHERE r.shard_id = p.shard_id AND r.source_node_name = p.node_name "
       "AND r.end_reason LIKE '%: the source is %XX001%') >= 3 ORDER BY 1");
   for (const std::vector<std::string>& row : damaged.rows) {
-    Machine& machine = *cluster_.FindMachine(row[1]);
-    const auto& workers = cluster_.workers();
-    // A placement can be replaced only while its worker is down.
-    Callback restart = FindFault("shutdown").inject(cluster_, machine);
-    RunUntil([&] { return !machine.is_running(); }, kRecoveryTimeoutUs);
-    RunFor(kQuietPeriodUs);
-    AcceptLoss(row[0], machine, machine.has_flipped_bits, *workers[workers[0] == &machine ? 1 : 0]);
-    restart();
+    ReplaceDamagedPlacement(row[0], *cluster_.FindMachine(row[1]));
   }
+}
+
+// As the runbook says: first skip the entries that fail, and then name another worker.
+void Simulation::AcceptFailedRecoveries(bool replaces_placement) {
+  const QueryResult failed = operator_session_.QueryBlocking(
+      "SELECT p.shard_id, p.node_name FROM kintsugi.placements p "
+      "JOIN kintsugi.shards s USING (shard_id) WHERE s.active_placement_count = 1 "
+      "AND p.unavailable_reason LIKE '%cannot recover%' ORDER BY 1");
+  for (const std::vector<std::string>& row : failed.rows) {
+    Machine& machine = *cluster_.FindMachine(row[1]);
+    if (replaces_placement) {
+      ReplaceDamagedPlacement(row[0], machine);
+    } else {
+      AcceptLoss(row[0], machine, machine.has_flipped_bits, machine);
+    }
+  }
+}
+
+void Simulation::ReplaceDamagedPlacement(const std::string& shard_id, Machine& machine) {
+  const auto& workers = cluster_.workers();
+  // A placement can be replaced only while its worker is down.
+  Callback restart = FindFault("shutdown").inject(cluster_, machine);
+  RunUntil([&] { return !machine.is_running(); }, kRecoveryTimeoutUs);
+  RunFor(kQuietPeriodUs);
+  AcceptLoss(shard_id, machine, machine.has_flipped_bits, *workers[workers[0] == &machine ? 1 : 0]);
+  restart();
 }
 
 void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,

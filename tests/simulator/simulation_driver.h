@@ -97,6 +97,8 @@ class Simulation {
   // Returns what is wrong with the cluster, or "".
   std::string DiagnoseCluster();
   void AcceptExplainedLosses();
+  void AcceptFailedRecoveries(bool replaces_placement);
+  void ReplaceDamagedPlacement(const std::string& shard_id, Machine& machine);
   void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
                   const Machine& successor);
   void RequireAudit();
