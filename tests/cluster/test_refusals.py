@@ -87,6 +87,8 @@ def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
     ("CREATE TABLE routes (origin depots)", 'row type of table "depots"'),
     ("SELECT 1::information_schema.cardinal_number", "cardinal_number"),
     ("SELECT attmissingval FROM pg_attribute", "attmissingval"),
+    ("SELECT tsvector('depot')", "tsvector"),
+    ("SELECT date 'y2027m01d02'", "letter before each field"),
     ("SET lc_numeric = 'C'", "lc_numeric"),
     ("SELECT current_setting('log_min_duration_statement', true)", "log_min_duration_statement"),
     ("SET TIME ZONE 'EST5EDT,M3.2.0,M11.1.0'", "POSIX time zone"),
@@ -108,3 +110,23 @@ def test_refusal_names_the_construct(kintsugi, reference, statement, construct):
     sqlstate, message = get_outcome(kintsugi, statement)
     assert sqlstate == REFUSED
     assert construct in message.decode()
+
+
+def test_index_takes_no_function_that_depends_on_the_session(kintsugi, reference):
+    type_names = get_type_names(kintsugi, reference)
+    kintsugi.execute("CREATE TABLE samples (value text)")
+    indexed_calls = []
+    for name, types in reference.execute(
+            "SELECT quote_ident(proname), ARRAY(SELECT unnest(proargtypes)) FROM pg_proc "
+            "WHERE provolatile <> 'i' AND pronargs > 0"):
+        # 2276 is "any". The text of a floating-point number depends on extra_float_digits.
+        names = ["int" if oid == 2276 else type_names.get(oid) for oid in types]
+        if all(names):
+            instances = {"int": "float8", "int[]": "float8[]"}
+            arguments = ", ".join(f"value::{instances.get(item, item)}" for item in names)
+            call = f"{name}({arguments})"
+            if not get_outcome(kintsugi, f"CREATE INDEX ON samples (({call} IS NULL))")[1]:
+                indexed_calls.append(call)
+    assert indexed_calls == []
+    statement = "CREATE INDEX ON samples ((value || value::float8))"
+    assert get_outcome(kintsugi, statement)[1] != b""

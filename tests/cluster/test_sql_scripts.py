@@ -57,6 +57,20 @@ def test_parsed_statement_keeps_the_time_zone_of_its_literals(module_cluster):
             assert dict(messages)["D"].endswith(expected)
 
 
+@pytest.mark.parametrize("statement, read_only", [
+    ("SET TRANSACTION READ ONLY; SELECT 1 / 0", "on"),
+    ("SAVEPOINT inner_work; SET TRANSACTION READ ONLY", "off"),
+])
+def test_chained_transaction_has_the_outermost_characteristics(module_cluster, statement,
+                                                               read_only):
+    with module_cluster.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        get_outcome(connection, statement)
+        connection.execute("COMMIT AND CHAIN")
+        assert connection.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
+        assert connection.execute("SHOW transaction_read_only").fetchone() == (read_only,)
+
+
 def test_union_has_at_most_500_queries(module_cluster):
     queries = [f"SELECT abs({index}) + 1" for index in range(501)]
     assert len(module_cluster.query(" UNION ".join(queries[:500]))) == 500

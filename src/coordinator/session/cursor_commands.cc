@@ -26,9 +26,21 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
   }
   CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
   auto rows = std::make_shared<PendingRows>(session.context, statement.plan().result_columns);
+  // The query runs now, but as in PostgreSQL, only a FETCH reports an error in its data.
+  const bool defers_errors =
+      !is_holdable && statement.write_name.empty() && !statement.calls_routine;
+  const size_t savepoint_index = defers_errors ? session.executor.CreateSavepoint() : 0;
   const Result<uint64_t> row_count = co_await session.executor.Execute(
       statement.plan(), statement.catalog_version, parameters, rows->spool);
-  CO_RETURN_IF_ERROR(row_count.status());
+  Status status = row_count.status();
+  if (defers_errors) {
+    if (!status.ok() && status.error().sqlstate.starts_with("22")) {
+      rows->error = status;
+      status = co_await session.executor.RollbackToSavepoint(savepoint_index);
+    }
+    session.executor.ReleaseSavepoint(savepoint_index);
+  }
+  CO_RETURN_IF_ERROR(status);
   CO_ASSIGN_OR_RETURN(
       const auto cursor,
       session.portals.Open(declaration.portalname(), session.transaction.savepoint_count()));

@@ -110,7 +110,10 @@ Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows
   uint64_t moved_row_count = 0;
   while (moved_row_count < max_row_count) {
     if (rows->unread.row_count == 0) {
-      if (rows->next_batch_index == rows->spool.GetBatchCount()) break;
+      if (rows->next_batch_index == rows->spool.GetBatchCount()) {
+        CO_RETURN_IF_ERROR(rows->error);
+        break;
+      }
       if (moved_row_count > 0) co_await Sleep(loop_context_.loop(), 0);
       CO_ASSIGN_OR_RETURN(rows->batch, co_await rows->spool.ReadBatch(rows->next_batch_index++));
       rows->unread = rows->batch.view();

@@ -37,6 +37,7 @@ struct PendingRows {
   size_t next_batch_index = 0;
   RowBatch batch;
   RowBatchView unread;  // The rest of `batch`.
+  Status error;         // The result of fetching beyond these rows.
 };
 
 // Sends one statement's rows to the client as DataRow messages.

@@ -46,6 +46,10 @@ class Settings {
 
   // Fails with 42704 for an unknown name, and with 0A000 for one that only PostgreSQL has.
   Result<std::string> Get(std::string_view name) const;
+  // Requires a defined `name`.
+  std::string GetAt(const Savepoint& savepoint, std::string_view name) const {
+    return std::string(Find(*savepoint, name).value_or(""));
+  }
   // nullopt restores the default. A name with a dot is an application's own parameter.
   Status Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
              const catalog::Catalog& catalog);

@@ -13,6 +13,11 @@ pgwire::TransactionStatus TransactionBlock::GetStatus() const {
                                   : pgwire::TransactionStatus::kIdle;
 }
 
+Settings::Savepoint TransactionBlock::GetOutermostSettings() const {
+  if (failed_settings_ != nullptr) return failed_settings_;
+  return savepoints_.empty() ? settings_.CreateSavepoint() : savepoints_.front().settings;
+}
+
 void TransactionBlock::BeginImplicit() {
   if (state_ != State::kNone) return;
   executor_.Begin();
@@ -47,12 +52,17 @@ void TransactionBlock::End(bool is_committed) {
   savepoints_.clear();
   state_ = State::kNone;
   has_run_query_ = false;
+  failed_settings_ = nullptr;
 }
 
 void TransactionBlock::Fail() {
   const bool was_in_block = is_in_block();
   // Without a savepoint nothing can be kept, so the locks go now and not at ROLLBACK.
-  if (savepoints_.empty()) Rollback();
+  if (savepoints_.empty()) {
+    Settings::Savepoint settings = GetOutermostSettings();
+    Rollback();
+    if (was_in_block) failed_settings_ = std::move(settings);
+  }
   if (was_in_block) state_ = State::kFailed;
 }
 

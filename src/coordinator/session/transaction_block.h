@@ -35,6 +35,9 @@ class TransactionBlock {
   bool has_run_query() const { return has_run_query_; }
   void MarkQueryRun() { has_run_query_ = true; }
 
+  // The settings outside all savepoints and before any failure, which AND CHAIN carries over.
+  Settings::Savepoint GetOutermostSettings() const;
+
   // No effect inside a transaction.
   void BeginImplicit();
   // An implicit transaction becomes explicit.
@@ -66,7 +69,8 @@ class TransactionBlock {
   PortalTable& portals_;
   State state_ = State::kNone;
   bool has_run_query_ = false;
-  std::vector<Savepoint> savepoints_;  // Parallel to the executor's stack.
+  Settings::Savepoint failed_settings_;  // Set if Fail() has rolled the settings back.
+  std::vector<Savepoint> savepoints_;    // Parallel to the executor's stack.
 };
 
 }  // namespace kintsugi::coordinator

@@ -35,7 +35,8 @@ Task<Result<CommandTag>> ExecuteEnd(SessionContext& session,
     CO_RETURN_IF_ERROR(
         RequireBlock(session, is_commit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN"));
     for (const std::string_view name : kCharacteristics) {
-      chained_values.push_back(*session.settings.Get(name));
+      chained_values.push_back(
+          session.settings.GetAt(session.transaction.GetOutermostSettings(), name));
     }
   } else if (!session.transaction.is_in_block()) {
     session.SendWarning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");

@@ -4,6 +4,7 @@
 #include "sql/binder/binder.h"
 #include "sql/tree/collation.h"
 #include "types/io.h"
+#include "types/postgres_names.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -174,6 +175,9 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
       CheckNoAggregateSyntax(node, name).ok()) {
     if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
     const types::TypeInfo* type = types::FindTypeByName(name);
+    if (type == nullptr && !types::IsPostgresFunction(name) && types::IsPostgresType(name)) {
+      return MakeUnsupportedError("type " + name);
+    }
     if (type != nullptr && types::FindCast(arguments[0]->type.oid, type->oid)) {
       return CoerceExplicitly(arguments[0], type->oid);
     }

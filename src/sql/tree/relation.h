@@ -144,7 +144,8 @@ struct Relation {
     // The remaining kinds are steps of the plan, which their parents read as inputs.
     // The child's rows.
     kGather,
-    // The child's variables and variables[0], the next value of the sequence `object_id`.
+    // The child's variables and `variables`, the next values of the sequence `object_id`. With
+    // `child_outputs`, only a row in which that variable is true draws them.
     kSequence,
     // The child's variables and `variables`, the result of the routine `object_id` on the child's
     // variables child_outputs[0].

@@ -32,8 +32,22 @@ Numeric ComputeExactSquare(const Numeric& value) {
   return {value.coefficient() * value.coefficient(), 2 * value.scale()};
 }
 
-// The state is the count, the sum and the sum of squares. Its fourth element holds the digits of
-// that sum which lie beyond the largest scale that can be stored.
+// A sum may have more digits than a stored number. It is then "x<scale> <hexadecimal coefficient>".
+Value EncodeSum(const Numeric& sum) {
+  if (sum.scale() <= kMaxNumericScale &&
+      mpz_sizeinbase(sum.coefficient().get_mpz_t(), 10) <= kMaxNumericScale) {
+    return EncodeResult(sum);
+  }
+  return Value::Text(fmt::format("x{} {}", sum.scale(), sum.coefficient().get_str(16)));
+}
+
+Numeric DecodeSum(ValueView value) {
+  if (!value.bytes().starts_with('x')) return Numeric::Decode(value.bytes());
+  const std::string text(value.bytes().substr(1));
+  return {mpz_class(text.substr(text.find(' ') + 1), 16), std::stoi(text)};
+}
+
+// The state is the count, the sum and the sum of squares.
 class ExactMoments : public Accumulator {
  public:
   ExactMoments(Statistic statistic, Step step) : statistic_(statistic), step_(step) {}
@@ -56,13 +70,7 @@ class ExactMoments : public Accumulator {
     const Numeric count(count_);
     const Numeric sum = sum_ + Numeric::FromInt128(integer_sum_);
     if (step_ == Step::kPartial) {
-      const int scale = std::min(sum_of_squares_.scale(), kMaxNumericScale);
-      const Numeric leading =
-          sum_of_squares_.is_finite() ? sum_of_squares_.Round(scale) : sum_of_squares_;
-      const Numeric trailing((sum_of_squares_ - leading).coefficient(),
-                             sum_of_squares_.scale() - scale);
-      const Value state[] = {EncodeResult(count), EncodeResult(sum), EncodeResult(leading),
-                             EncodeResult(trailing)};
+      const Value state[] = {EncodeResult(count), EncodeSum(sum), EncodeSum(sum_of_squares_)};
       return MakeArray(kNumeric, state);
     }
     if (!statistic_.is_spread) return EncodeResult(sum / count);
@@ -79,13 +87,10 @@ class ExactMoments : public Accumulator {
 
  private:
   void Merge(const std::vector<ValueView>& state) {
-    if (state.size() < 3) return;
+    if (state.size() != 3) return;
     count_ += Numeric::Decode(state[0].bytes()).coefficient().get_si();
-    sum_ += Numeric::Decode(state[1].bytes());
-    sum_of_squares_ += Numeric::Decode(state[2].bytes());
-    const Numeric trailing = state.size() > 3 ? Numeric::Decode(state[3].bytes()) : Numeric();
-    if (trailing.is_zero()) return;
-    sum_of_squares_ += Numeric(trailing.coefficient(), trailing.scale() + kMaxNumericScale);
+    sum_ += DecodeSum(state[1]);
+    sum_of_squares_ += DecodeSum(state[2]);
   }
 
   const Statistic statistic_;

@@ -85,6 +85,10 @@ class DateTimeParser {
       : type_(type), context_(context), errors_(GetErrorName(type), input) {}
 
   int64_t Parse() {
+    const std::string_view input = TrimSpace(errors_.input());
+    if (input.size() > 1 && absl::ascii_tolower(input[0]) == 'y' && IsDigit(input[1])) {
+      FailUnsupported("date input with a letter before each field");
+    }
     const std::optional<std::vector<DateToken>> tokens = SplitDateTokens(errors_.input());
     if (!tokens) errors_.FailSyntax();
     allows_date_ = type_ != oid::kTime ||

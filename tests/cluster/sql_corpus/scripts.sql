@@ -125,6 +125,14 @@ DELETE FROM t;
 COMMIT;
 SET app."not a name" = 1; -- fails
 
+-- cursor errors
+BEGIN; INSERT INTO t VALUES (4); DECLARE unread CURSOR FOR SELECT 1 / (id - 2) FROM t;
+INSERT INTO t VALUES (5); COMMIT;
+BEGIN; DECLARE failing CURSOR FOR SELECT 1 / (id - 2) FROM t; SAVEPOINT before_fetch;
+FETCH ALL failing; -- fails
+ROLLBACK TO before_fetch; TABLE t;
+COMMIT;
+
 -- range frames
 CREATE TABLE times (at timestamp);
 INSERT INTO times VALUES ('infinity'), ('infinity'), ('-infinity'), ('2027-01-01'), ('2027-01-02'), (NULL);
@@ -148,4 +156,5 @@ SELECT date '3000000-01-01' > timestamp '2027-01-01', date '3000000-01-01' < tim
 SELECT interval '-9223372036854775808 us';
 SELECT time '12:00 Europe/Paris'; -- fails
 SELECT time '2027-01-01 12:00 Europe/Paris', time '12:00 UTC';
+SELECT variance(8e131071 + id) FROM t;
 SELECT var_pop(x) * 1e1000 FROM (SELECT (id - 2) * (15e-501 - 1e-16000) AS x FROM t) q;
