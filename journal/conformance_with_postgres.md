@@ -12,12 +12,19 @@ plain and once with distributed tables: 30,434 statements. A statement that Kint
 PostgreSQL, so both keep the same state. The files are not in this repository.
 
 On 0.3.0, 64 distinct statements gave another value and 360 failed with an error other than `0A000`. The first guess,
-that each other value was our fault, was wrong: most depend on the order of unsorted rows, and in five the branch's
+that each other value was our fault, was wrong: most depend on the order of unsorted rows, and in several the branch's
 expected output agrees with Kintsugi and not with 15.18.
 
 Lists of PostgreSQL's names that were filtered by judgment were the largest cause of wrong errors.
 `tests/cluster/test_refusals.py` now derives every function, operator, cast, setting and zone abbreviation from a running
 PostgreSQL.
+
+## A mistake
+
+Sending `extra_float_digits` to the shards corrupted indexes on `x::text`: PostgreSQL declares that cast immutable
+although it follows the setting, so a `DELETE` computed another key than the `INSERT` had. Stored text now ignores
+the setting, and statements call another function. A test checks that no function which PostgreSQL declares stable can
+be indexed.
 
 ## Decisions
 
