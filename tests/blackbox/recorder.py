@@ -9,6 +9,7 @@ import time
 import traceback
 
 from . import monitor, row_workloads, snapshot_workloads, workloads
+from .generated_workload import GeneratedWorkload
 from .history import HistoryWriter
 from .schema import COUNTERS_PER_SESSION
 from .workloads import LOCK_HOLDER_TIMEOUT, LONG_TIMEOUT, Session
@@ -65,6 +66,8 @@ def plan_sessions(coordinator_count, rate):
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))
     sessions += [(row_workloads.run_bulk_load, 0.2, LONG_TIMEOUT)] * 2
     sessions += [(row_workloads.run_session_state, 1, SHORT_TIMEOUT)] * coordinator_count
+    sessions += [(GeneratedWorkload(), rate * 0.1 / len(GENERATED_SESSION_TIMEOUTS), timeout)
+                 for timeout in GENERATED_SESSION_TIMEOUTS]
     return sessions
 
 
