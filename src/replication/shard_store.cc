@@ -272,8 +272,9 @@ void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
 }
 
 ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
-  return {file_lsn_ - checkpointed_lsn_, core_->file.GetUncheckpointedBytes(),
-          first_uncheckpointed_time_us_, last_commit_time_us_, !is_open_ && checkpointed_lsn_ != 0};
+  return {file_lsn_ - checkpointed_lsn_,       core_->file.GetUncheckpointedBytes(),
+          first_uncheckpointed_time_us_,       last_commit_time_us_,
+          !is_open_ && checkpointed_lsn_ != 0, core_->file.GetFileExcess()};
 }
 
 void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done) {
@@ -290,7 +291,7 @@ void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_fin
     if (is_finished->ok()) {
       checkpointed_lsn_ = checkpointing_lsn_;
       UpdateTrimLsn();
-    } else {
+    } else if (!is_finished->status().HasCode(storage::kCheckpointPostponedCode)) {
       ReportFault(is_finished->status());
     }
     checkpointing_lsn_ = 0;
@@ -461,7 +462,15 @@ void ShardStore::NoteCommitted() {
   last_commit_time_us_ = host_.GetRunningTimeUs();
   if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
   file_lsn_ = applied_lsn_;
+  if (core_->file.needs_compaction()) StartCompaction();
   host_.NoteCommit(shard_id_);
+}
+
+void ShardStore::StartCompaction() {
+  RunJob([](Core& core) { return core.file.Compact(); },
+         [this](const Status& status) {
+           status.ok() ? host_.NoteCommit(shard_id_) : ReportFault(status);
+         });
 }
 
 void ShardStore::UpdateTrimLsn() {

@@ -110,11 +110,16 @@ class ShardStore {
   void PrefetchPage(uint32_t page_number, Callback done);
   // The commits that are not durable in the file.
   struct Backlog {
+    bool IsEmpty() const {
+      return entry_count == 0 && size_bytes == 0 && file_excess != storage::FileExcess::kReleasable;
+    }
+
     uint64_t entry_count;
     uint64_t size_bytes;
     int64_t first_commit_time_us;
     int64_t last_commit_time_us;
     bool holds_descriptor;  // The connection is closed, but the file stays open for these commits.
+    storage::FileExcess file_excess;
   };
   Backlog GetCheckpointBacklog() const;
   // Begins or continues to make them durable, by about `size_bytes` in the background. After the
@@ -178,6 +183,7 @@ class ShardStore {
   void StartRevert();
   void StartCommitInterval();
   void NoteCommitted();
+  void StartCompaction();
   void UpdateTrimLsn();
 
   Host& host_;

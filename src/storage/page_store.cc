@@ -330,7 +330,6 @@ Status PageWriter::Commit(bool needs_checkpoint) {
   // SQLite never writes its lock-byte page, nor pages that one transaction allocates and frees.
   static constexpr char kZeroPage[kPageSize] = {};
   const PageNumber committed_page_count = store_->GetPageCount();
-  KINTSUGI_CHECK(page_count_ >= committed_page_count);
   for (PageNumber page_number = committed_page_count + 1; page_number <= page_count_;
        ++page_number) {
     if (!pages_.contains(page_number)) RETURN_IF_ERROR(WritePage(page_number, kZeroPage));

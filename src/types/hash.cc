@@ -37,6 +37,16 @@ uint64_t HashJson(const Json& json) {
   return hash;
 }
 
+uint64_t HashJsonText(std::string_view text) {
+  if (text.size() <= kMaxUnlimitedJsonBytes) return HashJson(ParseJson(text));
+  JsonLevelReader reader(text);
+  uint64_t hash = HashJson(reader.value());
+  for (Json child; reader.ReadChild(&child);) {
+    hash = HashNumber(HashJsonText(child.source), HashBytes(child.key, hash));
+  }
+  return hash;
+}
+
 Oid GetHashFamily(Oid type) {
   switch (type) {
     case oid::kInt2:
@@ -65,8 +75,8 @@ uint64_t HashValue(Oid type, ValueView value) {
   if (type == oid::kBpchar) return HashBytes(TrimPadding(value.bytes()));
   if (type == oid::kInterval) return HashNumber(Interval::Decode(value.bytes()).GetSpan());
   if (type == oid::kJsonb) {
-    const Result<Json> json = CatchFailure([&] { return ParseJson(value.bytes()); });
-    if (json.ok()) return HashJson(*json);
+    const Result<uint64_t> hash = CatchFailure([&] { return HashJsonText(value.bytes()); });
+    if (hash.ok()) return *hash;
   } else if (GetElementType(type) != oid::kInvalid) {
     const ArrayView array = DecodeArray(value);
     uint64_t hash = 0;

@@ -28,6 +28,9 @@ const ShrinkableLimit<uint64_t> kMinQuietSizeBytes("checkpoint.min_quiet_size_by
 constexpr double kLowPoolShare = 0.55;
 constexpr double kHighPoolShare = 0.6;
 constexpr double kOverduePoolShare = 0.8;
+// On a nearly full disk, the log gives way to data.
+constexpr int64_t kMinLogRetentionBytes = 1 << 20;
+constexpr int64_t kAvailableBytesPerLogByte = 4;
 
 }  // namespace
 
@@ -39,14 +42,17 @@ void CheckpointScheduler::NoteCommit(ShardId shard_id) {
 }
 
 void CheckpointScheduler::Poll() {
+  const int64_t retention_bytes = ChooseLogRetentionBytes();
+  const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
+  host_.log().SetRetentionBytes(retention_bytes);
   const std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   QueueLargestShards();
   backlog_pace_ = {};
+  if (needs_disk_space) backlog_pace_.SetFullSpeed();
   if (!pinning_shard_ids.empty()) {
-    backlog_pace_.RaiseUrgency(
-        static_cast<double>(host_.log().GetSizeBytes()) / host_.config().log_retention_bytes, 1,
-        kOverdueLogFactor);
+    backlog_pace_.RaiseUrgency(static_cast<double>(host_.log().GetSizeBytes()) / retention_bytes, 1,
+                               kOverdueLogFactor);
   }
   const int64_t now_us = host_.GetRunningTimeUs();
   std::vector<std::pair<int64_t, ShardId>> aged_shards;
@@ -55,7 +61,9 @@ void CheckpointScheduler::Poll() {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
     const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
-    if (backlog.entry_count == 0) return true;
+    if (backlog.IsEmpty()) return backlog.file_excess == storage::FileExcess::kNone;
+    const bool frees_space =
+        needs_disk_space || backlog.file_excess == storage::FileExcess::kReleasable;
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
                           now_us - backlog.last_commit_time_us >= kQuietDurationUs;
     const bool exceeds_descriptors = backlog.holds_descriptor && --descriptor_quota < 0;
@@ -63,7 +71,7 @@ void CheckpointScheduler::Poll() {
     backlog_pace_.RaiseUrgency(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs),
                                1, kOverdueFactor);
     if (exceeds_descriptors) backlog_pace_.SetFullSpeed();
-    if (is_quiet || exceeds_descriptors || backlog.entry_count >= kDueEntryCount) {
+    if (is_quiet || frees_space || exceeds_descriptors || backlog.entry_count >= kDueEntryCount) {
       due_shard_ids_.push_back(shard_id);
     } else if (age_us >= kDueAgeUs) {
       aged_shards.emplace_back(backlog.first_commit_time_us, shard_id);
@@ -74,6 +82,13 @@ void CheckpointScheduler::Poll() {
   aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shard_ids_.size() / kAgedShardDivisor));
   for (const auto& [time_us, shard_id] : aged_shards) due_shard_ids_.push_back(shard_id);
   StartSteps();
+}
+
+int64_t CheckpointScheduler::ChooseLogRetentionBytes() {
+  const int64_t room_bytes = directory_->pool()->disk_budget().GetAvailableBytes() +
+                             static_cast<int64_t>(host_.log().GetSizeBytes());
+  return std::min(host_.config().log_retention_bytes,
+                  std::max(room_bytes / kAvailableBytesPerLogByte, kMinLogRetentionBytes));
 }
 
 void CheckpointScheduler::QueueLargestShards() {
@@ -112,7 +127,7 @@ void CheckpointScheduler::StartSteps() {
     replication::ShardStore* store = find_store_(shard_ids.front());
     shard_ids.pop_front();
     if (store != nullptr && !store->is_checkpointing() &&
-        store->GetCheckpointBacklog().entry_count != 0) {
+        !store->GetCheckpointBacklog().IsEmpty()) {
       StartStep(*store, pace.GetStepSizeBytes());
     }
   }

@@ -29,6 +29,7 @@ class CheckpointScheduler {
   void Poll();
 
  private:
+  int64_t ChooseLogRetentionBytes();
   void QueueLargestShards();
   CheckpointPace ChoosePace();
   void StartSteps();

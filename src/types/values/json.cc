@@ -15,7 +15,7 @@ constexpr int kMaxDepth = 500;
 constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
 
-enum class ParseMode : uint8_t { kValidate, kJson, kJsonb };
+enum class ParseMode : uint8_t { kValidate, kChildless, kJson, kJsonb };
 
 class JsonParser {
  public:
@@ -26,6 +26,13 @@ class JsonParser {
     SkipSpace();
     if (offset_ < input_.size()) FailSyntax("Expected end of input");
     return json;
+  }
+
+  // For the inside of a valid container. Returns the text after the child and its separator.
+  std::string_view TakeChild(bool is_member, Json* child) {
+    *child = ParseChild(is_member, 0);
+    SkipSpace();
+    return input_.substr(offset_ + 1);
   }
 
  private:
@@ -75,6 +82,18 @@ class JsonParser {
     return json;
   }
 
+  Json ParseChild(bool is_member, int depth) {
+    std::string key;
+    if (is_member) {
+      SkipSpace();
+      key = ParseString();
+      if (!AcceptAfterSpace(":")) FailSyntax("Expected \":\"");
+    }
+    Json child = ParseValue(depth);
+    child.key = std::move(key);
+    return child;
+  }
+
   void ParseChildren(int depth, Json* container) {
     if (depth > kMaxDepth) {
       Fail(sqlstate::kStatementTooComplex, "JSON nesting depth exceeds the limit of {}", kMaxDepth);
@@ -82,15 +101,8 @@ class JsonParser {
     const std::string_view terminator = container->is_object() ? "}" : "]";
     if (AcceptAfterSpace(terminator)) return;
     do {
-      std::string key;
-      if (container->is_object()) {
-        SkipSpace();
-        key = ParseString();
-        if (!AcceptAfterSpace(":")) FailSyntax("Expected \":\"");
-      }
-      Json child = ParseValue(depth);
-      child.key = std::move(key);
-      if (mode_ != ParseMode::kValidate) container->children.push_back(std::move(child));
+      Json child = ParseChild(container->is_object(), depth);
+      if (mode_ >= ParseMode::kJson) container->children.push_back(std::move(child));
     } while (AcceptAfterSpace(","));
     if (!Accept(terminator)) FailSyntax(fmt::format("Expected \",\" or \"{}\"", terminator));
     if (mode_ == ParseMode::kJsonb && container->is_object()) container->NormalizeMembers();
@@ -209,7 +221,56 @@ int CompareNested(const Json& left, const Json& right) {
   return order;
 }
 
+size_t CountChildren(JsonLevelReader reader) {
+  size_t count = 0;
+  for (Json child; reader.ReadChild(&child);) ++count;
+  return count;
+}
+
+// Has the result of CompareNested.
+int CompareByLevel(std::string_view left_text, std::string_view right_text) {
+  if (left_text == right_text) return 0;
+  JsonLevelReader left(left_text);
+  JsonLevelReader right(right_text);
+  int order = CompareNested(left.value(), right.value());
+  if (order == 0) order = CompareThreeWay(CountChildren(left), CountChildren(right));
+  Json left_child;
+  Json right_child;
+  while (order == 0 && left.ReadChild(&left_child) && right.ReadChild(&right_child)) {
+    order = left_child.key.compare(right_child.key);
+    if (order == 0) order = CompareByLevel(left_child.source, right_child.source);
+  }
+  return order;
+}
+
+int CompareLargeJsonb(std::string_view left, std::string_view right) {
+  const auto parse_first_child = [](std::string_view text) {
+    JsonLevelReader reader(text);
+    Json json = reader.value();
+    if (Json child; reader.ReadChild(&child)) json.children.push_back(std::move(child));
+    return json;
+  };
+  const Json left_top = parse_first_child(left);
+  const Json right_top = parse_first_child(right);
+  return left_top.kind != right_top.kind ? CompareJsonb(left_top, right_top)
+                                         : CompareByLevel(left, right);
+}
+
 }  // namespace
+
+JsonLevelReader::JsonLevelReader(std::string_view input)
+    : value_(JsonParser(input, ParseMode::kChildless).ParseDocument()) {
+  const std::string_view source = value_.source;
+  if (!value_.is_scalar() && source.find_first_not_of(" \n\t\r", 1) != source.size() - 1) {
+    unread_ = source.substr(1);
+  }
+}
+
+bool JsonLevelReader::ReadChild(Json* child) {
+  if (unread_.empty()) return false;
+  unread_ = JsonParser(unread_, ParseMode::kChildless).TakeChild(value_.is_object(), child);
+  return true;
+}
 
 const Json* Json::FindMember(std::string_view name) const {
   if (!is_object()) return nullptr;
@@ -272,8 +333,11 @@ int CompareJsonb(const Json& left, const Json& right) {
 
 int CompareJsonbText(std::string_view left, std::string_view right) {
   if (left == right) return 0;
-  const Result<int> order =
-      CatchFailure([&] { return CompareJsonb(ParseJson(left), ParseJson(right)); });
+  const Result<int> order = CatchFailure([&] {
+    return std::max(left.size(), right.size()) > kMaxUnlimitedJsonBytes
+               ? CompareLargeJsonb(left, right)
+               : CompareJsonb(ParseJson(left), ParseJson(right));
+  });
   return order.ok() ? *order : left.compare(right);
 }
 

@@ -42,6 +42,24 @@ Json ParseJson(std::string_view input);
 // Also normalizes numbers and objects.
 Json ParseJsonb(std::string_view input);
 
+// A tree takes up to a hundred times the memory of its text. Code that may not fail at a memory
+// limit reads longer texts one level at a time.
+inline constexpr size_t kMaxUnlimitedJsonBytes = 64 << 10;
+
+// Reads a value, and then its elements or members. It returns all of them without children.
+class JsonLevelReader {
+ public:
+  explicit JsonLevelReader(std::string_view input);
+
+  const Json& value() const { return value_; }
+  // Returns false after the last child.
+  bool ReadChild(Json* child);
+
+ private:
+  Json value_;
+  std::string_view unread_;
+};
+
 // The output format of jsonb, which is also its stored form.
 std::string FormatJsonb(const Json& json);
 std::string FormatCompactJson(const Json& json);
