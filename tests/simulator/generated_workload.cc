@@ -23,7 +23,10 @@ std::string FormatGroupQuery(int64_t first_key) {
 }  // namespace
 
 GeneratedWorkload::GeneratedWorkload(const WorkloadContext& context)
-    : context_(context), random_(*context.random), has_timeouts_(random_.DrawPercent(40)) {}
+    : context_(context),
+      random_(*context.random),
+      has_timeouts_(random_.DrawPercent(40)),
+      table_mix_(DrawTableMix(random_)) {}
 
 std::vector<std::string> GeneratedWorkload::ListSetupStatements() const {
   return ListModelSetupStatements();
@@ -165,7 +168,8 @@ Task<bool> GeneratedWorkload::RunInSavepoint(Session& session, int64_t first_key
 Task<QueryResult> GeneratedWorkload::RunStatement(Session& session, int64_t first_key,
                                                   ModelState& state, bool is_in_transaction) {
   const ModelStatement statement =
-      StatementGenerator(&random_, first_key, &state, is_in_transaction).DrawStatement();
+      StatementGenerator(&random_, &table_mix_, first_key, &state, is_in_transaction)
+          .DrawStatement();
   auto query = session.QueryAllowingErrors(statement.sql, GetModelSqlstates());
   QueryResult result = co_await query;
   if (result.is_outcome_unknown() && !is_in_transaction) ApplyStatement(statement, {}, state);

@@ -49,6 +49,7 @@ class GeneratedWorkload : public WorkloadModule {
   const WorkloadContext context_;
   Random& random_;
   const bool has_timeouts_;
+  const std::vector<ModelTable> table_mix_;
   std::deque<KeyGroup> groups_;
 };
 

@@ -61,6 +61,17 @@ std::vector<std::string> ListModelSetupStatements() {
   return statements;
 }
 
+std::vector<ModelTable> DrawTableMix(Random& random) {
+  const std::vector<ModelTable> distributed_tables = {
+      kParentRows, kParentRows, kReversedRows, kReversedRows, kHeapRows, kHeapRows, kChildRows};
+  // The plain table is rare, because a write locks it for all key groups.
+  std::vector<ModelTable> mix = {kPlainRows};
+  for (const ModelTable table : distributed_tables) mix.insert(mix.end(), 2, table);
+  // Transactions interfere most when they use the same table.
+  if (random.DrawPercent(60)) mix.insert(mix.end(), 60, random.DrawElement(distributed_tables));
+  return mix;
+}
+
 ModelStatement StatementGenerator::DrawStatement() {
   may_divide_by_zero_ = false;
   const ModelTable table = DrawTable();
@@ -250,13 +261,6 @@ std::string StatementGenerator::DrawPadding(std::string& padding) {
   for (int64_t i = 0; i < count; ++i) padding += unit;
   return random_.DrawPercent(count == 1 ? 80 : 20) ? fmt::format("'{}'", padding)
                                                    : fmt::format("repeat('{}', {})", unit, count);
-}
-
-ModelTable StatementGenerator::DrawTable() {
-  // A write of the plain table locks it for all key groups.
-  if (random_.DrawPercent(6)) return kPlainRows;
-  return random_.DrawElement<ModelTable>(
-      {kParentRows, kParentRows, kReversedRows, kReversedRows, kHeapRows, kHeapRows, kChildRows});
 }
 
 }  // namespace kintsugi::simulator

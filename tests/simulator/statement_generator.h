@@ -12,14 +12,18 @@ inline constexpr int64_t kKeysPerGroup = 3;
 // generated statements read.
 std::vector<std::string> ListModelSetupStatements();
 
+// Draws the tables that a run uses. Each appears as often as its weight.
+std::vector<ModelTable> DrawTableMix(Random& random);
+
 // Generates statements whose results depend only on the rows of one key group.
 class StatementGenerator {
  public:
   // `state` has the group's rows. The effect of a random condition is known only from the result,
   // so `allows_random_conditions` requires that a statement without a result is rolled back.
-  StatementGenerator(Random* random, int64_t first_key, const ModelState* state,
-                     bool allows_random_conditions)
+  StatementGenerator(Random* random, const std::vector<ModelTable>* table_mix, int64_t first_key,
+                     const ModelState* state, bool allows_random_conditions)
       : random_(*random),
+        table_mix_(*table_mix),
         first_key_(first_key),
         state_(*state),
         allows_random_conditions_(allows_random_conditions) {}
@@ -63,11 +67,12 @@ class StatementGenerator {
   // Returns the SQL of a new value, and stores the value in `padding`.
   std::string DrawPadding(std::string& padding);
   bool DrawIsRandom() { return allows_random_conditions_ && random_.DrawPercent(25); }
-  ModelTable DrawTable();
+  ModelTable DrawTable() { return random_.DrawElement(table_mix_); }
   int64_t DrawKey() { return first_key_ + random_.DrawBetween(0, kKeysPerGroup - 1); }
   int64_t DrawId() { return random_.DrawBetween(1, 12); }
 
   Random& random_;
+  const std::vector<ModelTable>& table_mix_;
   const int64_t first_key_;
   const ModelState& state_;
   const bool allows_random_conditions_;
