@@ -36,16 +36,18 @@ def repeat_read(cluster: harness.Cluster, coordinator: int, sql: str,
     return read_count
 
 
-def measure_mix(cluster: harness.Cluster, sql: str | None, seconds: int) -> Report:
-    """One client of each coordinator repeats `sql` meanwhile. A wrong answer in the mix raises."""
+def measure_mix(cluster: harness.Cluster, sql: str | None,
+                arguments: argparse.Namespace) -> Report:
+    """Clients of all coordinators repeat `sql` meanwhile. A wrong answer in the mix raises."""
     stop_event = threading.Event()
     with ThreadPoolExecutor() as executor, tempfile.NamedTemporaryFile("r") as report_file:
-        readers = [executor.submit(repeat_read, cluster, coordinator, sql, stop_event)
-                   for coordinator in range(len(cluster.urls)) if sql]
+        readers = [executor.submit(repeat_read, cluster, index % len(cluster.urls), sql, stop_event)
+                   for index in range(arguments.readers) if sql]
         try:
             elapsed_seconds = measure_seconds(lambda: harness.run_command(
                 *LOAD_GENERATOR, "--dir", cluster.directory, "--json", report_file.name,
-                f"--warmup={WARMUP_SECONDS}", f"--duration={seconds}", "--no-verify-placements"))
+                f"--warmup={WARMUP_SECONDS}", f"--duration={arguments.seconds}",
+                "--no-verify-placements"))
         finally:
             stop_event.set()
         report = json.load(report_file)
@@ -70,6 +72,7 @@ def measure_count(shard_count: int) -> Report:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--reads", nargs="*", choices=list(READS), default=list(READS))
+    parser.add_argument("--readers", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=8)
     parser.add_argument("--count-shards", type=int, default=64000, help="0 skips the count")
     arguments = parser.parse_args()
@@ -77,7 +80,7 @@ def main() -> None:
         with create_cluster(sql_thread_count=4) as cluster, contextlib.redirect_stdout(sys.stderr):
             cluster.start()
             load_parcels(cluster, shard_count=24, parcel_count=200_000)
-            report = measure_mix(cluster, READS[name], arguments.seconds)
+            report = measure_mix(cluster, READS[name], arguments)
         print(json.dumps({"reads": name, **report}), flush=True)
     if arguments.count_shards:
         print(json.dumps(measure_count(arguments.count_shards)), flush=True)

@@ -53,7 +53,9 @@ void ConnectionScheduler::Poll() {
   }
   // A commit needs a moment with no entry in flight. Writes wait for one only when it is overdue.
   const int needed_urgency = replicator_.commit_lsn() < store_.applied_lsn() ? 2 : 1;
-  if (holds_writes_ || store_.GetCommitUrgency() >= needed_urgency) CommitFile();
+  const bool is_requested = requested_commit_lsn_ > store_.file_lsn();
+  if (holds_writes_ || std::max<int>(store_.GetCommitUrgency(), is_requested) >= needed_urgency)
+    CommitFile();
 }
 
 bool ConnectionScheduler::Evict() {

@@ -45,6 +45,8 @@ class ConnectionScheduler {
 
   // Commits the file now and returns true, or else holds writes until it has.
   bool CommitFile();
+  // Makes a commit due, but not overdue, so that it holds no write.
+  void RequestCommit() { requested_commit_lsn_ = store_.applied_lsn(); }
   bool holds_writes() const { return holds_writes_; }
   // Evicts a transaction that has ended, and commits the file when that is due.
   void Poll();
@@ -61,6 +63,7 @@ class ConnectionScheduler {
   bool is_resident_stale_ = false;
   bool has_skipped_undo_ = false;
   bool holds_writes_ = false;
+  Lsn requested_commit_lsn_ = 0;
   Lifetime lifetime_;
 };
 

@@ -11,6 +11,8 @@ namespace {
 const ShrinkableLimit<uint64_t> kMaxShortResultBytes("reader.max_short_result_bytes", 256 << 10,
                                                      128);
 const ShrinkableLimit<size_t> kMaxSnapshotReadCount("reader.max_snapshot_read_count", 256, 1);
+// Replaying this many entries costs about as much as opening a connection.
+constexpr Lsn kCheapReplayEntryCount = 32;
 
 bool NeedsBackground(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
@@ -87,12 +89,23 @@ std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
   }
   view.image = commit->image;
   view.file_lsn = commit->file_lsn;
+  if (view.last_lsn - view.file_lsn > kCheapReplayEntryCount && !request->is_long &&
+      request->request.snapshot().prefers_restart()) {
+    return snapshot_resolver_.RefuseSnapshot(*request);
+  }
   if (transaction != nullptr && write_count != 0 &&
       KINTSUGI_SAFETY_RULE("snapshot_includes_own_writes")) {
     KINTSUGI_PROBE("snapshot.own_writes_replayed");
     view.own_writes =
         transaction->writes.CopyPrefix(transaction->write_ends[write_count - 1].statement_count);
   }
+  return StartView(request, std::move(view), std::move(commit));
+}
+
+Step ShardReader::StartView(const RequestPointer& request, PrivateView::Definition view,
+                            PinnedCommitPointer commit) {
+  // Otherwise the next view would replay the same entries again.
+  if (store_.applied_lsn() - store_.file_lsn() > kCheapReplayEntryCount) scheduler_.RequestCommit();
   snapshot_reads_.Start(request, std::move(view), std::move(commit));
   return Step::kDone;
 }
@@ -157,10 +170,9 @@ Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
 Step ShardReader::RunOnReplayedLog(const RequestPointer& request) {
   const PinnedCommitPointer commit = history_.PinLastCommit();
   if (!commit) return Step::kStalled;
-  snapshot_reads_.Start(
+  return StartView(
       request, {.image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = commit->last_lsn},
       commit);
-  return Step::kDone;
 }
 
 void ShardReader::CloseUnusedSnapshot() {

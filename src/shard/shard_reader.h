@@ -34,6 +34,8 @@ class ShardReader {
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
   Step RunSnapshotRead(const RequestPointer& request);
   Step RunOnReplayedLog(const RequestPointer& request);
+  Step StartView(const RequestPointer& request, PrivateView::Definition view,
+                 PinnedCommitPointer commit);
 
   const LeaderContext& context_;
   Host& host_;

@@ -70,6 +70,7 @@ Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
   }
   metadata_ = context_.snapshot();
   std::max(timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
+  message_.set_prefers_restart(options.prefers_restart);
   message_.set_reference_version(metadata_->reference_version);
   co_return Status();
 }

@@ -32,6 +32,7 @@ class ClusterSnapshot {
     std::span<const sql::TableAccess> tables;  // Those that may be read. Empty means any.
     // The recovery of an interrupted cascade waits for shard locks, so their holder waits briefly.
     bool holds_shard_locks = false;
+    bool prefers_restart = false;  // See rpc::Snapshot.
     Cancellation* cancellation = nullptr;
   };
 

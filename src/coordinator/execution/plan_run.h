@@ -118,6 +118,7 @@ class PlanRun final : private SchemaGuard {
   // Returns null if the step's write commits by itself.
   ShardTransaction* ChooseTransaction(const sql::Step& step, bool is_single_request);
   Status CheckSchema() override;
+  bool IsRestartCheap() const override;
 
   SessionState& session_;
   const sql::Plan& plan_;

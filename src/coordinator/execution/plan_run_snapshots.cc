@@ -20,6 +20,10 @@ constexpr int kMaxRestartCount = 10;
 constexpr int64_t kRestartDelayUs = 2 * kMicrosecondsPerMillisecond;
 // A statement whose keys differ in each attempt locks all shards after this many restarts.
 constexpr int kLockEscalationRestartCount = 2;
+// Within these limits, a read restarts rather than make workers replay their logs.
+constexpr int kMaxCheapRestartCount = 2;
+constexpr int64_t kMaxCheapRestartElapsedUs = 100 * kMicrosecondsPerMillisecond;
+constexpr size_t kMaxCheapRestartShardCount = 256;
 
 bool ReadsTables(const sql::Step& step) {
   return step.scans_shard_tables || !step.reference_table_ids.empty();
@@ -65,6 +69,13 @@ bool PlanRun::CanRestart() const {
                               HasIrreversibleEffects) &&
          (restart_count_ < kMaxRestartCount ||
           elapsed_us < session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond);
+}
+
+bool PlanRun::IsRestartCheap() const {
+  return restart_count_ < kMaxCheapRestartCount && CanRestart() &&
+         std::ranges::none_of(plan_.steps, &sql::Step::TakesLocks) &&
+         session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us <
+             kMaxCheapRestartElapsedUs;
 }
 
 Task<Status> PlanRun::PrepareRestart() {
@@ -169,6 +180,8 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     CO_RETURN_IF_ERROR(result.status());
   }
   options.holds_shard_locks = session_.shard_transaction != nullptr;
+  options.prefers_restart =
+      options.shard_ids.size() <= kMaxCheapRestartShardCount && IsRestartCheap();
   statement_snapshot_ = std::make_unique<ClusterSnapshot>(session_.context);
   CO_RETURN_IF_ERROR(co_await statement_snapshot_->Open(options));
   snapshot_ = statement_snapshot_.get();

@@ -30,6 +30,8 @@ inline constexpr std::string_view kSnapshotLost = "KS020";
 class SchemaGuard {
  public:
   virtual Status CheckSchema() = 0;
+  // Whether rpc::Snapshot::prefers_restart still holds for the statement.
+  virtual bool IsRestartCheap() const { return false; }
 
  protected:
   ~SchemaGuard() = default;

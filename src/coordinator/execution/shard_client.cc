@@ -291,6 +291,11 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
       return ResendCall(call, /*is_delayed=*/false);
     case rpc::SNAPSHOT_LOST:
       call.may_be_applied_ = false;
+      if (call.request_.snapshot().prefers_restart() &&
+          !call.options_.schema_guard->IsRestartCheap()) {
+        call.request_.mutable_snapshot()->set_prefers_restart(false);
+        return ResendCall(call, /*is_delayed=*/false);
+      }
       return FinishCall(call, MakeError(kSnapshotLost, "{}", response.error().message()));
     case rpc::BUSY:
       return ResendCall(call, /*is_delayed=*/true);
