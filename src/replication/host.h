@@ -48,6 +48,8 @@ class PeerTransport {
   virtual Round GetConfirmedRound(NodeId node_id) const = 0;
   // Whether `node_id` has promised not to serve as leader yet. Always false without leases.
   virtual bool HasLease(NodeId node_id) = 0;
+  // The DiskBudget::GetAvailableBytes in the last reply of `node_id`, or INT64_MAX.
+  virtual int64_t GetAvailableDiskBytes(NodeId node_id) const = 0;
   // Keeps a connection open to `node_id`, so that its death is noticed at once.
   virtual void WatchPeer(NodeId node_id) = 0;
   // Checks that `node_id` answers within the failure timeout.

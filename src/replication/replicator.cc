@@ -94,6 +94,13 @@ bool Replicator::IsBacklogged() const {
   });
 }
 
+int64_t Replicator::GetFollowerAvailableDiskBytes() const {
+  for (const Replica& replica : replicas_) {
+    if (replica.repair_id == 0) return host_.peers().GetAvailableDiskBytes(replica.node_id);
+  }
+  return INT64_MAX;
+}
+
 bool Replicator::HasFollower() const {
   return std::any_of(replicas_.begin(), replicas_.end(),
                      [](const Replica& replica) { return replica.repair_id == 0; });

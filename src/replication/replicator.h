@@ -66,6 +66,8 @@ class Replicator {
   Lsn commit_lsn() const { return commit_lsn_; }
   bool IsBacklogged() const;
   bool HasFollower() const;
+  // What the follower's shards may still grow by. INT64_MAX without a follower.
+  int64_t GetFollowerAvailableDiskBytes() const;
   size_t held_response_count() const { return held_responses_.size(); }
 
   // Sends `response` once `lsn` is committed and, with `needs_proof`, the leadership is confirmed.

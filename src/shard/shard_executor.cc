@@ -71,6 +71,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       .is_read_only = !is_write,
       .max_result_bytes = kMaxResultBytes,
       .random_salt = store_.shard_id()};
+  options.follower_available_disk_bytes = replicator_.GetFollowerAvailableDiskBytes();
   if (!is_long) {
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
     // A transaction that waited would be evicted, and its earlier writes repeated.

@@ -73,6 +73,7 @@ void PeerNetwork::Flush() {
     const auto found = incoming_.find(id);
     if (found == incoming_.end()) continue;
     Incoming& incoming = found->second;
+    incoming.reply.set_available_disk_bytes(disk_budget_.GetAvailableBytes());
     incoming.channel->Send(incoming.reply);
     incoming.reply.Clear();
     incoming.has_output = false;
@@ -141,6 +142,17 @@ bool PeerNetwork::HasLease(NodeId node_id) {
   return now_us < link.lease_expiry_us;
 }
 
+int64_t PeerNetwork::GetAvailableDiskBytes(NodeId node_id) const {
+  const auto found = links_.find(node_id);
+  return found == links_.end() ? INT64_MAX : found->second.available_disk_bytes;
+}
+
+void PeerNetwork::RefreshDiskSpace(int64_t threshold_bytes) {
+  for (const auto& [node_id, link] : links_) {
+    if (link.channel && link.available_disk_bytes < threshold_bytes) ProbePeer(node_id);
+  }
+}
+
 void PeerNetwork::WatchPeer(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found == links_.end() || !found->second.channel) GetLinkForOutput(node_id);
@@ -197,6 +209,7 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
       received_reply_.confirmation() > link.requested_round) {
     return FailLink(link, "its reply is malformed");
   }
+  link.available_disk_bytes = received_reply_.available_disk_bytes();
   for (const rpc::AppendResult& result : received_reply_.results()) {
     shard::Placement* placement = placements_.FindAndPoll(result.shard_id());
     if (placement == nullptr || placement->leader() == nullptr) continue;

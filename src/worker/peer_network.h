@@ -22,12 +22,14 @@ namespace kintsugi::worker {
 class PeerNetwork : public replication::PeerTransport {
  public:
   PeerNetwork(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,
-              const ClusterMetadata& cluster, PlacementTable& placements)
+              const ClusterMetadata& cluster, PlacementTable& placements,
+              const storage::DiskBudget& disk_budget)
       : host_(host),
         scheduler_(scheduler),
         credentials_(credentials),
         cluster_(cluster),
-        placements_(placements) {}
+        placements_(placements),
+        disk_budget_(disk_budget) {}
 
   void Accept(std::unique_ptr<rpc::Channel> channel);
   // Drops the link to a process that has been replaced.
@@ -40,6 +42,8 @@ class PeerNetwork : public replication::PeerTransport {
   // Call it after this worker may have been cut off, which leaves links in TCP's retransmission
   // backoff. It drops those that no placement uses, and probes the others.
   void RenewLinks();
+  // Asks the peers that last had less than `threshold_bytes` of available disk space again.
+  void RefreshDiskSpace(int64_t threshold_bytes);
   void Flush();
   // Returns whether another tick is needed.
   bool Tick();
@@ -52,6 +56,7 @@ class PeerNetwork : public replication::PeerTransport {
   replication::Round GetCurrentRound() const override { return round_; }
   replication::Round GetConfirmedRound(NodeId node_id) const override;
   bool HasLease(NodeId node_id) override;
+  int64_t GetAvailableDiskBytes(NodeId node_id) const override;
   void WatchPeer(NodeId node_id) override;
   void ProbePeer(NodeId node_id) override;
 
@@ -70,6 +75,7 @@ class PeerNetwork : public replication::PeerTransport {
     std::deque<std::pair<replication::Round, ShardId>> waiters;
     int64_t silent_since_us = 0;
     int64_t last_receive_time_us = 0;
+    int64_t available_disk_bytes = INT64_MAX;
 
     replication::Round lease_round = 0;  // Its confirmation extends the lease; zero if none is due.
     int64_t lease_request_time_us = 0;
@@ -97,6 +103,7 @@ class PeerNetwork : public replication::PeerTransport {
   const rpc::Credentials& credentials_;
   const ClusterMetadata& cluster_;
   PlacementTable& placements_;
+  const storage::DiskBudget& disk_budget_;
 
   replication::Round round_ = 1;
   std::map<NodeId, Link> links_;

@@ -53,7 +53,8 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
             return placement == nullptr ? nullptr : &placement->store();
           },
           [this] { return clients_.GetRequestCount(); }),
-      peers_(*this, scheduler_, credentials_, cluster_, placements_),
+      peers_(*this, scheduler_, credentials_, cluster_, placements_,
+             directory_->pool()->disk_budget()),
       clients_(*this, scheduler_, placements_, peers_),
       control_(*this, scheduler_, credentials_,
                {.on_update = [this](const auto& update) { ApplyUpdate(update); },
@@ -192,9 +193,10 @@ void WorkerNode::SendHeartbeat() {
   if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));
   log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));
-  if (const auto space = file_system_.GetDiskSpace(config_.data_directory); space.ok()) {
-    free_disk_bytes_.Set(static_cast<int64_t>(space->free_bytes));
-  }
+  storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
+  disk_budget.Refresh();
+  free_disk_bytes_.Set(disk_budget.GetFreeBytes());
+  peers_.RefreshDiskSpace(config_.min_free_disk_bytes);
   if (!control_.is_synchronized()) return;
 
   for (const NodeId node_id : cluster_.down_node_ids()) peers_.HandleDownNode(node_id);

@@ -113,6 +113,8 @@ Result<ExpressionPtr> Binder::BindWindowCall(const pg_query::FuncCall& node, Exp
 }
 
 Status Binder::BindWindow(const pg_query::WindowDef& node, const Clause& clause, Expression* call) {
+  RETURN_IF_ERROR(CheckListSize(node.partition_clause_size() + node.order_clause_size(),
+                                "items in one window"));
   for (const Node& item : node.partition_clause()) {
     ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(item, clause));
     ASSIGN_OR_RETURN(call->arguments.emplace_back(),
