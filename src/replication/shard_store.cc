@@ -128,7 +128,7 @@ void ShardStore::PinLogForSnapshots(Lsn lsn) {
 }
 
 storage::Database* ShardStore::GetDatabase() {
-  if (is_busy_ || !fault_.ok()) return nullptr;
+  if (is_busy() || !fault_.ok()) return nullptr;
   if (needs_revert_) {
     StartRevert();
     return nullptr;
@@ -163,14 +163,24 @@ void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList s
 }
 
 void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done,
-                                 Lane lane) {
+                                 ConnectionOwner owner) {
+  KINTSUGI_CHECK(is_open_);
   RunJob(
       [work = std::move(work)](Core& core) mutable {
         work(core.file.database());
         return Status();
       },
-      [done = std::move(done)](const Status& /*status*/) mutable { done(); }, lane);
-  is_state_busy_ = false;
+      [done = std::move(done)](const Status& /*status*/) mutable { done(); }, owner);
+}
+
+void ShardStore::AcquireConnection(ConnectionOwner owner) {
+  KINTSUGI_CHECK(connection_owner_ == ConnectionOwner::kEventLoop);
+  connection_owner_ = owner;
+}
+
+void ShardStore::ReleaseConnection(ConnectionOwner owner) {
+  KINTSUGI_CHECK(connection_owner_ == owner);
+  connection_owner_ = ConnectionOwner::kEventLoop;
 }
 
 void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
@@ -217,13 +227,13 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
 }
 
 void ShardStore::Revert() {
-  if (!is_open_ && !is_busy_) return;
+  if (!is_open_ && !is_busy()) return;
   needs_revert_ = true;
-  if (!is_busy_) StartRevert();
+  if (!is_busy()) StartRevert();
 }
 
 int ShardStore::GetCommitUrgency() {
-  if (applied_lsn_ == file_lsn_ || is_busy_ || !is_open_ || needs_revert_) return 0;
+  if (applied_lsn_ == file_lsn_ || is_busy() || !is_open_ || needs_revert_) return 0;
   if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
   if (std::exchange(measured_lsn_, applied_lsn_) != applied_lsn_) {
     uncommitted_bytes_ = core_->file.GetUncommittedBytes();
@@ -250,7 +260,8 @@ void ShardStore::Commit() {
 
 std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
   // A job that leaves the state alone neither commits nor closes the file.
-  const bool is_accessible = is_busy_ ? !is_state_busy_ : GetDatabase() != nullptr;
+  const bool is_accessible =
+      is_busy() ? connection_owner_ != ConnectionOwner::kStoreJob : GetDatabase() != nullptr;
   return is_accessible ? core_->file.CreateSnapshot() : nullptr;
 }
 
@@ -308,7 +319,7 @@ void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_fin
 bool ShardStore::TryClose() {
   if (!is_open_) return true;
   commit_interval_us_ = std::min(commit_interval_us_, kMeanCommitIntervalUs);
-  if (std::exchange(was_used_, false) || is_busy_ || applied_lsn_ != file_lsn_) return false;
+  if (std::exchange(was_used_, false) || is_busy() || applied_lsn_ != file_lsn_) return false;
   core_->file.Close();
   is_open_ = false;
   return true;
@@ -338,15 +349,14 @@ void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
 
 // The log goes first: after a crash, a trimmed log without its file would count as damage.
 void ShardStore::Erase(Function<void(Status)> done) {
-  KINTSUGI_CHECK(!is_busy_);
-  is_busy_ = is_state_busy_ = true;
+  AcquireConnection(ConnectionOwner::kStoreJob);
   erasure_ = {host_.log().Reset(shard_id_, /*lsn=*/0, /*epoch=*/0), std::move(done)};
   host_.SchedulePollAfterSync(shard_id_);
 }
 
 void ShardStore::ContinueErasure() {
   if (!erasure_ || host_.log().GetDurableSequence() < erasure_->reset_sequence) return;
-  is_busy_ = false;
+  ReleaseConnection(ConnectionOwner::kStoreJob);
   ReplaceFile(
       [is_faulty = !fault_.ok()](storage::ShardFile& file) {
         Status status = is_faulty ? file.Quarantine() : file.Delete();
@@ -356,14 +366,15 @@ void ShardStore::ContinueErasure() {
       std::move(std::exchange(erasure_, std::nullopt)->done));
 }
 
-void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done, Lane lane) {
-  KINTSUGI_CHECK(!is_busy_);
-  is_busy_ = is_state_busy_ = true;
+void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
+                        ConnectionOwner owner) {
+  AcquireConnection(owner);
+  const Lane lane = owner == ConnectionOwner::kStatementBatch ? Lane::kStatements : Lane::kGeneral;
   auto status = std::make_shared<Status>();
   host_.loop().RunInBackground(
       lane, [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); },
-      lifetime_.Guard([this, status, done = std::move(done)]() mutable {
-        is_busy_ = is_state_busy_ = false;
+      lifetime_.Guard([this, owner, status, done = std::move(done)]() mutable {
+        ReleaseConnection(owner);
         host_.SchedulePoll(shard_id_);
         done(*status);
       }));

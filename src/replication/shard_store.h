@@ -14,6 +14,17 @@
 
 namespace kintsugi::replication {
 
+// Who has a placement's SQLite connection. Every other owner takes it from kEventLoop, and returns
+// it there. src/shard/README.md says what may run under each.
+enum class ConnectionOwner {
+  kEventLoop,
+  kEntryWriter,  // The connection holds the changes of an entry that is only partly logged.
+  // Background jobs:
+  kStatementBatch,
+  kLongStatement,
+  kStoreJob,  // Load, replay, commit, revert or erasure. It owns the state and the file too.
+};
+
 // One placement's log records, file and replicated state, whatever its role.
 //
 //   checkpointed_lsn <= file_lsn <= applied_lsn <= last_lsn        durable_lsn <= last_lsn
@@ -33,7 +44,9 @@ class ShardStore {
   const std::shared_ptr<storage::PagePool>& pool() const { return directory_->pool(); }
   // False until the first background job has read the file's state.
   bool is_loaded() const { return is_loaded_; }
-  bool is_busy() const { return is_busy_; }
+  ConnectionOwner connection_owner() const { return connection_owner_; }
+  // Whether a background job has the connection.
+  bool is_busy() const { return connection_owner_ > ConnectionOwner::kEntryWriter; }
   // Whether a step of a checkpoint is running.
   bool is_checkpointing() const { return is_checkpointing_; }
   // The first storage fault or divergence since ClearFault().
@@ -69,7 +82,8 @@ class ShardStore {
   Lsn file_lsn() const { return file_lsn_; }
   // Whether state() may be read, and reflects the whole log.
   bool is_state_current() const {
-    return is_loaded_ && !is_state_busy_ && !needs_revert_ && applied_lsn_ == last_lsn_;
+    return is_loaded_ && connection_owner_ != ConnectionOwner::kStoreJob && !needs_revert_ &&
+           applied_lsn_ == last_lsn_;
   }
   const ShardState& state() const { return core_->state; }
   // Opens the connection if needed. Returns null while is_busy(), and after a fault.
@@ -83,7 +97,10 @@ class ShardStore {
   // Runs `work` on the connection in the background. It must not touch the state. Requires
   // GetDatabase().
   void RunInBackground(Function<void(storage::Database&)> work, Callback done,
-                       Lane lane = Lane::kGeneral);
+                       ConnectionOwner owner = ConnectionOwner::kLongStatement);
+  // Jobs call these by themselves.
+  void AcquireConnection(ConnectionOwner owner);
+  void ReleaseConnection(ConnectionOwner owner);
   // Applies some entries up to `lsn` in the background, unless busy. It commits them if they are at
   // most `commit_lsn` and a commit is due. `on_verify` gets the file as of each VERIFY entry.
   using VerifyHandler = Function<void(Lsn, std::shared_ptr<const storage::ShardSnapshot>)>;
@@ -167,7 +184,7 @@ class ShardStore {
   };
 
   void RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
-              Lane lane = Lane::kGeneral);
+              ConnectionOwner owner = ConnectionOwner::kStoreJob);
   // Returns the last entry of the log that `history` contains too, or zero.
   Lsn FindCommonLsn(const EpochHistory& history) const;
   // Keeps the log up to `kept_lsn` if that is after the file's LSN.
@@ -199,8 +216,7 @@ class ShardStore {
   std::optional<Erasure> erasure_;
 
   bool is_loaded_ = false;
-  bool is_busy_ = false;
-  bool is_state_busy_ = false;
+  ConnectionOwner connection_owner_ = ConnectionOwner::kEventLoop;
   bool is_open_ = false;
   bool was_used_ = false;
   bool needs_revert_ = false;

@@ -16,7 +16,7 @@ Status CheckpointFile(storage::ShardFile& file) { return file.Checkpoint(); }
 
 bool ShardStore::Salvage(Epoch epoch) {
   if (salvaged_epoch_ == epoch) return true;
-  if (is_busy_ || is_checkpointing_) return false;
+  if (is_busy() || is_checkpointing_) return false;
   if (!std::exchange(is_salvaging_, true)) failed_lsn_ = skipped_lsn_ = 0;
   if (!fault_.ok()) {
     const bool is_caused_by_entry = failed_lsn_ != 0 && !IsTransient(fault_);

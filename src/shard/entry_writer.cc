@@ -41,10 +41,13 @@ struct EntryWriter::LargeEntry : PendingEntry {
   Status status;
 };
 
-EntryWriter::~EntryWriter() {
+void EntryWriter::AbandonEntry() {
   if (!large_entry_) return;
   const Reply& reply = large_entry_->reply;
   host_.clients().Respond(reply.connection_id, MakeResponse(reply.sequence, rpc::WRONG_LEADER));
+  lifetime_.Reset();
+  large_entry_ = nullptr;
+  store_.ReleaseConnection(ConnectionOwner::kEntryWriter);
 }
 
 void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request) {
@@ -65,7 +68,7 @@ void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& re
 }
 
 void EntryWriter::Start(PendingEntry& pending) {
-  KINTSUGI_CHECK(!is_busy());
+  KINTSUGI_CHECK(store_.connection_owner() == ConnectionOwner::kEventLoop);
   rpc::LogEntry& entry = pending.entry;
   entry.set_epoch(epoch_);
   if (const int64_t row_id = store_.GetRowIdCounter(); row_id > store_.state().last_row_id()) {
@@ -80,6 +83,7 @@ void EntryWriter::Start(PendingEntry& pending) {
     return Finish(pending);
   }
   KINTSUGI_PROBE("leader.fragmented_entry");
+  store_.AcquireConnection(ConnectionOwner::kEntryWriter);
   large_entry_ = std::make_shared<LargeEntry>(LargeEntry{std::move(pending)});
   PrepareFragments();
 }
@@ -144,6 +148,7 @@ void EntryWriter::WriteFragments() {
   }
   if (large_entry_->splitter->has_more()) return PrepareFragments();
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
+  store_.ReleaseConnection(ConnectionOwner::kEntryWriter);
   all_keys_lsn_ = store_.last_lsn();
   Finish(*finished);
 }

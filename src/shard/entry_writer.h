@@ -18,11 +18,10 @@ class EntryWriter {
  public:
   EntryWriter(Host& host, ShardStore& store, Replicator& replicator)
       : host_(host), store_(store), replicator_(replicator), all_keys_lsn_(store.last_lsn()) {}
-  // Answers the request of an unfinished entry with WRONG_LEADER.
-  ~EntryWriter();
+  ~EntryWriter() { KINTSUGI_CHECK(large_entry_ == nullptr); }
 
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
-  bool is_busy() const { return large_entry_ != nullptr; }
+  bool is_busy() const { return store_.connection_owner() == ConnectionOwner::kEntryWriter; }
   // The same, except for a PREPARE entry.
   bool IsWritingRows() const;
 
@@ -37,6 +36,8 @@ class EntryWriter {
   Lsn GetVisibleLsn(std::span<const uint64_t> key_hashes) const;
 
   void Poll();
+  // Answers the request of an unfinished entry with WRONG_LEADER. The caller reverts the store.
+  void AbandonEntry();
 
  private:
   struct Reply {

@@ -38,6 +38,7 @@ Leader::~Leader() {
     refuse(request);
   }
   if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
+    writer_.AbandonEntry();
     store_.Revert();
   }
 }
@@ -123,6 +124,7 @@ void Leader::DropConnection(ConnectionId connection_id) {
 }
 
 NextPoll Leader::Poll() {
+  CheckConnectionOwner();
   replicator_.ReleaseResponses();
   writer_.Poll();
   bool needs_tick = !PrepareState();
@@ -174,6 +176,15 @@ std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn
   }
   lsn = store_.file_lsn();
   return store_.CreateSnapshot();
+}
+
+void Leader::CheckConnectionOwner() const {
+  const ConnectionOwner owner = store_.connection_owner();
+  // The converses do not hold, because a job may outlive the previous leader.
+  KINTSUGI_CHECK(!queues_.batch() || owner == ConnectionOwner::kStatementBatch);
+  // After a fault, the destructor answers the request that was running.
+  KINTSUGI_CHECK(!queues_.running() || owner == ConnectionOwner::kLongStatement ||
+                 !store_.fault().ok());
 }
 
 // Replays the log after a start, a promotion or a revert. Returns whether requests may run.
@@ -336,7 +347,8 @@ void Leader::StartBatch() {
   KINTSUGI_PROBE("leader.batch");
   store_.RunInBackground([batch = queues_.batch(), references = host_.cluster().references](
                              storage::Database& database) { batch->Execute(database); },
-                         lifetime_.Guard([this] { FinishBatch(); }), Lane::kStatements);
+                         lifetime_.Guard([this] { FinishBatch(); }),
+                         ConnectionOwner::kStatementBatch);
 }
 
 void Leader::FinishBatch() {

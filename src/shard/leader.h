@@ -54,6 +54,7 @@ class Leader {
   bool UsesConnection() const { return scheduler_.has_resident() || writer_.is_busy(); }
 
  private:
+  void CheckConnectionOwner() const;
   bool PrepareState();
   void RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const);
   Step Run(const RequestPointer& request);

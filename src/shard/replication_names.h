@@ -9,6 +9,7 @@ namespace kintsugi::shard {
 
 // The names of the replication library that this one uses throughout.
 using replication::ConnectionId;
+using replication::ConnectionOwner;
 using replication::Host;
 using replication::MakeErrorResponse;
 using replication::MakeResponse;
