@@ -39,6 +39,10 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
+      {"hide_reference_write", &Simulation::HideReferenceWrite},
+      {"hide_cascade_commit", &Simulation::HideCascadeCommit},
+      {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
+      {"commit_on_deposed_leader", &Simulation::CommitOnDeposedLeader},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

@@ -90,6 +90,20 @@ class Simulation {
   void DelaySnapshotReads(const Cast& cast);
   void DelayMetadata(const Cast& cast);
   void FailOverDuringSnapshots(const Cast& cast);
+  void HideReferenceWrite(const Cast& cast);
+  void HideCascadeCommit(const Cast& cast);
+  void ForgetDecisionDuringRead(const Cast& cast);
+  void CommitOnDeposedLeader(const Cast& cast);
+  // The workers of the transfer that those scenarios commit.
+  struct TransferWorkers {
+    Machine& leader;  // Of the prepared shard.
+    Machine& follower;
+    Machine& decider;
+  };
+  // Returns nullopt unless the three are distinct.
+  std::optional<TransferWorkers> FindTransferWorkers(const Cast& cast);
+  // Cuts both directions between `machine` and all machines but `exceptions`, until Heal().
+  void IsolateMachine(const Machine& machine, const std::vector<const Machine*>& exceptions);
 
   // Repeats `sql` until it succeeds.
   void RequireSuccess(const std::string& sql);

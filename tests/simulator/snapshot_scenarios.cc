@@ -1,5 +1,7 @@
-// Episodes for the safety rules of snapshots. Those rules decide races of a few milliseconds, so
-// clients without think time run beside each fault.
+// Episodes for the safety rules of snapshots. Most decide races of a few milliseconds, which
+// clients without think time reach beside a fault. The others need a script.
+
+#include <algorithm>
 
 #include "simulator/simulation_driver.h"
 #include "simulator/snapshot_workload.h"
@@ -8,6 +10,53 @@ namespace kintsugi::simulator {
 namespace {
 
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
+
+// The plain shard decides, because its statement is shorter.
+constexpr const char* kTransfer =
+    "UPDATE plain_accounts SET value = value - 1000000000; "
+    "UPDATE accounts SET value = value + 1000000000 WHERE key = 100 AND abs(value) + key > 0";
+// Adds no row to a query of one shard, but a second step, which makes it take a snapshot.
+constexpr const char* kSecondStep =
+    " UNION ALL SELECT r.* FROM reference_counters r, pg_database WHERE r.key < 0";
+
+const Machine& FindThirdCoordinator(const Cluster& cluster, const Simulation::Cast& cast) {
+  return **std::ranges::find_if(cluster.coordinators(), [&](const Machine* machine) {
+    return machine != &cast.primary && machine != &cast.secondary;
+  });
+}
+
+// A client whose query runs while the script continues.
+class BackgroundClient {
+ public:
+  BackgroundClient(Cluster* cluster, Verdict* verdict, const Machine& coordinator)
+      : verdict_(verdict), session_(cluster, verdict, "script") {
+    session_.PinCoordinator(&coordinator);
+    session_.QueryBlocking(SnapshotWorkload::MakeTotalCheck(0));  // Opens all connections.
+  }
+
+  // Reports `violation` if the query returns a row.
+  void StartQuery(std::string sql, std::string_view violation = "unexpected row") {
+    result_.reset();
+    tasks_.Spawn(RunQuery(std::move(sql), violation));
+  }
+  bool is_finished() const { return result_.has_value(); }
+  bool has_succeeded() const { return result_.has_value() && result_->ok(); }
+
+ private:
+  Task<> RunQuery(std::string sql, std::string_view violation) {
+    auto query = session_.Query(sql);
+    const QueryResult result = co_await query;
+    if (result.ok() && !result.rows.empty()) {
+      verdict_->ReportViolation(fmt::format("{}: {}", violation, sql));
+    }
+    result_ = result;
+  }
+
+  Verdict* verdict_;
+  Session session_;
+  std::optional<QueryResult> result_;
+  TaskScope tasks_;
+};
 
 }  // namespace
 
@@ -60,6 +109,126 @@ void Simulation::FailOverDuringSnapshots(const Cast& cast) {
     }
     RunFor(random_.DrawBetween(100, 800) * kMillisecondUs);
   });
+}
+
+// A worker checks a foreign key against a reference row that the coordinator has not heard of.
+void Simulation::HideReferenceWrite(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
+  BackgroundClient primary_client(&cluster_, &verdict_, cast.primary);
+  BackgroundClient client(&cluster_, &verdict_, cast.secondary);
+  const int64_t tariff_id = scheduler_.now_us();
+  Cut(cast.primary, cast.secondary);
+  primary_client.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
+  RunFor(50 * kMillisecondUs);
+  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id));
+  if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
+  client.StartQuery(
+      "SELECT * FROM charges WHERE tariff_id NOT IN (SELECT tariff_id FROM tariffs) "
+      "AND tariff_id IS NOT NULL",
+      "dangling foreign key");
+  RunFor(300 * kMillisecondUs);
+}
+
+// Neither the workers nor the reader's coordinator hear that a cascade is about to commit.
+void Simulation::HideCascadeCommit(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
+  BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient reader(&cluster_, &verdict_, FindThirdCoordinator(cluster_, cast));
+  const int64_t tariff_id = scheduler_.now_us();
+  for (const std::string& sql :
+       {fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id),
+        fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id)}) {
+    if (!operator_session_.QueryBlocking(sql).ok()) return;
+  }
+  writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id));
+  if (!WaitForProbe("reference.cascade_executed", cast.secondary, 2 * kSecondUs)) return;
+  for (const Machine* machine : cluster_.machines()) {
+    if (machine != &cast.primary && machine != &cast.secondary) Cut(cast.primary, *machine);
+  }
+  if (!WaitForProbe("reference.cascade_decided", cast.secondary, kSecondUs)) return;
+  reader.StartQuery(fmt::format("SELECT FROM tariffs WHERE tariff_id = {0} AND NOT EXISTS "
+                                "(SELECT FROM charges WHERE tariff_id = {0})",
+                                tariff_id),
+                    "cascade is partly visible");
+  RunFor(300 * kMillisecondUs);
+}
+
+// A deposed participant asks for the decision after its successor has committed, and the deciding
+// shard has forgotten it. Its follower confirmed the read before the takeover.
+void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
+  const std::optional<TransferWorkers> workers = FindTransferWorkers(cast);
+  if (!workers) return;
+  BackgroundClient writer(&cluster_, &verdict_, cast.primary);
+  BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
+  writer.StartQuery(kTransfer);
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.primary, kSecondUs)) return;
+  IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
+  Cut(cast.primary, cast.secondary);
+  cluster_.network().CutLink(workers->leader.name(), workers->decider.name());
+  reader.StartQuery(SnapshotWorkload::MakeTotalCheck(0), "total is not conserved");
+  RunUntil([&] { return writer.is_finished(); }, 2 * kSecondUs);
+  RunFor(60 * kMillisecondUs);
+  cluster_.network().HealLink(workers->leader.name(), workers->decider.name());
+  RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
+}
+
+// A deposed leader answers COMMIT_PREPARED. A later snapshot opens only its successor, whose clock
+// is below the commit's timestamp.
+void Simulation::CommitOnDeposedLeader(const Cast& cast) {
+  const std::optional<TransferWorkers> workers = FindTransferWorkers(cast);
+  if (!workers) return;
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient reader(&cluster_, &verdict_, third);
+  BackgroundClient failover_trigger(&cluster_, &verdict_, third);
+  BackgroundClient decider_reader(&cluster_, &verdict_, cast.primary);
+  writer.StartQuery(kTransfer);
+  if (!WaitForProbe("coordinator.two_phase_commit_prepared", cast.secondary, kSecondUs)) return;
+  Network& network = cluster_.network();
+  network.CutLink(cast.secondary.name(), workers->decider.name());
+  network.CutLink(workers->follower.name(), workers->decider.name());
+  IsolateMachine(workers->leader, {&cast.secondary});
+  Cut(cast.primary, cast.secondary);
+  failover_trigger.StartQuery("SELECT FROM counters WHERE key = 100 AND value < 0");
+  RunFor(500 * kMillisecondUs);
+  network.HealLink(cast.secondary.name(), workers->decider.name());
+  // Each of these snapshots advances the deciding shard's clock.
+  for (int count = 0; count < 200 && !writer.is_finished() && !is_ended(); ++count) {
+    decider_reader.StartQuery(std::string("SELECT * FROM plain_accounts WHERE key < 0") +
+                              kSecondStep);
+    if (!RunUntil([&] { return decider_reader.is_finished(); }, kSecondUs)) break;
+    RunFor(2 * kMillisecondUs);
+  }
+  if (writer.has_succeeded()) {
+    reader.StartQuery(
+        std::string("SELECT * FROM accounts WHERE key = 100 AND value < 500000000") + kSecondStep,
+        "stale read");
+  }
+  RunFor(20 * kMillisecondUs);
+  network.HealLink(workers->follower.name(), workers->decider.name());
+  RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
+}
+
+std::optional<Simulation::TransferWorkers> Simulation::FindTransferWorkers(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return std::nullopt;
+  const QueryResult shard = operator_session_.QueryBlocking(
+      "SELECT get_shard_id_for_distribution_column('accounts', '100')");
+  if (!shard.ok()) return std::nullopt;
+  const std::vector<Machine*> prepared = ListActiveMachines(shard.rows[0][0], cast.primary);
+  const std::vector<Machine*> plain = ListActiveMachines("1", cast.primary);
+  if (prepared.size() != 2 || plain.empty() || std::ranges::count(prepared, plain[0]) != 0) {
+    return std::nullopt;
+  }
+  return TransferWorkers{*prepared[0], *prepared[1], *plain[0]};
+}
+
+void Simulation::IsolateMachine(const Machine& machine,
+                                const std::vector<const Machine*>& exceptions) {
+  for (const Machine* other : cluster_.machines()) {
+    if (other == &machine || std::ranges::count(exceptions, other) != 0) continue;
+    Cut(machine, *other);
+    Cut(*other, machine);
+  }
 }
 
 }  // namespace kintsugi::simulator

@@ -26,14 +26,13 @@ std::string_view GetTablePrefix(int64_t key) {
   return key == kPlainKey ? "plain_" : "";
 }
 
-// Returns a query that has a row only if the balances do not sum to `expected_total`.
-std::string MakeTotalCheck(int64_t expected_total) {
+}  // namespace
+
+std::string SnapshotWorkload::MakeTotalCheck(int64_t expected_total) {
   return fmt::format(
       "SELECT sum(value), count(*) FROM {} HAVING sum(value) <> {} OR count(*) <> {}", kAllAccounts,
       expected_total, kPlainKey - kFirstKey + 1);
 }
-
-}  // namespace
 
 std::vector<std::string> SnapshotWorkload::ListSetupStatements() const {
   std::vector<std::string> statements;
@@ -220,9 +219,11 @@ Task<> SnapshotWorkload::CheckCascades(Session& session) {
 
 Task<> SnapshotWorkload::CheckWriteOrder(Session& session) {
   const int64_t min_increment_count = acknowledged_increment_count_;
+  // With the join, a worker reads the reference table instead of the coordinator.
   auto query = session.Query(
-      "SELECT * FROM counters UNION ALL SELECT * FROM plain_counters "
-      "UNION ALL SELECT * FROM reference_counters ORDER BY key");
+      fmt::format("SELECT * FROM counters UNION ALL SELECT * FROM plain_counters "
+                  "UNION ALL SELECT r.* FROM reference_counters r{} ORDER BY key",
+                  random_.DrawPercent(50) ? ", plain_counters p WHERE p.key < r.key" : ""));
   const QueryResult result = co_await query;
   if (!result.ok()) co_return;
   std::vector<int64_t> values;

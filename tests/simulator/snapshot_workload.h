@@ -21,6 +21,9 @@ class SnapshotWorkload final : public WorkloadModule {
   std::vector<WorkloadOperation> ListOperations() override;
   bool AuditData(Session& session) override;
 
+  // Returns a query that has a row only if the balances do not sum to `expected_total`.
+  static std::string MakeTotalCheck(int64_t expected_total);
+
   // Starts additional clients, which write and check one of the invariants without think time.
   void StartBurst();
   void StopBurst() { is_burst_stopping_ = true; }

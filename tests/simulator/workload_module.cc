@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/generated_workload.h"
+#include "simulator/snapshot_workload.h"
 
 namespace kintsugi::simulator {
 namespace {
@@ -22,7 +23,12 @@ std::unique_ptr<WorkloadModule> CreateModule(const WorkloadContext& context) {
 
 const std::vector<ModuleDefinition>& GetModuleDefinitions() {
   static const std::vector<ModuleDefinition> definitions = {
-      {CreateModule<GeneratedWorkload>, 0, {"restart_with_cold_caches"}},
+      {CreateModule<SnapshotWorkload>,
+       50,
+       {"delay_snapshot_reads", "delay_metadata", "fail_over_during_snapshots",
+        "hide_reference_write", "hide_cascade_commit", "forget_decision_during_read",
+        "commit_on_deposed_leader"}},
+      {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
   };
   return definitions;
 }
