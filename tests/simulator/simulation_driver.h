@@ -96,11 +96,12 @@ class Simulation {
   void CommitOnDeposedLeader(const Cast& cast);
   // The workers of the transfer that those scenarios commit.
   struct TransferWorkers {
-    Machine& leader;  // Of the prepared shard.
+    int64_t key;  // Of the account on the prepared shard.
+    Machine& leader;
     Machine& follower;
     Machine& decider;
   };
-  // Returns nullopt unless the three are distinct.
+  // Returns nullopt if no key has three distinct workers.
   std::optional<TransferWorkers> FindTransferWorkers(const Cast& cast);
   // Cuts both directions between `machine` and all machines but `exceptions`, until Heal().
   void IsolateMachine(const Machine& machine, const std::vector<const Machine*>& exceptions);

@@ -12,9 +12,13 @@ namespace {
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
 
 // The plain shard decides, because its statement is shorter.
-constexpr const char* kTransfer =
-    "UPDATE plain_accounts SET value = value - 1000000000; "
-    "UPDATE accounts SET value = value + 1000000000 WHERE key = 100 AND abs(value) + key > 0";
+std::string MakeTransfer(int64_t key) {
+  return fmt::format(
+      "UPDATE plain_accounts SET value = value - 1000000000; "
+      "UPDATE accounts SET value = value + 1000000000 WHERE key = {} AND abs(value) + key > 0",
+      key);
+}
+
 // Adds no row to a query of one shard, but a second step, which makes it take a snapshot.
 constexpr const char* kSecondStep =
     " UNION ALL SELECT r.* FROM reference_counters r, pg_database WHERE r.key < 0";
@@ -160,7 +164,7 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   if (!workers) return;
   BackgroundClient writer(&cluster_, &verdict_, cast.primary);
   BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
-  writer.StartQuery(kTransfer);
+  writer.StartQuery(MakeTransfer(workers->key));
   if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.primary, kSecondUs)) return;
   IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
   Cut(cast.primary, cast.secondary);
@@ -182,14 +186,15 @@ void Simulation::CommitOnDeposedLeader(const Cast& cast) {
   BackgroundClient reader(&cluster_, &verdict_, third);
   BackgroundClient failover_trigger(&cluster_, &verdict_, third);
   BackgroundClient decider_reader(&cluster_, &verdict_, cast.primary);
-  writer.StartQuery(kTransfer);
+  writer.StartQuery(MakeTransfer(workers->key));
   if (!WaitForProbe("coordinator.two_phase_commit_prepared", cast.secondary, kSecondUs)) return;
   Network& network = cluster_.network();
   network.CutLink(cast.secondary.name(), workers->decider.name());
   network.CutLink(workers->follower.name(), workers->decider.name());
   IsolateMachine(workers->leader, {&cast.secondary});
   Cut(cast.primary, cast.secondary);
-  failover_trigger.StartQuery("SELECT FROM counters WHERE key = 100 AND value < 0");
+  failover_trigger.StartQuery(
+      fmt::format("SELECT FROM counters WHERE key = {} AND value < 0", workers->key));
   RunFor(500 * kMillisecondUs);
   network.HealLink(cast.secondary.name(), workers->decider.name());
   // Each of these snapshots advances the deciding shard's clock.
@@ -200,9 +205,9 @@ void Simulation::CommitOnDeposedLeader(const Cast& cast) {
     RunFor(2 * kMillisecondUs);
   }
   if (writer.has_succeeded()) {
-    reader.StartQuery(
-        std::string("SELECT * FROM accounts WHERE key = 100 AND value < 500000000") + kSecondStep,
-        "stale read");
+    reader.StartQuery(fmt::format("SELECT * FROM accounts WHERE key = {} AND value < 500000000{}",
+                                  workers->key, kSecondStep),
+                      "stale read");
   }
   RunFor(20 * kMillisecondUs);
   network.HealLink(workers->follower.name(), workers->decider.name());
@@ -211,15 +216,17 @@ void Simulation::CommitOnDeposedLeader(const Cast& cast) {
 
 std::optional<Simulation::TransferWorkers> Simulation::FindTransferWorkers(const Cast& cast) {
   if (workload_.FindModule<SnapshotWorkload>() == nullptr) return std::nullopt;
-  const QueryResult shard = operator_session_.QueryBlocking(
-      "SELECT get_shard_id_for_distribution_column('accounts', '100')");
-  if (!shard.ok()) return std::nullopt;
-  const std::vector<Machine*> prepared = ListActiveMachines(shard.rows[0][0], cast.primary);
   const std::vector<Machine*> plain = ListActiveMachines("1", cast.primary);
-  if (prepared.size() != 2 || plain.empty() || std::ranges::count(prepared, plain[0]) != 0) {
-    return std::nullopt;
+  for (int64_t key = 100; key < 108 && !plain.empty(); ++key) {
+    const QueryResult shard = operator_session_.QueryBlocking(
+        fmt::format("SELECT get_shard_id_for_distribution_column('accounts', '{}')", key));
+    if (!shard.ok()) break;
+    const std::vector<Machine*> prepared = ListActiveMachines(shard.rows[0][0], cast.primary);
+    if (prepared.size() == 2 && std::ranges::count(prepared, plain[0]) == 0) {
+      return TransferWorkers{key, *prepared[0], *prepared[1], *plain[0]};
+    }
   }
-  return TransferWorkers{*prepared[0], *prepared[1], *plain[0]};
+  return std::nullopt;
 }
 
 void Simulation::IsolateMachine(const Machine& machine,
