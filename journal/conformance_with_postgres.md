@@ -19,6 +19,9 @@ Lists of PostgreSQL's names that were filtered by judgment were the largest caus
 `tests/cluster/test_refusals.py` now derives every function, operator, cast, setting and zone abbreviation from a running
 PostgreSQL.
 
+Our `exp`, `ln`, `log` and `power` of a `numeric` use other algorithms than PostgreSQL's. We left them, after 100,000
+calls in ten families of arguments gave equal text.
+
 ## A mistake
 
 Sending `extra_float_digits` to the shards corrupted indexes on `x::text`: PostgreSQL declares that cast immutable

@@ -34,6 +34,14 @@ std::vector<ExpressionPtr*> ListEarlyDistinctValues(const Scope& scope, Expressi
   return values;
 }
 
+// The number of rows that are computed beyond `limit`, or null if all are. LIMIT 0 computes none.
+ExpressionPtr GetComputedOffset(const ExpressionPtr& limit, const ExpressionPtr& offset) {
+  if (limit == nullptr) return nullptr;
+  const ExpressionPtr zero = MakeInteger(types::oid::kInt8, 0);
+  return MakeExpression(Expression::Kind::kCase, types::oid::kInt8,
+                        {MakeOperatorCall("=", limit, zero), zero, offset});
+}
+
 }  // namespace
 
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
@@ -182,7 +190,8 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
   const bool has_deferred_steps = defers_steps && !scope.step_calls.empty();
   // The calls also run for the rows that OFFSET skips.
   const bool defers_offset = has_deferred_steps && clauses->offset != nullptr;
-  const ExpressionPtr offset = defers_offset && !clauses->limit ? nullptr : clauses->offset;
+  const ExpressionPtr offset =
+      defers_offset ? GetComputedOffset(clauses->limit, clauses->offset) : clauses->offset;
   if (!clauses->order_keys.empty() || clauses->limit != nullptr || offset != nullptr) {
     relation = MakeRelation({.kind = Kind::kOrder,
                              .children = {relation},

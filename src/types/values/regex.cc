@@ -3,6 +3,7 @@
 #include <unicode/uchar.h>
 
 #include <map>
+#include <span>
 
 #include "common/memory_account.h"
 #include "types/values/failure.h"

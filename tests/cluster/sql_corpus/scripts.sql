@@ -19,6 +19,7 @@ EXECUTE add_row(100);
 EXECUTE add_row(NULL);
 SELECT id, nextval('s') FROM t ORDER BY id LIMIT 1 OFFSET 2;
 SELECT id, nextval('s') FROM t ORDER BY id OFFSET 3;
+SELECT id, nextval('s') FROM t ORDER BY id LIMIT 0 OFFSET 2;
 SELECT CASE WHEN v > 0 THEN nextval('s') ELSE -nextval('s') END FROM t; -- refused
 SELECT currval('s'), nextval('s') FROM t; -- refused
 SELECT n, currval('s') FROM (SELECT nextval('s') AS n FROM t) q; -- refused
