@@ -1,7 +1,6 @@
 #include "sql/deferred_error.h"
 
 #include <algorithm>
-#include <set>
 
 namespace kintsugi::sql {
 
@@ -21,24 +20,29 @@ types::ValueView GetErrorField(const Status& status, size_t field_index) {
   return types::ValueView::Text(fields[field_index]);
 }
 
+std::set<size_t> ListRequiredSteps(const Step& step) {
+  std::set<size_t> required;
+  const auto require_value = [&](const ValueSource& value) {
+    if (value.kind == ValueSource::Kind::kStepResult) required.insert(value.index);
+  };
+  const auto require_rows = [&](const RowSource& rows) {
+    if (rows.kind == RowSource::Kind::kStepResult) required.insert(rows.index);
+  };
+  std::ranges::for_each(step.parameters, require_value);
+  std::ranges::for_each(step.inputs, require_rows);
+  for (const ValueSource& parameter : step.parameters) {
+    if (parameter.kind == ValueSource::Kind::kStepError) required.erase(parameter.index);
+  }
+  // The executor reads these itself.
+  for (const KeySource& key : step.keys) require_value(key.value);
+  if (step.route == Route::kPartitionedInput) require_rows(step.inputs[0]);
+  return required;
+}
+
 void RestrictDeferredErrors(Plan* plan) {
-  for (const Step& step : plan->steps) {
-    std::set<size_t> required;
-    const auto require_value = [&](const ValueSource& value) {
-      if (value.kind == ValueSource::Kind::kStepResult) required.insert(value.index);
-    };
-    const auto require_rows = [&](const RowSource& rows) {
-      if (rows.kind == RowSource::Kind::kStepResult) required.insert(rows.index);
-    };
-    std::ranges::for_each(step.parameters, require_value);
-    std::ranges::for_each(step.inputs, require_rows);
-    for (const ValueSource& parameter : step.parameters) {
-      if (parameter.kind == ValueSource::Kind::kStepError) required.erase(parameter.index);
-    }
-    // The executor reads these itself.
-    for (const KeySource& key : step.keys) require_value(key.value);
-    if (step.route == Route::kPartitionedInput) require_rows(step.inputs[0]);
-    for (const size_t index : required) plan->steps[index].defers_error = false;
+  for (auto step = plan->steps.rbegin(); step != plan->steps.rend(); ++step) {
+    if (step->defers_error) continue;
+    for (const size_t index : ListRequiredSteps(*step)) plan->steps[index].defers_error = false;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 
 #include "common/status.h"
 #include "sql/plan.h"
@@ -18,7 +19,10 @@ bool DefersError(const Step& step, const Status& status);
 // Returns NULL if `status` is OK. The result points into `status`.
 types::ValueView GetErrorField(const Status& status, size_t field_index);
 
-// Clears Step::defers_error wherever a later step would use the result without raising the error.
+// The earlier steps whose results `step` uses without raising their errors. It fails with those.
+std::set<size_t> ListRequiredSteps(const Step& step);
+
+// Clears Step::defers_error for the steps that a step without it requires.
 void RestrictDeferredErrors(Plan* plan);
 
 }  // namespace kintsugi::sql

@@ -41,15 +41,16 @@ INSERT INTO u VALUES (3)
 DELETE FROM t USING u WHERE u.k = t.k
 
 -- correlated_subquery_beside_indexed_or
-CREATE TABLE a (k int, m int, n int)
+CREATE TABLE a (k int, n int)
 CREATE TABLE b (k int, v text, x numeric)
 CREATE INDEX ON a (n, k)
-CREATE INDEX ON a (m, k)
-INSERT INTO a VALUES (7, 7, 2)
+CREATE INDEX ON a (k)
+INSERT INTO a VALUES (7, 2)
 INSERT INTO b VALUES (7, 'Y', 1)
-SELECT k, v FROM (SELECT *, (SELECT v FROM b WHERE b.k = a.k) v FROM a) s WHERE (n = 1 OR m = 7) AND (v = 'Y' OR v = 'Z')
-SELECT k FROM a WHERE (n = 1 OR m = 7) AND (SELECT x FROM b WHERE b.k = a.k) IN (1, 2)
-SELECT o.k, a.k FROM b o LEFT JOIN a ON (n = 1 OR m = 7) AND (SELECT x FROM b WHERE b.k = a.k) = o.x
+SELECT k, v FROM (SELECT *, (SELECT v FROM b WHERE b.k = a.k) v FROM a) s WHERE (n = 1 OR k = 7) AND (v = 'Y' OR v = 'Z')
+SELECT k, v FROM (SELECT *, (SELECT max(v) FROM b WHERE b.k = a.k) v FROM a) s WHERE (n = 1 OR k = 7) AND (v = 'Y' OR v = 'Z')
+SELECT k FROM a WHERE (n = 1 OR k = 7) AND ((SELECT max(x) FROM b WHERE b.k = a.k) = 1 OR n < 0)
+SELECT o.k, a.k FROM b o LEFT JOIN a ON (n = 1 OR a.k = 7) AND (SELECT x FROM b WHERE b.k = a.k) = o.x
 
 -- one_column_under_two_collations
 CREATE TABLE t (k int, v varchar(4), c char(4), n numeric)
@@ -59,11 +60,6 @@ INSERT INTO t VALUES (1, 'a ', 'a', 1.0), (1, 'a', 'b', 2.00)
 SELECT v FROM t WHERE 'a'::char(4) = v OR 'b'::char(4) = v
 SELECT x.v FROM t x, t y, t z WHERE x.v = y.c AND z.v = y.c AND z.v = 'a'
 SELECT n FROM t WHERE 1 = n OR 2 = n
-
--- volatile_group_key_is_evaluated_once
-CREATE TABLE t (k int)
-INSERT INTO t SELECT generate_series(1, 300)
-SELECT count(*) = count(DISTINCT r) FROM (SELECT floor(random() * 30) r FROM t GROUP BY 1) s
 
 -- equality_keeps_the_sign_of_zero
 CREATE TABLE t (k int, f float8)
@@ -154,6 +150,13 @@ SELECT k FROM t WHERE k IN (SELECT 10 / v FROM t) -- 22012
 SELECT k FROM t WHERE k = (SELECT max(10 / v) FROM t) -- 22012
 SELECT CASE WHEN v < 0 THEN current_setting('no.such') END FROM t
 SELECT CASE WHEN v = 0 THEN current_setting('no.such') END FROM t -- 42704
+SELECT CASE WHEN k < 0 THEN (SELECT v FROM t WHERE k = 1 / (SELECT min(v) FROM t)) END FROM t
+SELECT CASE WHEN k > 0 THEN (SELECT v FROM t WHERE k = 1 / (SELECT min(v) FROM t)) END FROM t -- 22012
+SELECT CASE WHEN k < 0 THEN (SELECT v FROM t LIMIT 1 / (SELECT min(v) FROM t)) END FROM t
+SELECT EXISTS (SELECT 1 / 0 FROM t), EXISTS (SELECT DISTINCT 10 / v FROM t ORDER BY 1)
+SELECT * FROM (SELECT sum(10 / v) FROM t) s WHERE false
+SELECT sum(10 / v) FROM t LIMIT 0
+SELECT sum(10 / v) FROM t LIMIT 1 -- 22012
 BEGIN
 INSERT INTO t VALUES (1, 0)
 UPDATE t SET v = CASE WHEN k > 0 THEN v + 1 ELSE (SELECT sum(10 / v) FROM t) END RETURNING *

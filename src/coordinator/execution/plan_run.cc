@@ -73,7 +73,8 @@ Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
   if (temporary_space_ == nullptr) temporary_space_ = session_.context.MakeTemporarySpace();
   for (size_t index = 0; index < step_count; ++index) {
     auto result = std::make_unique<StepResult>(session_.context, temporary_space_);
-    Status status = co_await RunStep(plan_.steps[index], &result->rows);
+    Status status = FindInheritedError(plan_.steps[index]);
+    if (status.ok()) status = co_await RunStep(plan_.steps[index], &result->rows);
     if (!status.ok()) {
       if (!sql::DefersError(plan_.steps[index], status)) co_return status;
       result = std::make_unique<StepResult>(session_.context, temporary_space_);
@@ -103,6 +104,14 @@ bool PlanRun::ReserveMemory(const sql::Step& step) {
   add_values(step.parameters);
   for (const sql::RowSource& input : step.inputs) add_values(input.values);
   return memory_.SetUsage(size_bytes);
+}
+
+Status PlanRun::FindInheritedError(const sql::Step& step) const {
+  if (!step.defers_error) return {};
+  for (const size_t index : sql::ListRequiredSteps(step)) {
+    RETURN_IF_ERROR(results_.at(index)->deferred_error);
+  }
+  return {};
 }
 
 Task<Status> PlanRun::RunStep(const sql::Step& step, RowSink* sink) {

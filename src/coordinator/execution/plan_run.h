@@ -60,6 +60,8 @@ class PlanRun final : private SchemaGuard {
 
   // plan_run.cc.
   Task<Status> RunLeadingSteps(size_t step_count);
+  // Returns the deferred error of a step that `step` requires.
+  Status FindInheritedError(const sql::Step& step) const;
   Task<Status> RunStep(const sql::Step& step, RowSink* sink);
   // Reserves the memory of the earlier results, and of the step's parameters and constant rows.
   bool ReserveMemory(const sql::Step& step);

@@ -26,6 +26,13 @@ void AddFence(std::string* limit) {
   if (limit->find(" OFFSET ") == std::string::npos) *limit += " OFFSET 0";
 }
 
+bool MaySkipChildren(const Relation& relation) {
+  return relation.limit != nullptr ||
+         std::ranges::any_of(relation.conditions, [](const ExpressionPtr& condition) {
+           return GetFreeVariables(*condition).empty();
+         });
+}
+
 std::string_view GetSetOperator(const Relation& operation) {
   if (operation.kind == Kind::kIntersect) return " INTERSECT ";
   if (operation.kind == Kind::kExcept) return " EXCEPT ";
@@ -108,9 +115,9 @@ std::string SqlGenerator::RenderWithClause() const {
 std::string SqlGenerator::RenderSubquery(const std::function<std::string()>& render_select) {
   std::map<VariableId, Binding> outer_bindings = bindings_;
   with_entries_.emplace_back();
-  ++subquery_depth_;
+  ++conditional_depth_;
   const std::string select = render_select();
-  --subquery_depth_;
+  --conditional_depth_;
   std::string sql = fmt::format("({}{})", RenderWithClause(), select);
   with_entries_.pop_back();
   bindings_ = std::move(outer_bindings);
@@ -180,7 +187,7 @@ SqlGenerator::Block SqlGenerator::BuildScan(const Relation& scan) {
 }
 
 SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {
-  const Result<SqlEnvironment::Input> input = subquery_depth_ > 0
+  const Result<SqlEnvironment::Input> input = conditional_depth_ > 0
                                                   ? environment_->AddConditionalInput(relation)
                                                   : environment_->AddInput(relation);
   Fail(input.status());
@@ -297,10 +304,8 @@ SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
   VariableSet inputs = child.used_variables;
   std::vector<Definition> keys = relation.keys;
   for (Definition& key : keys) {
-    // SQLite does not resolve an outer query's columns in GROUP BY, and evaluates a key again for
-    // the select list.
-    if (Includes(inputs, GetFreeVariables(*key.expression)) && !IsVolatile(*key.expression))
-      continue;
+    // SQLite does not resolve an outer query's columns in GROUP BY.
+    if (Includes(inputs, GetFreeVariables(*key.expression))) continue;
     const VariableId input = context_->AddVariable(key.expression->type);
     AddComputed(input, key.expression, &block);
     key.expression = context_->MakeReference(input);
@@ -425,6 +430,14 @@ SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
   }
   if (!status_.ok()) return {};
   if (environment_->IsInput(relation)) return BuildInput(relation);
+  const size_t outer_depth = conditional_depth_;
+  if (MaySkipChildren(relation)) ++conditional_depth_;
+  Block block = BuildOperator(relation);
+  conditional_depth_ = outer_depth;
+  return block;
+}
+
+SqlGenerator::Block SqlGenerator::BuildOperator(const Relation& relation) {
   switch (relation.kind) {
     case Kind::kTable:
       return BuildScan(relation);

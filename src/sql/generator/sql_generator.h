@@ -26,7 +26,7 @@ class SqlEnvironment {
   virtual size_t AddErrorParameters(const ExpressionPtr& /*value*/) { return 0; }
   virtual bool IsInput(const Relation& relation) const = 0;
   virtual Result<Input> AddInput(const Relation& relation) = 0;
-  // For an input of a subquery, which no row may need.
+  // For an input that the statement may never read.
   virtual Result<Input> AddConditionalInput(const Relation& relation) { return AddInput(relation); }
   virtual void AddScan(const Relation& scan) = 0;
   // Returns a condition that is true for the same rows as `condition`.
@@ -92,6 +92,7 @@ class SqlGenerator {
 
   // generate_relation.cc
   Block Build(const Relation& relation);
+  Block BuildOperator(const Relation& relation);
   // Builds a block to which any clause can be added.
   Block BuildOpen(const Relation& relation);
   // Builds a block whose select list can be `columns`.
@@ -175,7 +176,7 @@ class SqlGenerator {
   std::map<VariableId, std::string> work_table_names_;
   size_t name_count_ = 0;
   size_t operator_count_ = 0;
-  size_t subquery_depth_ = 0;
+  size_t conditional_depth_ = 0;  // The enclosing constructs that may skip the current operator.
   bool is_in_condition_ = false;
   bool inlines_literals_ = false;
   bool is_index_definition_ = false;

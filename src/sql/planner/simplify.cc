@@ -30,6 +30,22 @@ ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
   return ReplaceArguments(call, std::move(arguments));
 }
 
+// Like PostgreSQL, EXISTS evaluates no select list, DISTINCT or ORDER BY.
+ExpressionPtr SimplifyExists(const ExpressionPtr& exists) {
+  const auto keeps_emptiness = [](const Relation& rows) {
+    return rows.kind == Relation::Kind::kCompute ||
+           (rows.kind == Relation::Kind::kOrder && !rows.limit && !rows.offset) ||
+           (rows.kind == Relation::Kind::kAggregate && !rows.keys.empty());
+  };
+  if (!keeps_emptiness(*exists->relation)) return exists;
+  Expression simplified = *exists;
+  while (keeps_emptiness(*simplified.relation)) {
+    simplified.relation = simplified.relation->children[0];
+  }
+  simplified.outputs.clear();
+  return MakeExpression(std::move(simplified));
+}
+
 class Simplifier {
  public:
   explicit Simplifier(StatementContext* context) : context_(context) {}
@@ -43,6 +59,11 @@ class Simplifier {
         return SimplifyCase(expression);
       case Kind::kCoalesce:
         return SimplifyCoalesce(expression);
+      case Kind::kExists:
+        if (const ExpressionPtr exists = SimplifyExists(expression); exists != expression) {
+          return Simplify(exists);
+        }
+        break;
       case Kind::kAnyElement:
       case Kind::kAllElements:
         if (const ExpressionPtr list = ConvertToInList(*expression)) return Simplify(list);

@@ -39,6 +39,12 @@ bool IsSplittable(const Relation& write) {
          });
 }
 
+// Whether the parameter `value` is a step that PostgreSQL would evaluate only for a row.
+bool MayGoUnread(const Expression& value) {
+  return value.kind == Expression::Kind::kOnce &&
+         (IsHostNode(*value.arguments[0]) || ContainsSubquery(*value.arguments[0]));
+}
+
 }  // namespace
 
 // Collects the parameters, inputs and tables of one step while its SQL is generated.
@@ -48,7 +54,10 @@ class StepBuilder::Environment : public SqlEnvironment {
       : builder_(builder), step_(step), location_(location) {}
 
   Result<size_t> AddParameter(const ExpressionPtr& value) override {
+    const bool was_conditional = builder_->is_conditional_;
+    builder_->is_conditional_ |= MayGoUnread(*value);
     ASSIGN_OR_RETURN(ValueSource source, builder_->GetValueSource(value));
+    builder_->is_conditional_ = was_conditional;
     const auto [entry, is_new] =
         parameter_numbers_.try_emplace({source.kind, source.index}, step_->parameters.size() + 1);
     if (is_new) step_->parameters.push_back(std::move(source));
@@ -56,10 +65,8 @@ class StepBuilder::Environment : public SqlEnvironment {
   }
 
   size_t AddErrorParameters(const ExpressionPtr& value) override {
-    if (value->kind != Expression::Kind::kOnce || !IsHostNode(*value->arguments[0])) return 0;
-    const size_t step_index = builder_->value_sources_.at(value).index;
-    builder_->plan_->steps[step_index].defers_error = true;
-    return AddStepErrorParameters(step_index);
+    return MayGoUnread(*value) ? AddStepErrorParameters(builder_->value_sources_.at(value).index)
+                               : 0;
   }
 
   bool IsInput(const Relation& relation) const override {

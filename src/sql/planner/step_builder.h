@@ -53,7 +53,7 @@ class StepBuilder {
   std::map<const Relation*, Rows> rows_;
   std::map<ExpressionPtr, ValueSource> value_sources_;
   ExpressionList template_parameters_;
-  bool is_conditional_ = false;  // Whether the steps that are being added serve a subquery.
+  bool is_conditional_ = false;           // Whether the rows of the new steps may go unread.
   std::vector<RelationPtr> evaluations_;  // Keeps the keys of rows_ alive.
 };
 

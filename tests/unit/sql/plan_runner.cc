@@ -160,6 +160,8 @@ void PlanRunner::PublishReferenceTable(const catalog::Table& table) {
 }
 
 Result<PlanRunner::RowSet> PlanRunner::RunStep(const Step& step) {
+  for (const size_t index : ListRequiredSteps(step))
+    RETURN_IF_ERROR(results_[index].deferred_error);
   std::vector<RowSet> inputs;
   for (const RowSource& source : step.inputs) inputs.push_back(GetInput(source));
   RowSet result{step.column_count};

@@ -267,6 +267,21 @@ TEST_F(DatabaseTest, JoinUnderACollationUsesNoBloomFilter) {
   EXPECT_NE(Run("EXPLAIN  " + join).find("Filter"), std::string::npos);
 }
 
+TEST_F(DatabaseTest, OnlyStatementsOfVersion03KeepItsWrongPlans) {
+  ASSERT_OK(database_
+                ->ExecuteScript("CREATE TABLE p(id PRIMARY KEY) WITHOUT ROWID;"
+                                "CREATE TABLE c(k PRIMARY KEY, p) WITHOUT ROWID;"
+                                "CREATE TABLE o(k, id, PRIMARY KEY (k, id)) WITHOUT ROWID;"
+                                "INSERT INTO c VALUES (1, 1); INSERT INTO o VALUES (1, 1), (1, 3);")
+                .status);
+  const std::string query =
+      "SELECT o.id FROM c LEFT JOIN p ON p.id = c.p, o WHERE o.k = c.k AND c.k = 1 "
+      "ORDER BY o.id DESC LIMIT 1";
+  EXPECT_EQ(Run(query), "3");
+  EXPECT_EQ(Run(query, {.is_replay = true}), "1");
+  EXPECT_EQ(Run(query), "3");
+}
+
 TEST_F(DatabaseTest, OverridesDebianDefaultsAndKeepsPlansStable) {
   EXPECT_EQ(Run("PRAGMA secure_delete"), "0");
   int is_stable = 0;
