@@ -12,6 +12,15 @@ bool IsRowMembership(const Expression& condition) {
   return condition.kind == Expression::Kind::kInSubquery && condition.arguments.size() > 1;
 }
 
+// Whether a subquery is reached through operands that never get COLLATE.
+bool HasUncollatedSubquery(const ExpressionPtr& value) {
+  if (types::GetTypeInfo(value->type.oid).storage_class == types::StorageClass::kText) return false;
+  const bool is_call =
+      value->kind == Expression::Kind::kCall || value->kind == Expression::Kind::kCast;
+  return value->relation != nullptr ||
+         (is_call && std::ranges::any_of(value->arguments, HasUncollatedSubquery));
+}
+
 }  // namespace
 
 bool SqlGenerator::HasCorrelatedSubquery(const Expression& expression) const {
@@ -34,7 +43,7 @@ void SqlGenerator::AddConditions(const ExpressionList& conditions,
     const bool was_in_condition = std::exchange(is_in_condition_, true);
     std::string sql = Render(environment_->SimplifyCondition(condition), Usage::kFilter);
     is_in_condition_ = was_in_condition;
-    if (condition->relation == nullptr && sql.find("COLLATE") != std::string::npos &&
+    if (sql.find("COLLATE") != std::string::npos && !HasUncollatedSubquery(condition) &&
         HasCorrelatedSubquery(*condition)) {
       sql = ExposeSubquery(fmt::format("CASE WHEN {} THEN 1 END", sql));
     }
