@@ -1,11 +1,16 @@
 """An answer to a write is final, also when the write had no effect."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
 
+import psycopg
 from psycopg import errors
 
 from accounts import create_accounts
+from harness import wait_until
 
 WRITE_COUNT = 60
 ROUND_COUNT = 12
@@ -43,3 +48,21 @@ def test_a_write_answered_without_effect_during_a_restart_is_never_applied(start
             assert cluster.query("SELECT balance FROM accounts ORDER BY id") == expected
     for connection in connections:
         connection.close()
+
+
+def test_a_committed_write_whose_rows_are_unreadable_is_not_reported_as_failed(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, padding text)")
+    cluster.query("SELECT create_distributed_table('items', 'id', shard_count => 16)")
+    with closing(cluster.connect()) as connection:
+        # The rows exceed the coordinator's memory for them, and the client does not read yet.
+        connection.pgconn.send_query(b"INSERT INTO items SELECT generate_series(1, 600), 'x' "
+                                     b"RETURNING repeat(padding, 100000)")
+        wait_until(lambda: cluster.query_value("SELECT count(*) FROM items") == 600)
+        descriptors = Path(f"/proc/{cluster.get_node('coordinator-1')['pid']}/fd").iterdir()
+        spill_files = [path for path in descriptors if "/spill/" in os.path.realpath(path)]
+        assert spill_files
+        for path in spill_files:
+            os.truncate(path, 0)
+        result = connection.pgconn.get_result()
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"08007"

@@ -46,6 +46,14 @@ bool HasSideEffects(const sql::Plan& plan) {
   });
 }
 
+// Any other error would say that the statement was not applied.
+Status ConvertErrorAfterCommit(const sql::Plan& plan, Status status) {
+  if (status.ok() || std::ranges::none_of(plan.steps, &sql::Step::IsWrite)) return status;
+  return Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
+               .message = "the statement was committed, but its rows could not be returned",
+               .detail = status.error().message};
+}
+
 }  // namespace
 
 class Executor::Implementation {
@@ -77,7 +85,8 @@ class Executor::Implementation {
         if (rows) {
           control.EndTransaction();
           // A cancellation now would say that the committed statement was not applied.
-          CO_RETURN_IF_ERROR(co_await rows->SendTo(sink, nullptr));
+          status = co_await rows->SendTo(sink, nullptr);
+          CO_RETURN_IF_ERROR(ConvertErrorAfterCommit(plan, status));
         }
         co_return plan.counted_step || !rows ? run.changed_row_count() : rows->row_count();
       }
