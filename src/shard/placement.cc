@@ -67,6 +67,17 @@ void Placement::Submit(RequestPointer request) {
                                  host_.GetRunningTimeUs() + kWaitingRequestTimeoutUs);
 }
 
+void Placement::Cancel(ConnectionId connection_id, uint64_t sequence) {
+  // Nobody would continue or cancel the streamed result of a read that ran later.
+  for (const auto& [request, deadline_us] : waiting_requests_) {
+    if (request->connection_id == connection_id && request->request.sequence() == sequence &&
+        KINTSUGI_SAFETY_RULE("cancel_waiting_requests")) {
+      request->request.set_is_cancelled(true);
+    }
+  }
+  if (leader_) leader_->Cancel(connection_id, sequence);
+}
+
 void Placement::DropConnection(ConnectionId connection_id) {
   std::erase_if(waiting_requests_, [connection_id](const auto& waiting) {
     return waiting.first->connection_id == connection_id;

@@ -39,6 +39,7 @@ class Placement {
   void StartStopping() { is_stopping_ = true; }
 
   void Submit(RequestPointer request);
+  void Cancel(ConnectionId connection_id, uint64_t sequence);
   void DropConnection(ConnectionId connection_id);
   void HandleAppend(NodeId sender_node_id, ConnectionId connection_id, const rpc::Append& append);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);

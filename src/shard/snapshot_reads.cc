@@ -15,6 +15,7 @@ constexpr uint64_t kReplayBatchBytes = 1 << 20;
 
 // The fields below `is_fetching` belong to the background job while it is set.
 struct SnapshotReads::Read {
+  ~Read() { KINTSUGI_PROBE("leader.snapshot_read_ended"); }
   Key key() const { return {request->connection_id, request->request.sequence()}; }
   void Stop() {
     request->is_cancelled = true;

@@ -122,8 +122,8 @@ void DataService::HandleNotices(replication::ConnectionId connection_id) {
     host_.snapshots().Release({received_batch_.origin(), id});
   }
   for (const rpc::RequestReference& reference : received_batch_.cancellations()) {
-    if (shard::Leader* leader = FindLeader(reference.shard_id())) {
-      leader->Cancel(connection_id, reference.sequence());
+    if (shard::Placement* placement = placements_.FindAndPoll(reference.shard_id())) {
+      placement->Cancel(connection_id, reference.sequence());
     }
   }
   for (const rpc::RequestReference& reference : received_batch_.continuations()) {

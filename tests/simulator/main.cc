@@ -15,6 +15,7 @@ namespace {
 // Raft and of the redo file have such checks in their unit tests.
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
+      {"cancel_waiting_requests", "cancel_read_before_takeover"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
       {"commit_removal_first", "isolate_leader"},
       {"distrust_old_disk", "roll_back_sole_placement"},

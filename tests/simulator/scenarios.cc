@@ -33,6 +33,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
       {"queue_writes_during_restart", &Simulation::QueueWritesDuringRestart},
+      {"cancel_read_before_takeover", &Simulation::CancelReadBeforeTakeover},
       {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
       {"change_schema_while_prepared", &Simulation::ChangeSchemaWhilePrepared},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
@@ -215,6 +216,18 @@ void Simulation::QueueWritesDuringRestart(const Cast& cast) {
     Heal();
     RunUntil([&] { return writes.empty(); }, 10 * kSecondUs);
   }
+}
+
+// A read of a large result times out on a worker that has not yet learned that it leads.
+void Simulation::CancelReadBeforeTakeover(const Cast& cast) {
+  DeactivatePlacement(cast, cast.leader);
+  if (!WaitForProbe("placement.takes_over", cast.follower, kSecondUs)) return;
+  Cut(cast.primary, cast.follower);
+  Session session(&cluster_, &verdict_, "script");
+  session.PinCoordinator(&cast.secondary);
+  session.QueryBlocking("SET statement_timeout = 80");
+  session.QueryBlocking(
+      "SELECT rpad(items, 100000 + n) FROM lists, generate_series(1, 8) n WHERE key = 0");
 }
 
 // After each restart, statements find only some of their pages in memory.

@@ -46,6 +46,7 @@ SimulationReport Simulation::Run() {
     int64_t episode_count = scenario_name_.empty() ? random_.DrawBetween(1, 3) : 1;
     while (episode_count-- > 0 && !is_ended()) RunEpisode();
     if (!is_ended()) RequireAudit();
+    if (!is_ended()) RequireEndOfReads();
     if (!is_ended()) AuditWorkerFiles();
   }
   for (const auto& [name, probe] : GetProbes()) {
@@ -397,6 +398,19 @@ void Simulation::RequireAudit() {
     RunFor(kSecondUs / 2);
   }
   RequireHealth();
+}
+
+// A read that stays open retains old pages, and takes one of its shard's few slots.
+void Simulation::RequireEndOfReads() {
+  const auto count_hits = [this](std::string_view name) {
+    return GetProbes().at(name)->hit_count() + counters_[fmt::format("probe/{}", name)];
+  };
+  const auto have_all_ended = [&] {
+    return count_hits("leader.snapshot_read") == count_hits("leader.snapshot_read_ended");
+  };
+  if (!RunUntil(have_all_ended, kLockReleaseTimeoutUs)) {
+    verdict_.ReportViolation("read outlives its statement");
+  }
 }
 
 void Simulation::AuditWorkerFiles() {

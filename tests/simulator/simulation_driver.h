@@ -68,6 +68,7 @@ class Simulation {
   void LoseUnsyncedCommit(const Cast& cast);
   void DamageShardFiles(const Cast& cast);
   void QueueWritesDuringRestart(const Cast& cast);
+  void CancelReadBeforeTakeover(const Cast& cast);
   void RestartWithColdCaches(const Cast& cast);
   void ChangeSchemaWhilePrepared(const Cast& cast);
   // These return whether the statement succeeded within `timeout_us`.
@@ -117,6 +118,7 @@ class Simulation {
   void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
                   const Machine& successor);
   void RequireAudit();
+  void RequireEndOfReads();
   void AuditWorkerFiles();
 
   bool RunUntil(Function<bool()> condition, int64_t timeout_us);
