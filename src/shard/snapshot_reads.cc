@@ -153,6 +153,7 @@ void SnapshotReads::SendPart(Read& read) {
     response = *read.expiry_response;
   } else if (!read.view_status.ok() && read.view->DiffersFromImage()) {
     // This is no proof of damage: a later schema change may not apply to the snapshot's rows.
+    KINTSUGI_PROBE("snapshot.view_replay_failed");
     response = MakeSnapshotLostResponse(key.second, store_.shard_id(), part.status.ToString());
     if (!read.request->request.has_snapshot())
       response = MakeErrorResponse(key.second, part.status);

@@ -7,7 +7,10 @@ namespace kintsugi::simulator {
 ReplayMonitor::ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes)
     : cluster_(cluster), verdict_(verdict) {
   WatchProbe("placement.fault", "placement fault without damage");
-  if (!has_schema_changes) WatchProbe("transaction.repeat_failed", "unrepeatable transaction");
+  if (!has_schema_changes) {
+    WatchProbe("transaction.repeat_failed", "unrepeatable transaction");
+    WatchProbe("snapshot.view_replay_failed", "unrepeatable snapshot");
+  }
   cluster_->scheduler().set_event_observer([this] { CheckProbes(); });
 }
 

@@ -9,7 +9,7 @@ namespace kintsugi::simulator {
 // need not see one, because failover, repair and their own retries hide it.
 class ReplayMonitor {
  public:
-  // A schema change may abort the open transactions whose writes it keeps from being repeated.
+  // A schema change may keep the writes of an open transaction or a snapshot from being repeated.
   ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes);
   ~ReplayMonitor();
   ReplayMonitor(const ReplayMonitor&) = delete;
