@@ -1,5 +1,6 @@
 #include "cli/node/node_process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/stacktrace.h>
 #include <absl/debugging/symbolize.h>
@@ -161,6 +162,8 @@ Status RunNode(NodeConfig config) {
   std::signal(SIGHUP, SIG_IGN);                   // Sent by a closed terminal, and by log rotation.
   InstallCrashHandler();
   SetThreadStackSize();
+  StartLogThread();
+  const absl::Cleanup flush_log = [] { FlushLog(); };
   EnforceMemoryLimits(config);
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
@@ -179,7 +182,6 @@ Status RunNode(NodeConfig config) {
                                        metrics_server.Listen(config.metrics_listen_address)));
   }
 
-  StartLogThread();
   if (config.role == NodeRole::kWorker) {
     worker::Worker node(config, *loops[0], *loops[1], file_system);
     node.set_fatal_handler(ExitOnFatalError);
