@@ -121,14 +121,19 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   BackgroundClient primary_client(&cluster_, &verdict_, cast.primary);
   BackgroundClient client(&cluster_, &verdict_, cast.secondary);
   const int64_t tariff_id = scheduler_.now_us();
-  Cut(cast.primary, cast.secondary);
   primary_client.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
-  RunFor(50 * kMillisecondUs);
-  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id));
+  if (!WaitForProbe("metadata.schema_lock_granted", cast.primary, kSecondUs)) return;
+  Cut(cast.primary, cast.secondary);
+  RunFor(random_.DrawBetween(10, 50) * kMillisecondUs);
+  client.StartQuery(
+      fmt::format("INSERT INTO charges SELECT key, 0, tariff_id FROM accounts, tariffs "
+                  "WHERE key = 100 AND tariff_id = {}",
+                  tariff_id));
   if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
   client.StartQuery(
-      "SELECT * FROM charges WHERE tariff_id NOT IN (SELECT tariff_id FROM tariffs) "
-      "AND tariff_id IS NOT NULL",
+      fmt::format("SELECT key, tariff_id FROM charges WHERE key = 100 AND tariff_id = {} "
+                  "AND tariff_id NOT IN (SELECT tariff_id FROM tariffs){}",
+                  tariff_id, kSecondStep),
       "dangling foreign key");
   RunFor(300 * kMillisecondUs);
 }
@@ -169,7 +174,10 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
   Cut(cast.primary, cast.secondary);
   cluster_.network().CutLink(workers->leader.name(), workers->decider.name());
-  reader.StartQuery(SnapshotWorkload::MakeTotalCheck(0), "total is not conserved");
+  reader.StartQuery(fmt::format("SELECT FROM (SELECT * FROM accounts WHERE key = {} UNION ALL "
+                                "TABLE plain_accounts) a HAVING abs(sum(value)) > 500000000",
+                                workers->key),
+                    "total is not conserved");
   RunUntil([&] { return writer.is_finished(); }, 2 * kSecondUs);
   RunFor(60 * kMillisecondUs);
   cluster_.network().HealLink(workers->leader.name(), workers->decider.name());
@@ -190,7 +198,6 @@ void Simulation::CommitOnDeposedLeader(const Cast& cast) {
   if (!WaitForProbe("coordinator.two_phase_commit_prepared", cast.secondary, kSecondUs)) return;
   Network& network = cluster_.network();
   network.CutLink(cast.secondary.name(), workers->decider.name());
-  network.CutLink(workers->follower.name(), workers->decider.name());
   IsolateMachine(workers->leader, {&cast.secondary});
   Cut(cast.primary, cast.secondary);
   failover_trigger.StartQuery(
@@ -209,13 +216,16 @@ void Simulation::CommitOnDeposedLeader(const Cast& cast) {
                                   workers->key, kSecondStep),
                       "stale read");
   }
-  RunFor(20 * kMillisecondUs);
-  network.HealLink(workers->follower.name(), workers->decider.name());
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
 std::optional<Simulation::TransferWorkers> Simulation::FindTransferWorkers(const Cast& cast) {
   if (workload_.FindModule<SnapshotWorkload>() == nullptr) return std::nullopt;
+  // The scripts recognize their transfer by its size.
+  const QueryResult reset = operator_session_.QueryBlocking(
+      "UPDATE accounts SET value = 0; UPDATE plain_accounts SET value = 0");
+  if (!reset.ok()) return std::nullopt;
+  RunFor(100 * kMillisecondUs);
   const std::vector<Machine*> plain = ListActiveMachines("1", cast.primary);
   for (int64_t key = 100; key < 108 && !plain.empty(); ++key) {
     const QueryResult shard = operator_session_.QueryBlocking(
