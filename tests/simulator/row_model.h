@@ -14,7 +14,7 @@ namespace kintsugi::simulator {
 
 // All tables have these columns.
 struct ModelRow {
-  auto operator<=>(const ModelRow&) const = default;
+  auto operator<=>(const ModelRow&) const = default;  // NOLINT(modernize-use-nullptr)
 
   int64_t key = 0;
   int64_t id = 0;
