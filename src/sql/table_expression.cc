@@ -47,6 +47,11 @@ Result<ExpressionPtr> BindTableExpression(const pg_query::Node& node,
                                 is_default ? "default expression" : "expression");
 }
 
+bool IsCastToText(const pg_query::Node& node) {
+  return node.has_type_cast() && (GetNames(node.type_cast().type_name().names()).back() == "text" ||
+                                  IsCastToText(node.type_cast().arg()));
+}
+
 Status CheckIndexable(const Expression& expression, const TableExpression& compiled,
                       TableExpressionKind kind) {
   if (compiled.volatility != types::Volatility::kImmutable) {
@@ -103,8 +108,10 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   if (options.kind == TableExpressionKind::kDefault && expression.has_func_call()) {
     result.sequence_name = GetSequenceArgument(expression.func_call());
     if (result.sequence_name) {
-      result.text =
-          fmt::format("nextval({}::regclass)", types::QuoteLiteral(*result.sequence_name));
+      const std::string literal = types::QuoteLiteral(*result.sequence_name);
+      result.text = IsCastToText(expression.func_call().args(0))
+                        ? fmt::format("nextval(({}::text)::regclass)", literal)
+                        : fmt::format("nextval({}::regclass)", literal);
       result.type = options.target.type;
       result.volatility = types::Volatility::kVolatile;
       return result;

@@ -130,3 +130,11 @@ def test_index_takes_no_function_that_depends_on_the_session(kintsugi, reference
     assert indexed_calls == []
     statement = "CREATE INDEX ON samples ((value || value::float8))"
     assert get_outcome(kintsugi, statement)[1] != b""
+
+
+def test_a_sequence_that_a_default_names_as_text_keeps_its_name(kintsugi):
+    kintsugi.execute("CREATE SEQUENCE labels")
+    kintsugi.execute("CREATE TABLE crates (id int DEFAULT nextval('labels'::text))")
+    assert kintsugi.execute("INSERT INTO crates DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
+    for statement in ["DROP SEQUENCE labels", "ALTER SEQUENCE labels RENAME TO tags"]:
+        assert get_outcome(kintsugi, statement)[0] == REFUSED

@@ -295,6 +295,8 @@ Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* 
                        name.name);
     }
     SetSequenceDefault(column, *relation.sequence);
+    if (IsLateBoundDefault(compiled.text))
+      column->mutable_default_value()->set_source(compiled.text);
   } else if (!expression.a_const().isnull()) {
     column->mutable_default_value()->set_sql(compiled.sql);
     column->mutable_default_value()->set_source(compiled.text);

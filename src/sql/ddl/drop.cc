@@ -44,6 +44,9 @@ class Removal {
   // `description` names the objects in the error.
   Status Apply(const std::string& description, bool cascades) {
     const std::vector<std::string> dependents = RemoveDependents();
+    if (has_late_bound_default_) {
+      return MakeUnsupportedError("dropping a sequence that a default names as text");
+    }
     if (!dependents.empty() && !cascades) {
       return AddErrorDetail(
           MakeError(sqlstate::kDependentObjectsStillExist,
@@ -95,6 +98,7 @@ class Removal {
         if (!ids_.contains(column.sequence_id()) || columns_.contains({table.id(), column.id()})) {
           continue;
         }
+        has_late_bound_default_ |= IsLateBoundDefault(column.default_value().source());
         column.clear_sequence_id();
         column.clear_default_value();
         dependents.push_back(
@@ -107,6 +111,7 @@ class Removal {
   Editor& editor_;
   std::set<catalog::ObjectId> ids_;
   std::set<std::pair<TableId, catalog::ColumnId>> columns_;
+  bool has_late_bound_default_ = false;
 };
 
 Status AddRelation(Editor& editor, const Relation& relation, Removal* removal) {

@@ -36,6 +36,8 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
 Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& old_name,
                     const std::string& new_name);
 std::string FormatSequenceDefault(const catalog::Sequence& sequence);
+// Whether PostgreSQL would look the sequence of the default `source` up by name for each row.
+inline bool IsLateBoundDefault(std::string_view source) { return source.starts_with("nextval(("); }
 
 // constraints.cc
 // Adds checks, then keys, then foreign keys, as PostgreSQL does.

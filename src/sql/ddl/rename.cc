@@ -29,6 +29,9 @@ Status RenameRelation(Editor& editor, const Relation& relation, const std::strin
       for (catalog::Column& column : *table.mutable_columns()) {
         if (column.sequence_id() != relation.sequence->id() || !column.has_default_value())
           continue;
+        if (IsLateBoundDefault(column.default_value().source())) {
+          return MakeUnsupportedError("renaming a sequence that a default names as text");
+        }
         column.mutable_default_value()->set_source(FormatSequenceDefault(*relation.sequence));
       }
     }
