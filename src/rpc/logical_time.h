@@ -19,6 +19,7 @@ struct LogicalTime {
   }
   LogicalTime GetSuccessor() const { return {metadata_index, counter + 1}; }
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it mistakes the 0 of a defaulted <=> for a pointer.
   auto operator<=>(const LogicalTime&) const = default;
 
   uint64_t metadata_index = 0;
