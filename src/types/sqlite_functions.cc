@@ -79,9 +79,9 @@ Status InstallFunctions(sqlite3* connection, EvaluationContext* context) {
         install(kChainDispatcher, SQLITE_DETERMINISTIC, DispatchChain),
         install(kVolatileDispatcher, 0, DispatchCall), install("kintsugi_raise", 0, RaiseError),
         InstallAggregateDispatchers(connection, context), InstallSetDispatcher(connection, context),
-        InstallWrittenRowFunctions(connection), InstallCollation<oid::kNumeric>(connection),
-        InstallCollation<oid::kInterval>(connection), InstallCollation<oid::kJsonb>(connection),
-        InstallCollation<oid::kTextArray>(connection)}) {
+        InstallWrittenRowFunctions(connection, context),
+        InstallCollation<oid::kNumeric>(connection), InstallCollation<oid::kInterval>(connection),
+        InstallCollation<oid::kJsonb>(connection), InstallCollation<oid::kTextArray>(connection)}) {
     if (code != SQLITE_OK) {
       return MakeError(sqlstate::kInternalError, "could not install SQLite functions: {}",
                        sqlite3_errstr(code));

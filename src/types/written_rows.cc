@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "types/registry/dispatchers.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
 
@@ -30,27 +31,31 @@ std::string EncodeIdentity(int argument_count, sqlite3_value** arguments) {
 }
 
 void MarkWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
-  if (FindIdentitySet(call) == nullptr) {
-    sqlite3_set_auxdata(call, kIdentitySetIndex, new IdentitySet,
-                        [](void* identities) { delete static_cast<IdentitySet*>(identities); });
-  }
-  IdentitySet* identities = FindIdentitySet(call);
-  if (identities == nullptr) return sqlite3_result_error_nomem(call);
-  identities->insert(EncodeIdentity(argument_count, arguments));
+  RunCallback(call, [&](EvaluationContext* /*context*/) {
+    if (FindIdentitySet(call) == nullptr) {
+      sqlite3_set_auxdata(call, kIdentitySetIndex, new IdentitySet,
+                          [](void* identities) { delete static_cast<IdentitySet*>(identities); });
+    }
+    IdentitySet* identities = FindIdentitySet(call);
+    if (identities == nullptr) return sqlite3_result_error_nomem(call);
+    identities->insert(EncodeIdentity(argument_count, arguments));
+  });
 }
 
 void IsWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
-  const IdentitySet* identities = FindIdentitySet(call);
-  const bool is_written =
-      identities != nullptr && identities->contains(EncodeIdentity(argument_count, arguments));
-  sqlite3_result_int(call, is_written ? 1 : 0);
+  RunCallback(call, [&](EvaluationContext* /*context*/) {
+    const IdentitySet* identities = FindIdentitySet(call);
+    const bool is_written =
+        identities != nullptr && identities->contains(EncodeIdentity(argument_count, arguments));
+    sqlite3_result_int(call, is_written ? 1 : 0);
+  });
 }
 
 }  // namespace
 
-int InstallWrittenRowFunctions(sqlite3* handle) {
-  const auto install = [handle](const char* name, auto function) {
-    return sqlite3_create_function(handle, name, -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, nullptr,
+int InstallWrittenRowFunctions(sqlite3* handle, EvaluationContext* context) {
+  const auto install = [&](const char* name, auto function) {
+    return sqlite3_create_function(handle, name, -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, context,
                                    function, nullptr, nullptr);
   };
   const int code = install("kintsugi_mark_written", MarkWritten);
