@@ -21,7 +21,7 @@ std::string MakeTransfer(int64_t key) {
 
 // Adds no row to a query of one shard, but a second step, which makes it take a snapshot.
 constexpr const char* kSecondStep =
-    " UNION ALL SELECT r.* FROM reference_counters r, pg_database WHERE r.key < 0";
+    " UNION ALL SELECT * FROM reference_counters WHERE key::text = current_setting('TimeZone')";
 
 const Machine& FindThirdCoordinator(const Cluster& cluster, const Simulation::Cast& cast) {
   return **std::ranges::find_if(cluster.coordinators(), [&](const Machine* machine) {
