@@ -12,6 +12,8 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kRenewalIntervalUs = kMicrosecondsPerSecond;
+// How long after the leaders' answers a snapshot waits for workers that are only followers.
+constexpr int64_t kFollowerTimeoutUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kLockHolderTimeoutMs = 2000;
 
 struct LeaderTarget {
@@ -19,15 +21,18 @@ struct LeaderTarget {
   std::vector<NodeId> follower_node_ids;
 };
 
-// The result is indexed by node id.
+// The result is indexed by node id. Clears `is_complete` if it leaves a leader out.
 std::vector<LeaderTarget> ListLeaders(const metadata::Snapshot& metadata,
-                                      std::span<const ShardId> shard_ids) {
+                                      std::span<const ShardId> shard_ids, bool& is_complete) {
   std::vector<LeaderTarget> leaders;
   for (const ShardId shard_id : shard_ids) {
     const metadata::Shard* shard = metadata.FindShard(shard_id);
     const metadata::Node* node = shard ? metadata.FindNode(shard->leader.node_id) : nullptr;
     // Only a failover is worth waiting for, since the statement may never read this shard.
-    if (node == nullptr || (!node->is_up && shard->follower.node_id == 0)) continue;
+    if (node == nullptr || (!node->is_up && shard->follower.node_id == 0)) {
+      is_complete = false;
+      continue;
+    }
     if (node->id >= leaders.size()) leaders.resize(node->id + 1);
     LeaderTarget& leader = leaders[node->id];
     const NodeId follower_id = shard->follower.node_id;
@@ -64,7 +69,7 @@ Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
   // A statement that reads only the coordinator's reference tables needs no timestamp.
   if (!options.shard_ids.empty() || options.holds_shard_locks) {
     ScheduleRenewal();
-    CO_ASSIGN_OR_RETURN(timestamp, co_await CollectTimestamps(options));
+    CO_ASSIGN_OR_RETURN(timestamp, co_await OpenOnAllPlacements(options));
     timestamp = std::max(timestamp, context_.shard_client().clock());
     CO_RETURN_IF_ERROR(co_await WaitForMetadata(timestamp.metadata_index, options));
   }
@@ -78,8 +83,8 @@ Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
 Task<Status> ClusterSnapshot::ExcludeLaterWrites(const OpenOptions& options) {
   context_.shard_client().AdvanceClock(
       LogicalTime::FromMessage(message_.timestamp()).GetSuccessor());
-  const Result<LogicalTime> timestamp = co_await CollectTimestamps(options);
-  co_return timestamp.status();
+  const Result<LeaderAnswers> answers = co_await CollectTimestamps(options);
+  co_return answers.status();
 }
 
 void ClusterSnapshot::ReleaseWorkers() {
@@ -88,23 +93,61 @@ void ClusterSnapshot::ReleaseWorkers() {
   worker_ids_.clear();
 }
 
-Task<Result<LogicalTime>> ClusterSnapshot::CollectTimestamps(const OpenOptions& options) {
+Task<Result<LogicalTime>> ClusterSnapshot::OpenOnAllPlacements(const OpenOptions& options) {
+  bool is_complete = true;
+  const std::vector<LeaderTarget> leaders =
+      ListLeaders(*context_.snapshot(), options.shard_ids, is_complete);
+  Cancellation timeout;
+  CallGroup group(context_.shard_client());
+  for (const LeaderTarget& leader : leaders) {
+    for (const NodeId id : leader.follower_node_ids) {
+      if ((id < leaders.size() && leaders[id].shard_id != 0) || worker_ids_.contains(id)) continue;
+      StartOpenCall(group, id, leader.shard_id, {.cancellation = &timeout, .node_id = id});
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const LeaderAnswers answers, co_await CollectTimestamps(options));
+  message_.set_leaders_metadata_index(answers.metadata_index);
+  LogicalTime timestamp = answers.timestamp;
+  Timer timer(context_.loop());
+  timer.Start(kFollowerTimeoutUs, [&timeout] {
+    timeout.Cancel(MakeError(sqlstate::kQueryCanceled, "a follower did not open the snapshot"));
+  });
+  while (group.active_count() > 0) {
+    ShardCall* call = co_await group.WaitForReadyCall();
+    if (call->status().ok()) {
+      timestamp = std::max(timestamp, LogicalTime::FromMessage(call->response().timestamp()));
+    }
+    group.Release(*call);
+  }
+  co_return timestamp;
+}
+
+void ClusterSnapshot::StartOpenCall(CallGroup& group, NodeId node_id, ShardId shard_id,
+                                    const CallOptions& options) {
+  worker_ids_.insert(node_id);
+  ShardCall& call = group.Acquire();
+  call.request().set_operation(rpc::OPEN_SNAPSHOT);
+  call.request().set_shard_id(shard_id);
+  call.request().mutable_snapshot()->set_id(message_.id());
+  call.Start(options);
+}
+
+Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
+    const OpenOptions& options) {
   LogicalTime timestamp;
+  bool is_complete = true;
   std::set<NodeId> called_ids;
   // A failover during one pass gives the next pass new leaders.
   for (metadata::LogIndex index = 0; index != context_.snapshot()->index;) {
     index = context_.snapshot()->index;
-    const std::vector<LeaderTarget> leaders = ListLeaders(*context_.snapshot(), options.shard_ids);
+    const std::vector<LeaderTarget> leaders =
+        ListLeaders(*context_.snapshot(), options.shard_ids, is_complete);
     CallGroup group(context_.shard_client());
     for (NodeId node_id = 0; node_id < leaders.size(); ++node_id) {
       if (leaders[node_id].shard_id == 0 || called_ids.contains(node_id)) continue;
-      worker_ids_.insert(node_id);
-      ShardCall& call = group.Acquire();
-      call.request().set_operation(rpc::OPEN_SNAPSHOT);
-      call.request().set_shard_id(leaders[node_id].shard_id);
-      call.request().mutable_snapshot()->set_id(message_.id());
-      call.Start({.cancellation = options.cancellation,
-                  .follower_node_ids = leaders[node_id].follower_node_ids});
+      StartOpenCall(group, node_id, leaders[node_id].shard_id,
+                    {.cancellation = options.cancellation,
+                     .follower_node_ids = leaders[node_id].follower_node_ids});
     }
     while (group.active_count() > 0) {
       ShardCall* call = co_await group.WaitForReadyCall();
@@ -115,6 +158,7 @@ Task<Result<LogicalTime>> ClusterSnapshot::CollectTimestamps(const OpenOptions& 
         worker_ids_.insert(call->node_id());
       } else {
         KINTSUGI_PROBE("coordinator.snapshot_skips_worker");
+        is_complete = false;
         called_ids.insert(
             std::ranges::find(leaders, call->request().shard_id(), &LeaderTarget::shard_id) -
             leaders.begin());
@@ -123,7 +167,7 @@ Task<Result<LogicalTime>> ClusterSnapshot::CollectTimestamps(const OpenOptions& 
     }
   }
   KINTSUGI_PROBE("coordinator.snapshot_opened");
-  co_return timestamp;
+  co_return LeaderAnswers{timestamp, is_complete ? context_.snapshot()->index : 0};
 }
 
 Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/status.h"
+#include "coordinator/execution/call_group.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
 #include "io/event_loop.h"
@@ -54,10 +55,20 @@ class ClusterSnapshot {
   const metadata::Snapshot& metadata() const { return *metadata_; }
 
  private:
-  // Sends OPEN_SNAPSHOT to the shards' leaders, and returns the highest timestamp. It skips
+  struct LeaderAnswers {
+    LogicalTime timestamp;  // The highest.
+    // A version of the metadata all of whose leaders have answered, or zero.
+    metadata::LogIndex metadata_index = 0;
+  };
+
+  // Sends OPEN_SNAPSHOT to the shards' leaders. It skips
   // unreachable workers, which is safe because those answer SNAPSHOT_LOST if they have later
   // writes.
-  Task<Result<LogicalTime>> CollectTimestamps(const OpenOptions& options);
+  Task<Result<LeaderAnswers>> CollectTimestamps(const OpenOptions& options);
+  // Includes the followers, which then serve the snapshot after a failover.
+  Task<Result<LogicalTime>> OpenOnAllPlacements(const OpenOptions& options);
+  void StartOpenCall(CallGroup& group, NodeId node_id, ShardId shard_id,
+                     const CallOptions& options);
   Task<Status> WaitForMetadata(metadata::LogIndex index, const OpenOptions& options);
   void ScheduleRenewal();
 

@@ -48,6 +48,8 @@ struct CallOptions {
   int64_t lock_timeout_ms = 0;
   // More fields of the request, already serialized, which many calls can share.
   std::string_view shared_fields;
+  // If not zero, the worker that gets the request instead of the shard's leader.
+  NodeId node_id = 0;
   // For a request on behalf of several shards: their followers, who are told of a silent leader.
   std::span<const NodeId> follower_node_ids;
 };

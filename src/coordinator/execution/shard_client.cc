@@ -173,7 +173,8 @@ void ShardClient::DispatchCall(ShardCall& call) {
                     .hint = "Restore the disk, or have an operator accept the loss."});
   }
   if (location->schema_version < call.min_schema_version_) return ParkCall(call);
-  WorkerConnection* connection = OpenConnection(location->leader_node_id);
+  WorkerConnection* connection =
+      OpenConnection(call.options_.node_id != 0 ? call.options_.node_id : location->leader_node_id);
   if (connection == nullptr) return ParkCall(call);
   if (Status status = StampVersions(call, *location); !status.ok()) {
     return InterruptCall(call, status);
