@@ -39,7 +39,7 @@ void CopyService::Accept(std::unique_ptr<rpc::Channel> channel) {
   ImageReceiver::Handlers handlers = {.on_request = BindToLoop(main_loop, handle),
                                       .on_finish = BindToLoop(main_loop, finish)};
   LoopBound<ImageReceiver> receiver(
-      copy_loop_, std::make_unique<ImageReceiver>(copy_loop_, pacer_, directory_,
+      copy_loop_, std::make_unique<ImageReceiver>(copy_loop_, pacer_, directory_, receivers_,
                                                   std::move(channel), std::move(handlers)));
   main_loop.Post([this, id, finish, receiver = std::move(receiver)]() mutable {
     targets_.try_emplace(id, host_, find_placement_, std::move(receiver), finish);

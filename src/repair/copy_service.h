@@ -38,6 +38,8 @@ class CopyService {
 
   // Used on the copy loop.
   Pacer pacer_;
+  const std::shared_ptr<ImageReceiver::Registry> receivers_ =
+      std::make_shared<ImageReceiver::Registry>();
   uint64_t accept_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "repair/image_receiver.h"
 
+#include "common/probe.h"
 #include "repair/chunk_codec.h"
 
 namespace kintsugi::repair {
@@ -7,34 +8,67 @@ namespace {
 
 constexpr uint64_t kWriteSizeBytes = 1 << 20;
 
+ImageReceiver::TransferKey GetTransferKey(const rpc::CopyRequest& request) {
+  return {request.shard_id(), request.repair_id(), request.transfer_id()};
+}
+
 }  // namespace
+
+std::strong_ordering ImageReceiver::TransferKey::operator<=>(const TransferKey& other) const {
+  if (!KINTSUGI_SAFETY_RULE("resume_same_transfer")) return shard_id <=> other.shard_id;
+  return std::tie(shard_id, repair_id, transfer_id) <=>
+         std::tie(other.shard_id, other.repair_id, other.transfer_id);
+}
 
 ImageReceiver::ImageReceiver(EventLoop& loop, Pacer& pacer,
                              std::shared_ptr<storage::ShardDirectory> directory,
+                             std::shared_ptr<Registry> registry,
                              std::unique_ptr<rpc::Channel> channel, Handlers handlers)
     : loop_(loop),
       pacer_(pacer),
       directory_(std::move(directory)),
-      channel_(std::move(channel)),
+      registry_(std::move(registry)),
+      link_(std::make_unique<Link>(Link{std::move(channel), this})),
       handlers_(std::move(handlers)) {
-  channel_->Start(
-      {.on_message = [this](auto message, auto payload) { HandleMessage(message, payload); },
-       .on_close = [this](const Status& /*reason*/) { Finish(); }});
+  Link* link = link_.get();
+  link->channel->Start(
+      {.on_message = [link](auto message,
+                            auto payload) { link->receiver->HandleMessage(message, payload); },
+       .on_close = [link](const Status& /*reason*/) { link->receiver->HandleClose(); }});
 }
 
 void ImageReceiver::Reply(const Status& status, rpc::CopyReply reply) {
-  if (!channel_) return;
-  reply.set_kind(request_.kind());
+  if (!link_ && !key_) return;
+  is_request_unanswered_ = false;
+  if (status.ok() && request_.kind() == rpc::CopyRequest::OPEN) {
+    key_ = GetTransferKey(request_);
+    (*registry_)[*key_] = this;
+  } else if (status.ok() && request_.kind() == rpc::CopyRequest::INSTALL) {
+    install_reply_ = reply;
+  }
+  SendReply(std::exchange(is_resume_waiting_, false) ? rpc::CopyRequest::RESUME : request_.kind(),
+            status, std::move(reply));
+  if (!status.ok()) Finish();
+}
+
+void ImageReceiver::SendReply(rpc::CopyRequest::Kind kind, const Status& status,
+                              rpc::CopyReply reply) {
+  if (!link_) return;
+  reply.set_kind(kind);
+  reply.set_received_bytes(received_bytes_);
   if (!status.ok()) reply.set_error(status.ToString());
-  channel_->Send(reply);
-  if (!status.ok()) return Finish();
-  if (request_.kind() == rpc::CopyRequest::OPEN) opened_repair_id_ = request_.repair_id();
-  channel_->ResumeReading();
+  link_->channel->Send(reply);
+  if (status.ok()) link_->channel->ResumeReading();
 }
 
 void ImageReceiver::HandleMessage(std::string_view message, std::string_view payload) {
+  KINTSUGI_CHECK(!is_request_unanswered_);
   if (!rpc::ParseMessage(message, request_)) return Finish();
-  channel_->PauseReading();
+  link_->channel->PauseReading();
+  is_request_unanswered_ = true;
+  if (const Status status = CheckRequestOrder(); !status.ok()) return Reply(status);
+  if (request_.kind() == rpc::CopyRequest::RESUME) return TransferLink();
+  if (install_reply_) return Reply({}, *install_reply_);
   if (request_.kind() == rpc::CopyRequest::CHUNK) {
     if (const Status status = BufferChunk(payload); !status.ok()) return Reply(status);
   }
@@ -42,11 +76,53 @@ void ImageReceiver::HandleMessage(std::string_view message, std::string_view pay
   Advance();
 }
 
-Status ImageReceiver::BufferChunk(std::string_view payload) {
-  if (request_.repair_id() != opened_repair_id_) {
-    return MakeError(sqlstate::kProtocolViolation, "a chunk of repair {} precedes its OPEN request",
-                     request_.repair_id());
+void ImageReceiver::HandleClose() {
+  link_ = nullptr;
+  if (!key_) Finish();
+}
+
+Status ImageReceiver::CheckRequestOrder() const {
+  const bool is_open = key_ && std::is_eq(*key_ <=> GetTransferKey(request_));
+  bool is_valid = false;
+  switch (request_.kind()) {
+    case rpc::CopyRequest::OPEN:
+    case rpc::CopyRequest::RESUME:
+      is_valid = !key_;
+      break;
+    case rpc::CopyRequest::CHUNK:
+      is_valid = is_open && !install_reply_;
+      break;
+    case rpc::CopyRequest::INSTALL:
+      is_valid = is_open && request_.size_bytes() == received_bytes_;
+      break;
+    default:
+      break;
   }
+  if (is_valid) return {};
+  return MakeError(sqlstate::kProtocolViolation,
+                   "request kind {} of repair {} is out of order after {} bytes",
+                   static_cast<int>(request_.kind()), request_.repair_id(), received_bytes_);
+}
+
+void ImageReceiver::TransferLink() {
+  const auto found = registry_->find(GetTransferKey(request_));
+  if (found == registry_->end()) {
+    return Reply(MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                           "repair {} has no transfer {:016x} to resume", request_.repair_id(),
+                           request_.transfer_id()));
+  }
+  found->second->AdoptLink(std::move(link_));
+  Finish();
+}
+
+void ImageReceiver::AdoptLink(std::unique_ptr<Link> link) {
+  link_ = std::move(link);
+  link_->receiver = this;
+  is_resume_waiting_ = is_request_unanswered_;
+  if (!is_resume_waiting_) SendReply(rpc::CopyRequest::RESUME, {}, {});
+}
+
+Status ImageReceiver::BufferChunk(std::string_view payload) {
   std::string decompressed;
   if (request_.is_compressed()) {
     ASSIGN_OR_RETURN(decompressed, DecompressChunk(payload, request_.size_bytes()));
@@ -100,8 +176,14 @@ void ImageReceiver::StartWrite() {
 
 void ImageReceiver::Finish() {
   lifetime_.Reset();
-  channel_ = nullptr;
+  link_ = nullptr;
+  Unregister();
   handlers_.on_finish();
+}
+
+void ImageReceiver::Unregister() {
+  if (key_) registry_->erase(*key_);
+  key_.reset();
 }
 
 }  // namespace kintsugi::repair

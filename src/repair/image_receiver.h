@@ -1,5 +1,7 @@
 #pragma once
 
+#include <compare>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -12,19 +14,35 @@
 
 namespace kintsugi::repair {
 
-// The target's end of a `copy` channel, on the copy loop. It writes chunks to a temporary file, and
-// passes the other requests on, one at a time. An image that was not passed on is deleted.
+// The target's end of a transfer, on the copy loop. It writes chunks to a temporary file, and
+// passes OPEN and INSTALL on, each at most once. An image that was not passed on is deleted.
+//
+// It outlives its channel once it has answered OPEN. The receiver of a later channel that starts
+// with RESUME gives that channel to it, and finishes.
 class ImageReceiver {
  public:
+  // The repair id implies the epoch and both incarnations, and the transfer id the snapshot.
+  struct TransferKey {
+    std::strong_ordering operator<=>(const TransferKey& other) const;
+
+    ShardId shard_id = 0;
+    RepairId repair_id = 0;
+    uint64_t transfer_id = 0;
+  };
+  // The receivers of a worker that have answered OPEN.
+  using Registry = std::map<TransferKey, ImageReceiver*>;
+
   struct Handlers {
     // For OPEN and INSTALL; Reply() must follow. `image` is null if no chunk was received.
     Function<void(rpc::CopyRequest, std::unique_ptr<storage::ImageWriter> image)> on_request;
-    // The channel closed, or a request failed. It must not destroy this object.
+    // The transfer cannot continue here. It must not destroy this object.
     Callback on_finish;
   };
 
   ImageReceiver(EventLoop& loop, Pacer& pacer, std::shared_ptr<storage::ShardDirectory> directory,
-                std::unique_ptr<rpc::Channel> channel, Handlers handlers);
+                std::shared_ptr<Registry> registry, std::unique_ptr<rpc::Channel> channel,
+                Handlers handlers);
+  ~ImageReceiver() { Unregister(); }
 
   void Reply(const Status& status, rpc::CopyReply reply = {});
 
@@ -32,23 +50,38 @@ class ImageReceiver {
   // Shared with the background job that writes it.
   using Image = std::shared_ptr<std::unique_ptr<storage::ImageWriter>>;
   using Buffer = std::vector<AlignedBlock>;
+  // A channel, with the receiver that its handlers call.
+  struct Link {
+    std::unique_ptr<rpc::Channel> channel;
+    ImageReceiver* receiver;
+  };
 
   void HandleMessage(std::string_view message, std::string_view payload);
+  void HandleClose();
+  Status CheckRequestOrder() const;
+  void TransferLink();
+  void AdoptLink(std::unique_ptr<Link> link);
+  void SendReply(rpc::CopyRequest::Kind kind, const Status& status, rpc::CopyReply reply);
   Status BufferChunk(std::string_view payload);
   // Starts a write if one is due, and continues the current request if it no longer waits for one.
   void Advance();
   void StartWrite();
   void Finish();
+  void Unregister();
 
   EventLoop& loop_;
   Pacer& pacer_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
-  std::unique_ptr<rpc::Channel> channel_;  // Paused while `request_` is unanswered.
+  const std::shared_ptr<Registry> registry_;
+  std::unique_ptr<Link> link_;  // Paused while `request_` is unanswered. Null between connections.
   Handlers handlers_;
 
   rpc::CopyRequest request_;
-  bool is_request_waiting_ = false;
-  std::optional<RepairId> opened_repair_id_;
+  bool is_request_unanswered_ = false;
+  bool is_request_waiting_ = false;  // For a write.
+  bool is_resume_waiting_ = false;   // For the end of `request_`, which came on an earlier link.
+  std::optional<TransferKey> key_;   // In `registry_`.
+  std::optional<rpc::CopyReply> install_reply_;
   Image image_ = std::make_shared<std::unique_ptr<storage::ImageWriter>>();
   uint64_t received_bytes_ = 0;
   // One buffer fills while the other is written.

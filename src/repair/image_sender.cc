@@ -1,5 +1,7 @@
 #include "repair/image_sender.h"
 
+#include "common/log.h"
+#include "common/probe.h"
 #include "repair/chunk_codec.h"
 
 namespace kintsugi::repair {
@@ -7,6 +9,9 @@ namespace {
 
 // Caching this much of an image costs about as much as replaying one entry on uncached pages.
 constexpr uint64_t kCachedBytesPerEntry = 512 << 10;
+// After a partition, a new connection works long before TCP retransmits on the old one.
+constexpr int64_t kStallTimeoutUs = 3 * kMicrosecondsPerSecond;
+constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -16,11 +21,11 @@ ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, Metric& sent_bytes, Conn
       pacer_(pacer),
       sent_bytes_(sent_bytes),
       options_(std::move(options)),
-      progress_(*options_.progress) {
-  channel_ =
-      connect({.on_message = [this](auto message, auto /*payload*/) { HandleReply(message); },
-               .on_close = [this](const Status& reason) { options_.on_failure(reason.ToString()); },
-               .on_drained = [this] { ScheduleChunk(); }});
+      progress_(*options_.progress),
+      connect_(std::move(connect)),
+      transfer_id_(loop.GetRandom()),
+      timer_(loop) {
+  Connect();
 }
 
 void ImageSender::SendOpen(const replication::EpochHistory& history) {
@@ -31,28 +36,75 @@ void ImageSender::SendOpen(const replication::EpochHistory& history) {
 
 void ImageSender::SendImage(std::shared_ptr<const storage::ShardSnapshot> image) {
   image_ = std::move(image);
-  image_ ? ScheduleChunk() : SendInstall();
+  image_size_bytes_ = image_ ? image_->GetSizeBytes() : 0;
+  has_started_image_ = true;
+  if (channel_) ResumeAt(0);
+}
+
+void ImageSender::Connect() {
+  channel_ = connect_(
+      {.on_message = [this](auto message, auto /*payload*/) { HandleReply(message); },
+       .on_close = [this](const Status& reason) { HandleConnectionLoss(reason.ToString()); },
+       .on_drained = [this] { ScheduleChunk(); }});
+}
+
+void ImageSender::HandleConnectionLoss(const std::string& reason) {
+  const bool was_opened = channel_->was_opened();
+  channel_ = nullptr;
+  if (!has_started_image_) return options_.on_failure(reason);
+  if (was_opened) {
+    LOG_WARNING("a copy lost its connection", "repair_id", options_.repair_id, "reason", reason);
+  }
+  lifetime_.Reset();
+  window_ = {};
+  unanswered_count_ = 0;
+  is_streaming_ = is_chunk_scheduled_ = false;
+  progress_.awaits_target = true;
+  timer_.Start(kReconnectDelayUs, [this] {
+    Connect();
+    Send(rpc::CopyRequest::RESUME, {});
+  });
 }
 
 void ImageSender::HandleReply(std::string_view message) {
   rpc::CopyReply reply;
-  if (!rpc::ParseMessage(message, reply)) {
+  if (!rpc::ParseMessage(message, reply) || unanswered_count_ == 0 ||
+      reply.received_bytes() > image_size_bytes_) {
     return options_.on_failure("the target's reply is malformed");
   }
   if (!reply.error().empty()) return options_.on_failure("the target failed: " + reply.error());
+  --unanswered_count_;
+  RestartStallTimer();
+  if (reply.kind() == rpc::CopyRequest::RESUME) {
+    KINTSUGI_PROBE("repair.copy_resumed");
+    return ResumeAt(reply.received_bytes());
+  }
   ++progress_.reply_count;
   if (reply.kind() != rpc::CopyRequest::CHUNK) return options_.on_reply(std::move(reply));
   window_.RecordAcknowledgment(loop_.GetMonotonicTimeUs());
   ScheduleChunk();
 }
 
+void ImageSender::ResumeAt(uint64_t offset) {
+  progress_.sent_bytes = offset;
+  is_streaming_ = true;
+  offset < image_size_bytes_ ? ScheduleChunk() : SendInstall();
+}
+
+void ImageSender::RestartStallTimer() {
+  progress_.awaits_target = unanswered_count_ != 0;
+  if (unanswered_count_ == 0 || !has_started_image_) return timer_.Cancel();
+  timer_.Start(kStallTimeoutUs, [this] { HandleConnectionLoss("the target does not answer"); });
+}
+
 void ImageSender::ScheduleChunk() {
-  if (!image_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 || window_.IsFull()) {
+  if (!is_streaming_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 ||
+      window_.IsFull()) {
     return;
   }
   is_chunk_scheduled_ = true;
   const uint64_t size_bytes =
-      std::min({image_->GetSizeBytes() - progress_.sent_bytes, pacer_.GetChunkSizeBytes(),
+      std::min({image_size_bytes_ - progress_.sent_bytes, pacer_.GetChunkSizeBytes(),
                 window_.GetMaxChunkSizeBytes()});
   // The oldest copy goes first, so that copies finish in turn and their catch-ups do not coincide.
   pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, size_bytes,
@@ -73,11 +125,11 @@ void ImageSender::SendChunk(uint64_t size_bytes) {
   is_chunk_scheduled_ = false;
   progress_.sent_bytes += size_bytes;
   sent_bytes_.Add(static_cast<int64_t>(size_bytes));
-  if (progress_.sent_bytes == image_->GetSizeBytes()) SendInstall();
+  if (progress_.sent_bytes == image_size_bytes_) SendInstall();
 }
 
 void ImageSender::SendInstall() {
-  image_ = nullptr;
+  is_streaming_ = false;
   rpc::CopyRequest request;
   request.set_size_bytes(progress_.sent_bytes);
   Send(rpc::CopyRequest::INSTALL, std::move(request));
@@ -88,7 +140,8 @@ void ImageSender::Send(rpc::CopyRequest::Kind kind, rpc::CopyRequest request,
   request.set_kind(kind);
   request.set_repair_id(options_.repair_id);
   request.set_shard_id(options_.shard_id);
-  ++progress_.request_count;
+  request.set_transfer_id(transfer_id_);
+  if (++unanswered_count_ == 1) RestartStallTimer();
   channel_->Send(request, payload);
 }
 

@@ -14,15 +14,16 @@
 
 namespace kintsugi::repair {
 
-// The source's end of a `copy` channel, on the copy loop.
+// The source's end of a transfer, on the copy loop. If the channel breaks or stalls during the
+// image, it connects again and resumes at the target's offset, until it is destroyed.
 class ImageSender {
  public:
   using Connector = Function<std::unique_ptr<rpc::Channel>(rpc::Channel::Handlers)>;
   // Shared with the main loop.
   struct Progress {
     std::atomic<uint64_t> sent_bytes = 0;
-    std::atomic<uint64_t> request_count = 0;
-    std::atomic<uint64_t> reply_count = 0;
+    std::atomic<bool> awaits_target = false;
+    std::atomic<uint64_t> reply_count = 0;      // Without replies to RESUME.
     std::atomic<uint64_t> new_entry_count = 0;  // Logged after the image. Set by the main loop.
   };
   struct Options {
@@ -43,7 +44,11 @@ class ImageSender {
   void SendImage(std::shared_ptr<const storage::ShardSnapshot> image);
 
  private:
+  void Connect();
+  void HandleConnectionLoss(const std::string& reason);
   void HandleReply(std::string_view message);
+  void ResumeAt(uint64_t offset);
+  void RestartStallTimer();
   void ScheduleChunk();
   void SendChunk(uint64_t size_bytes);
   void SendInstall();
@@ -54,9 +59,19 @@ class ImageSender {
   Metric& sent_bytes_;
   Options options_;
   Progress& progress_;
+  Connector connect_;
+  const uint64_t transfer_id_;
+  bool has_started_image_ = false;
+  // Retained until INSTALL is answered. Null for an empty shard.
+  std::shared_ptr<const storage::ShardSnapshot> image_;
+  uint64_t image_size_bytes_ = 0;
+  Timer timer_;  // For a stalled channel, or else for the next connection.
+
+  // These last for one connection.
   std::unique_ptr<rpc::Channel> channel_;
-  std::shared_ptr<const storage::ShardSnapshot> image_;  // Null unless chunks remain to be sent.
   SendWindow window_;
+  uint64_t unanswered_count_ = 0;
+  bool is_streaming_ = false;
   bool is_chunk_scheduled_ = false;
   Lifetime lifetime_;
 };

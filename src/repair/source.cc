@@ -70,9 +70,12 @@ void Source::Poll() {
     }
     return;
   }
-  replication::Replica* target = leader->replicator().FindReplica(order_.target_node_id());
+  const replication::Replica* target = leader->replicator().FindReplica(order_.target_node_id());
   if (target == nullptr) return Abandon("the source was restarted after a fault");
-  if (!target->failure.empty()) return Abandon("the target failed: " + target->failure);
+  if (!target->failure.empty()) return HandleTargetFailure(leader->replicator(), *target);
+  if (target->durable_lsn > start_lsn_ || target->durable_lsn == store_.last_lsn()) {
+    last_reply_time_us_ = host_.GetRunningTimeUs();
+  }
   // Reading the log for a target that is far behind must not meet a trimmed record.
   store_.PinLog(std::max(start_lsn_, target->durable_lsn));
   if (stage_ == Stage::kCatchingUp) CatchUp(*leader, *target);
@@ -139,8 +142,7 @@ void Source::UpdateProgress() {
   report_.set_bytes_copied(progress_->sent_bytes);
   if (stage_ == Stage::kCopying) progress_->new_entry_count = store_.last_lsn() - start_lsn_;
   const uint64_t reply_count = progress_->reply_count;
-  if (std::exchange(reply_count_, reply_count) != reply_count ||
-      reply_count == progress_->request_count) {
+  if (std::exchange(reply_count_, reply_count) != reply_count || !progress_->awaits_target) {
     last_reply_time_us_ = host_.GetRunningTimeUs();
   }
 }
@@ -156,7 +158,20 @@ void Source::StartCatchUp(Lsn lsn) {
   SetStage(Stage::kCatchingUp, rpc::CATCH_UP);
 }
 
-void Source::CatchUp(shard::Leader& leader, replication::Replica& target) {
+// Abandoning would delete the image that the target has installed, so its stream starts again.
+void Source::HandleTargetFailure(replication::Replicator& replicator,
+                                 const replication::Replica& target) {
+  if (stage_ != Stage::kCatchingUp || report_.bytes_total() == 0 || !target.has_lost_connection ||
+      host_.GetRunningTimeUs() - last_reply_time_us_ > kReplyTimeoutUs) {
+    return Abandon("the target failed: " + target.failure);
+  }
+  KINTSUGI_PROBE("repair.catch_up_resumed");
+  start_lsn_ = std::max(start_lsn_, target.durable_lsn);
+  replicator.RemoveTarget(repair_id());
+  replicator.AddTarget(order_, start_lsn_);
+}
+
+void Source::CatchUp(shard::Leader& leader, const replication::Replica& target) {
   const Lsn last_lsn = store_.last_lsn();
   const bool is_near = target.is_established && target.durable_lsn >= start_lsn_ &&
                        last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
@@ -178,14 +193,15 @@ void Source::CatchUp(shard::Leader& leader, replication::Replica& target) {
   }
   if (!placement_.config().repair().is_cutover_granted()) return;
   KINTSUGI_PROBE("repair.source_cutover_granted");
-  target.is_required = KINTSUGI_SAFETY_RULE("catch_up_before_activation");
+  if (KINTSUGI_SAFETY_RULE("catch_up_before_activation"))
+    leader.replicator().RequireTarget(repair_id());
   cutover_lsn_ = last_lsn;
   cutover_start_time_us_ = host_.loop().GetMonotonicTimeUs();
   KINTSUGI_PROBE("repair.phase.cutover");
   SetStage(Stage::kCuttingOver, rpc::CUTOVER);
 }
 
-void Source::CutOver(replication::Replica& target) {
+void Source::CutOver(const replication::Replica& target) {
   const bool is_caught_up = target.is_established && target.durable_lsn >= cutover_lsn_;
   if (placement_.has_proposed()) return;
   if (!is_caught_up && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;

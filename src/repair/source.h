@@ -43,8 +43,9 @@ class Source {
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
   void UpdateProgress();
   void StartCatchUp(Lsn lsn);
-  void CatchUp(shard::Leader& leader, replication::Replica& target);
-  void CutOver(replication::Replica& target);
+  void HandleTargetFailure(replication::Replicator& replicator, const replication::Replica& target);
+  void CatchUp(shard::Leader& leader, const replication::Replica& target);
+  void CutOver(const replication::Replica& target);
   void Abandon(const std::string& reason);
   void ReleaseTarget();
   void SetStage(Stage stage, rpc::RepairPhase phase);

@@ -8,7 +8,7 @@
 
 namespace kintsugi::repair {
 
-// Serves the OPEN and INSTALL requests of one `copy` channel, on the main loop: prepares an
+// Serves the OPEN and INSTALL requests of one transfer, on the main loop: prepares an
 // inactive placement for its repair, and installs the source's image in it. Each request must name
 // the placement's current repair order.
 class Target {

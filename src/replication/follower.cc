@@ -19,7 +19,7 @@ const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entr
 Follower::Follower(Host& host, ShardStore& store, Epoch leader_epoch)
     : host_(host), store_(store), leader_epoch_(leader_epoch) {}
 
-Follower::~Follower() {
+void Follower::Seal() {
   if (connection_id_ != 0) SendResult(rpc::AppendResult::REFUSED);
 }
 
@@ -43,10 +43,12 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
     if (lsn++ > store_.last_lsn()) store_.Append(entry.epoch(), entry.entry());
   }
   commit_lsn_ = std::max(commit_lsn_, append.commit_lsn());
+  if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;
 }
 
 NextPoll Follower::Poll() {
   const Lsn durable_lsn = store_.GetDurableLsn();
+  needs_result_ |= reported_applied_lsn_ < std::min(awaited_lsn_, store_.applied_lsn());
   if (connection_id_ != 0 && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
                               IsBacklogged() != reported_backlog_)) {
     SendResult(rpc::AppendResult::ACCEPTED);
@@ -58,6 +60,7 @@ NextPoll Follower::Poll() {
     const int64_t now_us = host_.GetRunningTimeUs();
     if (store_.applied_lsn() <= safe_lsn && store_.GetCommitUrgency() > 0) store_.Commit();
     if (safe_lsn >= store_.applied_lsn() + kReplayEntryCount ||
+        store_.applied_lsn() < awaited_lsn_ ||
         now_us - last_replay_time_us_ >= deferral_factor * kReplayIntervalUs) {
       replay_lsn_ = safe_lsn;
     }
@@ -80,7 +83,7 @@ void Follower::SendResult(rpc::AppendResult::Status status) {
   result.set_stream_id(stream_id_);
   result.set_status(status);
   result.set_durable_lsn(reported_durable_lsn_ = store_.GetDurableLsn());
-  result.set_applied_lsn(store_.applied_lsn());
+  result.set_applied_lsn(reported_applied_lsn_ = store_.applied_lsn());
   result.set_is_backlogged(reported_backlog_ = IsBacklogged());
   result.set_verified_lsn(verified_lsn_);
   result.set_content_digest(content_digest_);

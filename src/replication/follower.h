@@ -6,17 +6,18 @@
 namespace kintsugi::replication {
 
 // Receives one leader's entries, acknowledges them once they are durable, and replays them in
-// batches. An active follower and a repair target both run it. Destroying it seals the stream: the
-// leader hears REFUSED before any later confirmation.
+// batches. An active follower and a repair target both run it.
 class Follower {
  public:
   Follower(Host& host, ShardStore& store, Epoch leader_epoch);
-  ~Follower();
 
   Epoch leader_epoch() const { return leader_epoch_; }
 
   void HandleAppend(ConnectionId connection_id, const rpc::Append& append);
   NextPoll Poll();
+  // Ends the stream: the leader hears REFUSED before any later confirmation. It must be the last
+  // call, and may be left out only if the worker sends nothing more.
+  void Seal();
 
  private:
   void SendResult(rpc::AppendResult::Status status);
@@ -30,13 +31,15 @@ class Follower {
   ConnectionId connection_id_ = 0;
   uint64_t stream_id_ = 0;
   Lsn commit_lsn_ = 0;
-  Lsn replay_lsn_ = 0;  // The replay in progress continues up to here.
+  Lsn replay_lsn_ = 0;   // The replay in progress continues up to here.
+  Lsn awaited_lsn_ = 0;  // The leader waits to hear that entries up to here are replayed.
   int64_t last_replay_time_us_ = 0;
 
   // More entries are likely to follow, and no repair waits for these.
   bool may_defer_replay_ = false;
   bool needs_result_ = false;
   Lsn reported_durable_lsn_ = 0;
+  Lsn reported_applied_lsn_ = 0;
   bool reported_backlog_ = false;
   Lsn verified_lsn_ = 0;
   uint64_t content_digest_ = 0;

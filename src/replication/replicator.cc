@@ -53,7 +53,7 @@ void Replicator::Configure(const rpc::ShardConfig& config) {
     return replica.repair_id != config.repair().repair_id();
   });
   if (config.follower_node_id() == 0) return;
-  Replica* follower = FindReplica(config.follower_node_id());
+  Replica* follower = FindMutableReplica(config.follower_node_id());
   if (follower == nullptr) {
     follower = &replicas_.emplace_back();
     follower->node_id = config.follower_node_id();
@@ -81,11 +81,20 @@ void Replicator::RemoveTarget(RepairId repair_id) {
   std::erase_if(replicas_, [&](const Replica& replica) { return replica.repair_id == repair_id; });
 }
 
-Replica* Replicator::FindReplica(NodeId node_id) {
-  for (Replica& replica : replicas_) {
-    if (replica.node_id == node_id) return &replica;
-  }
-  return nullptr;
+void Replicator::RequireTarget(RepairId repair_id) {
+  const auto target = std::ranges::find(replicas_, repair_id, &Replica::repair_id);
+  KINTSUGI_CHECK(repair_id != 0 && target != replicas_.end());
+  KINTSUGI_CHECK(!target->is_required && target->failure.empty());
+  target->is_required = true;
+}
+
+const Replica* Replicator::FindReplica(NodeId node_id) const {
+  const auto found = std::ranges::find(replicas_, node_id, &Replica::node_id);
+  return found == replicas_.end() ? nullptr : &*found;
+}
+
+Replica* Replicator::FindMutableReplica(NodeId node_id) {
+  return const_cast<Replica*>(FindReplica(node_id));
 }
 
 bool Replicator::IsBacklogged() const {
@@ -118,7 +127,7 @@ void Replicator::Respond(ConnectionId connection_id, rpc::Response response, Lsn
 }
 
 void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
-  Replica* replica = FindReplica(node_id);
+  Replica* replica = FindMutableReplica(node_id);
   if (replica == nullptr || replica->stream_id != result.stream_id()) return;
   const int64_t now_us = host_.GetRunningTimeUs();
   if (result.status() == rpc::AppendResult::REFUSED) {
@@ -154,10 +163,11 @@ void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
 }
 
 void Replicator::HandleConnectionLoss(NodeId node_id, const std::string& reason) {
-  Replica* replica = FindReplica(node_id);
+  Replica* replica = FindMutableReplica(node_id);
   if (replica == nullptr) return;
   RestartStream(*replica);
   replica->failure = reason;
+  replica->has_lost_connection = true;
   replica->retry_time_us = host_.GetRunningTimeUs() + 20 * kRetryIntervalUs;
 }
 
@@ -231,7 +241,7 @@ bool Replicator::HasLease() const {
 void Replicator::RestartStream(Replica& replica) {
   replica.stream_id = host_.loop().GetRandom();
   replica.is_stream_open = replica.is_established = false;
-  replica.sent_commit_lsn = 0;
+  replica.sent_commit_lsn = replica.requested_replay_lsn = 0;
   replica.confirmation_round = 0;
   replica.unacknowledged_sizes.clear();
   replica.unacknowledged_bytes = 0;
@@ -245,6 +255,10 @@ rpc::Append& Replicator::StartAppend(Replica& replica) {
   append.set_stream_id(replica.stream_id);
   append.set_first_lsn(replica.sent_lsn + 1);
   append.set_commit_lsn(replica.sent_commit_lsn = commit_lsn_);
+  if (replica.repair_id != 0 || replica.requested_replay_lsn < awaited_lsn_) {
+    append.set_is_replay_awaited(true);
+    replica.requested_replay_lsn = commit_lsn_;
+  }
   replica.is_stream_open = true;
   replica.last_send_time_us = host_.GetRunningTimeUs();
   return append;
@@ -305,10 +319,12 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
   // A target is asked for its position even when nothing changed, to learn when it has caught up.
   const bool has_update =
       replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
-  const bool is_awaited = replica.repair_id != 0 || replica.sent_commit_lsn < awaited_lsn_;
-  if (has_update && replica.is_established &&
+  const bool is_update_due =
       now_us - replica.last_send_time_us >=
-          kAnnounceIntervalUs * (is_awaited ? 1 : store_.GetDeferralFactor())) {
+      kAnnounceIntervalUs * (replica.repair_id != 0 ? 1 : store_.GetDeferralFactor());
+  const bool needs_replay =
+      replica.requested_replay_lsn < awaited_lsn_ && awaited_lsn_ <= commit_lsn_;
+  if (replica.is_established && (needs_replay || (has_update && is_update_due))) {
     StartAppend(replica);
   }
   if (needs_proof && replica.confirmation_round < needed_round_) {

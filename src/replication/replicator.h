@@ -22,13 +22,15 @@ struct Replica {
   Lsn applied_lsn = 0;
   Lsn verified_lsn = 0;
   uint64_t content_digest = 0;
-  std::string failure;  // Why it should be removed, or empty.
+  std::string failure;               // Why it should be removed, or empty.
+  bool has_lost_connection = false;  // That is the cause of `failure`.
 
   // The stream.
   uint64_t stream_id = 0;
   bool is_stream_open = false;
   Lsn sent_lsn = 0;
   Lsn sent_commit_lsn = 0;
+  Lsn requested_replay_lsn = 0;  // The last `sent_commit_lsn` with is_replay_awaited.
   std::vector<std::pair<Lsn, uint64_t>> unacknowledged_sizes;  // (last LSN, bytes) of each Append.
   uint64_t unacknowledged_bytes = 0;
   Round confirmation_round = 0;  // The last one requested.
@@ -55,11 +57,14 @@ class Replicator {
   void Configure(const rpc::ShardConfig& config);
   // Starts streaming to a repair target whose log ends at `last_lsn`.
   void AddTarget(const rpc::RepairOrder& order, Lsn last_lsn);
+  // Makes commits and read proofs wait for the target until the epoch ends or it is removed.
+  // Requires that it exists, has not failed, and is not required yet.
+  void RequireTarget(RepairId repair_id);
   // Requires that the target's activation was not proposed.
   void RemoveTarget(RepairId repair_id);
   // Notes that the follower may become inactive at any moment of this epoch.
   void ExpectFollowerRemoval() { expects_follower_removal_ = true; }
-  Replica* FindReplica(NodeId node_id);
+  const Replica* FindReplica(NodeId node_id) const;
   const std::vector<Replica>& replicas() const { return replicas_; }
 
   // Entries up to here are durable on every active placement.
@@ -79,7 +84,7 @@ class Replicator {
   void ReleaseResponses();
   // Sends new entries and confirmation requests.
   NextPoll Flush();
-  // Notes that a request waits for the follower to replay the last entry.
+  // Has the follower replay the last entry at once, and report that.
   void AwaitReplay() { awaited_lsn_ = store_.last_lsn(); }
 
  private:
@@ -90,6 +95,7 @@ class Replicator {
     Round round;  // Zero if no proof is needed.
   };
 
+  Replica* FindMutableReplica(NodeId node_id);
   // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
   // rest.
   Lsn LimitToStoredPosition(Lsn durable_lsn);

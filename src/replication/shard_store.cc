@@ -326,8 +326,16 @@ bool ShardStore::TryClose() {
 }
 
 void ShardStore::ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done) {
+  const Lsn common_lsn = FindCommonLsn(history);
+  // If no dropped entry is applied, the connection stays open and keeps its cache.
+  if (common_lsn != 0 && common_lsn >= applied_lsn_ && !needs_revert_ && recovery_fault_.ok() &&
+      !is_salvaging_) {
+    KINTSUGI_PROBE("placement.keeps_connection");
+    TruncateLog(common_lsn);
+    return done({});
+  }
   ReplaceFile([](storage::ShardFile& file) { return file.Checkpoint(); }, std::move(done),
-              FindCommonLsn(history));
+              common_lsn);
 }
 
 // One leader writes all entries of an epoch, so logs that share an (epoch, LSN) agree up to it.

@@ -125,6 +125,7 @@ NextPoll Placement::Poll() {
 }
 
 void Placement::StopFollowing() {
+  if (follower_) follower_->Seal();
   follower_ = nullptr;
   followed_repair_id_ = 0;
 }
@@ -191,7 +192,7 @@ void Placement::UpdateRole() {
     leader_ = nullptr;
   }
   if (follower_ && (!should_follow || follower_->leader_epoch() != config_.leader_epoch())) {
-    follower_ = nullptr;
+    std::exchange(follower_, nullptr)->Seal();
   }
   if (should_lead && !leader_) {
     leader_ = std::make_unique<Leader>(host_, store_, config_);

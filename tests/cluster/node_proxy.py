@@ -17,6 +17,7 @@ class NodeProxy:
         host, port = config["listen_address"].rsplit(":", 1)
         self.blocked_names = set()
         self._generation = 0
+        self._clients = []
         self._target = (host, int(port))
         self._peer_names = [name for name in cluster.get_node_names() if name != worker_name]
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -30,6 +31,11 @@ class NodeProxy:
         """Stalls them for good, as a long retransmission backoff does. New connections work."""
         self._generation += 1
 
+    def close_open_connections(self):
+        while self._clients:
+            with contextlib.suppress(OSError):
+                self._clients.pop().shutdown(socket.SHUT_RDWR)
+
     def close(self):
         self._closed.set()
         self._listener.shutdown(socket.SHUT_RDWR)
@@ -39,6 +45,7 @@ class NodeProxy:
         with contextlib.suppress(OSError):
             while True:
                 client, _ = self._listener.accept()
+                self._clients.append(client)
                 threading.Thread(target=self._forward, args=[client], daemon=True).start()
 
     def _forward(self, client):

@@ -7,6 +7,9 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
       workers_down(registry.AddGauge("kintsugi_workers_down", "Workers that send no heartbeat.")),
       shards_degraded(
           registry.AddGauge("kintsugi_shards_degraded", "Shards with only one active placement.")),
+      degraded_shard_time_ms(
+          registry.AddCounter("kintsugi_degraded_shard_milliseconds_total",
+                              "Time with only one active placement, summed over all shards.")),
       shards_unavailable(registry.AddGauge(
           "kintsugi_shards_unavailable",
           "Shards whose active placements are all on workers that are down, or distrusted.")),

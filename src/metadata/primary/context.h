@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/config.h"
@@ -23,6 +24,7 @@ struct PrimaryMetrics {
   Metric& is_primary;
   Metric& workers_down;
   Metric& shards_degraded;
+  Metric& degraded_shard_time_ms;
   Metric& shards_unavailable;
   Metric& repairs_queued;
   Metric& repairs_running;
@@ -74,6 +76,8 @@ struct PrimaryContext {
   ReachabilityTracker reachability;
   std::optional<PlacementPolicy> policy;  // Reset when nodes or suspensions change.
   std::vector<int64_t> heard_at_us;       // By node id.
+  // Shards whose requested repair target was active until a moment ago.
+  std::set<ShardId> rejoining_shard_ids;
   Ticket proposed_count = 0;
   Ticket applied_count = 0;
 };

@@ -13,6 +13,8 @@ constexpr int64_t kGracePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kFirstRetryDelayUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int kMaxRetryDoublings = 5;
 constexpr int kMaxTargetFailureCount = 2;
+// A placement that returns within this time has so little to replay that it skips the queue.
+constexpr int64_t kMaxRejoinAbsenceUs = 2 * kMicrosecondsPerSecond;
 // Free disk space changes without a change of the state.
 constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -37,12 +39,17 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   const bool is_degraded = shard != nullptr && shard->GetActiveCount() == 1;
   if (!is_degraded && !needs_.contains(id)) return;
   const int64_t now_us = context_.GetTimeUs();
+  AccumulateDegradedTime();
   auto [entry, is_new] = needs_.try_emplace(id, Need{.degraded_at_us = now_us});
   Need& need = entry->second;
   if (is_new && previous != nullptr) {
     need.evicted_id = previous->evicted_node_id;
     const NodeId lost_id = shard->former_node_ids[0];
-    if (lost_id != 0 && lost_id != need.evicted_id) RecordDeactivation(lost_id);
+    if (lost_id != 0 && lost_id != need.evicted_id) {
+      RecordDeactivation(lost_id);
+      awaiting_shard_ids_[lost_id].insert(id);
+      need.may_rejoin = true;
+    }
   }
   if (need.requested_id != 0) {
     WorkerLoad& load = context_.index.loads()[std::exchange(need.requested_id, 0)];
@@ -51,7 +58,28 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   }
   bool needs_plan = is_degraded && shard->repair_id == 0;
   Schedule(id, need, needs_plan ? std::max(now_us, need.retry_at_us) : 0);
-  if (!is_degraded) needs_.erase(entry);
+  if (is_degraded) return;
+  needs_.erase(entry);
+  context_.rejoining_shard_ids.erase(id);
+}
+
+void RepairPlanner::AccumulateDegradedTime() {
+  const int64_t now_ms = context_.GetTimeUs() / kMicrosecondsPerMillisecond;
+  const int64_t elapsed_ms = now_ms - std::exchange(accumulated_until_ms_, now_ms);
+  context_.metrics.degraded_shard_time_ms.Add(elapsed_ms * std::ssize(needs_));
+}
+
+void RepairPlanner::HandleWorkerMessage(NodeId node_id) {
+  const auto awaiting = awaiting_shard_ids_.extract(node_id);
+  if (awaiting.empty()) return;
+  for (ShardId id : awaiting.mapped()) {
+    const auto entry = needs_.find(id);
+    if (entry == needs_.end()) continue;
+    Need& need = entry->second;
+    if (need.due_at_us == 0 || need.retry_at_us > context_.GetTimeUs()) continue;
+    Schedule(id, need, 0);
+    Plan(*context_.state().FindShard(id), need);
+  }
 }
 
 void RepairPlanner::RecordDeactivation(NodeId node_id) {
@@ -99,6 +127,12 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   }
   NodeId target_id = FindReturnedPlacement(shard, need);
   const NodeId lost_id = shard.former_node_ids[0];
+  if (target_id != 0 && target_id == lost_id && need.may_rejoin && need.failure_count == 0 &&
+      now_us - need.degraded_at_us < kMaxRejoinAbsenceUs) {
+    context_.rejoining_shard_ids.insert(shard.id);
+  } else {
+    context_.rejoining_shard_ids.erase(shard.id);
+  }
   if (target_id == 0 && lost_id != 0) {
     int64_t lost_at_us = need.degraded_at_us;
     if (lost_id != need.evicted_id) {
@@ -107,6 +141,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
     int64_t grace_end_us =
         lost_at_us + context_.config.repair_grace_ms * kMicrosecondsPerMillisecond;
     if (now_us < grace_end_us) {
+      awaiting_shard_ids_[lost_id].insert(shard.id);
       return Schedule(shard.id, need, std::min(grace_end_us, now_us + kGracePollIntervalUs));
     }
   }

@@ -15,6 +15,8 @@ class RepairPlanner {
   explicit RepairPlanner(PrimaryContext& context);
 
   void Tick();
+  // Plans at once for the shards that wait to hear from `node_id`.
+  void HandleWorkerMessage(NodeId node_id);
   // The lists of `changes` are sorted and have no duplicates.
   void OnApplied(const Snapshot& previous, const Changes& changes);
 
@@ -27,7 +29,8 @@ class RepairPlanner {
     int64_t degraded_at_us = 0;
     int64_t due_at_us = 0;  // Its key in schedule_, or 0.
     int64_t retry_at_us = 0;
-    NodeId evicted_id = 0;  // The placement that an operator deactivated.
+    NodeId evicted_id = 0;    // The placement that an operator deactivated.
+    bool may_rejoin = false;  // This primary saw the failure, so it knows the absence's length.
     NodeId failed_target_id = 0;
     int target_failure_count = 0;  // Consecutive, of failed_target_id.
     int failure_count = 0;
@@ -45,12 +48,17 @@ class RepairPlanner {
   NodeId FindReturnedPlacement(const Shard& shard, const Need& need);
   void CancelCopiesFor(NodeId returned_id);
   void Unpark();
+  // Call it before the number of `needs_` changes.
+  void AccumulateDegradedTime();
 
   PrimaryContext& context_;
   std::map<ShardId, Need> needs_;
   std::set<std::pair<int64_t, ShardId>> schedule_;
   std::set<ShardId> parked_shard_ids_;  // Without a usable source or target.
   int64_t unparked_at_us_ = 0;
+  // Shards in their grace period, by the worker that they lost. It may list others too.
+  std::map<NodeId, std::set<ShardId>> awaiting_shard_ids_;
+  int64_t accumulated_until_ms_ = 0;
 };
 
 }  // namespace kintsugi::metadata

@@ -14,7 +14,11 @@ constexpr int64_t kUnreachableTargetTimeoutMs = 3000;
 
 }  // namespace
 
-RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {}
+RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {
+  context.state().repairs.Visit([this](const Repair& repair) {
+    if (!repair.has_ended()) UpdateTask(repair.id);
+  });
+}
 
 void RepairScheduler::Enqueue(RepairId id, const Task& task) {
   workers_[task.source_id].queues[task.target_id].emplace(task.priority, id);
@@ -30,6 +34,39 @@ void RepairScheduler::Dequeue(RepairId id, const Task& task) {
   workers_[task.target_id].waiting_source_ids.erase(task.source_id);
 }
 
+void RepairScheduler::AdmitTask(const Repair& repair, Task& task) {
+  if (repair.stage != Repair::Stage::kQueued) {
+    KINTSUGI_PROBE("repair.taken_over");
+    task.reported_bytes = context_.state().GetRepairStatus(repair).bytes_copied;
+    task.is_cutover_requested = repair.stage > Repair::Stage::kCopying;
+    return MarkStarted(task);
+  }
+  task.is_rejoin = context_.rejoining_shard_ids.contains(repair.shard_id) && !repair.is_manual &&
+                   !context_.state().repair_settings.is_paused();
+  if (!task.is_rejoin) return Enqueue(repair.id, task);
+  KINTSUGI_PROBE("repair.rejoins");
+  MarkStarted(task);
+  ProposeStart(repair.id);
+}
+
+void RepairScheduler::MarkStarted(Task& task) {
+  task.is_started = true;
+  ++running_count_;
+  if (!task.is_rejoin) OccupySlots(task);
+  context_.reachability.RequestProbes(task.target_id, context_.GetTimeUs());
+}
+
+void RepairScheduler::OccupySlots(const Task& task) {
+  workers_[task.source_id].running_target_ids.insert(task.target_id);
+  ++workers_[task.target_id].target_count;
+}
+
+void RepairScheduler::ProposeStart(RepairId id) {
+  Command command;
+  command.set_started_repair_id(id);
+  context_.Propose(std::move(command));
+}
+
 void RepairScheduler::UpdateTask(RepairId id) {
   const Repair* repair = context_.state().repairs.Find(id);
   if (repair == nullptr || repair->has_ended()) return FinishTask(id, repair);
@@ -43,7 +80,7 @@ void RepairScheduler::UpdateTask(RepairId id) {
     task = {repair->source_node_id, repair->target.node_id, priority,
             context_.state().GetShardSize(repair->shard_id)};
     context_.index.loads()[task.target_id].incoming_bytes += static_cast<int64_t>(task.size_bytes);
-    Enqueue(id, task);
+    AdmitTask(*repair, task);
   } else if (!task.is_started && task.priority != priority) {
     Dequeue(id, task);
     task.priority = priority;
@@ -74,8 +111,10 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   if (entry == tasks_.end()) return;
   const Task& task = entry->second;
   context_.index.loads()[task.target_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
-  if (task.is_started) {
-    --running_count_;
+  running_count_ -= task.is_started;
+  if (!task.is_started) {
+    Dequeue(id, task);
+  } else if (!task.is_rejoin) {
     std::multiset<NodeId>& target_ids = workers_[task.source_id].running_target_ids;
     target_ids.erase(target_ids.find(task.target_id));
     WorkerState& target = workers_[task.target_id];
@@ -83,8 +122,6 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
     startable_source_ids_.insert(task.source_id);
     startable_source_ids_.insert(target.waiting_source_ids.begin(),
                                  target.waiting_source_ids.end());
-  } else {
-    Dequeue(id, task);
   }
   postponed_cutovers_.erase(id);
   tasks_.erase(entry);
@@ -114,14 +151,8 @@ void RepairScheduler::StartTasks(NodeId source_id) {
     const RepairId id = best->second;
     Task& task = tasks_.at(id);
     Dequeue(id, task);
-    task.is_started = true;
-    ++running_count_;
-    source.running_target_ids.insert(task.target_id);
-    ++workers_[task.target_id].target_count;
-    context_.reachability.RequestProbes(task.target_id, context_.GetTimeUs());
-    Command command;
-    command.set_started_repair_id(id);
-    context_.Propose(std::move(command));
+    MarkStarted(task);
+    ProposeStart(id);
   }
 }
 
@@ -163,6 +194,15 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
   if (report.phase() == rpc::ABANDONED) {
     return Abandon(entry->first, task,
                    fmt::format("{}: {}", context_.state().GetNodeName(source_id), report.reason()));
+  }
+  if (report.bytes_total() != 0 && std::exchange(task.is_rejoin, false)) {
+    OccupySlots(task);
+    if (std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
+                           workers_[task.target_id].target_count) >
+        context_.GetRepairConcurrency()) {
+      return Abandon(entry->first, task,
+                     "the placement needs a copy, which must wait in the queue");
+    }
   }
   if (report.is_ready_for_cutover() && task.is_started &&
       !std::exchange(task.is_cutover_requested, true)) {

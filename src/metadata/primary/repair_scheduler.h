@@ -11,9 +11,11 @@ namespace kintsugi::metadata {
 // Takes queued repairs and moves through their stages. Each worker is the source of at most
 // repair_concurrency running ones, and the target of as many. Every step follows an event, and
 // costs time in proportion to a worker's partners at most.
+//
+// A rejoin, which follows a short absence, needs no copy. It starts at once, outside those limits.
 class RepairScheduler {
  public:
-  // Requires that the state has no repair of an earlier term.
+  // Takes over the repairs of earlier terms, each in its stage.
   explicit RepairScheduler(PrimaryContext& context);
 
   void HandleReport(NodeId source_id, const rpc::RepairReport& report);
@@ -35,6 +37,7 @@ class RepairScheduler {
     uint64_t size_bytes = 0;
     uint64_t reported_bytes = 0;
     bool is_started = false;
+    bool is_rejoin = false;  // Started, but not counted against repair_concurrency.
     bool is_cutover_requested = false;
     bool is_cutover_locked = false;
     bool is_ending = false;
@@ -50,6 +53,10 @@ class RepairScheduler {
   void FinishTask(RepairId id, const Repair* repair);
   void Enqueue(RepairId id, const Task& task);
   void Dequeue(RepairId id, const Task& task);
+  void AdmitTask(const Repair& repair, Task& task);
+  void MarkStarted(Task& task);
+  void OccupySlots(const Task& task);
+  void ProposeStart(RepairId id);
   void StartQueuedTasks();
   void StartTasks(NodeId source_id);
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
