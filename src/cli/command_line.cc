@@ -75,7 +75,7 @@ Status PrintSettings() {
 }
 
 void AddTopologyOptions(CLI::App* command, ClusterOptions& options) {
-  command->add_option("--coordinators", options.coordinator_count)->check(CLI::Range(1, 9));
+  command->add_option("--coordinators", options.coordinator_count)->check(CLI::Range(1, 128));
   command->add_option("--workers", options.worker_count)->check(CLI::Range(1, 10000));
   command->add_option("--racks", options.rack_count)->check(CLI::Range(1, 10000));
   command->add_option("--base-port", options.base_port, "The first coordinator's SQL port")
@@ -85,7 +85,8 @@ void AddTopologyOptions(CLI::App* command, ClusterOptions& options) {
 Status StartClusterAndPrintUrl(const ClusterOptions& options) {
   RETURN_IF_ERROR(StartCluster(options));
   ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(options.directory));
-  fmt::print("{} nodes are up. Connect with:\n  psql '{}'\n", manifest.size(), manifest[0].url);
+  fmt::print("{} nodes are up. Connect with:\n  psql '{}'\n", manifest.size(),
+             std::ranges::find_if(manifest, &ManifestNode::is_coordinator)->url);
   return {};
 }
 
@@ -97,7 +98,7 @@ void AddClusterCommands(CLI::App& app, Dispatcher& dispatcher) {
     CLI::App* command = cluster->add_subcommand(name, description);
     command->add_option("--dir", options->directory, "The cluster's directory")->required();
     if (name == "stop") return command;
-    AddSettingsOption(command, options->settings);
+    if (name != "remove-coordinator") AddSettingsOption(command, options->settings);
     command->add_option("--timeout", options->timeout_seconds, "Seconds to wait for the nodes");
     return command;
   };
@@ -122,6 +123,19 @@ void AddClusterCommands(CLI::App& app, Dispatcher& dispatcher) {
     fmt::print("{}\n", name);
     return {};
   });
+
+  CLI::App* add_coordinator =
+      add_command("add-coordinator", "Starts a new coordinator, and prints its name");
+  dispatcher.SetAction(add_coordinator, [=]() -> Status {
+    ASSIGN_OR_RETURN(const std::string name, AddCoordinator(*options));
+    fmt::print("{}\n", name);
+    return {};
+  });
+
+  CLI::App* remove_coordinator =
+      add_command("remove-coordinator", "Stops a coordinator, removes it and deletes its data");
+  remove_coordinator->add_option("NAME", *node_name)->required();
+  dispatcher.SetAction(remove_coordinator, [=] { return RemoveCoordinator(*options, *node_name); });
 }
 
 CLI::Option* AddLocationOptions(CLI::App* command, ClusterLocation& location) {

@@ -20,6 +20,15 @@ void PersistentState::ApplyWrite(PersistentState write) {
   for (Entry& entry : write.entries) entries.push_back(std::move(entry));
 }
 
+Log::Log(const std::vector<Member>& initial_voters) {
+  configurations_[0].mutable_voters()->Add(initial_voters.begin(), initial_voters.end());
+}
+
+const Configuration& Log::GetConfiguration(Index index) const {
+  KINTSUGI_CHECK(index >= base_.index);
+  return std::prev(configurations_.upper_bound(index))->second;
+}
+
 const Entry& Log::GetEntry(Index index) const {
   KINTSUGI_CHECK(index > base_.index && index <= last().index);
   return entries_[index - base_.index - 1];
@@ -27,17 +36,23 @@ const Entry& Log::GetEntry(Index index) const {
 
 void Log::Append(Entry entry) {
   KINTSUGI_CHECK(entry.index() == last().index + 1);
+  if (entry.has_configuration()) configurations_[entry.index()] = entry.configuration();
   entries_.push_back(std::move(entry));
 }
 
 void Log::TruncateFrom(Index index) {
   KINTSUGI_CHECK(index > base_.index && index <= last().index);
   entries_.resize(index - base_.index - 1);
+  configurations_.erase(configurations_.lower_bound(index), configurations_.end());
 }
 
-void Log::Reset(LogPosition base) {
-  base_ = base;
+void Log::Reset(const StateImage& image) {
+  base_ = image.position;
   entries_.clear();
+  configurations_.erase(configurations_.upper_bound(0), configurations_.end());
+  if (image.configuration.stage() != Configuration::INITIAL) {
+    configurations_[base_.index] = image.configuration;
+  }
 }
 
 void Log::DropPrefix(Index index, size_t retained_bytes) {
@@ -48,6 +63,9 @@ void Log::DropPrefix(Index index, size_t retained_bytes) {
   }
   while (base_.index < index) {
     base_ = {entries_.front().term(), entries_.front().index()};
+    if (entries_.front().has_configuration()) {
+      configurations_.erase(configurations_.upper_bound(0), configurations_.find(base_.index));
+    }
     entries_.pop_front();
   }
 }

@@ -3,17 +3,17 @@
 #include <compare>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "consensus/raft.pb.h"
+#include "consensus/configuration.h"
 
 namespace kintsugi::consensus {
 
 using Term = uint64_t;
 using Index = uint64_t;
-using PeerId = uint32_t;
 
 // Identifies a log by its last entry. A greater position is more up to date.
 struct LogPosition {
@@ -27,13 +27,14 @@ struct LogPosition {
 struct StateImage {
   LogPosition position;
   std::shared_ptr<const std::string> data;  // Null if there is no image.
+  Configuration configuration;              // Its voters are ignored if its stage is INITIAL.
 };
 
 // What a node keeps on disk. As a write, it replaces everything if it has an image, and otherwise
 // the term, the vote and the entries from its first entry's index on.
 struct PersistentState {
   Term term = 0;
-  PeerId voted_for = 0;
+  PeerId voted_for;
   StateImage image;
   std::vector<Entry> entries;  // Consecutive.
 
@@ -43,6 +44,8 @@ struct PersistentState {
 // The entries after a compacted prefix, in memory.
 class Log {
  public:
+  explicit Log(const std::vector<Member>& initial_voters);
+
   // The position of the last compacted entry.
   LogPosition base() const { return base_; }
   LogPosition last() const {
@@ -56,15 +59,21 @@ class Log {
     return index == base_.index ? base_.term : GetEntry(index).term();
   }
 
+  // The configuration in effect at `index`. Requires base().index <= index.
+  const Configuration& GetConfiguration(Index index) const;
+  // The index from which the last configuration is known to be in effect.
+  Index configuration_index() const { return configurations_.rbegin()->first; }
+
   void Append(Entry entry);
   void TruncateFrom(Index index);
-  void Reset(LogPosition base);
+  void Reset(const StateImage& image);
   // Drops entries up to `index`, but keeps the newest `retained_bytes` of them.
   void DropPrefix(Index index, size_t retained_bytes);
 
  private:
   LogPosition base_;
   std::deque<Entry> entries_;
+  std::map<Index, Configuration> configurations_;  // Index 0 has the initial one.
 };
 
 }  // namespace kintsugi::consensus

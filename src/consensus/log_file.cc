@@ -9,7 +9,8 @@
 namespace kintsugi::consensus {
 namespace {
 
-constexpr std::string_view kFileHeader = "KTRAFT01";
+constexpr std::string_view kFileHeader = "KTRAFT02";
+constexpr std::string_view kVersion1FileHeader = "KTRAFT01";
 constexpr std::string_view kFileHeaderPrefix = "KTRAFT";
 
 struct RecordHeader {
@@ -30,6 +31,7 @@ std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
     record.set_snapshot_term(write.image.position.term);
     record.set_snapshot_index(write.image.position.index);
     record.set_snapshot_data(*write.image.data);
+    *record.mutable_snapshot_configuration() = write.image.configuration;
   }
   record.mutable_entries()->Add(write.entries.begin(), write.entries.end());
   std::string bytes(sizeof(RecordHeader), '\0');
@@ -59,7 +61,8 @@ PersistentState DecodeRecord(StorageRecord record) {
   PersistentState write{.term = record.term(), .voted_for = record.voted_for()};
   if (record.snapshot_index() != 0) {
     write.image = {{record.snapshot_term(), record.snapshot_index()},
-                   std::make_shared<const std::string>(std::move(*record.mutable_snapshot_data()))};
+                   std::make_shared<const std::string>(std::move(*record.mutable_snapshot_data())),
+                   record.snapshot_configuration()};
   }
   for (Entry& entry : *record.mutable_entries()) write.entries.push_back(std::move(entry));
   return write;
@@ -86,7 +89,8 @@ Result<LogFile::Content> LogFile::Open(bool tolerates_damage) {
   std::string file;
   if (exists) {
     ASSIGN_OR_RETURN(file, file_system_.ReadFile(path_));
-    if (file.starts_with(kFileHeaderPrefix) && !file.starts_with(kFileHeader)) {
+    if (file.starts_with(kFileHeaderPrefix) && !file.starts_with(kFileHeader) &&
+        !file.starts_with(kVersion1FileHeader)) {
       return MakeError(sqlstate::kDataCorrupted, "{} has an unsupported format version", path_);
     }
     valid_size = ReplayRecords(file, content.state);

@@ -18,14 +18,15 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
       random_(options_.random_seed),
       now_(now),
       term_(state.term),
-      voted_for_(state.voted_for),
+      voted_for_(std::move(state.voted_for)),
+      log_(options_.initial_voters),
       image_(std::move(state.image)),
       commit_index_(image_.position.index),
       applied_index_(image_.position.index),
       must_restore_image_(image_.data != nullptr),
       recovery_nonce_(random_()),
       election_deadline_(now) {
-  log_.Reset(image_.position);
+  log_.Reset(image_);
   for (Entry& entry : state.entries) log_.Append(std::move(entry));
   durable_index_ = written_index_ = last_index();
   FinishRecoveryIfComplete();
@@ -34,25 +35,22 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
 void Raft::Tick(Time now) {
   now_ = now;
   if (role_ == Role::kLeader) return TickLeader();
-  if (now_ < election_deadline_) return;
-  if (role_ == Role::kRecovering) return RequestRecovery();
-  Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
+  if (role_ == Role::kRecovering && now_ >= next_recovery_request_at_) RequestRecovery();
+  if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
 }
 
 void Raft::Receive(const Message& message, Time now) {
   now_ = now;
-  const std::vector<PeerId>& ids = options_.member_ids;
-  if (message.to() != options_.id || message.from() == options_.id ||
-      std::find(ids.begin(), ids.end(), message.from()) == ids.end()) {
+  if (message.to() != options_.id || message.from() == options_.id || message.from().empty()) {
     return;
   }
   if (message.has_recovery_request()) return HandleRecoveryRequest(message);
   if (message.has_recovery_response()) return HandleRecoveryResponse(message);
-  if (role_ == Role::kRecovering) return;
+  const bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
+  if (role_ == Role::kRecovering && !is_from_leader) return;
   if (message.has_vote_request()) return HandleVoteRequest(message);
   if (message.has_vote_response()) return HandleVoteResponse(message);
 
-  bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
   if (message.term() < term_) {
     // The reply's term makes a deposed leader step down.
     if (is_from_leader) outbox_.push_back(MakeAppendResponse(message.from(), false, 0, 0));
@@ -62,33 +60,36 @@ void Raft::Receive(const Message& message, Time now) {
     KINTSUGI_CHECK(role_ != Role::kLeader || message.term() > term_);
     BecomeFollower(message.term(), message.from());
   } else if (message.term() > term_) {
-    BecomeFollower(message.term(), 0);
+    BecomeFollower(message.term(), {});
   }
   if (message.has_append_request()) return HandleAppendRequest(message);
   if (message.has_snapshot_chunk()) return HandleSnapshotChunk(message);
   if (message.has_campaign_request() && leader_id_ == message.from()) {
     return Campaign(/*is_pre_vote=*/false, /*is_transfer=*/true);
   }
-  if (role_ != Role::kLeader) return;
-  if (message.has_append_response()) return HandleAppendResponse(message);
-  if (message.has_snapshot_response()) return HandleSnapshotResponse(message);
+  const auto follower = progress_.find(message.from());
+  if (follower == progress_.end()) return;
+  if (message.has_append_response()) return HandleAppendResponse(message, follower->second);
+  if (message.has_snapshot_response()) return HandleSnapshotResponse(message, follower->second);
 }
 
 bool Raft::CanPropose() const {
-  return role_ == Role::kLeader && transfer_target_id_ == 0 &&
+  return role_ == Role::kLeader && transfer_target_id_.empty() &&
          last_index() - commit_index_ < options_.max_uncommitted_entries;
 }
 
 Index Raft::Propose(std::string data) {
   KINTSUGI_CHECK(CanPropose());
-  AppendEntry(std::move(data));
+  Entry entry;
+  entry.set_data(std::move(data));
+  AppendEntry(std::move(entry));
   return last_index();
 }
 
 void Raft::Compact(Index index, std::shared_ptr<const std::string> data) {
   if (index <= image_.position.index) return;
   KINTSUGI_CHECK(index <= applied_index_);
-  image_ = {{log_.GetTerm(index), index}, std::move(data)};
+  image_ = {{log_.GetTerm(index), index}, std::move(data), log_.GetConfiguration(index)};
   is_image_unwritten_ = true;
   log_.DropPrefix(index, options_.retained_log_bytes);
 }
@@ -98,7 +99,7 @@ bool Raft::HasUnwrittenChanges() const {
 }
 
 std::optional<PersistentState> Raft::TakeWrite() {
-  if (started_write_count_ > durable_write_count_ || !HasUnwrittenChanges()) return std::nullopt;
+  if (is_writing() || !HasUnwrittenChanges()) return std::nullopt;
   PersistentState write{.term = term_, .voted_for = voted_for_};
   if (is_image_unwritten_) {
     write.image = image_;
@@ -124,7 +125,11 @@ void Raft::OnWriteDurable() {
 }
 
 std::vector<Message> Raft::TakeMessages() {
-  for (auto& [peer_id, progress] : progress_) SendEntries(peer_id, progress);
+  for (const bool is_voter : {true, false}) {
+    for (auto& [peer_id, progress] : progress_) {
+      if (progress.is_voter == is_voter) SendEntries(peer_id, progress);
+    }
+  }
   return std::exchange(outbox_, {});
 }
 
@@ -138,7 +143,7 @@ const Entry* Raft::TakeCommittedEntry() {
   return &log_.GetEntry(++applied_index_);
 }
 
-Message Raft::MakeMessage(PeerId to) const {
+Message Raft::MakeMessage(const PeerId& to) const {
   Message message;
   message.set_from(options_.id);
   message.set_to(to);

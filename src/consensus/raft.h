@@ -16,10 +16,14 @@ namespace kintsugi::consensus {
 // Time since an arbitrary origin on a monotonic clock. Safety does not depend on it.
 using Time = std::chrono::nanoseconds;
 
+// Two voters tolerate no failure, and a sole voter no lost disk.
+inline constexpr int kMinVoterCount = 3;
+
 struct RaftOptions {
-  PeerId id = 0;
-  std::vector<PeerId> member_ids;  // Includes `id`. Equal on every member.
-  uint64_t random_seed = 0;        // Must differ between starts of one member.
+  PeerId id;
+  // The voters of a log without a configuration. Recovery also asks them for the current one.
+  std::vector<Member> initial_voters;
+  uint64_t random_seed = 0;  // Must differ between starts of one member.
   Time heartbeat_interval = std::chrono::milliseconds(50);
   Time election_timeout = std::chrono::milliseconds(600);  // Plus a random 0 to 50%.
   Time fast_election_interval = std::chrono::milliseconds(10);
@@ -29,14 +33,15 @@ struct RaftOptions {
   size_t retained_log_bytes = 4 << 20;  // Kept in memory behind an image, for slow followers.
 };
 
-// Raft with pre-vote, check-quorum and leadership transfer over a fixed set of members. It does no
+// Raft with pre-vote, check-quorum, leadership transfer, learners and joint consensus. It does no
 // I/O: the owner feeds it messages and time, and then takes what to write, send and apply.
 // Messages may be lost, duplicated and reordered.
 //
-// A member cannot know that its disk is current, so every start begins with recovery. Until all
-// other members have told it their terms and last log positions, it neither votes nor acknowledges
-// entries. Afterwards it abstains in the highest reported term, and treats the highest reported
-// position as its own when it compares logs. That covers any vote or entry that it has forgotten.
+// A member cannot know that its disk is current, so every start begins with recovery. It asks its
+// peers for their terms, last log positions and configurations. Until every member of the newest
+// configuration has answered, it follows a leader but counts toward no quorum. Afterwards it
+// abstains in the highest reported term, and treats the highest reported position as its own when
+// it compares logs. That covers any vote or entry that it has forgotten.
 class Raft {
  public:
   enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
@@ -48,7 +53,7 @@ class Raft {
   void Tick(Time now);
   void Receive(const Message& message, Time now);
   // If `peer_id` is the leader, starts an election without waiting for the timeout.
-  void ReportDisconnected(PeerId peer_id, Time now);
+  void ReportDisconnected(const PeerId& peer_id, Time now);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
   // held can then be lost.
   void SetLostPeers(std::set<PeerId> peer_ids, Time now);
@@ -58,13 +63,23 @@ class Raft {
   Index Propose(std::string data);
   // Asks the most up-to-date responsive follower to take over. False if there is none.
   bool TransferLeadership(Time now);
-  bool CanTransfer() const { return ChooseSuccessor() != 0; }
+  bool CanTransfer() const { return !ChooseSuccessor().empty(); }
   // `data` is the state after the entry at `index`, which TakeCommittedEntry has returned.
   void Compact(Index index, std::shared_ptr<const std::string> data);
+
+  // While this member leads, it sends committed entries to these members too.
+  void SetLearners(std::set<PeerId> learner_ids);
+  // Starts a change to `voters`, at least kMinVoterCount. Returns false unless this member leads,
+  // no change is in progress, and every added voter and a majority of `voters` have caught up.
+  bool ChangeVoters(const VoterSet& voters);
+  // On the leader: the time since `peer_id` last had every committed entry, or became its follower.
+  Time GetLag(const PeerId& peer_id) const;
+  bool IsCaughtUp(const PeerId& peer_id) const;
 
   // At most one write is in progress: call OnWriteDurable before expecting the next.
   std::optional<PersistentState> TakeWrite();
   void OnWriteDurable();
+  bool is_writing() const { return started_write_count_ > durable_write_count_; }
   std::vector<Message> TakeMessages();
   // An image that replaces the state machine. Check before every TakeCommittedEntry.
   std::optional<StateImage> TakeImageToRestore();
@@ -73,16 +88,23 @@ class Raft {
 
   Role role() const { return role_; }
   Term term() const { return term_; }
-  PeerId leader_id() const { return leader_id_; }  // 0 if unknown.
+  const PeerId& leader_id() const { return leader_id_; }  // Empty if unknown.
+  const Configuration& configuration() const { return log_.GetConfiguration(last_index()); }
+  const Configuration& applied_configuration() const {
+    return log_.GetConfiguration(applied_index_);
+  }
   Index commit_index() const { return commit_index_; }
   Index last_index() const { return log_.last().index; }
   // True on a leader that has applied every entry of earlier terms.
   bool IsReadyLeader() const { return role_ == Role::kLeader && applied_index_ >= term_start_; }
   // The members that recovery still waits for.
   std::vector<PeerId> ListAwaitedPeers() const;
+  // The members that this one must be able to reach, apart from its learners.
+  std::vector<Member> ListContacts() const;
 
  private:
   struct Progress {
+    bool is_voter = false;
     Index match_index = 0;
     Index next_index = 1;
     Index sent_commit_index = 0;
@@ -93,43 +115,63 @@ class Raft {
     uint64_t image_offset = 0;
     Time sent_at{};
     Time heard_at{};
+    bool has_caught_up = false;
+    Time caught_up_at{};
+    Index catch_up_index = 0;  // Covers the commit index of catch_up_started_at.
+    Time catch_up_started_at{};
   };
   struct HeldMessage {
     uint64_t write_number;  // Released when this write is durable.
     Message message;
   };
 
-  size_t GetQuorumSize() const { return options_.member_ids.size() / 2 + 1; }
-  Message MakeMessage(PeerId to) const;
+  Message MakeMessage(const PeerId& to) const;
   void SendWhenDurable(Message message);
   bool HasUnwrittenChanges() const;
 
-  // raft_election.cc
+  // raft_recovery.cc
+  bool IsLogIntact() const {
+    return role_ != Role::kRecovering && log_.last() >= recovered_position_;
+  }
+  const Configuration& GetNewestConfiguration() const;
+  bool IsConfirmedNonMember() const;
+  void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
+  void RepeatRecovery();
   void HandleRecoveryRequest(const Message& message);
   void HandleRecoveryResponse(const Message& message);
   void FinishRecoveryIfComplete();
+
+  // raft_election.cc
+  int GetCampaignRank(const PeerId& id, const PeerId& excluded_id = {}) const;
   void ResetElectionDeadline();
-  void ScheduleFastElection(PeerId excluded_id);
-  void BecomeFollower(Term term, PeerId leader_id);
+  void ScheduleFastElection(const PeerId& excluded_id);
+  void BecomeFollower(Term term, const PeerId& leader_id);
   void Campaign(bool is_pre_vote, bool is_transfer);
   void HandleVoteRequest(const Message& message);
   void HandleVoteResponse(const Message& message);
   void CountVotes();
   void BecomeLeader();
+  int GetLeaderPriority(const PeerId& id) const;
   PeerId ChooseSuccessor() const;
 
+  // raft_membership.cc
+  void UpdateFollowers();
+  bool IsConfigurationCommitted() const;
+  void AppendConfiguration(Configuration configuration);
+  void AdvanceConfiguration();
+
   // raft_replication.cc
-  void AppendEntry(std::string data);
+  void AppendEntry(Entry entry);
   void TickLeader();
-  void SendEntries(PeerId peer_id, Progress& progress);
-  void SendImageChunk(PeerId peer_id, Progress& progress);
+  void SendEntries(const PeerId& peer_id, Progress& progress);
+  void SendImageChunk(const PeerId& peer_id, Progress& progress);
   void Rewind(Progress& progress, Index index);
   void HandleAppendRequest(const Message& message);
-  void HandleAppendResponse(const Message& message);
+  void HandleAppendResponse(const Message& message, Progress& progress);
   void HandleSnapshotChunk(const Message& message);
-  void HandleSnapshotResponse(const Message& message);
-  Message MakeAppendResponse(PeerId to, bool is_accepted, Index index, uint64_t round) const;
+  void HandleSnapshotResponse(const Message& message, Progress& progress);
+  Message MakeAppendResponse(const PeerId& to, bool is_accepted, Index index, uint64_t round) const;
   void AdvanceCommitIndex();
 
   const RaftOptions options_;
@@ -138,7 +180,7 @@ class Raft {
   Role role_ = Role::kRecovering;
   Term term_;
   PeerId voted_for_;
-  PeerId leader_id_ = 0;
+  PeerId leader_id_;
   Log log_;
   StateImage image_;  // log_.base().index <= image_.position.index <= commit_index_.
   Index commit_index_;
@@ -146,19 +188,25 @@ class Raft {
   bool must_restore_image_;
 
   uint64_t recovery_nonce_;
-  std::set<PeerId> recovered_peer_ids_;
+  Time next_recovery_request_at_{};
+  Time next_recovery_refresh_at_{};
+  std::set<PeerId> answered_peer_ids_;
+  std::set<PeerId> intact_peer_ids_;  // Those that answered with is_log_intact.
   std::set<PeerId> lost_peer_ids_;
-  LogPosition reported_position_;   // The highest in the answers to recovery_nonce_.
+  Configuration reported_configuration_;         // Of the most up-to-date log in the answers,
+  LogPosition reported_configuration_position_;  // which ends here.
+  LogPosition reported_position_;   // The highest in the voters' answers to recovery_nonce_.
   LogPosition recovered_position_;  // No vote goes to a log behind this, the own log included.
 
   Time election_deadline_;
   Time leader_heard_at_{};
   int fast_elections_left_ = 0;
-  std::set<PeerId> voter_ids_;
+  std::set<PeerId> granted_vote_ids_;
 
+  std::set<PeerId> learner_ids_;
   std::map<PeerId, Progress> progress_;
   Index term_start_ = 0;
-  PeerId transfer_target_id_ = 0;
+  PeerId transfer_target_id_;
   Time transfer_deadline_{};
 
   LogPosition incoming_image_position_;

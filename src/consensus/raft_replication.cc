@@ -1,6 +1,7 @@
 // Replication of entries and state images from the leader to followers.
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "common/check.h"
 #include "common/probe.h"
@@ -8,31 +9,36 @@
 
 namespace kintsugi::consensus {
 
-void Raft::AppendEntry(std::string data) {
-  Entry entry;
+void Raft::AppendEntry(Entry entry) {
   entry.set_term(term_);
   entry.set_index(last_index() + 1);
-  entry.set_data(std::move(data));
   log_.Append(std::move(entry));
 }
 
 void Raft::TickLeader() {
-  if (now_ >= transfer_deadline_) transfer_target_id_ = 0;
-  size_t responsive_count = 1;
-  for (const auto& [peer_id, progress] : progress_) {
-    if (now_ - progress.heard_at < 2 * options_.election_timeout) ++responsive_count;
+  if (now_ >= transfer_deadline_) transfer_target_id_.clear();
+  auto is_responsive = [&](const PeerId& id) {
+    return id == options_.id || now_ - progress_.at(id).heard_at < 2 * options_.election_timeout;
+  };
+  if (!HasQuorum(configuration(), is_responsive)) return BecomeFollower(term_, {});
+  AdvanceConfiguration();
+  const PeerId successor_id = ChooseSuccessor();
+  if (GetLeaderPriority(successor_id) > GetLeaderPriority(options_.id) &&
+      progress_.at(successor_id).match_index >= commit_index_) {
+    TransferLeadership(now_);
   }
-  if (responsive_count < GetQuorumSize()) BecomeFollower(term_, 0);
 }
 
-void Raft::SendEntries(PeerId peer_id, Progress& progress) {
+void Raft::SendEntries(const PeerId& peer_id, Progress& progress) {
   bool is_heartbeat_due = now_ - progress.sent_at >= options_.heartbeat_interval;
   if (progress.next_index <= log_.base().index) {
     if (progress.image.data == nullptr || is_heartbeat_due) SendImageChunk(peer_id, progress);
     return;
   }
+  // A member that cannot campaign must not refuse votes because of an uncommitted entry.
+  const Index last_sendable_index = progress.is_voter ? last_index() : commit_index_;
   auto can_send_entry = [&] {
-    return progress.next_index <= last_index() &&
+    return progress.next_index <= last_sendable_index &&
            progress.in_flight_bytes < options_.max_in_flight_bytes;
   };
   bool must_send = is_heartbeat_due || progress.sent_commit_index < commit_index_;
@@ -56,7 +62,7 @@ void Raft::SendEntries(PeerId peer_id, Progress& progress) {
 }
 
 // A chunk without data is the heartbeat. Its answer says which chunk the follower needs.
-void Raft::SendImageChunk(PeerId peer_id, Progress& progress) {
+void Raft::SendImageChunk(const PeerId& peer_id, Progress& progress) {
   if (progress.image.data == nullptr ||
       (progress.image_offset == 0 && progress.image.position != image_.position)) {
     progress.image = image_;
@@ -68,11 +74,11 @@ void Raft::SendImageChunk(PeerId peer_id, Progress& progress) {
   chunk.set_size_bytes(progress.image.data->size());
   chunk.set_offset(progress.image_offset);
   chunk.set_round(progress.round);
+  *chunk.mutable_configuration() = progress.image.configuration;
   progress.sent_at = now_;
 }
 
-void Raft::HandleSnapshotResponse(const Message& message) {
-  Progress& progress = progress_[message.from()];
+void Raft::HandleSnapshotResponse(const Message& message, Progress& progress) {
   progress.heard_at = now_;
   const SnapshotResponse& response = message.snapshot_response();
   if (progress.image.data == nullptr || response.round() != progress.round ||
@@ -104,9 +110,10 @@ void Raft::HandleSnapshotChunk(const Message& message) {
       response.set_round(chunk.round());
       return;
     }
-    image_ = {position, std::make_shared<const std::string>(std::move(incoming_image_))};
+    image_ = {position, std::make_shared<const std::string>(std::move(incoming_image_)),
+              chunk.configuration()};
     incoming_image_ = {};
-    log_.Reset(position);
+    log_.Reset(image_);
     durable_index_ = std::min(durable_index_, commit_index_);
     written_index_ = std::min(written_index_, commit_index_);
     commit_index_ = applied_index_ = position.index;
@@ -115,12 +122,14 @@ void Raft::HandleSnapshotChunk(const Message& message) {
   SendWhenDurable(MakeAppendResponse(message.from(), true, position.index, chunk.round()));
 }
 
-Message Raft::MakeAppendResponse(PeerId to, bool is_accepted, Index index, uint64_t round) const {
+Message Raft::MakeAppendResponse(const PeerId& to, bool is_accepted, Index index,
+                                 uint64_t round) const {
   Message message = MakeMessage(to);
   AppendResponse& response = *message.mutable_append_response();
   response.set_is_accepted(is_accepted);
   response.set_index(index);
   response.set_round(round);
+  response.set_is_recovering(role_ == Role::kRecovering);
   return message;
 }
 
@@ -162,16 +171,17 @@ void Raft::Rewind(Progress& progress, Index index) {
   progress.image = {};
 }
 
-void Raft::HandleAppendResponse(const Message& message) {
-  Progress& progress = progress_[message.from()];
-  progress.heard_at = now_;
+void Raft::HandleAppendResponse(const Message& message, Progress& progress) {
   const AppendResponse& response = message.append_response();
+  // A recovering member may have forgotten a later term, in which this leader was deposed.
+  const bool is_counted =
+      !response.is_recovering() || !KINTSUGI_SAFETY_RULE("raft_ignores_recovering_member");
+  if (is_counted) progress.heard_at = now_;
   if (!response.is_accepted()) {
     if (response.round() == progress.round) Rewind(progress, response.index());
     return;
   }
   if (response.index() > last_index() || response.index() == 0) return;
-  progress.match_index = std::max(progress.match_index, response.index());
   if (progress.next_index <= response.index()) {
     progress.next_index = response.index() + 1;
     progress.image = {};
@@ -180,20 +190,35 @@ void Raft::HandleAppendResponse(const Message& message) {
     progress.in_flight_bytes -= progress.in_flight.front().second;
     progress.in_flight.pop_front();
   }
-  AdvanceCommitIndex();
+  if (!is_counted) return;
+  progress.match_index = std::max(progress.match_index, response.index());
+  if (progress.match_index >= std::min(progress.catch_up_index, commit_index_)) {
+    progress.has_caught_up = true;
+    progress.caught_up_at = std::exchange(progress.catch_up_started_at, now_);
+    progress.catch_up_index = commit_index_;
+  }
+  if (!progress.is_voter) return;
   if (message.from() == transfer_target_id_ && progress.match_index == last_index()) {
     outbox_.emplace_back(MakeMessage(message.from())).mutable_campaign_request();
   }
+  AdvanceCommitIndex();  // May erase `progress`.
 }
 
 void Raft::AdvanceCommitIndex() {
-  std::vector<Index> indexes = {durable_index_};
-  for (const auto& [peer_id, progress] : progress_) indexes.push_back(progress.match_index);
-  std::sort(indexes.begin(), indexes.end(), std::greater<>());
-  Index index = indexes[GetQuorumSize() - 1];
+  Index index = last_index();
+  for (const VoterSet* voters : ListVoterSets(configuration())) {
+    std::vector<Index> indexes;
+    for (const Member& voter : *voters) {
+      indexes.push_back(voter.id() == options_.id ? durable_index_
+                                                  : progress_.at(voter.id()).match_index);
+    }
+    std::sort(indexes.begin(), indexes.end(), std::greater<>());
+    index = std::min(index, indexes[indexes.size() / 2]);
+  }
   // Only an entry of the current term commits by counting replicas.
   if (index < term_start_ && KINTSUGI_SAFETY_RULE("raft_commits_own_term")) return;
   commit_index_ = std::max(commit_index_, index);
+  AdvanceConfiguration();
 }
 
 }  // namespace kintsugi::consensus

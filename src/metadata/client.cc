@@ -56,8 +56,6 @@ Client::Client(Service& service, SharedState& shared_state, EventLoop& loop, siz
       snapshot_(shared_state.publication.snapshot),
       unavailability_reason_(shared_state.publication.unavailability_reason) {}
 
-NodeId Client::node_id() const { return shared_state_.node_id; }
-
 void Client::Refresh() {
   SharedState::Publication publication;
   {
@@ -70,6 +68,7 @@ void Client::Refresh() {
                            publication.lease_expiry_us != lease_expiry_us_ ||
                            publication.probed_worker_ids != probed_worker_ids_;
   std::swap(snapshot_, publication.snapshot);
+  node_id_ = publication.node_id;
   session_id_ = publication.session_id;
   lease_expiry_us_ = publication.lease_expiry_us;
   unavailability_reason_ = std::move(publication.unavailability_reason);

@@ -67,7 +67,8 @@ class Client {
   Client(Service& service, SharedState& shared_state, EventLoop& loop, size_t loop_index);
 
   EventLoop& loop() { return loop_; }
-  NodeId node_id() const;
+  // 0 until this coordinator has joined. It changes only between sessions.
+  NodeId node_id() const { return node_id_; }
 
   // Never null. It changes only between callbacks of the loop, just before the listeners run, so
   // copy the pointer to keep using a snapshot across a suspension.
@@ -145,6 +146,7 @@ class Client {
   const size_t loop_index_;
 
   SnapshotPtr snapshot_;
+  NodeId node_id_ = 0;
   SessionId session_id_ = 0;
   int64_t lease_expiry_us_ = 0;
   std::string unavailability_reason_;

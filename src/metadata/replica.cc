@@ -10,11 +10,6 @@
 namespace kintsugi::metadata {
 namespace {
 
-constexpr int64_t kTickIntervalUs = 25 * kMicrosecondsPerMillisecond;
-constexpr int64_t kElectionTickIntervalUs = 5 * kMicrosecondsPerMillisecond;
-constexpr int64_t kHeartbeatIntervalUs = 200 * kMicrosecondsPerMillisecond;
-// A coordinator that was declared lost but is running gets this long to answer.
-constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
 constexpr int64_t kShutdownTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
 
 bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
@@ -35,103 +30,56 @@ Replica::Replica(EventLoop& loop, const NodeConfig& config, FileSystem& file_sys
       term_metric_(loop.metrics().AddGauge("kintsugi_raft_term", "Rises with each election.")),
       applied_index_metric_(loop.metrics().AddGauge("kintsugi_raft_applied_index",
                                                     "The last applied metadata entry.")),
-      snapshot_(shared_state.publication.snapshot),
-      tick_timer_(loop) {}
+      is_recovering_metric_(loop.metrics().AddGauge(
+          "kintsugi_raft_is_recovering", "1 from a start until the coordinator may vote.")),
+      snapshot_(shared_state.publication.snapshot) {}
 
 Status Replica::Start() {
-  const NodeId node_id = shared_state_.node_id;
-  if (node_id == 0 || config_.coordinators.size() >= kFirstWorkerId) {
-    return MakeError(sqlstate::kConfigFileError,
-                     "coordinators must list this node ({}) and fewer than {} nodes", config_.name,
-                     kFirstWorkerId);
-  }
-  for (NodeId id = 1; id <= config_.coordinators.size(); ++id) {
-    if (config_.coordinators[id - 1].name == config_.lost_coordinator) waived_node_ids_.insert(id);
-  }
-  if (!config_.lost_coordinator.empty() && waived_node_ids_.empty()) {
-    return MakeError(sqlstate::kConfigFileError, "lost_coordinator: {} is not in coordinators",
-                     config_.lost_coordinator);
-  }
   ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
-  network_ = std::make_unique<CoordinatorNetwork>(
-      loop_, config_, node_id, credentials,
-      CoordinatorNetwork::Handlers{
-          [this](NodeId from, CoordinatorMessage& message) { HandleMessage(from, message); },
-          [this](NodeId peer_id) { HandleConnected(peer_id); },
-          [this](NodeId peer_id) {
-            log_->ReportDisconnected(peer_id);
-            Tick();
-          }});
-  ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(loop_, config_, node_id, file_system_, *network_,
-                                             [this](const Changes& changes, bool was_restored) {
-                                               OnProgress(changes, was_restored);
-                                             }));
+  member_ = std::make_unique<RaftMember>(
+      loop_, config_, credentials,
+      RaftMember::Handlers{
+          [this](const std::string& from, CoordinatorMessage& message) {
+            HandleMessage(from, message);
+          },
+          [this](const std::string& peer_name) { HandleConnected(peer_name); },
+          [this](const Changes& changes, bool was_restored) { OnProgress(changes, was_restored); },
+          [this](bool is_heartbeat_due) { Tick(is_heartbeat_due); }});
+  RETURN_IF_ERROR(member_->Start(file_system_));
+  log_ = &member_->log();
   session_ = std::make_unique<SessionKeeper>(
-      loop_, config_, node_id, log_->state(), admin_password_, [this](CommandBatch batch) {
+      loop_, config_, log_->state(), admin_password_, [this](CommandBatch batch) {
         CoordinatorMessage message;
         *message.mutable_forwarded_commands() = std::move(batch);
         SendTo(log_->raft().leader_id(), std::move(message));
       });
   server_ = std::make_unique<rpc::ChannelServer>(loop_, credentials);
   server_->SetHandler(rpc::Service::kRaft, [this](std::unique_ptr<rpc::Channel> channel) {
-    network_->Accept(std::move(channel));
+    member_->network().Accept(std::move(channel));
   });
   server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
     AcceptWorker(std::move(channel));
   });
-  RETURN_IF_ERROR(AttributeToSetting("listen_address", server_->Listen(config_.listen_address)));
-  started_at_us_ = loop_.GetMonotonicTimeUs();
-  tick_timer_.Start(0, [this] { Tick(); });
-  return {};
+  return AttributeToSetting("listen_address", server_->Listen(config_.listen_address));
 }
 
-void Replica::Tick() {
-  const int64_t now_us = loop_.GetMonotonicTimeUs();
-  network_->Tick();
-  log_->Tick();
+void Replica::Tick(bool is_heartbeat_due) {
   session_->Tick();
+  for (Command& renewal : std::exchange(batched_renewals_, {})) log_->Append(std::move(renewal));
   if (primary_ != nullptr) primary_->Tick();
-  if (now_us >= next_heartbeat_at_us_) {
-    next_heartbeat_at_us_ = now_us + kHeartbeatIntervalUs;
-    SendHeartbeat();
-    UpdateLostPeers();
+  if (is_heartbeat_due) {
     ReportApplied(/*is_forced=*/true);
     if (primary_ != nullptr) primary_->BroadcastState();
     Publish();
   }
-  loop_.metrics().set_ready(now_us < session_->lease_expiry_us());
-  bool is_electing = log_->raft().leader_id() == 0;
-  tick_timer_.Start(is_electing ? kElectionTickIntervalUs : kTickIntervalUs, [this] { Tick(); });
-}
-
-void Replica::SendHeartbeat() {
-  CoordinatorMessage message;
-  Heartbeat& heartbeat = *message.mutable_heartbeat();
-  for (NodeId id = 1; id <= config_.coordinators.size(); ++id) {
-    const Node* node = log_->state().FindNode(id);
-    // A recovering member's state may be old enough to predate the coordinator's replacement.
-    bool is_current = log_->raft().role() != consensus::Raft::Role::kRecovering;
-    if (waived_node_ids_.contains(id) ||
-        (is_current && node != nullptr && node->membership == REMOVED)) {
-      heartbeat.add_lost_node_ids(id);
-    }
-  }
-  network_->Broadcast(message);
-}
-
-void Replica::UpdateLostPeers() {
-  if (log_->raft().role() != consensus::Raft::Role::kRecovering ||
-      loop_.GetMonotonicTimeUs() - started_at_us_ < kLostPeerWaitUs) {
-    return;
-  }
-  std::set<NodeId> lost_ids = waived_node_ids_;
-  for (const auto& [peer_id, ids] : lost_node_ids_by_peer_) lost_ids.insert(ids.begin(), ids.end());
-  log_->SetLostPeers(std::move(lost_ids));
+  loop_.metrics().set_ready(loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
+  is_recovering_metric_.Set(log_->raft().role() == consensus::Raft::Role::kRecovering);
 }
 
 void Replica::WaiveCoordinator(NodeId node_id) {
-  LOG_WARNING("an operator declared a coordinator lost", "node_id", node_id);
-  waived_node_ids_.insert(node_id);
+  const std::string name(log_->state().GetNodeName(node_id));
+  LOG_WARNING("an operator declared a coordinator lost", "peer", name);
+  member_->WaiveMember(name);
 }
 
 void Replica::Shutdown(Callback done) {
@@ -154,23 +102,35 @@ void Replica::ContinueShutdown() {
   }
 }
 
-void Replica::SendTo(NodeId to, CoordinatorMessage message) {
-  if (to == shared_state_.node_id) return HandleMessage(to, message);
-  network_->Send(to, message);
+void Replica::SendTo(const std::string& to, CoordinatorMessage message) {
+  if (to == config_.name) return HandleMessage(to, message);
+  member_->network().Send(to, message);
 }
 
-void Replica::HandleMessage(NodeId from, CoordinatorMessage& message) {
+NodeId Replica::FindCoordinatorId(const std::string& name) const {
+  const auto found = coordinator_ids_.find(name);
+  return found != coordinator_ids_.end() ? found->second : 0;
+}
+
+void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {
+  const bool is_from_voter = IsVoter(log_->raft().configuration(), from);
+  for (Command& command : *batch.mutable_commands()) {
+    if (IsPrimaryCommand(command) || log_->IsBacklogged()) continue;
+    if (command.session_renewal().session_id() != 0 && !is_from_voter) {
+      batched_renewals_.push_back(std::move(command));
+    } else {
+      log_->Append(std::move(command));
+    }
+  }
+}
+
+void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message) {
   switch (message.body_case()) {
-    case CoordinatorMessage::kRaft:
-      if (message.raft().from() == from) log_->Receive(message.raft());
-      return;
     case CoordinatorMessage::kForwardedCommands:
-      for (Command& command : *message.mutable_forwarded_commands()->mutable_commands()) {
-        if (!IsPrimaryCommand(command) && !log_->IsBacklogged()) log_->Append(std::move(command));
-      }
-      return;
+      return AppendForwardedCommands(from, *message.mutable_forwarded_commands());
     case CoordinatorMessage::kAppliedReport:
-      if (primary_ != nullptr) primary_->HandleAppliedReport(from, message.applied_report());
+      if (primary_ != nullptr)
+        primary_->HandleAppliedReport(FindCoordinatorId(from), message.applied_report());
       return;
     case CoordinatorMessage::kClusterReport:
       if (message.cluster_report().applied_index() >= cluster_report_.applied_index()) {
@@ -181,35 +141,32 @@ void Replica::HandleMessage(NodeId from, CoordinatorMessage& message) {
     case CoordinatorMessage::kPositionQuery:
       return AnswerPositionQuery(from, message.position_query());
     case CoordinatorMessage::kPositionAnswer:
-      if (primary_ != nullptr) primary_->HandlePositionAnswer(from, message.position_answer());
+      if (primary_ != nullptr)
+        primary_->HandlePositionAnswer(FindCoordinatorId(from), message.position_answer());
       return;
     case CoordinatorMessage::kObservations:
       ApplyObservations(message.observations(), log_->state(), log_->observations());
       are_observations_changed_ = true;
       return;
-    case CoordinatorMessage::kHeartbeat: {
-      const auto& ids = message.heartbeat().lost_node_ids();
-      lost_node_ids_by_peer_[from] = {ids.begin(), ids.end()};
-      return;
-    }
+    case CoordinatorMessage::kRaft:
+    case CoordinatorMessage::kHeartbeat:
     case CoordinatorMessage::BODY_NOT_SET:
       return;
   }
 }
 
-void Replica::HandleConnected(NodeId peer_id) {
-  waived_node_ids_.erase(peer_id);
-  if (peer_id == log_->raft().leader_id()) session_->Resend();
-  if (primary_ != nullptr) primary_->SendAllObservations(peer_id);
+void Replica::HandleConnected(const std::string& peer_name) {
+  if (peer_name == log_->raft().leader_id()) session_->Resend();
+  if (primary_ != nullptr) primary_->SendAllObservations(FindCoordinatorId(peer_name));
 }
 
 void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
   if (primary_ != nullptr) return primary_->AcceptWorker(std::move(channel));
   channel->Start({[](std::string_view, std::string_view) {}, [](const Status&) {}});
-  SendNotPrimary(*channel, log_->state().FindNode(log_->raft().leader_id()));
+  SendNotPrimary(*channel, log_->state().FindNode(FindCoordinatorId(log_->raft().leader_id())));
 }
 
-void Replica::AnswerPositionQuery(NodeId from, PositionQuery query) {
+void Replica::AnswerPositionQuery(const std::string& from, PositionQuery query) {
   for (SharedState::LoopState& loop : shared_state_.loops) {
     std::lock_guard lock(loop.mutex);
     if (query.node_id() >= loop.positions.size()) continue;
@@ -261,6 +218,7 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     snapshot_ = std::make_shared<const State>(log_->state());
     are_observations_changed_ = false;
     applied_index_metric_.Set(static_cast<int64_t>(snapshot_->index));
+    if (was_restored || !changes.node_ids.empty()) IndexCoordinators();
     UpdateSessionClocks(*snapshot_, loop_.GetMonotonicTimeUs(), session_clocks_);
     session_->OnApplied(changes, was_restored);
     Publish();
@@ -269,9 +227,8 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
   if (leader != known_leader_) {
     known_leader_ = leader;
     term_metric_.Set(static_cast<int64_t>(raft.term()));
-    if (raft.leader_id() != 0) {
-      LOG_INFO("primary elected", "primary", config_.coordinators[raft.leader_id() - 1].name,
-               "term", raft.term());
+    if (!raft.leader_id().empty()) {
+      LOG_INFO("primary elected", "primary", raft.leader_id(), "term", raft.term());
       session_->Resend();
       ReportApplied(/*is_forced=*/true);
     }
@@ -284,25 +241,35 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
   if (on_shutdown_) ContinueShutdown();
 }
 
+void Replica::IndexCoordinators() {
+  coordinator_ids_.clear();
+  snapshot_->nodes.Visit([&](const Node& node) {
+    if (node.IsCurrentCoordinator()) coordinator_ids_[node.name] = node.id;
+  });
+}
+
 void Replica::UpdatePrimary(const Changes& changes) {
   if (primary_ != nullptr) return primary_->OnApplied(snapshot_, changes);
   if (!log_->raft().IsReadyLeader()) return;
-  primary_ = std::make_unique<Primary>(
-      loop_, config_, shared_state_.node_id, *log_, primary_metrics_, session_clocks_,
-      [this](NodeId to, const CoordinatorMessage& message) { SendTo(to, message); });
+  primary_ =
+      std::make_unique<Primary>(loop_, config_, *log_, primary_metrics_, session_clocks_,
+                                [this](NodeId to, const CoordinatorMessage& message) {
+                                  SendTo(std::string(log_->state().GetNodeName(to)), message);
+                                });
   primary_->Start(snapshot_, admin_password_);
 }
 
 std::string Replica::DescribeUnavailability() const {
   if (shutdown_deadline_us_ != 0) return "it is shutting down";
-  if (log_->raft().role() != consensus::Raft::Role::kRecovering) {
+  if (session_->node_id() == 0 && snapshot_->FindNode(config_.name) != nullptr) {
+    return fmt::format("its name \"{}\" belongs to a worker", config_.name);
+  }
+  const consensus::Raft& raft = log_->raft();
+  if (raft.role() != consensus::Raft::Role::kRecovering || raft.ListAwaitedPeers().empty()) {
     return "it has no session lease from a majority of the coordinators";
   }
-  std::vector<std::string_view> names;
-  for (NodeId id : log_->raft().ListAwaitedPeers()) {
-    names.push_back(config_.coordinators[id - 1].name);
-  }
-  return fmt::format("it has restarted and has not heard from {}", fmt::join(names, " and "));
+  return fmt::format("it has restarted and has not heard from {}",
+                     fmt::join(raft.ListAwaitedPeers(), " and "));
 }
 
 void Replica::Publish() {
@@ -312,6 +279,7 @@ void Replica::Publish() {
   const auto& lock_ids = cluster_report_.undrained_lock_ids();
   const auto& worker_ids = cluster_report_.probed_worker_ids();
   SharedState::Publication publication{.snapshot = snapshot_,
+                                       .node_id = session_->node_id(),
                                        .session_id = session_->session_id(),
                                        .lease_expiry_us = session_->lease_expiry_us(),
                                        .unavailability_reason = DescribeUnavailability(),

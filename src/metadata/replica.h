@@ -2,12 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 
-#include "metadata/coordinator_network.h"
 #include "metadata/primary/primary.h"
-#include "metadata/replicated_log.h"
+#include "metadata/raft_member.h"
 #include "metadata/session_keeper.h"
 #include "metadata/shared_state.h"
 
@@ -31,16 +29,18 @@ class Replica {
   void WaiveCoordinator(NodeId node_id);
 
  private:
-  void Tick();
-  void SendHeartbeat();
-  void UpdateLostPeers();
+  void Tick(bool is_heartbeat_due);
   void ContinueShutdown();
-  void HandleMessage(NodeId from, CoordinatorMessage& message);
-  void HandleConnected(NodeId peer_id);
+  void HandleMessage(const std::string& from, CoordinatorMessage& message);
+  void HandleConnected(const std::string& peer_name);
+  void AppendForwardedCommands(const std::string& from, CommandBatch& batch);
+  // Returns 0 if the state has no such coordinator.
+  NodeId FindCoordinatorId(const std::string& name) const;
+  void IndexCoordinators();
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
   // Also delivers to this coordinator.
-  void SendTo(NodeId to, CoordinatorMessage message);
-  void AnswerPositionQuery(NodeId from, PositionQuery query);
+  void SendTo(const std::string& to, CoordinatorMessage message);
+  void AnswerPositionQuery(const std::string& from, PositionQuery query);
 
   void OnProgress(const Changes& changes, bool was_restored);
   void UpdatePrimary(const Changes& changes);
@@ -56,14 +56,15 @@ class Replica {
   PrimaryMetrics primary_metrics_;
   Metric& term_metric_;
   Metric& applied_index_metric_;
+  Metric& is_recovering_metric_;
 
-  std::unique_ptr<CoordinatorNetwork> network_;
-  std::unique_ptr<ReplicatedLog> log_;
+  std::unique_ptr<RaftMember> member_;
+  ReplicatedLog* log_ = nullptr;  // Owned by member_.
   std::unique_ptr<SessionKeeper> session_;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<rpc::ChannelServer> server_;
 
-  std::pair<consensus::Term, NodeId> known_leader_;
+  std::pair<consensus::Term, std::string> known_leader_;
   SnapshotPtr snapshot_;
   bool are_observations_changed_ = false;
   AppliedReport sent_report_;
@@ -71,15 +72,13 @@ class Replica {
   std::vector<Callback> finished_commands_;  // Run after the next publication.
   SessionClocks session_clocks_;
 
-  // Declared lost by this coordinator's operator, until they connect; and by each peer's.
-  std::set<NodeId> waived_node_ids_;
-  std::map<NodeId, std::set<NodeId>> lost_node_ids_by_peer_;
+  std::map<std::string, NodeId> coordinator_ids_;
+  // Learners' renewals share one entry per tick. An entry for each, sent to every learner, would
+  // take a number of messages that is quadratic in the number of coordinators.
+  std::vector<Command> batched_renewals_;
 
-  int64_t started_at_us_ = 0;
-  int64_t next_heartbeat_at_us_ = 0;
   Callback on_shutdown_;
   int64_t shutdown_deadline_us_ = 0;
-  Timer tick_timer_;
 };
 
 }  // namespace kintsugi::metadata

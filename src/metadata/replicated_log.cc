@@ -17,27 +17,31 @@ constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
 }  // namespace
 
 Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(EventLoop& loop,
-                                                           const NodeConfig& config, NodeId node_id,
+                                                           const NodeConfig& config,
                                                            FileSystem& file_system,
-                                                           CoordinatorNetwork& network,
+                                                           MemberNetwork& network,
                                                            ProgressHandler on_progress) {
   RETURN_IF_ERROR(file_system.CreateDirectories(config.data_directory));
-  auto file =
-      std::make_shared<consensus::LogFile>(file_system, config.data_directory + "/metadata.log");
+  auto file = std::make_shared<consensus::LogFile>(file_system, GetPath(config));
   // To Raft's recovery, a damaged log is just an old disk.
-  ASSIGN_OR_RETURN(consensus::LogFile::Content content,
-                   file->Open(/*tolerates_damage=*/config.coordinators.size() >= 3));
+  const bool tolerates_damage =
+      config.role == NodeRole::kWorker || config.coordinators.size() >= consensus::kMinVoterCount;
+  ASSIGN_OR_RETURN(consensus::LogFile::Content content, file->Open(tolerates_damage));
   if (content.was_damaged) {
     LOG_ERROR("metadata.log was damaged; the other coordinators will restore it");
   }
-  consensus::RaftOptions options{.id = node_id, .random_seed = loop.GetRandom()};
-  for (NodeId id = 1; id <= config.coordinators.size(); ++id) options.member_ids.push_back(id);
+  consensus::RaftOptions options{.id = config.name, .random_seed = loop.GetRandom()};
+  for (const CoordinatorAddress& coordinator : config.coordinators) {
+    consensus::Member& voter = options.initial_voters.emplace_back();
+    voter.set_id(coordinator.name);
+    voter.set_address(coordinator.address);
+  }
   return std::unique_ptr<ReplicatedLog>(
       new ReplicatedLog(loop, network, std::move(file), std::move(options),
                         std::move(content.state), std::move(on_progress)));
 }
 
-ReplicatedLog::ReplicatedLog(EventLoop& loop, CoordinatorNetwork& network,
+ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,
                              std::shared_ptr<consensus::LogFile> file,
                              consensus::RaftOptions options, consensus::PersistentState state,
                              ProgressHandler on_progress)
@@ -74,14 +78,24 @@ void ReplicatedLog::Receive(const consensus::Message& message) {
   ScheduleWork();
 }
 
-void ReplicatedLog::ReportDisconnected(NodeId peer_id) {
-  raft_.ReportDisconnected(peer_id, GetTime());
+void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
+  raft_.ReportDisconnected(peer_name, GetTime());
   ScheduleWork();
 }
 
-void ReplicatedLog::SetLostPeers(std::set<NodeId> peer_ids) {
-  raft_.SetLostPeers(std::move(peer_ids), GetTime());
+void ReplicatedLog::SetLostPeers(std::set<std::string> peer_names) {
+  raft_.SetLostPeers(std::move(peer_names), GetTime());
   ScheduleWork();
+}
+
+void ReplicatedLog::SetLearners(std::set<std::string> learner_names) {
+  raft_.SetLearners(std::move(learner_names));
+  ScheduleWork();
+}
+
+bool ReplicatedLog::ChangeVoters(const consensus::VoterSet& voters) {
+  ScheduleWork();
+  return raft_.ChangeVoters(voters);
 }
 
 bool ReplicatedLog::TransferLeadership() {
@@ -105,8 +119,17 @@ void ReplicatedLog::DoWork() {
     *message.mutable_raft() = std::move(raft_message);
     network_.Send(message.raft().to(), message);
   }
+  const LogIndex previous_index = state().index;
   bool was_restored = ApplyCommittedEntries();
-  on_progress_(state_machine_.TakeChanges(), was_restored);
+  if (was_restored || state().index != previous_index) {
+    std::vector<std::string> voter_names;
+    for (const consensus::Member& member : ListMembers(raft_.applied_configuration())) {
+      voter_names.push_back(member.id());
+    }
+    state_machine_.set_voter_names(std::move(voter_names));
+  }
+  const Changes changes = state_machine_.TakeChanges();
+  if (on_progress_) on_progress_(changes, was_restored);
   CompactIfDue();
 }
 

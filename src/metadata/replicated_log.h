@@ -8,23 +8,27 @@
 #include "consensus/log_file.h"
 #include "consensus/raft.h"
 #include "io/event_loop.h"
-#include "metadata/coordinator_network.h"
+#include "metadata/member_network.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
 
-// Runs Raft on the control loop: it batches commands into entries, writes and sends what Raft asks
+// Runs Raft on one event loop: it batches commands into entries, writes and sends what Raft asks
 // for, applies committed entries to the state machine, and compacts the log.
 class ReplicatedLog {
  public:
   // Runs after every round of work, even one that applied nothing. `was_restored` says that an
-  // image replaced the state, so `changes` is incomplete.
+  // image replaced the state, so `changes` is incomplete. May be null.
   using ProgressHandler = Function<void(const Changes& changes, bool was_restored)>;
 
   static Result<std::unique_ptr<ReplicatedLog>> Open(EventLoop& loop, const NodeConfig& config,
-                                                     NodeId node_id, FileSystem& file_system,
-                                                     CoordinatorNetwork& network,
+                                                     FileSystem& file_system,
+                                                     MemberNetwork& network,
                                                      ProgressHandler on_progress);
+
+  static std::string GetPath(const NodeConfig& config) {
+    return config.data_directory + "/metadata.log";
+  }
 
   const State& state() const { return state_machine_.state(); }
   Observations& observations() { return state_machine_.observations(); }
@@ -38,14 +42,16 @@ class ReplicatedLog {
 
   void Tick();
   void Receive(const consensus::Message& message);
-  void ReportDisconnected(NodeId peer_id);
-  void SetLostPeers(std::set<NodeId> peer_ids);
+  void ReportDisconnected(const std::string& peer_name);
+  void SetLostPeers(std::set<std::string> peer_names);
+  void SetLearners(std::set<std::string> learner_names);
+  bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();
 
  private:
-  ReplicatedLog(EventLoop& loop, CoordinatorNetwork& network,
-                std::shared_ptr<consensus::LogFile> file, consensus::RaftOptions options,
-                consensus::PersistentState state, ProgressHandler on_progress);
+  ReplicatedLog(EventLoop& loop, MemberNetwork& network, std::shared_ptr<consensus::LogFile> file,
+                consensus::RaftOptions options, consensus::PersistentState state,
+                ProgressHandler on_progress);
 
   consensus::Time GetTime() { return std::chrono::microseconds(loop_.GetMonotonicTimeUs()); }
   void ScheduleWork();
@@ -57,7 +63,7 @@ class ReplicatedLog {
   void CompactIfDue();
 
   EventLoop& loop_;
-  CoordinatorNetwork& network_;
+  MemberNetwork& network_;
   std::shared_ptr<consensus::LogFile> file_;
   consensus::Raft raft_;
   StateMachine state_machine_;

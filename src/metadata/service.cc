@@ -9,9 +9,6 @@ Service::Service(const NodeConfig& config, EventLoop& control_loop,
                  std::vector<EventLoop*> sql_loops, FileSystem& file_system,
                  AdminPassword admin_password)
     : config_(config), control_loop_(control_loop), shared_state_(std::make_unique<SharedState>()) {
-  for (NodeId id = 1; id <= config.coordinators.size(); ++id) {
-    if (config.coordinators[id - 1].name == config.name) shared_state_->node_id = id;
-  }
   shared_state_->publication = {.snapshot = std::make_shared<const State>(StateMachine().state()),
                                 .unavailability_reason = "it is starting"};
   for (EventLoop* loop : sql_loops) {

@@ -1,5 +1,7 @@
 #include "metadata/session_keeper.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "common/probe.h"
 
@@ -27,11 +29,10 @@ Status MakeUnknownOutcomeError() {
 
 }  // namespace
 
-SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id,
-                             const State& state, AdminPassword& admin_password, Forwarder forward)
+SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, const State& state,
+                             AdminPassword& admin_password, Forwarder forward)
     : loop_(loop),
       config_(config),
-      node_id_(node_id),
       state_(state),
       admin_password_(admin_password),
       forward_(std::move(forward)),
@@ -76,8 +77,7 @@ void SessionKeeper::SendRenewal() {
   next_renewal_at_us_ = now_us + (is_steady ? config_.session_lease_ms *
                                                   kMicrosecondsPerMillisecond / kRenewalsPerLease
                                             : kOpenIntervalUs);
-  const Node* node = state_.FindNode(node_id_);
-  if (node == nullptr || (is_closed_ && session_id_ == 0)) return;
+  if (state_.catalog->version() == 0 || (is_closed_ && session_id_ == 0)) return;
   CommandBatch batch;
   if (is_closed_) {
     batch.add_commands()->mutable_session_expiry()->set_session_id(session_id_);
@@ -89,10 +89,14 @@ void SessionKeeper::SendRenewal() {
   renewal.set_nonce(nonce_);
   renewal.set_sent_at_us(now_us);
   if (session_id_ == 0) {
+    renewal.set_node_name(config_.name);
+    renewal.set_rack(config_.rack);
+    renewal.set_address(
+        std::ranges::find(config_.coordinators, config_.name, &CoordinatorAddress::name)->address);
+  }
+  if (const Node* node = state_.FindNode(node_id_); session_id_ == 0 && node != nullptr) {
     replaced_session_id_ = node->incarnation;
     renewal.set_previous_session_id(static_cast<SessionId>(node->incarnation));
-    renewal.set_rack(config_.rack);
-    renewal.set_address(config_.coordinators[node_id_ - 1].address);
     AddAdminPassword(*node, renewal);
   }
   forward_(std::move(batch));
@@ -180,8 +184,9 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     last_sequence_ = 0;
     nonce_ = loop_.GetRandom();
   }
-  const Node* node = state_.FindNode(node_id_);
-  if (node != nullptr && node->incarnation != replaced_session_id_) SendRenewal();
+  const Node* node = state_.FindNode(config_.name);
+  node_id_ = node != nullptr && node->IsCurrentCoordinator() ? node->id : 0;
+  if (node_id_ != 0 && node->incarnation != replaced_session_id_) SendRenewal();
 }
 
 void SessionKeeper::Close() {

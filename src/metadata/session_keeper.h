@@ -22,9 +22,11 @@ class SessionKeeper {
   // Sends commands to the primary, if there is one.
   using Forwarder = Function<void(CommandBatch batch)>;
 
-  SessionKeeper(EventLoop& loop, const NodeConfig& config, NodeId node_id, const State& state,
+  SessionKeeper(EventLoop& loop, const NodeConfig& config, const State& state,
                 AdminPassword& admin_password, Forwarder forward);
 
+  // 0 until the state has this coordinator, which adds itself.
+  NodeId node_id() const { return node_id_; }
   SessionId session_id() const { return session_id_; }
   int64_t lease_expiry_us() const { return lease_expiry_us_; }
 
@@ -52,13 +54,13 @@ class SessionKeeper {
 
   EventLoop& loop_;
   const NodeConfig& config_;
-  const NodeId node_id_;
   const State& state_;
   AdminPassword& admin_password_;
   std::string admin_password_verifier_;  // Empty until the cluster id is known.
   Forwarder forward_;
 
   uint64_t nonce_;
+  NodeId node_id_ = 0;
   SessionId session_id_ = 0;
   std::optional<Incarnation> replaced_session_id_;  // In the last request to open a session.
   int64_t lease_expiry_us_ = 0;

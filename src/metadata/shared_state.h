@@ -17,6 +17,7 @@ struct SharedState {
     bool operator==(const Publication&) const = default;
 
     SnapshotPtr snapshot;
+    NodeId node_id = 0;
     SessionId session_id = 0;
     int64_t lease_expiry_us = 0;
     std::string unavailability_reason;
@@ -40,7 +41,6 @@ struct SharedState {
     std::atomic<bool> is_refresh_posted = false;
   };
 
-  NodeId node_id = 0;
   std::mutex mutex;
   Publication publication;
   std::deque<LoopState> loops;

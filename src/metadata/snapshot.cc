@@ -51,8 +51,7 @@ std::vector<ShardId> Group::ListShardIds() const {
 const Node* Snapshot::FindNode(std::string_view name) const {
   const Node* match = nullptr;
   nodes.Visit([&](const Node& node) {
-    bool is_removed = node.role == NodeRole::kWorker && node.membership == REMOVED;
-    if (!is_removed && node.name == name) match = &node;
+    if (!node.IsForgotten() && node.name == name) match = &node;
   });
   return match;
 }

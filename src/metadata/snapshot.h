@@ -26,10 +26,14 @@ using LogIndex = uint64_t;
 
 // The shard of the plain tables. Its epoch and leader are 0 until workers have registered.
 inline constexpr ShardId kPlainShardId = 1;
-// Coordinators have the ids 1, 2, ... in the order of NodeConfig::coordinators.
+// The first coordinators have the ids 1, 2, ... in the order of NodeConfig::coordinators. Workers
+// and added coordinators follow them, but have no id below this.
 inline constexpr NodeId kFirstWorkerId = 32;
 
 struct Node {
+  bool IsForgotten() const { return membership == (role == NodeRole::kWorker ? REMOVED : RETIRED); }
+  bool IsCurrentCoordinator() const { return role == NodeRole::kCoordinator && !IsForgotten(); }
+
   NodeId id = 0;
   NodeRole role = NodeRole::kWorker;
   std::string name;
@@ -206,7 +210,7 @@ struct Snapshot {
   const Node* FindNode(NodeId id) const { return nodes.Find(id); }
   const Shard* FindShard(ShardId id) const { return shards.Find(id); }
   const Group* FindGroup(ColocationId id) const { return groups.Find(id); }
-  // O(node count). Ignores removed workers.
+  // O(node count). Ignores forgotten nodes.
   const Node* FindNode(std::string_view name) const;
   // Returns "" for an unknown id.
   std::string_view GetNodeName(NodeId id) const;
@@ -243,7 +247,7 @@ struct Snapshot {
   std::shared_ptr<const storage::ReferenceSnapshot> references;  // Never null.
   uint64_t reference_version = 0;
 
-  IdTable<Node, 32> nodes;  // Views should skip workers whose membership is REMOVED.
+  IdTable<Node, 32> nodes;  // Views should skip forgotten nodes.
   IdTable<Group, 32> groups;
   IdTable<Shard> shards;
   IdTable<Repair, 64> repairs;  // With the most recently ended ones.
@@ -258,6 +262,8 @@ struct Snapshot {
   bool is_rebalancing = false;
 
   Observations observations;
+  // From Raft's configuration. During a change, both the old and the new voters.
+  std::vector<std::string> voter_names;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

@@ -126,13 +126,18 @@ Node& StateMachine::EditNode(NodeId id) {
   return node;
 }
 
+void StateMachine::AddCoordinator(NodeId id, const std::string& name, const std::string& address) {
+  state_.last_node_id = std::max(state_.last_node_id, id);
+  Node& node = EditNode(id);
+  node.role = NodeRole::kCoordinator;
+  node.name = name;
+  node.address = address;
+}
+
 Status StateMachine::ApplyBootstrap(const Bootstrap& bootstrap) {
   if (state_.catalog->version() != 0) return {};
   for (int i = 0; i < bootstrap.coordinator_names_size(); ++i) {
-    Node& node = EditNode(i + 1);
-    node.role = NodeRole::kCoordinator;
-    node.name = bootstrap.coordinator_names(i);
-    node.address = bootstrap.coordinator_addresses(i);
+    AddCoordinator(i + 1, bootstrap.coordinator_names(i), bootstrap.coordinator_addresses(i));
   }
   state_.catalog = std::make_shared<const catalog::Catalog>(bootstrap.catalog());
   state_.cluster_id = bootstrap.cluster_id();
@@ -141,8 +146,11 @@ Status StateMachine::ApplyBootstrap(const Bootstrap& bootstrap) {
 }
 
 Status StateMachine::RenewSession(const SessionRenewal& renewal) {
+  if (renewal.node_id() == 0 && state_.FindNode(renewal.node_name()) == nullptr) {
+    AddCoordinator(state_.last_node_id + 1, renewal.node_name(), renewal.address());
+  }
   const Node* node = state_.FindNode(renewal.node_id());
-  if (node == nullptr) return {};
+  if (node == nullptr || !node->IsCurrentCoordinator()) return {};
   if (renewal.session_id() == 0) {
     if (node->incarnation != renewal.previous_session_id()) return {};
     SessionExpiry expiry;

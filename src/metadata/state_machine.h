@@ -58,11 +58,12 @@ class StateMachine {
 
   const State& state() const { return state_; }
   Observations& observations() { return state_.observations; }
+  void set_voter_names(std::vector<std::string> names) { state_.voter_names = std::move(names); }
 
   void Apply(LogIndex index, const CommandBatch& batch);
   Changes TakeChanges() { return std::exchange(changes_, {}); }
 
-  // Omits the observations. Thread-safe on a copy of state().
+  // Omits the observations and the voters. Thread-safe on a copy of state().
   static std::string Serialize(const State& state);
   // Keeps the observations, and records no changes.
   Status Restore(const std::string& image);
@@ -72,6 +73,7 @@ class StateMachine {
   void ApplyCommand(const Command& command);
   Status Dispatch(const Command& command, CommandResult& result);
   Status ApplyBootstrap(const Bootstrap& bootstrap);
+  void AddCoordinator(NodeId id, const std::string& name, const std::string& address);
   Status RenewSession(const SessionRenewal& renewal);
   Status ExpireSession(const SessionExpiry& expiry);
   Node& EditNode(NodeId id);

@@ -247,7 +247,7 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
 
 Status StateMachine::ChangeMembership(const MembershipChange& change) {
   const Node* node = state_.FindNode(change.node_id());
-  if (node == nullptr || (node->role == NodeRole::kWorker && node->membership == REMOVED)) {
+  if (node == nullptr || node->IsForgotten()) {
     return MakeError(sqlstate::kUndefinedObject, "node {} does not exist", change.node_id());
   }
   if (node->role == NodeRole::kCoordinator && node->is_up) {

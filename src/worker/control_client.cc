@@ -26,6 +26,7 @@ ControlClient::ControlClient(replication::Host& host, Scheduler& scheduler,
       credentials_(credentials),
       handlers_(std::move(handlers)),
       process_id_(host.loop().GetRandom()),
+      coordinators_(host.config().coordinators),
       timer_(host.loop()) {}
 
 void ControlClient::Connect() {
@@ -110,14 +111,16 @@ void ControlClient::HandleMessage(std::string_view message) {
              update.incarnation(), "placement_count", update.shards_size());
     is_synchronized_ = true;
     failed_attempt_count_ = 0;
+    failed_primary_address_.clear();
   }
   if (!is_synchronized_) return;
+  if (!update.coordinators().empty()) UpdateCoordinators(update);
   metadata_index_ = std::max(metadata_index_, update.metadata_index());
   handlers_.on_update(update);
 }
 
 const CoordinatorAddress& ControlClient::GetCoordinator() const {
-  return redirect_ ? *redirect_ : host_.config().coordinators[coordinator_index_];
+  return redirect_ ? *redirect_ : coordinators_[coordinator_index_];
 }
 
 // `reply.nodes` holds the primary if the sender knows it. That may be stale, so it adds one attempt
@@ -127,14 +130,26 @@ void ControlClient::HandleNotPrimary(const rpc::PrimaryMessage& reply) {
   Reconnect();
   if (was_redirected || reply.nodes().empty()) return;
   const rpc::NodeState& primary = reply.nodes(0);
-  for (const CoordinatorAddress& configured : host_.config().coordinators) {
-    if (configured.name == primary.node_name() && configured.address != primary.address()) {
-      redirect_ = {configured.name, primary.address()};
+  // Another attempt at a primary that has just failed could take a whole timeout.
+  if (primary.address() != failed_primary_address_)
+    redirect_ = {primary.node_name(), primary.address()};
+}
+
+// The configured entries stay, at their indexes, and their addresses take precedence.
+void ControlClient::UpdateCoordinators(const rpc::PrimaryMessage& update) {
+  coordinators_ = host_.config().coordinators;
+  for (const rpc::NodeState& node : update.coordinators()) {
+    if (std::ranges::count(coordinators_, node.node_name(), &CoordinatorAddress::name) == 0) {
+      coordinators_.push_back({node.node_name(), node.address()});
     }
   }
+  const auto primary =
+      std::ranges::find(coordinators_, channel_->peer_name(), &CoordinatorAddress::name);
+  coordinator_index_ = (primary - coordinators_.begin()) % coordinators_.size();
 }
 
 void ControlClient::HandleFailure(std::string_view reason) {
+  if (is_synchronized_ || redirect_) failed_primary_address_ = GetCoordinator().address;
   if (!channel_->was_opened()) {
     const CoordinatorAddress& peer = GetCoordinator();
     LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
@@ -145,9 +160,9 @@ void ControlClient::HandleFailure(std::string_view reason) {
 
 void ControlClient::Reconnect() {
   channel_ = nullptr;
-  is_synchronized_ = false;
-  if (!std::exchange(redirect_, std::nullopt)) {
-    coordinator_index_ = (coordinator_index_ + 1) % host_.config().coordinators.size();
+  const bool was_synchronized = std::exchange(is_synchronized_, false);
+  if (!std::exchange(redirect_, std::nullopt) || was_synchronized) {
+    coordinator_index_ = (coordinator_index_ + 1) % coordinators_.size();
   }
   timer_.Start(std::min(failed_attempt_count_++ * kReconnectStepUs, kMaxReconnectDelayUs),
                [this] { Connect(); });

@@ -44,6 +44,7 @@ class ControlClient {
   void HandleMessage(std::string_view message);
   const CoordinatorAddress& GetCoordinator() const;
   void HandleNotPrimary(const rpc::PrimaryMessage& reply);
+  void UpdateCoordinators(const rpc::PrimaryMessage& update);
   void HandleFailure(std::string_view reason);
   void Reconnect();
   void WatchSilence();
@@ -55,9 +56,11 @@ class ControlClient {
   const uint64_t process_id_;
 
   std::unique_ptr<rpc::Channel> channel_;
+  std::vector<CoordinatorAddress> coordinators_;
   size_t coordinator_index_ = 0;
-  // The primary at an address that the configuration lacks, while that is being tried or used.
+  // The primary that another coordinator named, while it is being tried or used.
   std::optional<CoordinatorAddress> redirect_;
+  std::string failed_primary_address_;
   int failed_attempt_count_ = 0;
   bool is_synchronized_ = false;
   bool is_stopping_ = false;

@@ -61,6 +61,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                 .on_refusal = [this](const Status& status) { Fail(status); }}),
       shard_client_(*this, credentials_, control_),
       scrubber_(*this, placements_),
+      standby_voter_(copy_loop, config, file_system, credentials_),
       server_(loop, credentials_),
       heartbeat_timer_(loop),
       shutdown_timer_(loop) {}
@@ -77,7 +78,11 @@ Status WorkerNode::Start() {
   server_.SetHandler(
       rpc::Service::kCopy, [this](auto channel) { copies_.Accept(std::move(channel)); },
       &copies_.copy_loop());
+  server_.SetHandler(
+      rpc::Service::kRaft, [this](auto channel) { standby_voter_.Accept(std::move(channel)); },
+      &copies_.copy_loop());
   RETURN_IF_ERROR(AttributeToSetting("listen_address", server_.Listen(config_.listen_address)));
+  standby_voter_.Start();
   control_.Connect();
   SendHeartbeat();
   return {};

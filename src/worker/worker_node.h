@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/file_system.h"
+#include "metadata/standby_voter.h"
 #include "repair/copy_service.h"
 #include "replication/empty_shard_cache.h"
 #include "replication/snapshot_registry.h"
@@ -100,6 +101,7 @@ class WorkerNode : public replication::Host {
   ControlClient control_;
   ShardClient shard_client_;
   Scrubber scrubber_;
+  metadata::StandbyVoter standby_voter_;
   rpc::ChannelServer server_;
 
   Timer heartbeat_timer_;

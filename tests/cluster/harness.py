@@ -182,6 +182,13 @@ class Cluster:
         """Starts a new worker, and returns its name."""
         return self._run("add-worker", "--rack", rack).stdout.strip()
 
+    def add_coordinator(self):
+        """Starts a new coordinator, and returns its name once it serves."""
+        return self._run("add-coordinator").stdout.strip()
+
+    def remove_coordinator(self, name):
+        self._run("remove-coordinator", name)
+
     def connect(self, coordinator=0, autocommit=True, **options):
         """Connects to the coordinator with that index, or that name."""
         is_name = isinstance(coordinator, str)

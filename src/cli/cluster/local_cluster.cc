@@ -1,14 +1,18 @@
 #include "cli/cluster/local_cluster.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
+#include <set>
 #include <thread>
 
+#include "cli/client/sql_client.h"
 #include "cli/client/url.h"
 #include "cli/cluster/manifest.h"
 #include "cli/cluster/process.h"
@@ -70,13 +74,52 @@ class LockedCluster {
     return cluster;
   }
 
-  // Adds a node whose configuration is `config` with its own name and addresses.
-  Status AddNode(NodeConfig config, const std::string& name, int port) {
-    config.name = name;
-    config.listen_address = FormatLoopbackAddress(kNodeNetwork, nodes.size(), port);
-    config.metrics_listen_address = FormatLoopbackAddress(kMetricsNetwork, nodes.size(), port);
+  // Gives `config` the next node and metrics addresses on `port`.
+  void AssignAddresses(NodeConfig& config, int port) {
+    config.listen_address = FormatLoopbackAddress(kNodeNetwork, next_address_index_, port);
+    config.metrics_listen_address =
+        FormatLoopbackAddress(kMetricsNetwork, next_address_index_, port);
+    ++next_address_index_;
+  }
+
+  // Returns the configuration of the last node of `role`, with the next name and unused addresses.
+  Result<NodeConfig> DeriveNextConfig(std::string_view role) {
+    NodeConfig next;
+    std::set<std::string> used_addresses;
+    for (const ManifestNode& node : nodes) {
+      ASSIGN_OR_RETURN(const NodeConfig config, ReadNodeConfig(node));
+      used_addresses.insert({config.listen_address, config.metrics_listen_address});
+      if (node.role == role) next = config;
+    }
+    int number = 0;
+    if (!absl::SimpleAtoi(next.name.substr(next.name.rfind('-') + 1), &number)) {
+      return MakeClusterError("the name \"{}\" of the last {} does not end in a number", next.name,
+                              role);
+    }
+    next.name = fmt::format("{}-{}", role, number + 1);
+    ASSIGN_OR_RETURN(const HostAndPort address, ParseAddress(next.listen_address));
+    while (used_addresses.contains(next.listen_address) ||
+           used_addresses.contains(next.metrics_listen_address)) {
+      AssignAddresses(next, address.port);
+    }
+    return next;
+  }
+
+  // Puts `entry` in every node's coordinators setting, or removes it if it has no address.
+  Status SetCoordinatorEntry(const CoordinatorAddress& entry) {
+    for (ManifestNode& node : nodes) {
+      ASSIGN_OR_RETURN(NodeConfig config, ReadNodeConfig(node));
+      std::erase_if(config.coordinators,
+                    [&](const auto& other) { return other.name == entry.name; });
+      if (!entry.address.empty()) config.coordinators.push_back(entry);
+      RETURN_IF_ERROR(SaveConfig(node, config));
+    }
+    return WriteManifest(directory_, nodes);
+  }
+
+  Status AddNode(NodeConfig config) {
     ManifestNode& node = nodes.emplace_back();
-    node.name = name;
+    node.name = config.name;
     node.role = config.role == NodeRole::kCoordinator ? "coordinator" : "worker";
     AssignPaths(node);
     return SaveConfig(node, config);
@@ -144,6 +187,7 @@ class LockedCluster {
 
   std::string directory_;
   std::unique_ptr<DirectoryLock> lock_;
+  size_t next_address_index_ = 0;
 };
 
 // Returns the settings that all nodes share. Threads and caches are sized for sharing one machine.
@@ -174,7 +218,9 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
     NodeConfig config = shared_config;
     config.role = NodeRole::kCoordinator;
     config.sql_listen_address = fmt::format("127.0.0.1:{}", options.base_port + i);
-    RETURN_IF_ERROR(cluster.AddNode(config, config.coordinators.at(i).name, options.base_port));
+    config.name = config.coordinators.at(i).name;
+    cluster.AssignAddresses(config, options.base_port);
+    RETURN_IF_ERROR(cluster.AddNode(config));
   }
   for (int i = 0; i < options.worker_count; ++i) {
     NodeConfig config = shared_config;
@@ -183,7 +229,9 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
     RETURN_IF_ERROR(ApplySettings(config, options.settings));
     config.rack = fmt::format("rack-{}", i % options.rack_count + 1);
     config.admin_password.clear();
-    RETURN_IF_ERROR(cluster.AddNode(config, fmt::format("worker-{}", i + 1), options.base_port));
+    config.name = fmt::format("worker-{}", i + 1);
+    cluster.AssignAddresses(config, options.base_port);
+    RETURN_IF_ERROR(cluster.AddNode(config));
   }
   return {};
 }
@@ -253,17 +301,61 @@ Status StartNode(const ClusterOptions& options, const std::string& name) {
 
 Result<std::string> AddWorker(const ClusterOptions& options, const std::string& rack) {
   ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
-  ASSIGN_OR_RETURN(NodeConfig config, ReadNodeConfig(cluster.nodes.back()));
-  ASSIGN_OR_RETURN(const HostAndPort address, ParseAddress(config.listen_address));
+  ASSIGN_OR_RETURN(NodeConfig config, cluster.DeriveNextConfig("worker"));
   config.rack = rack;
   RETURN_IF_ERROR(ApplySettings(config, options.settings));
-  const std::string name =
-      fmt::format("worker-{}", cluster.nodes.size() - config.coordinators.size() + 1);
-  RETURN_IF_ERROR(cluster.AddNode(config, name, address.port));
+  RETURN_IF_ERROR(cluster.AddNode(config));
   RETURN_IF_ERROR(cluster.Spawn({cluster.nodes.size() - 1}, {}));
   cluster.Unlock();
   RETURN_IF_ERROR(WaitUntilListening(cluster.nodes.back(), ComputeDeadlineUs(options)));
-  return name;
+  return config.name;
+}
+
+Result<std::string> AddCoordinator(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
+  ASSIGN_OR_RETURN(NodeConfig config, cluster.DeriveNextConfig("coordinator"));
+  ASSIGN_OR_RETURN(const HostAndPort sql_address, ParseAddress(config.sql_listen_address));
+  config.sql_listen_address = fmt::format("127.0.0.1:{}", sql_address.port + 1);
+  RETURN_IF_ERROR(ApplySettings(config, options.settings));
+  RETURN_IF_ERROR(SystemEventLoop::Create()->Listen(config.sql_listen_address, {}).status());
+  const CoordinatorAddress entry{config.name, config.listen_address};
+  config.coordinators.push_back(entry);
+  RETURN_IF_ERROR(cluster.AddNode(config));
+  RETURN_IF_ERROR(cluster.SetCoordinatorEntry(entry));
+  RETURN_IF_ERROR(cluster.Spawn({cluster.nodes.size() - 1}, {}));
+  cluster.Unlock();
+  RETURN_IF_ERROR(WaitUntilServing({cluster.nodes.back()}, ComputeDeadlineUs(options)));
+  return config.name;
+}
+
+Status RemoveCoordinator(const ClusterOptions& options, const std::string& name) {
+  ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
+  const auto found = std::ranges::find(cluster.nodes, name, &ManifestNode::name);
+  if (found == cluster.nodes.end() || !found->is_coordinator()) {
+    return MakeClusterError("{} has no coordinator \"{}\"", options.directory, name);
+  }
+  std::vector<DatabaseUrl> urls;
+  for (const ManifestNode& node : cluster.nodes) {
+    if (!node.is_coordinator() || node.name == name || !node.IsRunning()) continue;
+    ASSIGN_OR_RETURN(urls.emplace_back(), ParseDatabaseUrl(node.url));
+  }
+  if (urls.empty())
+    return MakeClusterError("cannot remove {}: no other coordinator is running", name);
+  const ManifestNode removed = *found;
+  RETURN_IF_ERROR(StopNodes({removed}, "coordinator", SIGTERM));
+  // The condition makes the statement safe to repeat.
+  const std::string sql = fmt::format(
+      "SELECT kintsugi.remove_coordinator(node_name) FROM kintsugi.nodes WHERE node_name = '{}'",
+      absl::StrReplaceAll(name, {{"'", "''"}}));
+  RETURN_IF_ERROR(
+      SqlClient(urls, options.timeout_seconds * kMicrosecondsPerSecond).Read(sql).status());
+  cluster.nodes.erase(found);
+  RETURN_IF_ERROR(cluster.SetCoordinatorEntry({.name = name}));
+  std::error_code error;
+  std::filesystem::remove_all(removed.data_directory, error);
+  if (error)
+    return MakeClusterError("cannot delete {}: {}", removed.data_directory, error.message());
+  return GetPosixFileSystem().Remove(removed.config_file);
 }
 
 Status StopCluster(const std::string& directory) {

@@ -31,6 +31,10 @@ Status StartCluster(const ClusterOptions& options);
 Status StartNode(const ClusterOptions& options, const std::string& name);
 // Creates and starts one more worker, and returns its name.
 Result<std::string> AddWorker(const ClusterOptions& options, const std::string& rack);
+// Creates one more coordinator, and returns its name once it serves.
+Result<std::string> AddCoordinator(const ClusterOptions& options);
+// Stops a coordinator, removes it from the cluster, and deletes its data and configuration.
+Status RemoveCoordinator(const ClusterOptions& options, const std::string& name);
 Status StopCluster(const std::string& directory);
 // Fails if another process uses a port that a new cluster would listen on.
 Status CheckPortsAreFree(const ClusterOptions& options);

@@ -1,4 +1,6 @@
-// The functions that drain, remove and rebalance workers, and that give up on a coordinator.
+// The functions that drain, remove and rebalance workers, and that remove coordinators.
+#include <algorithm>
+
 #include "common/log.h"
 #include "coordinator/admin/support.h"
 
@@ -78,8 +80,45 @@ Task<Result<RowBatch>> StopRebalance(AdminCall call) {
   co_return MakeVoidResult();
 }
 
-Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
+bool IsVoter(const metadata::Snapshot& snapshot, std::string_view name) {
+  return std::ranges::count(snapshot.voter_names, name) != 0;
+}
+
+Task<Status> WaitForSessionEnd(AdminCall& call, NodeId id, int64_t timeout_ms) {
+  EventLoop& loop = call.context.loop();
+  const int64_t deadline_us = loop.GetMonotonicTimeUs() + timeout_ms * kMicrosecondsPerMillisecond;
+  while (call.context.snapshot()->FindNode(id)->is_up && loop.GetMonotonicTimeUs() < deadline_us) {
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+  }
+  co_return Status();
+}
+
+Task<Result<RowBatch>> RemoveCoordinator(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kCoordinator));
+  // A coordinator that was just killed keeps its session for one lease.
+  CO_RETURN_IF_ERROR(
+      co_await WaitForSessionEnd(call, node.id, 2 * call.context.config().session_lease_ms));
+  if (call.context.snapshot()->FindNode(node.id)->is_up) {
+    co_return MakeError(sqlstate::kObjectInUse, "{} is running; stop it before removing it",
+                        node.name);
+  }
+  metadata::Command command = MakeMembershipChange(node.id, metadata::RETIRED);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  while (IsVoter(*call.context.snapshot(), node.name) &&
+         call.context.snapshot()->FindNode(node.name) == nullptr) {
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+  }
+  CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
+  co_return MakeVoidResult();
+}
+
+Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
+  // A worker that votes instead of a coordinator can be declared lost too.
+  const Node* named = call.context.snapshot()->FindNode(call.arguments[0].bytes());
+  const bool is_voter = named != nullptr && IsVoter(*call.context.snapshot(), named->name);
+  CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0],
+                                          is_voter ? named->role : NodeRole::kCoordinator));
   metadata::Client& client = call.context.metadata();
   if (node.id == client.node_id() || (client.HasLease() && node.is_up)) {
     co_return MakeError(sqlstate::kObjectInUse, "{} is running", node.name);
@@ -91,14 +130,10 @@ Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   // The waiver restores the majority, if it is missing, and the command then outlives this process.
   client.WaiveCoordinator(node.id);
-  const int64_t deadline_us =
-      call.context.loop().GetMonotonicTimeUs() +
-      call.context.config().request_timeout_ms * kMicrosecondsPerMillisecond;
   CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
-  while (call.context.snapshot()->FindNode(node.id)->is_up &&
-         call.context.loop().GetMonotonicTimeUs() < deadline_us) {
-    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
-  }
+  if (node.role == NodeRole::kWorker) co_return MakeTextResult("Done. " + loss);
+  CO_RETURN_IF_ERROR(
+      co_await WaitForSessionEnd(call, node.id, call.context.config().request_timeout_ms));
   metadata::Command command = MakeMembershipChange(node.id, metadata::REMOVED);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   co_return MakeTextResult("Done. " + loss);
@@ -116,6 +151,8 @@ void AddNodeFunctions(std::vector<AdminFunction>& functions) {
                                       SetWorkerMembership<metadata::REMOVED>));
   functions.push_back(DeclareFunction("rebalance", {wait}, oid::kVoid, Rebalance));
   functions.push_back(DeclareFunction("stop_rebalance", {}, oid::kVoid, StopRebalance));
+  functions.push_back(
+      DeclareFunction("remove_coordinator", {node_name}, oid::kVoid, RemoveCoordinator));
   functions.push_back(DeclareFunction("declare_coordinator_lost",
                                       {node_name, {"confirm", oid::kBool, "false"}}, oid::kText,
                                       DeclareCoordinatorLost));

@@ -18,12 +18,13 @@ Cell MakeTimestamp(int64_t unix_time_us) {
 void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.nodes.Visit([&](const metadata::Node& node) {
     const bool is_worker = node.role == NodeRole::kWorker;
-    if (is_worker && node.membership == metadata::REMOVED) return;
+    if (node.IsForgotten()) return;
     const auto* disk = snapshot.observations.free_disk.Find(node.id);
     rows.Add({node.name, is_worker ? "worker" : "coordinator", node.rack, node.is_up,
               node.id == snapshot.primary_node_id, node.address,
               absl::AsciiStrToLower(metadata::Membership_Name(node.membership)), node.is_stopping,
-              disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation});
+              disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation,
+              std::ranges::count(snapshot.voter_names, node.name) != 0});
   });
 }
 
@@ -89,7 +90,7 @@ void ReadTables(const SystemContext& context, RowBuilder& rows) {
 constexpr RelationDefinition kRelations[] = {
     {13100, "nodes",
      "node_name text, role text, rack text, is_up bool, is_primary bool, address text, "
-     "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8",
+     "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8, is_voter bool",
      nullptr, ReadNodes},
     {13101, "shards",
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "

@@ -31,11 +31,10 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
   }
 }
 
-Primary::Primary(EventLoop& loop, const NodeConfig& config, NodeId node_id, ReplicatedLog& log,
+Primary::Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log,
                  PrimaryMetrics& metrics, const SessionClocks& session_clocks,
                  PrimaryContext::Sender send)
-    : node_id_(node_id),
-      term_(log.raft().term()),
+    : term_(log.raft().term()),
       session_clocks_(session_clocks),
       context_{loop, config, log, metrics, std::move(send), loop.GetMonotonicTimeUs()},
       workers_(context_, [this](NodeId id, const rpc::WorkerMessage& message) {
@@ -48,12 +47,15 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
   snapshot_ = std::move(snapshot);
   context_.index.Build(*snapshot_);
   context_.metrics.is_primary.Set(1);
+  const Node* node = snapshot_->FindNode(context_.config.name);
+  NodeId node_id = node != nullptr ? node->id : 0;
   if (snapshot_->catalog->version() == 0) {
     Command command;
     Bootstrap& bootstrap = *command.mutable_bootstrap();
     for (const CoordinatorAddress& coordinator : context_.config.coordinators) {
       bootstrap.add_coordinator_names(coordinator.name);
       bootstrap.add_coordinator_addresses(coordinator.address);
+      if (coordinator.name == context_.config.name) node_id = bootstrap.coordinator_names_size();
     }
     bootstrap.set_cluster_id(context_.loop.GetRandom() | 1);
     *bootstrap.mutable_catalog() = catalog::MakeInitialCatalog(
@@ -61,7 +63,7 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
     context_.Propose(std::move(command));
   }
   Command command;
-  command.set_primary_node_id(node_id_);
+  command.set_primary_node_id(node_id);
   takeover_ticket_ = context_.Propose(std::move(command));
 }
 
@@ -88,6 +90,11 @@ void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
     balancer_->OnApplied(changes);
   }
   if (!changes.node_ids.empty()) PlacePlainShard();
+  for (NodeId id : changes.node_ids) {
+    if (previous->FindNode(id) == nullptr && snapshot_->FindNode(id)->IsCurrentCoordinator()) {
+      SendAllObservations(id);
+    }
+  }
   UpdateClusterReport(/*is_forced=*/false);
   LogPlacementEvents(changes);
 }
@@ -227,7 +234,13 @@ void Primary::UpdateClusterReport(bool is_forced) {
   if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
   CoordinatorMessage message;
   *message.mutable_cluster_report() = cluster_report_ = report;
-  for (NodeId id = 1; id <= context_.config.coordinators.size(); ++id) context_.send(id, message);
+  SendToCoordinators(message);
+}
+
+void Primary::SendToCoordinators(const CoordinatorMessage& message) {
+  snapshot_->nodes.Visit([&](const Node& node) {
+    if (node.IsCurrentCoordinator()) context_.send(node.id, message);
+  });
 }
 
 void Primary::UpdateGauges() {
@@ -252,7 +265,7 @@ void Primary::BroadcastState() {
   are_gauges_stale_ |= !new_observations_.faults().empty();
   CoordinatorMessage message;
   *message.mutable_observations() = std::exchange(new_observations_, {});
-  for (NodeId id = 1; id <= context_.config.coordinators.size(); ++id) context_.send(id, message);
+  SendToCoordinators(message);
 }
 
 void Primary::SendAllObservations(NodeId to) {

@@ -27,9 +27,8 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 // of that term.
 class Primary {
  public:
-  Primary(EventLoop& loop, const NodeConfig& config, NodeId node_id, ReplicatedLog& log,
-          PrimaryMetrics& metrics, const SessionClocks& session_clocks,
-          PrimaryContext::Sender send);
+  Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log, PrimaryMetrics& metrics,
+          const SessionClocks& session_clocks, PrimaryContext::Sender send);
   ~Primary();
 
   // `snapshot` is a copy of the log's state, here and in OnApplied.
@@ -49,12 +48,12 @@ class Primary {
  private:
   void HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message);
   void UpdateClusterReport(bool is_forced);
+  void SendToCoordinators(const CoordinatorMessage& message);
   void ExpireSessions();
   void PlacePlainShard();
   void LogPlacementEvents(const Changes& changes);
   void UpdateGauges();
 
-  const NodeId node_id_;
   const consensus::Term term_;
   const SessionClocks& session_clocks_;
   PrimaryContext context_;

@@ -194,9 +194,13 @@ void WorkerDirectory::Tick() {
 void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes) {
   const State& state = context_.state();
   gate_.OnShardsChanged(changes.shard_ids);
+  bool are_coordinators_changed = false;
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
-    if (node.role != NodeRole::kWorker) continue;
+    if (node.role == NodeRole::kCoordinator) {
+      are_coordinators_changed |= previous.FindNode(id) == nullptr || node.IsForgotten();
+      continue;
+    }
     TrackNode(node);
     if (node.membership != REMOVED) continue;
     workers_.erase(id);
@@ -221,6 +225,7 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
       if (worker.link == nullptr) continue;
       for (NodeId node_id : changes.node_ids) worker.feed.RefreshNode(state, node_id);
       for (ColocationId group_id : changes.group_ids) worker.feed.RefreshGroup(state, group_id);
+      if (are_coordinators_changed) worker.feed.AddCoordinators(state);
       if (concerns_all || worker.feed.has_changes()) affected_ids.insert(id);
     }
   }

@@ -74,7 +74,18 @@ void WorkerFeed::AddRoute(const Snapshot& snapshot, ShardId id) {
   route.set_address(leader.address);
 }
 
+void WorkerFeed::AddCoordinators(const Snapshot& snapshot) {
+  message_.clear_coordinators();
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (!node.IsCurrentCoordinator()) return;
+    rpc::NodeState& coordinator = *message_.add_coordinators();
+    coordinator.set_node_name(node.name);
+    coordinator.set_address(node.address);
+  });
+}
+
 void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node) {
+  AddCoordinators(snapshot);
   message_.set_cluster_id(snapshot.cluster_id);
   message_.set_is_complete(true);
   message_.set_node_id(node.id);

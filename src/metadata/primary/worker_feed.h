@@ -20,11 +20,13 @@ class WorkerFeed {
   void RefreshNode(const Snapshot& snapshot, NodeId id);
   void RefreshGroup(const Snapshot& snapshot, ColocationId id);
   void AddRoute(const Snapshot& snapshot, ShardId id);
+  void AddCoordinators(const Snapshot& snapshot);
   void MarkComplete(const Snapshot& snapshot, const Node& node);
 
   bool has_changes() const {
     return message_.shards_size() + message_.removed_shard_ids_size() + message_.nodes_size() +
-               message_.schema_changes_size() + message_.routes_size() >
+               message_.schema_changes_size() + message_.routes_size() +
+               message_.coordinators_size() >
            0;
   }
   // Returns the serialized message and starts the next. Appending another serialized message to it

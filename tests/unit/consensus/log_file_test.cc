@@ -8,7 +8,7 @@ namespace kintsugi::consensus {
 namespace {
 
 PersistentState MakeWrite(Term term, Index index, const std::string& data) {
-  PersistentState write{.term = term, .voted_for = 2};
+  PersistentState write{.term = term, .voted_for = "2"};
   Entry& entry = write.entries.emplace_back();
   entry.set_term(term);
   entry.set_index(index);
@@ -35,11 +35,13 @@ class LogFileTest : public testing::Test {
 TEST_F(LogFileTest, LaterWritesReplaceEntriesAndImageReplacesEverything) {
   PersistentState with_image = MakeWrite(2, 8, "after image");
   with_image.image = {{2, 7}, std::make_shared<const std::string>("image")};
+  with_image.image.configuration.add_voters()->set_id("voter");
   WriteAll({MakeWrite(1, 1, "a"), with_image, MakeWrite(2, 9, "old"), MakeWrite(3, 9, "new")});
   PersistentState state = Reopen(false)->state;
   EXPECT_EQ(state.term, 3);
-  EXPECT_EQ(state.voted_for, 2);
+  EXPECT_EQ(state.voted_for, "2");
   EXPECT_EQ(*state.image.data, "image");
+  EXPECT_TRUE(IsVoter(state.image.configuration, "voter"));
   ASSERT_EQ(state.entries.size(), 2);
   EXPECT_EQ(state.entries[1].data(), "new");
 }
@@ -72,7 +74,7 @@ TEST_F(LogFileTest, FlippedBitBeforeLastRecordIsDamage) {
 }
 
 TEST_F(LogFileTest, NewerFormatIsRefused) {
-  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT02").ok());
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT03").ok());
   EXPECT_FALSE(Reopen(true).ok());
 }
 

@@ -11,27 +11,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-PeerId GetNext(PeerId id) { return id % 3 + 1; }
-
-void Isolate(SimulatedGroup& group, PeerId id) {
-  for (PeerId other : {GetNext(id), GetNext(GetNext(id))}) {
-    group.cut_links.insert({{id, other}, {other, id}});
-  }
-}
-
-bool HasApplied(SimulatedGroup& group, PeerId id, std::string_view data) {
-  return group.GetMember(id).state.find(data) != std::string::npos;
-}
+PeerId GetNext(const PeerId& id) { return std::to_string(std::stoi(id) % 3 + 1); }
 
 TEST(RaftTest, SingleMemberCommitsAndKeepsEntriesAcrossRestart) {
   SimulatedGroup group(1, 1);
   group.RunFor(10ms);
   ASSERT_TRUE(group.Propose("first"));
   group.RunFor(10ms);
-  group.Crash(1);
-  group.Start(1);
+  group.Crash("1");
+  group.Start("1");
   group.RunFor(10ms);
-  EXPECT_TRUE(HasApplied(group, 1, "first"));
+  EXPECT_TRUE(group.HasApplied("1", "first"));
 }
 
 TEST(RaftTest, ResetConnectionElectsNewLeaderWithoutTimeout) {
@@ -44,7 +34,7 @@ TEST(RaftTest, ResetConnectionElectsNewLeaderWithoutTimeout) {
     group.RunFor(3ms);
   }
   group.RunFor(40ms);
-  EXPECT_NE(group.FindLeader(), 0);
+  EXPECT_NE(group.FindLeader(), "");
 }
 
 TEST(RaftTest, IsolatedFollowerDoesNotDisturbLeaderOnReturn) {
@@ -52,7 +42,7 @@ TEST(RaftTest, IsolatedFollowerDoesNotDisturbLeaderOnReturn) {
   group.RunFor(200ms);
   PeerId leader_id = group.FindLeader();
   Term term = group.GetMember(leader_id).raft->term();
-  Isolate(group, GetNext(leader_id));
+  group.Isolate({GetNext(leader_id)});
   group.RunFor(5s);
   group.cut_links.clear();
   group.RunFor(2s);
@@ -67,19 +57,19 @@ TEST(RaftTest, LeaderThatHearsNoMajorityStepsDown) {
   group.cut_links = {{GetNext(leader_id), leader_id}, {GetNext(GetNext(leader_id)), leader_id}};
   group.RunFor(3s);
   EXPECT_NE(group.FindLeader(), leader_id);
-  EXPECT_NE(group.FindLeader(), 0);
+  EXPECT_NE(group.FindLeader(), "");
 }
 
 TEST(RaftTest, SlowDisksDoNotDeposeLeader) {
   SimulatedGroup group(3, 1);
   group.RunFor(200ms);
-  Term term = group.GetMember(1).raft->term();
+  Term term = group.GetMember("1").raft->term();
   group.faults.max_write_ms = 4000;
   for (int i = 0; i < 10; ++i) {
     ASSERT_TRUE(group.Propose("slow"));
     group.RunFor(1s);
   }
-  EXPECT_EQ(group.GetMember(1).raft->term(), term);
+  EXPECT_EQ(group.GetMember("1").raft->term(), term);
 }
 
 TEST(RaftTest, TransfersLeadership) {
@@ -90,7 +80,7 @@ TEST(RaftTest, TransfersLeadership) {
   ASSERT_TRUE(group.GetMember(leader_id).raft->TransferLeadership(group.now()));
   group.RunFor(30ms);
   ASSERT_NE(group.FindLeader(), leader_id);
-  EXPECT_TRUE(HasApplied(group, group.FindLeader(), "pending"));
+  EXPECT_TRUE(group.HasApplied(group.FindLeader(), "pending"));
 }
 
 TEST(RaftTest, EmptyDiskCannotElectMemberThatLacksCommittedEntry) {
@@ -99,46 +89,56 @@ TEST(RaftTest, EmptyDiskCannotElectMemberThatLacksCommittedEntry) {
   PeerId leader_id = group.FindLeader();
   PeerId wiped_id = GetNext(leader_id);
   PeerId stale_id = GetNext(wiped_id);
-  Isolate(group, stale_id);
+  group.Isolate({stale_id});
   group.Propose("committed");
   group.RunFor(20ms);
-  ASSERT_TRUE(HasApplied(group, leader_id, "committed"));
+  ASSERT_TRUE(group.HasApplied(leader_id, "committed"));
   group.Crash(leader_id);
   group.Crash(wiped_id);
   group.GetMember(wiped_id).disk = {};
   group.cut_links.clear();
   group.Start(wiped_id);
   group.RunFor(5s);
-  EXPECT_EQ(group.FindLeader(), 0);
+  EXPECT_EQ(group.FindLeader(), "");
   EXPECT_EQ(group.GetMember(wiped_id).raft->ListAwaitedPeers(), std::vector<PeerId>{leader_id});
 
   group.Start(leader_id);
   group.RunFor(2s);
-  for (PeerId id = 1; id <= 3; ++id) EXPECT_TRUE(HasApplied(group, id, "committed"));
+  for (const PeerId& id : group.ids()) EXPECT_TRUE(group.HasApplied(id, "committed"));
 }
 
 TEST(RaftTest, RecoveryDoesNotWaitForLostPeer) {
   SimulatedGroup group(3, 1);
   group.RunFor(200ms);
-  group.Crash(1);
-  group.Crash(2);
-  group.Start(2);
+  group.Crash("1");
+  group.Crash("2");
+  group.Start("2");
   group.RunFor(3s);
-  ASSERT_EQ(group.FindLeader(), 0);
-  group.GetMember(2).raft->SetLostPeers({1}, group.now());
+  ASSERT_EQ(group.FindLeader(), "");
+  group.GetMember("2").raft->SetLostPeers({"1"}, group.now());
   group.RunFor(2s);
-  EXPECT_NE(group.FindLeader(), 0);
+  EXPECT_NE(group.FindLeader(), "");
 }
 
 struct RandomRun {
   std::string violation;
   int restored_image_count = 0;
+  int voter_change_count = 0;
 };
+
+PeerId DrawMember(SimulatedGroup& group) { return group.ids()[group.Draw(group.ids().size())]; }
+
+bool ChangeToRandomVoters(SimulatedGroup& group) {
+  std::vector<PeerId> ids = group.ids();
+  const size_t voter_count = group.Draw(8) == 0 ? 4 : 3;
+  while (ids.size() > voter_count) ids.erase(ids.begin() + group.Draw(ids.size()));
+  return group.ChangeVoters(ids);
+}
 
 void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>& backups,
                        PeerId& forgetful_id, Index& forgotten_index) {
-  auto id = static_cast<PeerId>(1 + group.Draw(3));
-  if (group.Draw(2) == 0 && group.FindLeader() != 0) id = group.FindLeader();
+  PeerId id = DrawMember(group);
+  if (group.Draw(2) == 0 && !group.FindLeader().empty()) id = group.FindLeader();
   SimulatedGroup::Member& member = group.GetMember(id);
   switch (group.Draw(12)) {
     case 0:
@@ -151,7 +151,7 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
       bool has_caught_up = raft != nullptr && raft->commit_index() > forgotten_index &&
                            disk.image.position.index + disk.entries.size() >= raft->commit_index();
       if (id != forgetful_id && !has_caught_up) return;
-      for (PeerId other = 1; other <= 3; ++other) {
+      for (const PeerId& other : group.ids()) {
         const SimulatedGroup::Member& peer = group.GetMember(other);
         forgotten_index = std::max({forgotten_index, peer.raft ? peer.raft->last_index() : 0,
                                     peer.disk.image.position.index + peer.disk.entries.size()});
@@ -165,9 +165,9 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
       backups[id] = member.disk;
       return group.Compact(id);
     case 4:
-      return Isolate(group, id);
+      return group.Isolate({id});
     case 5:
-      group.cut_links.insert({id, static_cast<PeerId>(1 + group.Draw(3))});
+      group.cut_links.insert({id, DrawMember(group)});
       return;
     case 6:
       if (member.raft != nullptr) member.raft->TransferLeadership(group.now());
@@ -181,14 +181,14 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
     case 9:
       return group.cut_links.clear();
     default:
-      for (PeerId other = 1; other <= 3; ++other) {
+      for (const PeerId& other : group.ids()) {
         if (group.GetMember(other).raft == nullptr) group.Start(other);
       }
   }
 }
 
-RandomRun RunRandomFaults(uint64_t seed) {
-  SimulatedGroup group(3, seed,
+RandomRun RunRandomFaults(uint64_t seed, size_t member_count) {
+  SimulatedGroup group(member_count, seed,
                        {.heartbeat_interval = 5ms,
                         .election_timeout = 30ms,
                         .fast_election_interval = 2ms,
@@ -198,40 +198,52 @@ RandomRun RunRandomFaults(uint64_t seed) {
   group.faults = {static_cast<double>(group.Draw(30)) / 100, 0.05,
                   static_cast<int>(1 + group.Draw(10)), static_cast<int>(1 + group.Draw(10))};
   std::map<PeerId, PersistentState> backups;
-  PeerId forgetful_id = 1;
+  PeerId forgetful_id = "1";
   Index forgotten_index = 0;
+  int voter_change_count = 0;
+  if (seed % 3 == 0) group.standby_ids = {"4", "5"};
   for (int step = 0; step < 300 && group.violation().empty(); ++step) {
     if (group.Draw(3) == 0) InjectRandomFault(group, backups, forgetful_id, forgotten_index);
+    if (member_count > 3 && group.Draw(4) == 0) voter_change_count += ChangeToRandomVoters(group);
     group.Propose(std::to_string(step));
     group.RunFor(std::chrono::milliseconds(group.Draw(25)));
   }
   group.faults = {};
   group.cut_links.clear();
-  for (PeerId id = 1; id <= 3; ++id) {
+  for (const PeerId& id : group.ids()) {
     if (group.GetMember(id).raft == nullptr) group.Start(id);
   }
   group.RunFor(1s);
   group.Propose("final");
   group.RunFor(500ms);
-  RandomRun run{group.violation(), group.restored_image_count()};
-  for (PeerId id = 1; id <= 3 && run.violation.empty(); ++id) {
-    if (!HasApplied(group, id, "final")) run.violation = "no progress after healing";
+  RandomRun run{group.violation(), group.restored_image_count(), voter_change_count};
+  for (const PeerId& id : group.ids()) {
+    if (run.violation.empty() && !group.HasApplied(id, "final"))
+      run.violation = "no progress after healing";
   }
   return run;
 }
 
+// The parameter is the number of members. With more than three, the voters change.
+class RandomRaftTest : public testing::TestWithParam<size_t> {};
+
 // KINTSUGI_RAFT_SEED_COUNT lengthens the run.
-TEST(RaftTest, StaysSafeAndRecoversUnderRandomFaults) {
+TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
   const char* setting = std::getenv("KINTSUGI_RAFT_SEED_COUNT");
   const uint64_t seed_count = setting != nullptr ? std::stoull(setting) : 300;
   int restored_image_count = 0;
+  int voter_change_count = 0;
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    RandomRun run = RunRandomFaults(seed);
+    RandomRun run = RunRandomFaults(seed, GetParam());
     ASSERT_EQ(run.violation, "") << "seed " << seed;
     restored_image_count += run.restored_image_count;
+    voter_change_count += run.voter_change_count;
   }
   EXPECT_GT(restored_image_count, 0);
+  EXPECT_EQ(voter_change_count > 0, GetParam() > 3);
 }
+
+INSTANTIATE_TEST_SUITE_P(Members, RandomRaftTest, testing::Values(3, 4, 5));
 
 class RaftRuleTest : public testing::TestWithParam<const char*> {};
 
@@ -240,7 +252,7 @@ TEST_P(RaftRuleTest, CheckerFailsWithoutRule) {
   rule.set_enabled(false);
   absl::Cleanup enable = [&] { rule.set_enabled(true); };
   for (uint64_t seed = 1; seed <= 3000; ++seed) {
-    std::string violation = RunRandomFaults(seed).violation;
+    std::string violation = RunRandomFaults(seed, 3).violation;
     if (!violation.empty() && violation != "no progress after healing") return;
   }
   FAIL() << "no seed shows a violation";

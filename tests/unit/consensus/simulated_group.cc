@@ -8,21 +8,29 @@ using std::chrono::milliseconds;
 
 SimulatedGroup::SimulatedGroup(size_t member_count, uint64_t seed, RaftOptions options)
     : options_(std::move(options)), random_(seed) {
-  for (PeerId id = 1; id <= member_count; ++id) options_.member_ids.push_back(id);
-  for (PeerId id : options_.member_ids) Start(id);
+  for (size_t number = 1; number <= member_count; ++number) ids_.push_back(std::to_string(number));
+  for (const PeerId& id : ids_) {
+    members_[id].initial_voter_ids.assign(
+        ids_.begin(), ids_.begin() + std::min<size_t>(member_count, kMinVoterCount));
+    Start(id);
+  }
 }
 
-void SimulatedGroup::Start(PeerId id) {
+void SimulatedGroup::Start(const PeerId& id) {
   Member& member = members_[id];
   RaftOptions options = options_;
   options.id = id;
   options.random_seed = random_();
+  for (const PeerId& voter_id : member.initial_voter_ids) {
+    options.initial_voters.emplace_back().set_id(voter_id);
+  }
   member.raft = std::make_unique<Raft>(options, member.disk, now_);
+  member.raft->SetLearners({ids_.begin(), ids_.end()});
   member.state.clear();
   member.applied_index = 0;
 }
 
-void SimulatedGroup::Crash(PeerId id) {
+void SimulatedGroup::Crash(const PeerId& id) {
   Member& member = members_.at(id);
   if (member.write && Happens(0.5)) member.disk.ApplyWrite(*member.write);
   member.write.reset();
@@ -30,10 +38,10 @@ void SimulatedGroup::Crash(PeerId id) {
 }
 
 PeerId SimulatedGroup::FindLeader() const {
-  PeerId leader_id = 0;
+  PeerId leader_id;
   for (const auto& [id, member] : members_) {
     if (member.raft != nullptr && member.raft->role() == Raft::Role::kLeader &&
-        (leader_id == 0 || member.raft->term() > members_.at(leader_id).raft->term())) {
+        (leader_id.empty() || member.raft->term() > members_.at(leader_id).raft->term())) {
       leader_id = id;
     }
   }
@@ -51,10 +59,32 @@ bool SimulatedGroup::Propose(const std::string& data) {
   return is_accepted;
 }
 
-void SimulatedGroup::Compact(PeerId id) {
+void SimulatedGroup::Compact(const PeerId& id) {
   Member& member = members_.at(id);
   if (member.raft == nullptr) return;
   member.raft->Compact(member.applied_index, std::make_shared<const std::string>(member.state));
+}
+
+bool SimulatedGroup::ChangeVoters(const std::vector<PeerId>& ids) {
+  VoterSet voters;
+  for (const PeerId& id : ids) {
+    consensus::Member& voter = *voters.Add();
+    voter.set_id(id);
+    voter.set_is_standby(standby_ids.contains(id));
+  }
+  bool is_accepted = false;
+  for (auto& [id, member] : members_) {
+    is_accepted |= member.raft != nullptr && member.raft->ChangeVoters(voters);
+  }
+  return is_accepted;
+}
+
+void SimulatedGroup::Isolate(const std::set<PeerId>& side) {
+  for (const PeerId& id : side) {
+    for (const PeerId& other : ids_) {
+      if (!side.contains(other)) cut_links.insert({std::pair(id, other), std::pair(other, id)});
+    }
+  }
 }
 
 void SimulatedGroup::RunFor(milliseconds duration) {
@@ -67,6 +97,7 @@ void SimulatedGroup::Step() {
     Message message = std::move(network_.extract(network_.begin()).mapped());
     Member& member = members_.at(message.to());
     if (member.raft == nullptr || cut_links.contains({message.from(), message.to()})) continue;
+    if (drops_message && drops_message(message)) continue;
     // Raft itself aborts on these, so the checker reports them first.
     for (const Entry& entry : message.append_request().entries()) {
       auto known = states_.find(entry.index());
@@ -91,7 +122,7 @@ void SimulatedGroup::Step() {
   }
 }
 
-void SimulatedGroup::Service(PeerId id, Member& member) {
+void SimulatedGroup::Service(const PeerId& id, Member& member) {
   Raft& raft = *member.raft;
   if (raft.role() == Raft::Role::kLeader && leaders_.emplace(raft.term(), id).first->second != id) {
     violation_ = fmt::format("term {} has two leaders", raft.term());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,6 +25,7 @@ class SimulatedGroup {
   };
   struct Member {
     std::unique_ptr<Raft> raft;  // Null while it is down.
+    std::vector<PeerId> initial_voter_ids;
     PersistentState disk;
     std::optional<PersistentState> write;
     Time write_done_at{};
@@ -31,19 +33,28 @@ class SimulatedGroup {
     Index applied_index = 0;
   };
 
+  // The members are "1", "2", ... The first three vote initially, and all others are learners.
   SimulatedGroup(size_t member_count, uint64_t seed, RaftOptions options = {});
 
-  void Start(PeerId id);
+  void Start(const PeerId& id);
   // A write in progress reaches the disk or not.
-  void Crash(PeerId id);
+  void Crash(const PeerId& id);
   void RunFor(std::chrono::milliseconds duration);
   // Returns false if no member accepts it.
   bool Propose(const std::string& data);
-  void Compact(PeerId id);
+  void Compact(const PeerId& id);
+  // Returns false if no member accepts it.
+  bool ChangeVoters(const std::vector<PeerId>& ids);
+  // Cuts the links between `side` and the other members.
+  void Isolate(const std::set<PeerId>& side);
 
-  // The leader with the highest term, or 0.
+  // The leader with the highest term, or "".
   PeerId FindLeader() const;
-  Member& GetMember(PeerId id) { return members_.at(id); }
+  Member& GetMember(const PeerId& id) { return members_.at(id); }
+  const std::vector<PeerId>& ids() const { return ids_; }
+  bool HasApplied(const PeerId& id, std::string_view data) const {
+    return members_.at(id).state.find(data) != std::string::npos;
+  }
   Time now() const { return now_; }
   // The first violation of a safety property, or "".
   const std::string& violation() const { return violation_; }
@@ -51,15 +62,18 @@ class SimulatedGroup {
   int restored_image_count() const { return restored_image_count_; }
 
   Faults faults;
-  std::set<std::pair<PeerId, PeerId>> cut_links;  // From, to.
+  std::set<std::pair<PeerId, PeerId>> cut_links;      // From, to.
+  std::function<bool(const Message&)> drops_message;  // Optional.
+  std::set<PeerId> standby_ids;
 
  private:
   void Step();
-  void Service(PeerId id, Member& member);
+  void Service(const PeerId& id, Member& member);
   void CheckState(const Member& member);
   bool Happens(double probability) { return static_cast<double>(Draw(10000)) < probability * 1e4; }
 
   RaftOptions options_;
+  std::vector<PeerId> ids_;
   std::mt19937_64 random_;
   Time now_ = std::chrono::seconds(1);
   std::map<PeerId, Member> members_;

@@ -1,0 +1,156 @@
+// Recovery after a start, which makes up for the votes and entries that the disk may have lost.
+#include <algorithm>
+
+#include "common/probe.h"
+#include "consensus/raft.h"
+
+namespace kintsugi::consensus {
+
+const Configuration& Raft::GetNewestConfiguration() const {
+  const bool is_reported_newer = reported_configuration_position_ > log_.last() &&
+                                 reported_configuration_.stage() != Configuration::INITIAL &&
+                                 KINTSUGI_SAFETY_RULE("raft_recovers_configuration");
+  return is_reported_newer ? reported_configuration_ : configuration();
+}
+
+// A member that the current configuration does not list has cast no vote that can still count. A
+// configuration is current if a quorum whose disks are known to be intact has no newer one.
+bool Raft::IsConfirmedNonMember() const {
+  const Configuration& newest = GetNewestConfiguration();
+  if (FindMember(newest, options_.id) != nullptr) return false;
+  return !KINTSUGI_SAFETY_RULE("raft_confirms_non_member") ||
+         HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); });
+}
+
+std::vector<PeerId> Raft::ListAwaitedPeers() const {
+  const Configuration& newest = GetNewestConfiguration();
+  std::set<PeerId> ids;
+  for (const Member& member : ListMembers(newest)) {
+    if (IsVoter(newest, member.id()) || KINTSUGI_SAFETY_RULE("raft_awaits_both_voter_sets")) {
+      ids.insert(member.id());
+    }
+  }
+  // A sole voter commits a change of voters alone, so no peer in `newest` can report it.
+  if (ids.size() == 1) {
+    for (const Member& member : options_.initial_voters) ids.insert(member.id());
+  }
+  std::erase_if(ids, [&](const PeerId& id) {
+    return id == options_.id || answered_peer_ids_.contains(id) || lost_peer_ids_.contains(id);
+  });
+  return {ids.begin(), ids.end()};
+}
+
+std::vector<Member> Raft::ListContacts() const {
+  std::map<PeerId, Member> contacts;
+  auto add_contacts = [&](const std::vector<Member>& members) {
+    for (const Member& member : members) contacts.try_emplace(member.id(), member);
+  };
+  if (!IsLogIntact()) add_contacts(ListMembers(reported_configuration_));
+  add_contacts(ListMembers(configuration()));
+  if (!IsLogIntact()) add_contacts(options_.initial_voters);
+  contacts.erase(options_.id);
+  std::vector<Member> members;
+  members.reserve(contacts.size());
+  for (auto& [id, member] : contacts) members.push_back(std::move(member));
+  return members;
+}
+
+void Raft::SetLostPeers(std::set<PeerId> peer_ids, Time now) {
+  now_ = now;
+  lost_peer_ids_ = std::move(peer_ids);
+  FinishRecoveryIfComplete();
+}
+
+void Raft::SendRecoveryRequest(const PeerId& to) {
+  outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
+}
+
+// Members that have answered are asked again, less often, because the configuration may change.
+void Raft::RequestRecovery() {
+  next_recovery_request_at_ = now_ + options_.heartbeat_interval;
+  const bool asks_all = now_ >= next_recovery_refresh_at_;
+  if (asks_all) next_recovery_refresh_at_ = now_ + options_.election_timeout;
+  std::set<PeerId> ids;
+  for (const Member& member : ListContacts()) ids.insert(member.id());
+  if (!leader_id_.empty()) ids.insert(leader_id_);
+  for (const PeerId& id : ids) {
+    if (asks_all || !answered_peer_ids_.contains(id)) SendRecoveryRequest(id);
+  }
+}
+
+// The reported entries may have been lost uncommitted since, so that no log will ever reach
+// recovered_position_. Asking again is as safe as restarting.
+void Raft::RepeatRecovery() {
+  recovery_nonce_ = random_();
+  answered_peer_ids_.clear();
+  intact_peer_ids_.clear();
+  reported_position_ = reported_configuration_position_ = {};
+  RequestRecovery();
+}
+
+void Raft::HandleRecoveryRequest(const Message& message) {
+  // The answer includes entries that are not durable here, because the requester may have
+  // acknowledged them.
+  RecoveryResponse& response =
+      *outbox_.emplace_back(MakeMessage(message.from())).mutable_recovery_response();
+  response.set_nonce(message.recovery_request().nonce());
+  response.set_last_term(log_.last().term);
+  response.set_last_index(log_.last().index);
+  response.set_is_log_intact(IsLogIntact());
+  *response.mutable_configuration() = configuration();
+  if (auto found = progress_.find(message.from()); found != progress_.end()) {
+    found->second.match_index = 0;
+  }
+}
+
+void Raft::HandleRecoveryResponse(const Message& message) {
+  const RecoveryResponse& response = message.recovery_response();
+  if (response.nonce() != recovery_nonce_) return;
+  const LogPosition position{response.last_term(), response.last_index()};
+  // A non-voter's extra entries are uncommitted, and no election could ever reach its position.
+  if (IsVoter(response.configuration(), message.from())) {
+    reported_position_ = std::max(reported_position_, position);
+  }
+  if (position > reported_configuration_position_) {
+    for (const Member& member : ListMembers(response.configuration())) {
+      if (member.id() != options_.id && !FindMember(reported_configuration_, member.id())) {
+        SendRecoveryRequest(member.id());
+      }
+    }
+    reported_configuration_position_ = position;
+    reported_configuration_ = response.configuration();
+  }
+  // Members that are being added must not form a new group with a member that has an empty disk.
+  if (GetNewestConfiguration().stage() == Configuration::INITIAL &&
+      !HaveSameIds(configuration().voters(), response.configuration().voters()) &&
+      KINTSUGI_SAFETY_RULE("raft_compares_initial_voters")) {
+    return;
+  }
+  answered_peer_ids_.insert(message.from());
+  if (response.is_log_intact()) intact_peer_ids_.insert(message.from());
+  if (role_ == Role::kRecovering && message.term() > term_ &&
+      KINTSUGI_SAFETY_RULE("raft_recovers_term")) {
+    BecomeFollower(message.term(), {});
+  }
+  FinishRecoveryIfComplete();
+}
+
+void Raft::FinishRecoveryIfComplete() {
+  auto has_answered = [&](const PeerId& id) {
+    return id == options_.id || answered_peer_ids_.contains(id);
+  };
+  const bool has_heard_all =
+      HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
+  if (!has_heard_all && !IsConfirmedNonMember()) return;
+  if (role_ != Role::kRecovering) {
+    recovered_position_ = std::min(recovered_position_, reported_position_);
+    return;
+  }
+  if (KINTSUGI_SAFETY_RULE("raft_recovers_log_position")) recovered_position_ = reported_position_;
+  role_ = Role::kFollower;
+  voted_for_ = options_.id;  // Abstains in a term in which it may have voted.
+  is_vote_unwritten_ = true;
+  if (leader_id_.empty()) ScheduleFastElection({});
+}
+
+}  // namespace kintsugi::consensus

@@ -1,0 +1,148 @@
+#include "metadata/raft_member.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+using Role = consensus::Raft::Role;
+
+constexpr int64_t kTickIntervalUs = 25 * kMicrosecondsPerMillisecond;
+constexpr int64_t kElectionTickIntervalUs = 5 * kMicrosecondsPerMillisecond;
+constexpr int64_t kHeartbeatIntervalUs = 200 * kMicrosecondsPerMillisecond;
+constexpr int64_t kHeartbeatTimeoutUs = 2 * kMicrosecondsPerSecond;
+// A member that was declared lost but is running gets this long to answer.
+constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
+
+}  // namespace
+
+RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentials credentials,
+                       Handlers handlers)
+    : loop_(loop),
+      config_(config),
+      handlers_(std::move(handlers)),
+      network_(loop, std::move(credentials),
+               {[this](const std::string& from, CoordinatorMessage& message) {
+                  HandleMessage(from, message);
+                },
+                [this](const std::string& peer_name) {
+                  waived_names_.erase(peer_name);
+                  if (handlers_.on_connected) handlers_.on_connected(peer_name);
+                },
+                [this](const std::string& peer_name) {
+                  log_->ReportDisconnected(peer_name);
+                  tick_timer_.Start(0, [this] { Tick(); });
+                }}),
+      tick_timer_(loop) {
+  for (const auto& [name, address] : config.coordinators) configured_addresses_[name] = address;
+  if (!config.lost_coordinator.empty()) WaiveMember(config.lost_coordinator);
+}
+
+Status RaftMember::Start(FileSystem& file_system) {
+  ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(loop_, config_, file_system, network_,
+                                             std::move(handlers_.on_progress)));
+  started_at_us_ = loop_.GetMonotonicTimeUs();
+  tick_timer_.Start(0, [this] { Tick(); });
+  return {};
+}
+
+void RaftMember::Tick() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  ConnectToPeers();
+  network_.Tick();
+  log_->Tick();
+  const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
+  if (is_heartbeat_due) {
+    next_heartbeat_at_us_ = now_us + kHeartbeatIntervalUs;
+    std::erase_if(heartbeats_, [now_us](const auto& entry) {
+      return now_us - entry.second.received_at_us > kHeartbeatTimeoutUs;
+    });
+    SendHeartbeat();
+    UpdateLostPeers();
+    UpdateVoters();
+    UpdateLearners();
+  }
+  if (handlers_.on_tick) handlers_.on_tick(is_heartbeat_due);
+  const bool is_electing = log_->raft().leader_id().empty();
+  tick_timer_.Start(is_electing ? kElectionTickIntervalUs : kTickIntervalUs, [this] { Tick(); });
+}
+
+void RaftMember::ConnectToPeers() {
+  const consensus::Raft& raft = log_->raft();
+  std::map<std::string, std::string> addresses;
+  for (const consensus::Member& member : raft.ListContacts()) {
+    addresses[member.id()] = member.address();
+  }
+  // Without a leader, the applied state may be older than the configuration.
+  if (!raft.leader_id().empty()) {
+    log_->state().nodes.Visit([&](const Node& node) {
+      const bool is_learner = raft.role() == Role::kLeader && learner_names_.contains(node.name);
+      if (is_learner || addresses.contains(node.name)) addresses[node.name] = node.address;
+    });
+  }
+  for (const auto& [name, address] : addresses) {
+    const auto configured = configured_addresses_.find(name);
+    network_.KeepConnected(
+        name, configured != configured_addresses_.end() ? configured->second : address);
+  }
+}
+
+void RaftMember::SendHeartbeat() {
+  CoordinatorMessage message;
+  Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_needs_log(config_.role == NodeRole::kCoordinator ||
+                          FindMember(log_->raft().configuration(), config_.name) != nullptr);
+  heartbeat.mutable_lost_node_names()->Add(waived_names_.begin(), waived_names_.end());
+  // A recovering member's state may be old enough to predate the coordinator's replacement.
+  if (log_->raft().role() != Role::kRecovering) {
+    log_->state().nodes.Visit([&](const Node& node) {
+      if (node.role == NodeRole::kCoordinator && node.membership == REMOVED) {
+        heartbeat.add_lost_node_names(node.name);
+      }
+    });
+  }
+  network_.Broadcast(message);
+}
+
+void RaftMember::UpdateLostPeers() {
+  if (log_->raft().role() != Role::kRecovering ||
+      loop_.GetMonotonicTimeUs() - started_at_us_ < kLostPeerWaitUs) {
+    return;
+  }
+  std::set<std::string> lost_names = waived_names_;
+  for (const auto& [name, peer] : heartbeats_) {
+    lost_names.insert(peer.heartbeat.lost_node_names().begin(),
+                      peer.heartbeat.lost_node_names().end());
+  }
+  log_->SetLostPeers(std::move(lost_names));
+}
+
+void RaftMember::UpdateVoters() {
+  if (!log_->raft().IsReadyLeader()) return voter_manager_.reset();
+  if (!voter_manager_ || voter_manager_->term() != log_->raft().term())
+    voter_manager_.emplace(*log_);
+  voter_manager_->Tick(loop_.GetMonotonicTimeUs());
+}
+
+// Followers keep the set too, so that a new leader reaches the learners with its first message.
+void RaftMember::UpdateLearners() {
+  learner_names_ = voter_manager_ ? voter_manager_->incoming_names() : std::set<std::string>();
+  log_->state().nodes.Visit([&](const Node& node) {
+    if (node.IsCurrentCoordinator()) learner_names_.insert(node.name);
+  });
+  for (const auto& [name, peer] : heartbeats_) {
+    if (peer.heartbeat.needs_log()) learner_names_.insert(name);
+  }
+  learner_names_.erase(config_.name);
+  log_->SetLearners(learner_names_);
+}
+
+void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& message) {
+  if (message.has_raft()) {
+    if (message.raft().from() == from) log_->Receive(message.raft());
+  } else if (message.has_heartbeat()) {
+    heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
+  } else if (handlers_.on_message) {
+    handlers_.on_message(from, message);
+  }
+}
+
+}  // namespace kintsugi::metadata

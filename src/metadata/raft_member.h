@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "metadata/member_network.h"
+#include "metadata/replicated_log.h"
+#include "metadata/voter_manager.h"
+
+namespace kintsugi::metadata {
+
+// One node's part in the Raft group, on a coordinator or a worker. It drives the log, connects to
+// the members that Raft needs, and while it leads, chooses the learners and the voters.
+class RaftMember {
+ public:
+  // All are optional.
+  struct Handlers {
+    // Gets the messages that are not for Raft.
+    Function<void(const std::string& from, CoordinatorMessage& message)> on_message;
+    Function<void(const std::string& peer_name)> on_connected;
+    ReplicatedLog::ProgressHandler on_progress;
+    // Runs at least every 25 ms. `is_heartbeat_due` is true every 200 ms.
+    Function<void(bool is_heartbeat_due)> on_tick;
+  };
+
+  RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentials credentials,
+             Handlers handlers);
+
+  Status Start(FileSystem& file_system);
+  // Recovery, here and on the peers, does not wait for that node until it connects.
+  void WaiveMember(const std::string& name) { waived_names_.insert(name); }
+
+  // Requires Start().
+  ReplicatedLog& log() { return *log_; }
+  MemberNetwork& network() { return network_; }
+
+ private:
+  struct PeerHeartbeat {
+    Heartbeat heartbeat;
+    int64_t received_at_us = 0;
+  };
+
+  void Tick();
+  void ConnectToPeers();
+  void SendHeartbeat();
+  void UpdateLostPeers();
+  void UpdateVoters();
+  void UpdateLearners();
+  void HandleMessage(const std::string& from, CoordinatorMessage& message);
+
+  EventLoop& loop_;
+  const NodeConfig& config_;
+  Handlers handlers_;
+  MemberNetwork network_;
+  std::unique_ptr<ReplicatedLog> log_;
+  std::optional<VoterManager> voter_manager_;
+  std::map<std::string, std::string> configured_addresses_;
+  std::set<std::string> learner_names_;
+  std::set<std::string> waived_names_;
+  std::map<std::string, PeerHeartbeat> heartbeats_;
+
+  int64_t started_at_us_ = 0;
+  int64_t next_heartbeat_at_us_ = 0;
+  Timer tick_timer_;
+};
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "common/config.h"
+#include "io/file_system.h"
+#include "rpc/channel.h"
+
+namespace kintsugi::metadata {
+
+class RaftMember;
+
+// Lets a worker vote in Raft instead of a coordinator. Its member starts when another connects, and
+// stops when it has no part in the group. data_directory/metadata.log stays, because a member with
+// an old disk may need it to find the later voters.
+class StandbyVoter {
+ public:
+  StandbyVoter(EventLoop& loop, const NodeConfig& config, FileSystem& file_system,
+               rpc::Credentials credentials);
+  ~StandbyVoter();
+
+  // Thread-safe. Starts the member on `loop` if it has a log, in case its address has changed.
+  void Start();
+  // Takes a channel of the `raft` service, on `loop`.
+  void Accept(std::unique_ptr<rpc::Channel> channel);
+
+ private:
+  void StartMember();
+  void StopMemberIfUnused();
+
+  EventLoop& loop_;
+  const NodeConfig& config_;
+  FileSystem& file_system_;
+  const rpc::Credentials credentials_;
+  std::unique_ptr<RaftMember> member_;
+  int64_t used_at_us_ = 0;
+  Timer idle_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::metadata

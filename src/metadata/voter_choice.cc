@@ -1,0 +1,30 @@
+#include "metadata/voter_choice.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "consensus/raft.h"
+
+namespace kintsugi::metadata {
+
+std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates) {
+  std::erase_if(candidates, [](const VoterCandidate& candidate) {
+    return !candidate.is_available && !candidate.is_voter;
+  });
+  if (candidates.size() < consensus::kMinVoterCount) return {};
+  std::vector<const Node*> voters;
+  auto compute_rank = [&](const VoterCandidate& candidate) {
+    const Node& node = *candidate.node;
+    return std::tuple(!candidate.is_available, node.role != NodeRole::kCoordinator,
+                      std::ranges::count(voters, node.rack, &Node::rack), !candidate.is_leader,
+                      !candidate.is_voter, candidate.failed_catch_up_count, node.id);
+  };
+  while (voters.size() < consensus::kMinVoterCount) {
+    const auto best = std::ranges::min_element(candidates, {}, compute_rank);
+    voters.push_back(best->node);
+    candidates.erase(best);
+  }
+  return voters;
+}
+
+}  // namespace kintsugi::metadata

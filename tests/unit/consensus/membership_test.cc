@@ -1,0 +1,266 @@
+// Changes of voters, and recovery across them. Member "1" wins the first election.
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include "common/probe.h"
+#include "unit/consensus/simulated_group.h"
+
+namespace kintsugi::consensus {
+namespace {
+
+using namespace std::chrono_literals;
+using Ids = std::vector<PeerId>;
+
+Raft& GetRaft(SimulatedGroup& group, const PeerId& id) { return *group.GetMember(id).raft; }
+
+void RestartWithDisk(SimulatedGroup& group, const PeerId& id, PersistentState disk = {}) {
+  group.Crash(id);
+  group.GetMember(id).disk = std::move(disk);
+  group.Start(id);
+}
+
+void CompleteChange(SimulatedGroup& group, const Ids& ids) {
+  ASSERT_TRUE(group.ChangeVoters(ids));
+  group.RunFor(200ms);
+}
+
+// Returns once the leader has appended `stage`, which no follower has received yet.
+void RunUntilStage(SimulatedGroup& group, Configuration::Stage stage) {
+  const Raft& leader = GetRaft(group, group.FindLeader());
+  for (int step = 0; step < 100 && leader.configuration().stage() != stage; ++step)
+    group.RunFor(1ms);
+  ASSERT_EQ(leader.configuration().stage(), stage);
+}
+
+class MembershipTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    group_.RunFor(200ms);
+    ASSERT_EQ(group_.FindLeader(), "1");
+  }
+  void TearDown() override { EXPECT_EQ(group_.violation(), ""); }
+
+  void ExpectCommit(const std::string& data, const Ids& ids) {
+    ASSERT_TRUE(group_.Propose(data));
+    group_.RunFor(100ms);
+    for (const PeerId& id : ids) EXPECT_TRUE(group_.HasApplied(id, data)) << id;
+  }
+
+  SimulatedGroup group_{5, 1};
+};
+
+TEST_F(MembershipTest, LearnersNeitherDelayNorMakeCommits) {
+  ExpectCommit("all", group_.ids());
+  group_.Isolate({"4", "5"});
+  ExpectCommit("voters", {"1", "2", "3"});
+  group_.cut_links.clear();
+  group_.Isolate({"2", "3"});
+  group_.Propose("learners");
+  group_.RunFor(100ms);
+  EXPECT_FALSE(group_.HasApplied("1", "learners"));
+  EXPECT_LT(GetRaft(group_, "4").last_index(), GetRaft(group_, "1").last_index());
+}
+
+TEST_F(MembershipTest, RefusesVoterThatHasNotCaughtUpAndOverlappingChange) {
+  group_.Crash("4");
+  group_.RunFor(1s);
+  EXPECT_GT(GetRaft(group_, "1").GetLag("4"), 1s);
+  EXPECT_FALSE(group_.ChangeVoters({"1", "2", "4"}));
+  EXPECT_TRUE(group_.ChangeVoters({"1", "2", "5"}));
+  EXPECT_FALSE(group_.ChangeVoters({"1", "3", "5"}));
+}
+
+TEST_F(MembershipTest, NewMemberReplacesDeadVoterAndEmptyDiskThenRecovers) {
+  group_.Crash("3");
+  RestartWithDisk(group_, "4");
+  group_.RunFor(300ms);
+  CompleteChange(group_, {"1", "2", "4"});
+  ExpectCommit("before", {"1", "2", "4"});
+  for (const PeerId& id : group_.ids()) group_.Compact(id);
+  RestartWithDisk(group_, "1");
+  group_.RunFor(2s);
+  group_.Crash("2");
+  group_.RunFor(2s);
+  ExpectCommit("after", {"1", "4"});
+  EXPECT_TRUE(group_.HasApplied("1", "before"));
+}
+
+TEST_F(MembershipTest, RestartOfAllDoesNotWaitForReplacedVoter) {
+  group_.Crash("3");
+  CompleteChange(group_, {"1", "2", "4"});
+  group_.Compact("1");
+  for (const char* id : {"1", "2", "4"}) RestartWithDisk(group_, id, group_.GetMember(id).disk);
+  group_.RunFor(1s);
+  ExpectCommit("after", {"1", "2", "4"});
+}
+
+TEST_F(MembershipTest, FailureOfIncomingVoterDoesNotStopCommits) {
+  group_.Crash("3");
+  ASSERT_TRUE(group_.ChangeVoters({"1", "2", "4"}));
+  group_.Crash("4");
+  ExpectCommit("during", {"1", "2"});
+  CompleteChange(group_, {"1", "2", "5"});
+  EXPECT_EQ(ListVoterIds(GetRaft(group_, "5").configuration()), (Ids{"1", "2", "5"}));
+}
+
+TEST_F(MembershipTest, OutgoingLeaderTransfersLeadershipBeforeItLeaves) {
+  ASSERT_TRUE(group_.ChangeVoters({"3", "4", "5"}));
+  for (int step = 0; step < 100; ++step) {
+    group_.RunFor(1ms);
+    const Raft& raft = GetRaft(group_, "1");
+    ASSERT_TRUE(raft.role() != Raft::Role::kLeader || IsVoter(raft.configuration(), "1"));
+  }
+  EXPECT_EQ(GetRaft(group_, "1").configuration().stage(), Configuration::STABLE);
+  ExpectCommit("after", group_.ids());
+}
+
+TEST_F(MembershipTest, StandbyLeadsUntilAnotherVoterHasCaughtUp) {
+  group_.standby_ids = {"4"};
+  CompleteChange(group_, {"1", "2", "4"});
+  group_.Isolate({"2"});
+  ExpectCommit("missed", {"1", "4"});
+  const Term term = GetRaft(group_, "1").term();
+  group_.Crash("1");
+  group_.cut_links.clear();
+  group_.RunFor(2s);
+  EXPECT_EQ(group_.FindLeader(), "2");
+  EXPECT_EQ(GetRaft(group_, "2").term(), term + 2);
+  EXPECT_TRUE(group_.HasApplied("2", "missed"));
+}
+
+TEST(MembershipChangeTest, CompletesIfLeaderDiesAtAnyStage) {
+  for (const auto stage : {Configuration::JOINT, Configuration::SWITCHED, Configuration::STABLE}) {
+    SimulatedGroup group(4, 1);
+    group.RunFor(200ms);
+    ASSERT_TRUE(group.ChangeVoters({"1", "2", "4"}));
+    RunUntilStage(group, stage);
+    group.Isolate({"1"});
+    group.RunFor(3s);
+    EXPECT_EQ(GetRaft(group, "3").configuration().stage(), Configuration::STABLE) << stage;
+    EXPECT_EQ(ListVoterIds(GetRaft(group, "3").configuration()), (Ids{"1", "2", "4"})) << stage;
+  }
+}
+
+// Each script below leads to two histories unless one safety rule holds.
+
+void SplitOldFromNewVoters(SimulatedGroup& group) {
+  ASSERT_TRUE(group.ChangeVoters({"1", "4", "5"}));
+  RunUntilStage(group, Configuration::JOINT);
+  group.Isolate({"2", "3"});
+}
+
+void ChangeVotersInMinority(SimulatedGroup& group) {
+  group.Isolate({"2", "3"});
+  ASSERT_TRUE(group.ChangeVoters({"1", "4", "5"}));
+}
+
+// "1" forgets an entry that it committed with "4". Only former voters and "5" can answer it.
+void RecoverFromFormerVoters(SimulatedGroup& group) {
+  const PersistentState old_disk = group.GetMember("1").disk;
+  CompleteChange(group, {"1", "4", "5"});
+  group.Isolate({"1", "4"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  group.Crash("4");
+  RestartWithDisk(group, "1", old_disk);
+  group.cut_links.clear();
+}
+
+// "2" forgets that it has deposed "1", and follows it again.
+void FollowDeposedLeader(SimulatedGroup& group) {
+  group.Isolate({"1"});
+  for (const char* id : {"3", "2"}) GetRaft(group, id).ReportDisconnected("1", group.now());
+  group.RunFor(100ms);
+  group.cut_links.clear();
+  group.Isolate({"1", "2"});
+  RestartWithDisk(group, "2");
+}
+
+// "4" forgets that it votes. "3" has missed the change, and reports that "4" is no member.
+void RecoverFromStaleNonVoter(SimulatedGroup& group) {
+  group.Isolate({"3"});
+  CompleteChange(group, {"1", "2", "4"});
+  group.Isolate({"1", "4"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  group.Crash("1");
+  RestartWithDisk(group, "4");
+  group.cut_links.clear();
+}
+
+// "3" is a candidate under JOINT with the vote of "2", which forgets it. Only "1" has SWITCHED.
+void ForgetVoteForOutgoingVoter(SimulatedGroup& group) {
+  ASSERT_TRUE(group.ChangeVoters({"1", "2", "4"}));
+  RunUntilStage(group, Configuration::SWITCHED);
+  group.Isolate({"1"});
+  std::optional<Message> delayed_request;
+  group.drops_message = [&](const Message& message) {
+    if (!message.has_vote_request()) return false;
+    if (message.from() != "3") return true;
+    if (message.to() != "4" || message.vote_request().is_pre_vote()) return false;
+    delayed_request = message;
+    return true;
+  };
+  for (const char* id : {"2", "3", "4"}) GetRaft(group, id).ReportDisconnected("1", group.now());
+  group.RunFor(60ms);
+  ASSERT_TRUE(delayed_request);
+  group.drops_message = [](const Message& message) {
+    return message.to() == "4" && !message.has_recovery_request();
+  };
+  group.cut_links.clear();
+  group.Isolate({"3"});
+  RestartWithDisk(group, "1", group.GetMember("1").disk);
+  RestartWithDisk(group, "2");
+  group.RunFor(200ms);
+  group.cut_links.erase({"4", "3"});
+  GetRaft(group, "4").Receive(*delayed_request, group.now());
+}
+
+// "4" and "5" are being added, and know only each other and "3", which has an empty disk.
+void JoinThroughEmptyMember(SimulatedGroup& group) {
+  group.Propose("first");
+  group.RunFor(20ms);
+  group.Isolate({"1", "2"});
+  for (const char* id : {"4", "5"}) group.GetMember(id).initial_voter_ids = {"3", "4", "5"};
+  for (const char* id : {"3", "4", "5"}) RestartWithDisk(group, id);
+}
+
+struct RuleScript {
+  const char* rule_name;
+  void (*run)(SimulatedGroup&);
+};
+
+std::string FindViolation(const RuleScript& script) {
+  SimulatedGroup group(5, 1);
+  group.RunFor(200ms);
+  script.run(group);
+  for (int step = 0; step < 30; ++step) {
+    group.Propose(std::to_string(step));
+    group.RunFor(100ms);
+  }
+  return group.violation();
+}
+
+class MembershipRuleTest : public testing::TestWithParam<RuleScript> {};
+
+TEST_P(MembershipRuleTest, IsSafeOnlyWithRule) {
+  EXPECT_EQ(FindViolation(GetParam()), "");
+  SafetyRule& rule = *GetSafetyRules().at(GetParam().rule_name);
+  rule.set_enabled(false);
+  absl::Cleanup enable = [&] { rule.set_enabled(true); };
+  EXPECT_NE(FindViolation(GetParam()), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Rules, MembershipRuleTest,
+    testing::Values(RuleScript{"raft_joint_quorum", SplitOldFromNewVoters},
+                    RuleScript{"raft_commits_each_stage", ChangeVotersInMinority},
+                    RuleScript{"raft_recovers_configuration", RecoverFromFormerVoters},
+                    RuleScript{"raft_ignores_recovering_member", FollowDeposedLeader},
+                    RuleScript{"raft_confirms_non_member", RecoverFromStaleNonVoter},
+                    RuleScript{"raft_awaits_both_voter_sets", ForgetVoteForOutgoingVoter},
+                    RuleScript{"raft_compares_initial_voters", JoinThroughEmptyMember}),
+    [](const auto& info) { return info.param.rule_name; });
+
+}  // namespace
+}  // namespace kintsugi::consensus
