@@ -253,6 +253,13 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
   if (node->role == NodeRole::kCoordinator && node->is_up) {
     return MakeError(sqlstate::kObjectInUse, "{} has a live session", node->name);
   }
+  int coordinator_count = 0;
+  state_.nodes.Visit([&](const Node& other) { coordinator_count += other.IsCurrentCoordinator(); });
+  // With an empty disk, a coordinator whose setting lists no other starts a new cluster.
+  if (change.membership() == RETIRED && coordinator_count <= 2) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "cannot remove {}: at least two coordinators must remain", node->name);
+  }
   const std::string name = node->name;
   if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
     size_t active_count = 0;

@@ -74,9 +74,11 @@ def test_all_nodes_restart_while_a_worker_votes(cluster):
 
 def test_workers_keep_the_metadata_when_the_last_coordinator_loses_its_disk(cluster):
     create_counters(cluster)
-    for name in ("coordinator-3", "coordinator-2"):
-        cluster.remove_coordinator(name)
-    workers = list_voters(cluster, 0) - {"coordinator-1"}
+    cluster.remove_coordinator("coordinator-3")
+    cluster.kill("coordinator-2")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="two coordinators"):
+        cluster.query("SELECT kintsugi.remove_coordinator('coordinator-2')")
+    workers = wait_for_replacement(cluster, "coordinator-2", 0) - {"coordinator-1"}
     assert len({cluster.get_node(name)["rack"] for name in workers}) == len(workers) == 2
     cluster.query("UPDATE kinds SET version = 7")
     cluster.kill("coordinator-1")
@@ -136,7 +138,7 @@ def test_single_coordinator_grows_to_three_voters(start_cluster):
     create_counters(cluster)
     result = run_kintsugi("cluster", "remove-coordinator", "--dir", cluster.directory,
                           "coordinator-1", check=False)
-    assert result.returncode != 0 and "no other coordinator" in result.stderr
+    assert result.returncode != 0 and "two coordinators" in result.stderr
     names = {"coordinator-1", cluster.add_coordinator(), cluster.add_coordinator()}
     wait_until(lambda: list_voters(cluster, 0) == names)
     cluster.kill("coordinator-1")

@@ -334,6 +334,9 @@ Status RemoveCoordinator(const ClusterOptions& options, const std::string& name)
   if (found == cluster.nodes.end() || !found->is_coordinator()) {
     return MakeClusterError("{} has no coordinator \"{}\"", options.directory, name);
   }
+  if (std::ranges::count_if(cluster.nodes, &ManifestNode::is_coordinator) <= 2) {
+    return MakeClusterError("cannot remove {}: at least two coordinators must remain", name);
+  }
   std::vector<DatabaseUrl> urls;
   for (const ManifestNode& node : cluster.nodes) {
     if (!node.is_coordinator() || node.name == name || !node.IsRunning()) continue;
