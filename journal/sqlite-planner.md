@@ -89,5 +89,7 @@ The generator varied expressions, and the faults are in access paths and in the 
 On version 0.3, seeds 200 to 425 (80,168 statements) now give 306 differences in 109 seeds. 274 of them are
 `DISTINCT ON` with a set-returning call.
 
+After the fixes, two runs of a million new statements each, on 82cebd0 and 089ab69, had no difference.
+
 Still not generated: expressions that fail on some rows, because the outcome usually depends on the plan, and
 stored values that are equal with different text. Only `regressions.sql` covers conditions on those.
