@@ -122,11 +122,6 @@ void ShardStore::PinLog(Lsn lsn) {
   UpdateTrimLsn();
 }
 
-void ShardStore::PinLogForSnapshots(Lsn lsn) {
-  snapshot_pinned_lsn_ = lsn;
-  UpdateTrimLsn();
-}
-
 storage::Database* ShardStore::GetDatabase() {
   if (is_busy() || !fault_.ok()) return nullptr;
   if (needs_revert_) {
@@ -185,6 +180,7 @@ void ShardStore::ReleaseConnection(ConnectionOwner owner) {
 
 void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
   if (GetDatabase() == nullptr || applied_lsn_ >= lsn) return;
+  RetainLastCommit();
   if (applied_lsn_ == file_lsn_) StartCommitInterval();
   struct Progress {
     Lsn committed_lsn = 0;
@@ -246,6 +242,7 @@ int ShardStore::GetCommitUrgency() {
 
 void ShardStore::Commit() {
   if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
+  RetainLastCommit();
   auto work = [](Core& core) { return core.Commit(); };
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
@@ -391,6 +388,7 @@ void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> don
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
                              Function<void(Status)> done, Lsn kept_lsn) {
   file_lifetime_.Reset();
+  pinned_commit_lsns_.clear();
   is_open_ = false;
   checkpointed_lsn_ = file_lsn_;
   checkpointing_lsn_ = 0;
@@ -410,6 +408,7 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
 
 void ShardStore::AdoptFileState() {
   applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
+  file_timestamp_ = core_->state.max_timestamp();
 }
 
 Status ShardStore::AdoptLogRange() {
@@ -481,6 +480,7 @@ void ShardStore::NoteCommitted() {
   last_commit_time_us_ = host_.GetRunningTimeUs();
   if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
   file_lsn_ = applied_lsn_;
+  file_timestamp_ = core_->state.max_timestamp();
   if (core_->file.needs_compaction()) StartCompaction();
   host_.NoteCommit(shard_id_);
 }
@@ -493,8 +493,8 @@ void ShardStore::StartCompaction() {
 }
 
 void ShardStore::UpdateTrimLsn() {
-  host_.log().SetTrimLsn(shard_id_,
-                         std::min({checkpointed_lsn_, pinned_lsn_, snapshot_pinned_lsn_}));
+  const Lsn pinned_commit_lsn = pinned_commit_lsns_.empty() ? kNoPin : *pinned_commit_lsns_.begin();
+  host_.log().SetTrimLsn(shard_id_, std::min({checkpointed_lsn_, pinned_lsn_, pinned_commit_lsn}));
 }
 
 }  // namespace kintsugi::replication

@@ -4,11 +4,13 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "common/function.h"
 #include "replication/host.h"
+#include "replication/pinned_commit.h"
 #include "replication/shard_state.h"
 #include "storage/shard_file.h"
 
@@ -69,8 +71,6 @@ class ShardStore {
   Lsn Append(Epoch epoch, std::string_view entry);
   // Keeps the records above `lsn` for a repair target. kNoPin releases them.
   void PinLog(Lsn lsn);
-  // The same for the private views of snapshots.
-  void PinLogForSnapshots(Lsn lsn);
   static constexpr Lsn kNoPin = UINT64_MAX;
   // After an unreadable record: a target that is behind the file needs a copy instead of the log.
   void AvoidCommittedLogRecords() { min_catch_up_lsn_ = file_lsn_; }
@@ -118,6 +118,10 @@ class ShardStore {
   void Commit();
   // Returns the last commit, or null if it is not accessible now.
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
+  // The same, with the log that follows it.
+  PinnedCommitPointer PinLastCommit();
+  // The highest timestamp of a committed entry.
+  LogicalTime file_timestamp() const { return file_timestamp_; }
   // Digests the rows of `snapshot` in the background. A failure is a fault, and skips `done`.
   // Neither happens after `owner` has expired.
   void ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot, Lifetime& owner,
@@ -199,6 +203,8 @@ class ShardStore {
   void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
   void StartRevert();
   void StartCommitInterval();
+  // Pins it for the snapshots that were opened since the last call. Call it before any commit.
+  void RetainLastCommit();
   void NoteCommitted();
   void StartCompaction();
   void UpdateTrimLsn();
@@ -234,7 +240,9 @@ class ShardStore {
   Lsn measured_lsn_ = 0;
   uint64_t uncommitted_bytes_ = 0;
   Lsn pinned_lsn_ = kNoPin;
-  Lsn snapshot_pinned_lsn_ = kNoPin;
+  std::multiset<Lsn> pinned_commit_lsns_;
+  uint64_t retained_snapshot_number_ = 0;
+  LogicalTime file_timestamp_;
   Lsn min_catch_up_lsn_ = 0;
   // The last LSN of each sync that is in progress.
   std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;

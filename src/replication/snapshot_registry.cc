@@ -29,7 +29,9 @@ LogicalTime SnapshotRegistry::Open(Key key, LogicalTime sender_clock) {
   // earlier snapshots, so that fewer shards have a write to exclude.
   last_open_timestamp_ = std::max(last_open_timestamp_, clock_).GetSuccessor();
   snapshot.open_timestamp = last_open_timestamp_;
-  snapshot.index_entry = snapshots_by_timestamp_.emplace(snapshot.open_timestamp, &snapshot);
+  snapshot.open_clock = clock_;
+  snapshot.number = ++last_number_;
+  open_snapshots_[snapshot.number] = &snapshot;
   snapshot.reference_version = reference_versions_.rbegin()->first;
   snapshot.replaced_reference_bytes = replaced_reference_bytes_;
   return snapshot.open_timestamp;
@@ -43,7 +45,7 @@ void SnapshotRegistry::Renew(Key key) {
 void SnapshotRegistry::Release(Key key) {
   const auto found = snapshots_.find(key);
   if (found == snapshots_.end()) return;
-  if (!found->second.is_too_old) snapshots_by_timestamp_.erase(found->second.index_entry);
+  open_snapshots_.erase(found->second.number);
   snapshots_.erase(found);
 }
 
@@ -53,31 +55,28 @@ SnapshotRegistry::State SnapshotRegistry::Use(Key key, LogicalTime timestamp) {
   Snapshot& snapshot = found->second;
   snapshot.renewal_time_us = now_us_;
   if (snapshot.is_too_old) return State::kTooOld;
-  if (timestamp < snapshot.index_entry->first) return State::kUnknown;
-  if (timestamp > snapshot.index_entry->first) {
-    snapshots_by_timestamp_.erase(snapshot.index_entry);
-    snapshot.index_entry = snapshots_by_timestamp_.emplace(timestamp, &snapshot);
-  }
-  return State::kOpen;
+  return timestamp < snapshot.open_clock ? State::kUnknown : State::kOpen;
 }
 
-bool SnapshotRegistry::HasSnapshotBetween(LogicalTime begin, LogicalTime end) const {
-  const auto first = snapshots_by_timestamp_.lower_bound(begin);
-  return first != snapshots_by_timestamp_.end() && first->first < end;
-}
-
-void SnapshotRegistry::Retain(const PinnedCommitPointer& commit, LogicalTime end) {
-  for (auto entry = snapshots_by_timestamp_.lower_bound(commit->max_timestamp);
-       entry != snapshots_by_timestamp_.end() && entry->first < end; ++entry) {
+uint64_t SnapshotRegistry::Retain(ShardId shard_id, const PinnedCommitPointer& commit,
+                                  uint64_t number) {
+  for (auto entry = open_snapshots_.upper_bound(number); entry != open_snapshots_.end(); ++entry) {
     Snapshot& snapshot = *entry->second;
     if (snapshot.commits.empty()) snapshot.log_size_bytes = log_size_bytes_;
-    snapshot.commits.push_back(commit);
+    snapshot.commits[shard_id] = commit;
   }
+  return last_number_;
+}
+
+PinnedCommitPointer SnapshotRegistry::FindCommit(Key key, ShardId shard_id) const {
+  const auto& commits = snapshots_.at(key).commits;
+  const auto found = commits.find(shard_id);
+  return found == commits.end() || found->second->file_token.expired() ? nullptr : found->second;
 }
 
 void SnapshotRegistry::AddReferenceVersion(uint64_t version, References references,
                                            uint64_t size_bytes) {
-  if (snapshots_by_timestamp_.empty()) reference_versions_.clear();
+  if (open_snapshots_.empty()) reference_versions_.clear();
   reference_versions_[version] = std::move(references);
   replaced_reference_bytes_ += size_bytes;
 }
@@ -99,7 +98,7 @@ void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes) {
     } else if (!snapshot.is_too_old && GetRetainedBytes(snapshot) > retention_bytes_) {
       snapshot.is_too_old = true;
       snapshot.commits.clear();
-      snapshots_by_timestamp_.erase(snapshot.index_entry);
+      open_snapshots_.erase(snapshot.number);
     } else if (!snapshot.is_too_old) {
       min_reference_version = std::min(min_reference_version, snapshot.reference_version);
     }
@@ -113,7 +112,7 @@ uint64_t SnapshotRegistry::GetRetainedBytes(const Snapshot& snapshot) const {
   if (snapshot.commits.empty()) return size_bytes;
   // The shards share the log's segments, so one pinned entry keeps all later ones.
   size_bytes += log_size_bytes_ - std::min(log_size_bytes_, snapshot.log_size_bytes);
-  for (const PinnedCommitPointer& commit : snapshot.commits) {
+  for (const auto& [shard_id, commit] : snapshot.commits) {
     size_bytes += kCommitOverheadBytes + commit->image->GetRetainedBytes();
   }
   return size_bytes;

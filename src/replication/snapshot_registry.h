@@ -4,28 +4,16 @@
 #include <map>
 #include <memory>
 #include <utility>
-#include <vector>
 
 #include "common/ids.h"
+#include "replication/pinned_commit.h"
 #include "rpc/logical_time.h"
 #include "storage/reference_snapshot.h"
-#include "storage/shard_snapshot.h"
 
 namespace kintsugi::replication {
 
-// A commit of a shard's file. While it exists, the log keeps the shard's later entries.
-struct PinnedCommit {
-  std::shared_ptr<const storage::ShardSnapshot> image;
-  Lsn file_lsn = 0;
-  // The end of the log when it was pinned. No entry up to there is stamped above `max_timestamp`.
-  Lsn last_lsn = 0;
-  LogicalTime max_timestamp;
-};
-using PinnedCommitPointer = std::shared_ptr<const PinnedCommit>;
-
 // A worker's logical clock, its open snapshots (see rpc::Snapshot), and what it retains for them.
-// Opening one visits no shard: a shard pins its commit before the first write that a snapshot may
-// have to exclude.
+// Opening one visits no shard: each placement pins its last commit before it makes the next.
 class SnapshotRegistry {
  public:
   using Key = std::pair<uint32_t, uint64_t>;  // (origin, id)
@@ -49,15 +37,26 @@ class SnapshotRegistry {
   LogicalTime Open(Key key, LogicalTime sender_clock);
   void Renew(Key key);
   void Release(Key key);
-  // Renews the snapshot and notes its `timestamp`. One that was opened too late for it is kUnknown.
+  // Renews the snapshot. One that was opened after the clock had passed `timestamp` is kUnknown.
   State Use(Key key, LogicalTime timestamp);
   bool Contains(Key key) const { return snapshots_.contains(key); }
   size_t size() const { return snapshots_.size(); }
 
-  // Whether the lowest timestamp of any snapshot is in [`begin`, `end`).
-  bool HasSnapshotBetween(LogicalTime begin, LogicalTime end) const;
-  // Keeps `commit` for the snapshots between its `max_timestamp` and `end`.
-  void Retain(const PinnedCommitPointer& commit, LogicalTime end);
+  // No snapshot that is kOpen has a lower timestamp.
+  LogicalTime GetMinTimestamp() const {
+    return open_snapshots_.empty() ? LogicalTime::Max()
+                                   : open_snapshots_.begin()->second->open_clock;
+  }
+
+  // Snapshots are numbered from 1 in the order of their opening.
+  bool HasSnapshotAfter(uint64_t number) const {
+    return !open_snapshots_.empty() && open_snapshots_.rbegin()->first > number;
+  }
+  // Keeps `commit` for the snapshots after `number`, and returns the number of the last one.
+  uint64_t Retain(ShardId shard_id, const PinnedCommitPointer& commit, uint64_t number);
+  // Returns the shard's last commit before the snapshot's opening, or null if it is not retained.
+  // Requires Contains(`key`).
+  PinnedCommitPointer FindCommit(Key key, ShardId shard_id) const;
 
   // `size_bytes` estimates what the previous version does not share with this one.
   void AddReferenceVersion(uint64_t version, References references, uint64_t size_bytes);
@@ -69,15 +68,13 @@ class SnapshotRegistry {
   void Poll(int64_t now_us, uint64_t log_size_bytes);
 
  private:
-  struct Snapshot;
-  using TimestampIndex = std::multimap<LogicalTime, Snapshot*>;
   struct Snapshot {
-    // Its key is the snapshot's lowest possible timestamp. Invalid once `is_too_old`.
-    TimestampIndex::iterator index_entry;
+    uint64_t number = 0;
+    LogicalTime open_clock;
     LogicalTime open_timestamp;
     bool is_too_old = false;
     int64_t renewal_time_us = 0;
-    std::vector<PinnedCommitPointer> commits;
+    std::map<ShardId, PinnedCommitPointer> commits;
     uint64_t log_size_bytes = 0;  // When it got its first commit.
     // As of its opening.
     uint64_t reference_version = 0;
@@ -92,7 +89,8 @@ class SnapshotRegistry {
   LogicalTime min_write_timestamp_;
   LogicalTime last_open_timestamp_;
   std::map<Key, Snapshot> snapshots_;
-  TimestampIndex snapshots_by_timestamp_;
+  std::map<uint64_t, Snapshot*> open_snapshots_;  // Those that are not too old, by number.
+  uint64_t last_number_ = 0;
   std::map<uint64_t, References> reference_versions_ = {
       {0, std::make_shared<storage::ReferenceSnapshot>()}};
   uint64_t replaced_reference_bytes_ = 0;

@@ -22,6 +22,7 @@ class Leader {
 
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
+  ShardHistory& history() { return context_.history; }
 
   void Configure(const rpc::ShardConfig& config);
   // Logs an entry of this epoch before any other, which makes this log the newer one in any later

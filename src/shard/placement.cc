@@ -197,9 +197,16 @@ void Placement::UpdateRole() {
   if (should_lead && !leader_) {
     leader_ = std::make_unique<Leader>(host_, store_, config_);
     if (std::exchange(needs_epoch_mark_, false)) leader_->MarkEpoch();
+    leader_->history().set_predecessor(std::exchange(followed_leader_, {}));
   }
   if (should_follow && !follower_) {
     follower_ = std::make_unique<replication::Follower>(host_, store_, config_.leader_epoch());
+    followed_leader_ = {};
+  }
+  if (!is_active()) {
+    followed_leader_ = {};
+  } else if (follower_ && followed_leader_.leader_epoch == 0) {
+    followed_leader_ = {config_.leader_epoch(), host_.snapshots().metadata_time().metadata_index};
   }
 }
 

@@ -86,6 +86,7 @@ class Placement {
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<replication::Follower> follower_;
   RepairId followed_repair_id_ = 0;
+  ShardHistory::Predecessor followed_leader_;
 
   // Requests that are ahead of this placement's configuration or start-up, with their deadlines.
   std::vector<std::pair<RequestPointer, int64_t>> waiting_requests_;

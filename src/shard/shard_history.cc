@@ -18,7 +18,8 @@ uint64_t GetKeyMask(std::span<const uint64_t> key_hashes) {
 }  // namespace
 
 void ShardHistory::LoadState() {
-  max_timestamp_ = store_.state().max_timestamp();
+  max_timestamp_ = inherited_timestamp_ = max_timestamp_before_ranges_ =
+      store_.state().max_timestamp();
   // The worker's clock covers the reads that it served in an earlier leadership of the same epoch.
   RaiseClock(std::max(max_timestamp_, registry_.clock()));
 }
@@ -42,71 +43,57 @@ void ShardHistory::StampWrite(rpc::LogEntry& entry, LogicalTime timestamp,
   entry.set_timestamp_counter(timestamp.counter);
   last_timestamp_ = timestamp;
   if (timestamp > max_timestamp_) {
-    if (registry_.HasSnapshotBetween(max_timestamp_, timestamp)) {
-      if (const PinnedCommitPointer commit = PinLastCommit()) registry_.Retain(commit, timestamp);
-    }
     max_timestamp_ = timestamp;
     RaiseClock(timestamp);
   }
-  if (!commits_.empty()) AddEntry(timestamp, GetKeyMask(key_hashes));
+  AddEntry(timestamp, GetKeyMask(key_hashes));
 }
 
 void ShardHistory::NoteSchemaChange() {
   last_timestamp_ = {};
-  if (!commits_.empty()) AddEntry({}, /*key_mask=*/0);
+  AddEntry({}, /*key_mask=*/0);
 }
 
-void ShardHistory::RefuseSnapshotsBefore(LogicalTime timestamp) {
+void ShardHistory::NoteRecoveredCommit(LogicalTime timestamp, Epoch leader_epoch) {
+  inherited_timestamp_ = std::max(inherited_timestamp_, timestamp);
+  if (leader_epoch == predecessor_.leader_epoch) return;
+  // The predecessor's clock does not cover an answer of a still earlier leader.
   min_snapshot_timestamp_ = std::max(min_snapshot_timestamp_, timestamp);
 }
 
 bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
                                       std::span<const uint64_t> key_hashes) const {
   if (max_timestamp_ <= timestamp) return false;
-  if (FindCommit(timestamp) == nullptr) return true;
+  if (max_timestamp_before_ranges_ > timestamp) return true;
   const uint64_t key_mask = GetKeyMask(key_hashes);
   return std::ranges::any_of(ranges_, [&](const EntryRange& range) {
     return range.max_timestamp > timestamp && (range.key_mask & key_mask) != 0;
   });
 }
 
-PinnedCommitPointer ShardHistory::FindCommit(LogicalTime timestamp) const {
-  if (timestamp < min_snapshot_timestamp_) return nullptr;
-  for (auto entry = commits_.rbegin(); entry != commits_.rend(); ++entry) {
-    PinnedCommitPointer commit = entry->lock();
-    if (commit->max_timestamp <= timestamp) return commit;
-  }
-  return nullptr;
+// The opening on a leader covers the writes that it and its predecessors have acknowledged.
+bool ShardHistory::MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const {
+  const LogicalTime timestamp = LogicalTime::FromMessage(snapshot.timestamp());
+  return timestamp >= min_snapshot_timestamp_ &&
+         (timestamp >= inherited_timestamp_ ||
+          snapshot.leaders_metadata_index() >= predecessor_.metadata_index);
 }
 
-Lsn ShardHistory::GetLastVisibleLsn(const replication::PinnedCommit& commit,
-                                    LogicalTime timestamp) const {
+Lsn ShardHistory::GetLastVisibleLsn(LogicalTime timestamp) const {
   Lsn lsn = store_.applied_lsn();
   for (auto range = ranges_.rbegin(); range != ranges_.rend(); ++range) {
     if (range->min_timestamp <= timestamp) break;
     lsn = range->first_lsn - 1;
   }
-  KINTSUGI_CHECK(lsn >= commit.last_lsn);
   return lsn;
 }
 
-PinnedCommitPointer ShardHistory::PinLastCommit() {
-  KINTSUGI_CHECK(store_.applied_lsn() == store_.last_lsn());
-  auto image = store_.CreateSnapshot();
-  if (!image) return nullptr;
-  PinnedCommitPointer commit(
-      new replication::PinnedCommit{std::move(image), store_.file_lsn(), store_.applied_lsn(),
-                                    max_timestamp_},
-      [this, token = lifetime_.GetToken()](const replication::PinnedCommit* released) {
-        delete released;
-        if (!token.expired()) DropReleasedCommits();
-      });
-  if (commits_.empty()) store_.PinLogForSnapshots(commit->file_lsn);
-  commits_.push_back(commit);
-  return commit;
-}
-
 void ShardHistory::AddEntry(LogicalTime timestamp, uint64_t key_mask) {
+  if (!ranges_.empty()) DropOldRanges();
+  if (ranges_.empty() && timestamp <= registry_.GetMinTimestamp()) {
+    max_timestamp_before_ranges_ = max_timestamp_;
+    return;
+  }
   if (ranges_.empty() || ranges_.back().max_timestamp != timestamp) {
     if (ranges_.size() == kMaxRangeCount) MergeOldRanges();
     ranges_.push_back({store_.last_lsn() + 1, timestamp, timestamp});
@@ -126,11 +113,14 @@ void ShardHistory::MergeOldRanges() {
   ranges_.erase(output, old_end);
 }
 
-void ShardHistory::DropReleasedCommits() {
-  std::erase_if(commits_, [](const auto& commit) { return commit.expired(); });
-  if (commits_.empty()) ranges_ = std::vector<EntryRange>();
-  store_.PinLogForSnapshots(commits_.empty() ? ShardStore::kNoPin
-                                             : commits_.front().lock()->file_lsn);
+void ShardHistory::DropOldRanges() {
+  const LogicalTime min_timestamp = registry_.GetMinTimestamp();
+  auto range = ranges_.begin();
+  for (; range != ranges_.end() && range->max_timestamp <= min_timestamp; ++range) {
+    max_timestamp_before_ranges_ = std::max(max_timestamp_before_ranges_, range->max_timestamp);
+  }
+  ranges_.erase(ranges_.begin(), range);
+  if (ranges_.empty()) ranges_.shrink_to_fit();
 }
 
 }  // namespace kintsugi::shard

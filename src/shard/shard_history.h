@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -12,21 +11,25 @@ namespace kintsugi::shard {
 using replication::PinnedCommitPointer;
 using replication::SnapshotRegistry;
 
-// A leader's logical clock, and the earlier states of its shard that snapshots may read.
+// A leader's logical clock, and the timestamps of its shard's writes.
 //
 // Timestamps never fall along the log, except that a COMMIT_PREPARED has its decision's. The
 // entries that it passes are of other keys, so the entries up to any timestamp can be replayed
 // alone.
 class ShardHistory {
  public:
+  // The previous leader, if this placement was its active follower from `metadata_index` on.
+  struct Predecessor {
+    Epoch leader_epoch = 0;
+    uint64_t metadata_index = UINT64_MAX;
+  };
+
   ShardHistory(SnapshotRegistry& registry, ShardStore& store)
       : registry_(registry), store_(store) {}
-  ~ShardHistory() {
-    if (!commits_.empty()) store_.PinLogForSnapshots(ShardStore::kNoPin);
-  }
 
   // Takes over the entries of earlier leaders. Call it once, when the store's state is current.
   void LoadState();
+  void set_predecessor(Predecessor predecessor) { predecessor_ = predecessor; }
 
   // Later entries are stamped at least `time`.
   void RaiseClock(LogicalTime time);
@@ -38,20 +41,18 @@ class ShardHistory {
                   std::span<const uint64_t> key_hashes);
   // Every snapshot includes a schema change, because statements are compiled for the latest schema.
   void NoteSchemaChange();
-  // Snapshots below `timestamp` may have missed an acknowledged write, and get no commit any more.
-  void RefuseSnapshotsBefore(LogicalTime timestamp);
+  // For the COMMIT_PREPARED of a transaction that the leader of `leader_epoch` prepared.
+  void NoteRecoveredCommit(LogicalTime timestamp, Epoch leader_epoch);
 
   // The timestamp of the last entry.
   LogicalTime last_timestamp() const { return last_timestamp_; }
   // Returns false only if no write of `key_hashes` is stamped above `timestamp`.
   bool MayHaveLaterWrites(LogicalTime timestamp, std::span<const uint64_t> key_hashes) const;
-  // Returns the latest pinned commit without a write above `timestamp`, or null.
-  PinnedCommitPointer FindCommit(LogicalTime timestamp) const;
-  // Returns an LSN above which every write is stamped above `timestamp`. Requires that `commit` is
-  // the result of FindCommit().
-  Lsn GetLastVisibleLsn(const replication::PinnedCommit& commit, LogicalTime timestamp) const;
-  // Returns null if the file is not accessible now.
-  PinnedCommitPointer PinLastCommit();
+  // Whether every write above `snapshot` was acknowledged after its statement began, and so may be
+  // excluded. Requires that it is open on this worker.
+  bool MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const;
+  // Returns an LSN above which every write is stamped above `timestamp`.
+  Lsn GetLastVisibleLsn(LogicalTime timestamp) const;
 
  private:
   // Summarizes the entries from `first_lsn` to the start of the next range.
@@ -64,19 +65,19 @@ class ShardHistory {
 
   void AddEntry(LogicalTime timestamp, uint64_t key_mask);
   void MergeOldRanges();
-  void DropReleasedCommits();
+  void DropOldRanges();
 
   SnapshotRegistry& registry_;
   ShardStore& store_;
   LogicalTime clock_;
   LogicalTime max_timestamp_;  // Of all entries.
   LogicalTime last_timestamp_;
-  LogicalTime min_snapshot_timestamp_;
-  // Oldest first. The registry and the running reads own them.
-  std::vector<std::weak_ptr<const replication::PinnedCommit>> commits_;
-  // They cover at least the entries that were logged since the oldest commit was pinned.
+  LogicalTime min_snapshot_timestamp_;  // Lower ones may lack an acknowledged write.
+  LogicalTime inherited_timestamp_;     // The highest that earlier leaders may have answered.
+  Predecessor predecessor_;
+  // They cover the end of the log, from the first write that an open snapshot may exclude.
   std::vector<EntryRange> ranges_;
-  Lifetime lifetime_;
+  LogicalTime max_timestamp_before_ranges_;
 };
 
 }  // namespace kintsugi::shard

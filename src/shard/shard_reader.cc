@@ -83,8 +83,8 @@ std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
   PrivateView::Definition view = {.last_lsn = store_.applied_lsn()};
   if (commit) {
     view.timestamp = request->GetSnapshotTimestamp();
-    view.last_lsn = history_.GetLastVisibleLsn(*commit, view.timestamp);
-  } else if (commit = history_.PinLastCommit(); !commit) {
+    view.last_lsn = std::max(commit->file_lsn, history_.GetLastVisibleLsn(view.timestamp));
+  } else if (commit = store_.PinLastCommit(); !commit) {
     return Step::kStalled;
   }
   view.image = commit->image;
@@ -168,10 +168,11 @@ Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
 }
 
 Step ShardReader::RunOnReplayedLog(const RequestPointer& request) {
-  const PinnedCommitPointer commit = history_.PinLastCommit();
+  const PinnedCommitPointer commit = store_.PinLastCommit();
   if (!commit) return Step::kStalled;
   return StartView(
-      request, {.image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = commit->last_lsn},
+      request,
+      {.image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = store_.applied_lsn()},
       commit);
 }
 

@@ -32,16 +32,21 @@ std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
   if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("snapshot_excludes_later_writes")) {
     return {};
   }
-  if (UseSnapshot(request) == SnapshotRegistry::State::kOpen) {
-    commit = history_.FindCommit(timestamp);
+  if (UseSnapshot(request) != SnapshotRegistry::State::kOpen ||
+      !history_.MayExcludeLaterWrites(request.request.snapshot())) {
+    return RefuseSnapshot(request);
   }
-  if (!commit) return RefuseSnapshot(request);
+  if (store_.file_timestamp() <= timestamp) {
+    commit = store_.PinLastCommit();
+    if (!commit) return Step::kStalled;
+  } else {
+    commit = registry_.FindCommit(request.GetSnapshotKey(), store_.shard_id());
+    if (!commit || commit->max_timestamp > timestamp) return RefuseSnapshot(request);
+  }
   KINTSUGI_PROBE("snapshot.later_writes_excluded");
   return {};
 }
 
-// A snapshot that was not opened here in time may be below a write that was acknowledged before it.
-// That does not matter for other keys.
 bool SnapshotResolver::MayHaveLaterWrites(const PendingRequest& request) {
   UseSnapshot(request);
   return history_.MayHaveLaterWrites(request.GetSnapshotTimestamp(), request.key_hashes());

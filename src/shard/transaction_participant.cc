@@ -36,6 +36,7 @@ TransactionParticipant::TransactionParticipant(LeaderContext& context)
       transactions_(context.transactions),
       scheduler_(context.scheduler),
       history_(context.history),
+      leader_epoch_(context.leader_epoch),
       writer_(context.writer),
       queues_(context.queues),
       responder_(context.responder),
@@ -171,6 +172,7 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
   prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
                                      transaction->key_hashes.end());
   prepared.set_has_replay_safe_statements(true);
+  prepared.set_leader_epoch(leader_epoch_);
   prepared.set_locks_shard(transaction->locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   transaction->is_prepared = true;
@@ -228,7 +230,8 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
   history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
   // An earlier leader may have answered this commit before this worker's clock had reached it.
   if (transaction.is_recovered && KINTSUGI_SAFETY_RULE("snapshot_includes_recovered")) {
-    history_.RefuseSnapshotsBefore(timestamp);
+    history_.NoteRecoveredCommit(
+        timestamp, store_.state().prepared().at(transaction.key()).header.leader_epoch());
   }
   writer_.Write(std::move(entry), skips_sync ? nullptr : &request);
   if (skips_sync) {

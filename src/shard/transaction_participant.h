@@ -69,6 +69,7 @@ class TransactionParticipant {
   TransactionTable& transactions_;
   ConnectionScheduler& scheduler_;
   ShardHistory& history_;
+  const Epoch leader_epoch_;
   EntryWriter& writer_;
   RequestQueues& queues_;
   Responder& responder_;

@@ -124,3 +124,15 @@ def test_a_cursor_sees_its_transaction_s_earlier_writes_over_its_snapshot(start_
             for account_id in range(501, 1001):
                 add_to_balance(writer, account_id, 1000)
             assert first_balance + sum(balance for balance, _ in cursor) == TOTAL + 500
+
+
+def test_a_follower_that_takes_over_excludes_the_writes_that_it_inherited(start_cluster):
+    cluster = start_cluster(workers=3)
+    create_accounts(cluster, ACCOUNT_COUNT, shard_count=6)
+    with cluster.connect() as reader:
+        reader.execute(BEGIN_REPEATABLE_READ)
+        assert get_total(reader) == TOTAL
+        cluster.query("UPDATE accounts SET balance = 0")
+        cluster.assert_placements_match()  # Commits the files.
+        cluster.kill("worker-1")
+        assert get_total(reader) == TOTAL

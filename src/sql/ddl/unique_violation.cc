@@ -1,6 +1,7 @@
 #include "sql/ddl/unique_violation.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>

@@ -43,14 +43,24 @@ TEST_F(SnapshotRegistryTest, SnapshotThatWasOpenedAfterItsTimestampIsUnknown) {
   EXPECT_EQ(registry_.Use(kSecondKey, {6, 0}), State::kUnknown);
 }
 
-TEST_F(SnapshotRegistryTest, WritesBelowAKnownTimestampNeedNoPin) {
+TEST_F(SnapshotRegistryTest, EachSnapshotKeepsTheCommitThatPrecededIt) {
+  constexpr ShardId kShardId = 7;
+  auto file_token = std::make_shared<char>();
+  const auto first_commit = std::make_shared<PinnedCommit>(PinnedCommit{.file_token = file_token});
+  const auto second_commit = std::make_shared<PinnedCommit>(*first_commit);
   registry_.Open(kFirstKey, {});
-  EXPECT_TRUE(registry_.HasSnapshotBetween({}, {3, 0}));
-  EXPECT_EQ(registry_.Use(kFirstKey, {3, 0}), State::kOpen);
-  EXPECT_FALSE(registry_.HasSnapshotBetween({}, {3, 0}));
-  EXPECT_TRUE(registry_.HasSnapshotBetween({3, 0}, {3, 1}));
+  const uint64_t number = registry_.Retain(kShardId, first_commit, /*number=*/0);
+  EXPECT_FALSE(registry_.HasSnapshotAfter(number));
+  registry_.Open(kSecondKey, {});
+  EXPECT_TRUE(registry_.HasSnapshotAfter(number));
+  registry_.Retain(kShardId, second_commit, number);
+  EXPECT_EQ(registry_.FindCommit(kFirstKey, kShardId), first_commit);
+  EXPECT_EQ(registry_.FindCommit(kSecondKey, kShardId), second_commit);
+
   registry_.Release(kFirstKey);
-  EXPECT_FALSE(registry_.HasSnapshotBetween({}, LogicalTime::Max()));
+  EXPECT_EQ(first_commit.use_count(), 1);
+  file_token.reset();
+  EXPECT_EQ(registry_.FindCommit(kSecondKey, kShardId), nullptr);
 }
 
 TEST_F(SnapshotRegistryTest, OnlyRenewedSnapshotsOutliveTheLease) {

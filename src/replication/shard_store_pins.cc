@@ -1,0 +1,29 @@
+// How a ShardStore retains its commits for snapshots, in any role.
+
+#include "replication/shard_store.h"
+#include "replication/snapshot_registry.h"
+
+namespace kintsugi::replication {
+
+PinnedCommitPointer ShardStore::PinLastCommit() {
+  auto image = CreateSnapshot();
+  if (!image) return nullptr;
+  const auto log_pin = pinned_commit_lsns_.insert(file_lsn_);
+  return {new PinnedCommit{std::move(image), file_lsn_, file_timestamp_, file_lifetime_.GetToken()},
+          [this, log_pin](const PinnedCommit* released) {
+            const std::unique_ptr<const PinnedCommit> commit(released);
+            if (commit->file_token.expired()) return;
+            pinned_commit_lsns_.erase(log_pin);
+            UpdateTrimLsn();
+          }};
+}
+
+void ShardStore::RetainLastCommit() {
+  SnapshotRegistry& snapshots = host_.snapshots();
+  if (!snapshots.HasSnapshotAfter(retained_snapshot_number_)) return;
+  const PinnedCommitPointer commit = PinLastCommit();
+  KINTSUGI_CHECK(commit != nullptr);
+  retained_snapshot_number_ = snapshots.Retain(shard_id_, commit, retained_snapshot_number_);
+}
+
+}  // namespace kintsugi::replication
