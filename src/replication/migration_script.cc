@@ -59,6 +59,11 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
   return script;
 }
 
+bool DropsTable(const rpc::SchemaChange& change) {
+  return std::any_of(change.statements().begin(), change.statements().end(),
+                     [](const std::string& sql) { return sql.starts_with("DROP TABLE "); });
+}
+
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql) {
   if (new_version - old_version > kMaxDeferredVersionCount) return false;

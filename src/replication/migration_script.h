@@ -29,6 +29,9 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version);
 
+// Whether `change` drops, truncates or rebuilds a table.
+bool DropsTable(const rpc::SchemaChange& change);
+
 // Whether `sql`, compiled for `new_version`, may run on a shard at `old_version`. If it then fails,
 // it must run again after the migration.
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,

@@ -129,6 +129,7 @@ NextPoll Leader::Poll() {
   writer_.Poll();
   bool needs_tick = !PrepareState();
   bool is_resolving = false;
+  bool may_have_pending_drop = false;
   if (!needs_tick) {
     const int64_t now_us = host_.GetRunningTimeUs();
     if (std::exchange(last_tick_time_us_, now_us) != now_us) {
@@ -150,6 +151,8 @@ NextPoll Leader::Poll() {
     RunQueue(queues_.writes(), &Leader::MayRunWrites);
     if (queues_.needs_wake() && !queues_.blocked().empty()) host_.SchedulePoll(store_.shard_id());
     if (store_.is_state_current()) is_resolving = participant_.PollResolver();
+    may_have_pending_drop =
+        queues_.batch() || !MayRunWrites() || schema_upgrader_.ApplyPendingDrops();
   }
   if (verifier_ && verifier_->Poll()) {
     verifier_ = nullptr;
@@ -161,7 +164,8 @@ NextPoll Leader::Poll() {
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
                 drain_deadline_us_ != 0;
   if (needs_tick) return NextPoll::kOnTick;
-  const bool has_deferred_work = is_resolving || !context_.transactions.transactions().empty() ||
+  const bool has_deferred_work = is_resolving || may_have_pending_drop ||
+                                 !context_.transactions.transactions().empty() ||
                                  UsesConnection() || store_.file_lsn() != store_.last_lsn();
   return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
 }

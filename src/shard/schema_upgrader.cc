@@ -6,6 +6,12 @@
 #include "replication/replay.h"
 
 namespace kintsugi::shard {
+namespace {
+
+// A smaller shard has too little space to return.
+constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
+
+}  // namespace
 
 SchemaUpgrader::SchemaUpgrader(LeaderContext& context)
     : context_(context),
@@ -28,7 +34,25 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
     return std::nullopt;
   }
   request.needs_migration = true;
-  return UpgradeSchema(request);
+  return UpgradeSchema(message.schema_version(), &request);
+}
+
+bool SchemaUpgrader::ApplyPendingDrops() {
+  if (!store_.is_state_current()) return true;
+  const uint64_t version = store_.state().schema_version();
+  if (version == 0) return false;
+  inspected_version_ = std::max(inspected_version_, version);
+  while (const rpc::SchemaChange* change =
+             host_.cluster().FindSchemaChange(context_.colocation_id, inspected_version_ + 1)) {
+    ++inspected_version_;
+    if (replication::DropsTable(*change)) last_dropping_version_ = inspected_version_;
+  }
+  if (last_dropping_version_ <= version || store_.GetSizeBytes() < kMinEagerDropShardBytes) {
+    return false;
+  }
+  KINTSUGI_PROBE("leader.drop_without_request");
+  UpgradeSchema(last_dropping_version_, nullptr);
+  return true;
 }
 
 bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
@@ -60,15 +84,14 @@ Step SchemaUpgrader::WaitForOutcome(PendingRequest& request,
                                             store_.shard_id(), prepared.deciding_shard_id()));
 }
 
-Step SchemaUpgrader::UpgradeSchema(PendingRequest& request) {
-  const uint64_t version = request.request.schema_version();
+Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
   if (!context_.MayLog() || store_.is_busy()) return Step::kStalled;
   std::optional<replication::MigrationScript> script = replication::BuildMigrationScript(
       host_.cluster(), context_.colocation_id, store_.state().schema_version(), version);
   if (!script) return Step::kBlocked;
   for (const auto& [key, prepared] : store_.state().prepared()) {
     if (!replication::CanSurviveMigration(prepared, script->rebuilt_table_names)) {
-      return WaitForOutcome(request, prepared.header);
+      return request == nullptr ? Step::kBlocked : WaitForOutcome(*request, prepared.header);
     }
   }
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;

@@ -13,10 +13,14 @@ class SchemaUpgrader {
 
   // Returns a Step if the request cannot run at the current schema and reference versions.
   std::optional<Step> CheckVersions(PendingRequest& request);
+  // Applies a pending migration that drops a table, so that an idle shard returns its space too.
+  // Returns whether it must be called again.
+  bool ApplyPendingDrops();
 
  private:
   bool CanRunOnOldSchema(const PendingRequest& request) const;
-  Step UpgradeSchema(PendingRequest& request);
+  // `request` is null if no request needs `version`.
+  Step UpgradeSchema(uint64_t version, PendingRequest* request);
   Step WaitForOutcome(PendingRequest& request, const rpc::PreparedTransaction& prepared);
 
   LeaderContext& context_;
@@ -25,6 +29,8 @@ class SchemaUpgrader {
   ConnectionScheduler& scheduler_;
   EntryWriter& writer_;
   Responder& responder_;
+  uint64_t inspected_version_ = 0;
+  uint64_t last_dropping_version_ = 0;  // Of those up to inspected_version_.
   Lifetime lifetime_;
 };
 

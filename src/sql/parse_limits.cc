@@ -11,8 +11,16 @@ namespace {
 
 constexpr size_t kMaxEstimatedDepth = 3000;
 // For libpg_query's two trees, their serialization and our tree. See journal/resource-limits.md.
-constexpr size_t kMemoryPerToken = 300;
+constexpr size_t kMemoryPerListToken = 300;
+constexpr size_t kMemoryPerOtherToken = 1000;
 constexpr size_t kMemoryPerQueryByte = 6;
+
+size_t EstimateMemoryBytes(const Token& token) {
+  const bool is_list_token = token.kind == Token::Kind::kNumber ||
+                             token.kind == Token::Kind::kString || token.IsSymbol(',') ||
+                             token.IsSymbol('(') || token.IsSymbol(')');
+  return is_list_token ? kMemoryPerListToken : kMemoryPerOtherToken;
+}
 
 // Computes an upper bound of the syntax tree's depth from the tokens. The grammar flattens lists,
 // AND, OR and WHEN. Any other token may add a level. CASE may also be a column label, without an
@@ -96,8 +104,9 @@ Status CheckParseLimits(std::string_view query) {
   DepthEstimator estimator;
   Lexer lexer(query);
   size_t memory_bytes = query.size() * kMemoryPerQueryByte;
-  for (;; memory_bytes += kMemoryPerToken) {
+  while (true) {
     const Token token = lexer.ReadToken();
+    memory_bytes += EstimateMemoryBytes(token);
     if (!estimator.AddToken(token)) return MakeDepthError();
     if (token.kind == Token::Kind::kEnd) return AdmitMemory(memory_bytes);
   }

@@ -138,7 +138,13 @@ void PlacementTable::RunPolls() {
 
 bool PlacementTable::Tick() { return EnqueuePolls(tick_shard_ids_, tick_queue_); }
 
-void PlacementTable::ScheduleDeferredPolls() { EnqueuePolls(deferred_shard_ids_, deferred_queue_); }
+void PlacementTable::ScheduleDeferredPolls() {
+  const uint64_t drop_count = host_.cluster().table_drop_count;
+  if (std::exchange(polled_table_drop_count_, drop_count) != drop_count) {
+    VisitAll([](shard::Placement& placement) { return placement.leader() != nullptr; });
+  }
+  EnqueuePolls(deferred_shard_ids_, deferred_queue_);
+}
 
 bool PlacementTable::EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<ShardId>& queue) {
   queue.insert(queue.end(), shard_ids.begin(), shard_ids.end());

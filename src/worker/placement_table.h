@@ -118,6 +118,7 @@ class PlacementTable {
   std::deque<ShardId> tick_queue_;
   std::vector<ShardId> tick_shard_ids_;  // For the next tick.
   std::deque<ShardId> deferred_queue_;
+  uint64_t polled_table_drop_count_ = 0;
   std::vector<ShardId> deferred_shard_ids_;  // For the next heartbeat.
   std::deque<SyncWaiter> sync_waiters_;
   DecayingPeak peak_sync_wait_;

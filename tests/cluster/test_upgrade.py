@@ -3,7 +3,7 @@
 import pytest
 from psycopg import errors
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from upgrade_fixture import FIXTURE_DIRECTORY, FixturePorts, extract_archive, read_tables
 
 
@@ -58,6 +58,26 @@ def assert_tables_are_writable(connection):
                        ("DELETE FROM depots", errors.ForeignKeyViolation)]:
         with pytest.raises(error):
             connection.execute(sql)
+
+
+def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):
+    cluster, expected_tables = old_cluster
+    paths = list(cluster.directory.glob("*/shards/*.db"))
+
+    def measure_growth():
+        return sum(path.stat().st_size for path in paths) - old_size_bytes
+
+    old_size_bytes = sum(path.stat().st_size for path in paths)
+    cluster.start()
+    cluster.query("CREATE TABLE padding (id bigint, content text)")
+    cluster.query("SELECT create_distributed_table('padding', 'id', colocate_with => 'parcels')")
+    cluster.query("INSERT INTO padding SELECT n, repeat('x', 900) FROM generate_series(1, 40000) n")
+    wait_until(lambda: measure_growth() > 8 << 20, description="a checkpoint")
+    cluster.query("TRUNCATE padding")
+    wait_until(lambda: measure_growth() < 2 << 20, 30, "smaller files")
+    cluster.query("DROP TABLE padding")
+    assert read_cluster(cluster) == expected_tables
+    assert_placements_are_intact(cluster)
 
 
 @pytest.mark.sanitizers

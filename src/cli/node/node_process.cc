@@ -50,6 +50,11 @@ void InstallCrashHandler() {
   absl::InitializeSymbolizer("/proc/self/exe");
   absl::SetStackUnwinder(UnwindStack);
   absl::InstallFailureSignalHandler({});
+  // Without free memory the handler itself aborts, which must end the process.
+  struct sigaction action {};
+  sigaction(SIGABRT, nullptr, &action);
+  action.sa_flags |= SA_RESETHAND;
+  sigaction(SIGABRT, &action, nullptr);
 }
 
 // Process tests set KINTSUGI_FAULT to kill:PROBE or pause:PROBE, to stop a node at an exact step.

@@ -1,0 +1,76 @@
+// A library for LD_PRELOAD that gives a node a faulty or small disk, without privileges.
+//
+//   DISK_FAULTS_SHORT_READS     if set, preadv2 returns 0, as Linux 5.9 and 5.10 may
+//   DISK_FAULTS_DIRECTORY       a directory that behaves like a volume of DISK_FAULTS_VOLUME_BYTES
+//
+// An unlinked file counts while the process has it open.
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <ftw.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+enum { kMaxDescriptor = 1024, kMaxUnmeasuredBytes = 1 << 20 };
+
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static long used_bytes;
+static long granted_bytes;
+
+static long GetVolumeBytes(void) { return atol(getenv("DISK_FAULTS_VOLUME_BYTES")); }
+
+static int AddFileSize(const char* path, const struct stat* attributes, int type) {
+  (void)path;
+  if (type == FTW_F) used_bytes += attributes->st_size;
+  return 0;
+}
+
+// Requires the mutex.
+static long MeasureFreeBytes(void) {
+  used_bytes = 0;
+  ftw(getenv("DISK_FAULTS_DIRECTORY"), AddFileSize, 8);
+  struct stat attributes;
+  for (int descriptor = 0; descriptor < kMaxDescriptor; ++descriptor) {
+    if (fstat(descriptor, &attributes) == 0 && attributes.st_nlink == 0) {
+      used_bytes += attributes.st_size;
+    }
+  }
+  return used_bytes < GetVolumeBytes() ? GetVolumeBytes() - used_bytes : 0;
+}
+
+int statvfs(const char* path, struct statvfs* space) {
+  (void)path;
+  pthread_mutex_lock(&mutex);
+  *space = (struct statvfs){.f_frsize = 1, .f_blocks = GetVolumeBytes()};
+  space->f_bavail = MeasureFreeBytes();
+  pthread_mutex_unlock(&mutex);
+  return 0;
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  struct stat attributes;
+  if (fstat(descriptor, &attributes) != 0) return -1;
+  const long growth_bytes = offset + (long)size - attributes.st_size;
+  pthread_mutex_lock(&mutex);
+  if (growth_bytes > granted_bytes) {
+    const long free_bytes = MeasureFreeBytes();
+    const long max_bytes = growth_bytes + kMaxUnmeasuredBytes;
+    granted_bytes = free_bytes < max_bytes ? free_bytes : max_bytes;
+  }
+  const int is_full = growth_bytes > granted_bytes;
+  if (!is_full && growth_bytes > 0) granted_bytes -= growth_bytes;
+  pthread_mutex_unlock(&mutex);
+  if (!is_full) return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  errno = ENOSPC;
+  return -1;
+}
+
+ssize_t preadv2(int descriptor, const struct iovec* ranges, int count, off_t offset, int flags) {
+  if (getenv("DISK_FAULTS_SHORT_READS") != NULL) return 0;
+  return syscall(SYS_preadv2, descriptor, ranges, count, offset, 0, flags);
+}

@@ -1,0 +1,29 @@
+"""What the tests of the limits on memory and disk space share."""
+
+import contextlib
+
+MIB = 1 << 20
+
+
+def start_pair(start_cluster, **settings):
+    """Starts one coordinator and two workers. The timeout prevents false failovers."""
+    return start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False,
+                         failure_timeout_ms=3000, **settings)
+
+
+def create_table(cluster, name, shard_count=4, colocated_table=None):
+    cluster.query(f"CREATE TABLE {name} (id int PRIMARY KEY, content text)")
+    option = (f"colocate_with => '{colocated_table}'" if colocated_table
+              else f"shard_count => {shard_count}")
+    cluster.query(f"SELECT create_distributed_table('{name}', 'id', {option})")
+
+
+@contextlib.contextmanager
+def assert_no_failover(cluster):
+    """Checks that every placement keeps its state and epoch, and that the placements agree."""
+    query = "SELECT shard_id, node_name, state, epoch FROM kintsugi.placements ORDER BY 1, 2"
+    cluster.assert_placements_match()
+    placements = cluster.query(query)
+    yield
+    cluster.assert_placements_match()
+    assert cluster.query(query) == placements

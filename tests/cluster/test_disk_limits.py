@@ -1,0 +1,177 @@
+"""Small, nearly full and faulty disks: a statement fails alone, and space comes back."""
+
+import os
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from psycopg import errors
+
+from harness import run_command, wait_until
+from limit_checks import MIB, assert_no_failover, create_table, start_pair
+
+VOLUME_BYTES = 160 * MIB
+SMALL_DISK_SETTINGS = {"min_free_disk_bytes": 48 * MIB, "cache_size_bytes": 8 * MIB}
+WORKERS = ["worker-1", "worker-2"]
+LARGE_SORT = ("SELECT max(rank) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY "
+              "repeat(md5(n::text), 100)) FROM items, generate_series(id, {}) n WHERE id = 1) s")
+ENDLESS_INSERT = "INSERT INTO items SELECT n, repeat('x', 3000) FROM generate_series(2, 1e8::int) n"
+
+
+@pytest.fixture(scope="session")
+def restart_on_volume(tmp_path_factory):
+    """restart_on_volume(cluster, names) restarts the nodes with disk_faults.c."""
+    library = tmp_path_factory.mktemp("preload") / "disk_faults.so"
+    run_command("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("disk_faults.c"))
+
+    def restart(cluster, names, volume_bytes=VOLUME_BYTES, **variables):
+        cluster.kill(*names)
+        for name in names:
+            with mock.patch.dict(os.environ, LD_PRELOAD=str(library),
+                                 DISK_FAULTS_DIRECTORY=cluster.get_node(name)["data_directory"],
+                                 DISK_FAULTS_VOLUME_BYTES=str(volume_bytes), **variables,
+                                 ASAN_OPTIONS=os.environ.get("ASAN_OPTIONS", "")
+                                 + ":verify_asan_link_order=0"):
+                cluster.start_node(name)
+        cluster.wait_for_redundancy(timeout=30)
+
+    return restart
+
+
+def insert_rows(cluster, first_id, row_count, table="items"):
+    cluster.query(f"INSERT INTO {table} SELECT n, repeat(md5(n::text), 30) "
+                  f"FROM generate_series({first_id}, {first_id + row_count - 1}) n")
+
+
+def try_insert_rows(cluster, first_id, row_count):
+    try:
+        insert_rows(cluster, first_id, row_count)
+        return True
+    except errors.DiskFull as error:
+        assert "min_free_disk_bytes" in str(error)
+        return False
+
+
+def fill_disk(cluster):
+    """Inserts until the cluster refuses, and returns the number of rows."""
+    row_count = 0
+    while try_insert_rows(cluster, row_count + 1, 2000):
+        row_count += 2000
+        assert row_count * 960 < VOLUME_BYTES
+    return row_count
+
+
+def count_intact_rows(cluster, table="items"):
+    return cluster.query_value(
+        f"SELECT count(*) FROM {table} WHERE content = repeat(md5(id::text), 30)")
+
+
+def measure_shard_files(cluster):
+    """Returns the total size on the worker that has the most."""
+    directories = [Path(cluster.get_node(name)["data_directory"]) for name in WORKERS]
+    return max(sum(path.stat().st_size for path in directory.glob("shards/*.db"))
+               for directory in directories)
+
+
+def test_short_reads_do_not_make_a_checkpoint_overwrite_pages(start_cluster, restart_on_volume):
+    cluster = start_pair(start_cluster)
+    restart_on_volume(cluster, WORKERS, 1 << 40, DISK_FAULTS_SHORT_READS="1")
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 16000)
+    paths = wait_until(lambda: len(found := [
+        path for path in cluster.directory.glob("*/shards/*.db")
+        if path.stat().st_size > 15 * MIB]) == 2 and found, description="the first checkpoints")
+    old_times = [path.stat().st_mtime_ns for path in paths]
+    cluster.query("UPDATE items SET content = reverse(content) WHERE id % 8 = 0")
+    wait_until(lambda: all(path.stat().st_mtime_ns != time
+                           and not path.with_suffix(".redo").exists()
+                           for path, time in zip(paths, old_times)), description="the next ones")
+    cluster.restart(*WORKERS)
+    assert count_intact_rows(cluster) == 14000
+
+
+@pytest.mark.parametrize("small_workers", [WORKERS, WORKERS[:1], WORKERS[1:]], ids="+".join)
+def test_a_nearly_full_disk_refuses_growth_and_recovers(start_cluster, restart_on_volume,
+                                                        small_workers):
+    cluster = start_pair(start_cluster, **SMALL_DISK_SETTINGS)
+    restart_on_volume(cluster, small_workers)
+    # With one shard, a single small worker is only a leader or only a follower.
+    create_table(cluster, "items", shard_count=4 if small_workers == WORKERS else 1)
+    create_table(cluster, "kept", colocated_table="items")
+    insert_rows(cluster, 1, 100, "kept")
+    with assert_no_failover(cluster):
+        row_count = fill_disk(cluster)
+        assert row_count * 960 > VOLUME_BYTES / 8
+        assert count_intact_rows(cluster) == row_count
+        cluster.query("DELETE FROM items WHERE id <= 4000")
+    restart_on_volume(cluster, small_workers)
+    assert count_intact_rows(cluster) == row_count - 4000
+
+    cluster.query("TRUNCATE items")
+    wait_until(lambda: measure_shard_files(cluster) < 2 * MIB, description="smaller files")
+    wait_until(lambda: try_insert_rows(cluster, 1, 8000), description="an accepted insert")
+    assert count_intact_rows(cluster, "kept") == 100
+    cluster.assert_placements_match()
+
+
+def test_one_write_cannot_fill_the_disk(start_cluster, restart_on_volume):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=48 * MIB)
+    restart_on_volume(cluster, WORKERS)
+    create_table(cluster, "items")
+    with assert_no_failover(cluster):
+        assert not try_insert_rows(cluster, 1, 200000)
+        wait_until(lambda: try_insert_rows(cluster, 1, 8000), description="an accepted insert")
+        assert count_intact_rows(cluster) == 8000
+
+
+@pytest.mark.parametrize("command", ["DROP TABLE", "TRUNCATE"])
+def test_removing_a_table_shrinks_the_files(start_cluster, command):
+    cluster = start_pair(start_cluster)
+    create_table(cluster, "items", shard_count=2)
+    insert_rows(cluster, 1, 20000)
+    create_table(cluster, "kept", colocated_table="items")
+    insert_rows(cluster, 1, 500, "kept")
+    wait_until(lambda: measure_shard_files(cluster) > 18 * MIB, description="a checkpoint")
+    cluster.query(f"{command} items")
+    wait_until(lambda: measure_shard_files(cluster) < 4 * MIB, 30, "smaller files")
+    cluster.restart(*WORKERS)
+    assert count_intact_rows(cluster, "kept") == 500
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("node_names, statement", [
+    (WORKERS, LARGE_SORT.format(100_000_000)), (["coordinator-1"], ENDLESS_INSERT)],
+    ids=["worker", "coordinator"])
+def test_temporary_files_leave_free_space(start_cluster, restart_on_volume, node_names, statement):
+    cluster = start_pair(start_cluster, max_statement_temporary_bytes=1 << 40,
+                         **SMALL_DISK_SETTINGS)
+    restart_on_volume(cluster, node_names)
+    create_table(cluster, "items")
+    insert_rows(cluster, 1, 1)
+    with assert_no_failover(cluster), pytest.raises(errors.DiskFull, match="min_free_disk_bytes"):
+        cluster.query(statement)
+
+
+@pytest.mark.parametrize("setting", ["max_statement_temporary_bytes", "max_node_temporary_bytes"])
+def test_temporary_files_stop_at_their_limit(start_cluster, setting):
+    cluster = start_pair(start_cluster, **{setting: 64 * MIB})
+    create_table(cluster, "items")
+    insert_rows(cluster, 1, 1)
+    with assert_no_failover(cluster):
+        for statement in [
+                LARGE_SORT.format(100_000_000), ENDLESS_INSERT,
+                "SELECT count(DISTINCT repeat(md5(n::text), 30)) "
+                "FROM generate_series(1, 1e8::int) n"]:
+            with pytest.raises(errors.ConfigurationLimitExceeded, match=setting):
+                cluster.query(statement)
+            assert cluster.query_value(LARGE_SORT.format(5000)) == 5000
+
+
+def test_copy_is_exempt_from_the_statement_limit_on_temporary_files(start_cluster):
+    cluster = start_pair(start_cluster, max_statement_temporary_bytes=MIB)
+    create_table(cluster, "items")
+    with cluster.connect() as connection, connection.cursor().copy("COPY items FROM STDIN") as copy:
+        for index in range(40000):
+            copy.write(f"{index}\t{index:900}\n")
+    assert cluster.query_value("SELECT count(*) FROM items") == 40000
