@@ -14,15 +14,6 @@ const ShrinkableLimit<uint64_t> kAlwaysReplayedEntryCount("repair.always_replaye
                                                           500'000, 4);
 // The source keeps its log from the start of the copy.
 constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
-// The target's lag at which the cutover may begin.
-const ShrinkableLimit<uint64_t> kMaxUndurableEntryCount("repair.max_undurable_entry_count", 256, 4);
-const ShrinkableLimit<uint64_t> kMaxUnappliedEntryCount("repair.max_unapplied_entry_count", 2048,
-                                                        8);
-// If the target's lag does not fall to this share within one interval, the shard's writers run only
-// half of the time from then on.
-constexpr double kMaxRemainingLagShare = 0.8;
-constexpr int64_t kLagCheckIntervalUs = 10 * kMicrosecondsPerSecond;
-constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -63,23 +54,14 @@ void Source::Poll() {
   }
   if (stage_ == Stage::kStarting) return SendOpen();
   if (stage_ == Stage::kChoosing) return ChooseMethod(*leader);
-  if (stage_ < Stage::kCatchingUp) {
+  if (stage_ < Stage::kReplicating) {
     UpdateProgress();
     if (host_.GetRunningTimeUs() - last_reply_time_us_ > kReplyTimeoutUs) {
       Abandon("the target does not answer");
     }
     return;
   }
-  const replication::Replica* target = leader->replicator().FindReplica(order_.target_node_id());
-  if (target == nullptr) return Abandon("the source was restarted after a fault");
-  if (!target->failure.empty()) return HandleTargetFailure(leader->replicator(), *target);
-  if (target->durable_lsn > start_lsn_ || target->durable_lsn == store_.last_lsn()) {
-    last_reply_time_us_ = host_.GetRunningTimeUs();
-  }
-  // Reading the log for a target that is far behind must not meet a trimmed record.
-  store_.PinLog(std::max(start_lsn_, target->durable_lsn));
-  if (stage_ == Stage::kCatchingUp) CatchUp(*leader, *target);
-  if (stage_ == Stage::kCuttingOver) CutOver(*target);
+  while (StepCutover(*leader)) continue;
 }
 
 void Source::Stop() {
@@ -90,6 +72,8 @@ void Source::SendOpen() {
   if (!store_.is_state_current()) return;
   stage_ = Stage::kOpening;
   open_lsn_ = store_.last_lsn();
+  // The catch-up's connection opens meanwhile.
+  host_.peers().WatchPeer(order_.target_node_id());
   last_reply_time_us_ = host_.GetRunningTimeUs();
   sender_->Post(
       [history = store_.state().GetHistory()](ImageSender& sender) { sender.SendOpen(history); });
@@ -153,65 +137,66 @@ void Source::StartCatchUp(Lsn lsn) {
   if (placement_.leader() == nullptr) return Abandon("the source does not serve");
   store_.PinLog(start_lsn_ = lsn);
   placement_.leader()->replicator().AddTarget(order_, lsn);
-  min_applied_lsn_ = placement_.leader()->replicator().commit_lsn();
+  cutover_ = std::make_unique<Cutover>(lsn, placement_.leader()->replicator().commit_lsn(),
+                                       /*has_copied=*/report_.bytes_total() != 0,
+                                       host_.GetRunningTimeUs());
   KINTSUGI_PROBE("repair.phase.catch_up");
-  SetStage(Stage::kCatchingUp, rpc::CATCH_UP);
+  SetStage(Stage::kReplicating, rpc::CATCH_UP);
 }
 
-// Abandoning would delete the image that the target has installed, so its stream starts again.
-void Source::HandleTargetFailure(replication::Replicator& replicator,
-                                 const replication::Replica& target) {
-  if (stage_ != Stage::kCatchingUp || report_.bytes_total() == 0 || !target.has_lost_connection ||
-      host_.GetRunningTimeUs() - last_reply_time_us_ > kReplyTimeoutUs) {
-    return Abandon("the target failed: " + target.failure);
+bool Source::StepCutover(shard::Leader& leader) {
+  replication::Replicator& replicator = leader.replicator();
+  const replication::Replica* target = replicator.FindReplica(order_.target_node_id());
+  if (target == nullptr) {
+    Abandon("the source was restarted after a fault");
+    return false;
   }
-  KINTSUGI_PROBE("repair.catch_up_resumed");
-  start_lsn_ = std::max(start_lsn_, target.durable_lsn);
-  replicator.RemoveTarget(repair_id());
-  replicator.AddTarget(order_, start_lsn_);
+  const Cutover::Action action =
+      cutover_->Step({.now_us = host_.GetRunningTimeUs(),
+                      .last_lsn = store_.last_lsn(),
+                      .is_granted = placement_.config().repair().is_cutover_granted(),
+                      .has_other_proposal = placement_.has_proposed()},
+                     *target);
+  leader.set_throttled(cutover_->is_throttled());
+  // Reading the log for a target that is far behind must not meet a trimmed record.
+  store_.PinLog(cutover_->start_lsn());
+  switch (action) {
+    case Cutover::Action::kWait:
+      break;
+    case Cutover::Action::kRestartStream:
+      KINTSUGI_PROBE("repair.catch_up_resumed");
+      replicator.RemoveTarget(repair_id());
+      replicator.AddTarget(order_, cutover_->start_lsn());
+      break;
+    case Cutover::Action::kReportReady:
+      KINTSUGI_PROBE("repair.source_ready_for_cutover");
+      report_.set_is_ready_for_cutover(true);
+      has_report_update_ = true;
+      return true;
+    case Cutover::Action::kRequireTarget:
+      KINTSUGI_PROBE("repair.source_cutover_granted");
+      if (KINTSUGI_SAFETY_RULE("catch_up_before_activation")) replicator.RequireTarget(repair_id());
+      cutover_start_time_us_ = host_.loop().GetMonotonicTimeUs();
+      KINTSUGI_PROBE("repair.phase.cutover");
+      SetStage(Stage::kReplicating, rpc::CUTOVER);
+      return true;
+    case Cutover::Action::kProposeActivation:
+      ProposeActivation();
+      break;
+    case Cutover::Action::kAbandon:
+      Abandon("the target failed: " + target->failure);
+      break;
+  }
+  return false;
 }
 
-void Source::CatchUp(shard::Leader& leader, const replication::Replica& target) {
-  const Lsn last_lsn = store_.last_lsn();
-  const bool is_near = target.is_established && target.durable_lsn >= start_lsn_ &&
-                       last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
-                       last_lsn <= target.applied_lsn + kMaxUnappliedEntryCount;
-  const int64_t now_us = host_.GetRunningTimeUs();
-  if (target.is_established && now_us >= next_lag_check_time_us_) {
-    const uint64_t lag = last_lsn - target.applied_lsn;
-    needs_throttling_ |= lag > kMaxRemainingLagShare * std::exchange(checked_lag_, lag);
-    next_lag_check_time_us_ = now_us + kLagCheckIntervalUs;
-  }
-  leader.set_throttled(!is_near && needs_throttling_ && now_us / kThrottlePeriodUs % 2 == 0);
-  // A few entries of a bulk load take seconds to replay, and an active target may be made leader.
-  const bool is_ready = is_near && target.applied_lsn >= min_applied_lsn_;
-  if (!is_ready && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
-  if (!report_.is_ready_for_cutover()) {
-    KINTSUGI_PROBE("repair.source_ready_for_cutover");
-    report_.set_is_ready_for_cutover(true);
-    has_report_update_ = true;
-  }
-  if (!placement_.config().repair().is_cutover_granted()) return;
-  KINTSUGI_PROBE("repair.source_cutover_granted");
-  if (KINTSUGI_SAFETY_RULE("catch_up_before_activation"))
-    leader.replicator().RequireTarget(repair_id());
-  cutover_lsn_ = last_lsn;
-  cutover_start_time_us_ = host_.loop().GetMonotonicTimeUs();
-  KINTSUGI_PROBE("repair.phase.cutover");
-  SetStage(Stage::kCuttingOver, rpc::CUTOVER);
-}
-
-void Source::CutOver(const replication::Replica& target) {
-  const bool is_caught_up = target.is_established && target.durable_lsn >= cutover_lsn_;
-  if (placement_.has_proposed()) return;
-  if (!is_caught_up && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return;
+void Source::ProposeActivation() {
   rpc::ShardProposal proposal = placement_.MakeProposal(
       order_.target_node_id(), order_.target_incarnation(), "the repair target caught up");
   proposal.set_repair_id(order_.repair_id());
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
   proposal.set_bytes_copied(report_.bytes_copied());
   KINTSUGI_PROBE("repair.source_proposes_activation");
-  has_proposed_ = true;
   KINTSUGI_PROBE("repair.phase.activation");
   placement_.Propose(std::move(proposal));
 }
@@ -235,7 +220,7 @@ void Source::ReleaseTarget() {
   if (leader == nullptr) return;
   leader->set_throttled(false);
   if (config.epoch() != epoch_) return;
-  if (has_proposed_) {
+  if (cutover_ && cutover_->has_proposed()) {
     // The activation may still commit, so the target stays required until the epoch changes.
     KINTSUGI_PROBE("repair.voids_activation");
     return placement_.Propose(placement_.MakeProposal(

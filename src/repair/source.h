@@ -5,6 +5,7 @@
 #include <string>
 
 #include "repair/copy_service.h"
+#include "repair/cutover.h"
 #include "shard/placement.h"
 
 namespace kintsugi::repair {
@@ -35,7 +36,7 @@ class Source {
   void Stop();
 
  private:
-  enum class Stage { kStarting, kOpening, kChoosing, kCopying, kCatchingUp, kCuttingOver, kEnded };
+  enum class Stage { kStarting, kOpening, kChoosing, kCopying, kReplicating, kEnded };
 
   void SendOpen();
   void HandleReply(const rpc::CopyReply& reply);
@@ -43,13 +44,12 @@ class Source {
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
   void UpdateProgress();
   void StartCatchUp(Lsn lsn);
-  void HandleTargetFailure(replication::Replicator& replicator, const replication::Replica& target);
-  void CatchUp(shard::Leader& leader, const replication::Replica& target);
-  void CutOver(const replication::Replica& target);
+  // Returns whether the cutover may take another step at once.
+  bool StepCutover(shard::Leader& leader);
+  void ProposeActivation();
   void Abandon(const std::string& reason);
   void ReleaseTarget();
   void SetStage(Stage stage, rpc::RepairPhase phase);
-  rpc::CopyRequest MakeRequest(rpc::CopyRequest::Kind kind) const;
 
   replication::Host& host_;
   shard::Placement& placement_;
@@ -69,14 +69,8 @@ class Source {
   Lsn open_lsn_ = 0;
   Lsn start_lsn_ = 0;
 
-  uint64_t checked_lag_ = UINT64_MAX;
-  int64_t next_lag_check_time_us_ = 0;
-  bool needs_throttling_ = false;
-
-  Lsn min_applied_lsn_ = 0;  // The target replays this far before the cutover.
-  Lsn cutover_lsn_ = 0;
+  std::unique_ptr<Cutover> cutover_;  // Decides steps 3 and 4.
   int64_t cutover_start_time_us_ = 0;
-  bool has_proposed_ = false;
   Lifetime lifetime_;
 };
 

@@ -237,12 +237,14 @@ void PeerNetwork::ResetLink(Link& link) {
 }
 
 void PeerNetwork::FailLink(Link& link, const std::string& reason) {
-  if (link.channel && link.channel->was_opened()) {
+  const bool was_opened = link.channel && link.channel->was_opened();
+  if (was_opened) {
     LOG_WARNING("lost a peer", "peer", link.channel->peer_name(), "reason", reason);
   }
   const std::string cause = reason;  // `reason` may belong to the channel.
   ResetLink(link);
-  link.reconnect_time_us = host_.GetRunningTimeUs() + kReconnectDelayUs;
+  // A peer that was only suspected rejoins at once, so only a failed attempt delays the next.
+  link.reconnect_time_us = was_opened ? 0 : host_.GetRunningTimeUs() + kReconnectDelayUs;
   placements_.VisitAll([&](shard::Placement& placement) {
     placement.HandlePeerFailure(link.node_id, cause);
     return placement.GetPeerNodeId() == link.node_id ||

@@ -1,0 +1,66 @@
+#include "repair/cutover.h"
+
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+
+namespace kintsugi::repair {
+namespace {
+
+// The target's lag at which the cutover may begin.
+const ShrinkableLimit<uint64_t> kMaxUndurableEntryCount("repair.max_undurable_entry_count", 256, 4);
+const ShrinkableLimit<uint64_t> kMaxUnappliedEntryCount("repair.max_unapplied_entry_count", 2048,
+                                                        8);
+// If the target's lag does not fall to this share within one interval, the shard's writers run only
+// half of the time from then on.
+constexpr double kMaxRemainingLagShare = 0.8;
+constexpr int64_t kLagCheckIntervalUs = 10 * kMicrosecondsPerSecond;
+constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+Cutover::Action Cutover::Step(const Input& input, const replication::Replica& target) {
+  KINTSUGI_CHECK(target.durable_lsn <= input.last_lsn);
+  start_lsn_ = std::max(start_lsn_, target.durable_lsn);
+  is_throttled_ = false;
+  if (!target.failure.empty()) {
+    // Abandoning would delete the image that the target has installed.
+    const bool should_reconnect = has_copied_ && target.has_lost_connection &&
+                                  stage_ < Stage::kCuttingOver &&
+                                  input.now_us - connected_time_us_ <= kReconnectTimeoutUs;
+    return should_reconnect ? Action::kRestartStream : Action::kAbandon;
+  }
+  if (target.is_established) connected_time_us_ = input.now_us;
+  if (stage_ < Stage::kCuttingOver) return CatchUp(input, target);
+  if (stage_ == Stage::kProposed || input.has_other_proposal) return Action::kWait;
+  if (KINTSUGI_SAFETY_RULE("catch_up_before_activation")) {
+    KINTSUGI_CHECK(target.is_required);
+    if (!target.is_established || target.durable_lsn < cutover_lsn_) return Action::kWait;
+  }
+  stage_ = Stage::kProposed;
+  return Action::kProposeActivation;
+}
+
+Cutover::Action Cutover::CatchUp(const Input& input, const replication::Replica& target) {
+  const bool is_lag_small = target.is_established && target.durable_lsn >= start_lsn_ &&
+                            input.last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
+                            input.last_lsn <= target.applied_lsn + kMaxUnappliedEntryCount;
+  if (target.is_established && input.now_us >= next_lag_check_time_us_) {
+    const uint64_t lag = input.last_lsn - target.applied_lsn;
+    needs_throttling_ |= lag > kMaxRemainingLagShare * std::exchange(checked_lag_, lag);
+    next_lag_check_time_us_ = input.now_us + kLagCheckIntervalUs;
+  }
+  is_throttled_ = !is_lag_small && needs_throttling_ && input.now_us / kThrottlePeriodUs % 2 == 0;
+  // A few entries of a bulk load take seconds to replay, and an active target may be made leader.
+  const bool is_ready = is_lag_small && target.applied_lsn >= min_applied_lsn_;
+  if (!is_ready && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return Action::kWait;
+  if (stage_ == Stage::kCatchingUp) {
+    stage_ = Stage::kReady;
+    return Action::kReportReady;
+  }
+  if (!input.is_granted) return Action::kWait;
+  stage_ = Stage::kCuttingOver;
+  cutover_lsn_ = input.last_lsn;
+  return Action::kRequireTarget;
+}
+
+}  // namespace kintsugi::repair

@@ -1,0 +1,116 @@
+#include "repair/cutover.h"
+
+#include <gtest/gtest.h>
+
+namespace kintsugi::repair {
+namespace {
+
+using Action = Cutover::Action;
+
+// The target has an image at LSN 100, and the source's log ends at 10,000.
+class CutoverTest : public testing::Test {
+ protected:
+  Action Step() { return cutover_.Step(input_, target_); }
+  void CatchUp() {
+    target_.durable_lsn = target_.applied_lsn = input_.last_lsn;
+    ASSERT_EQ(Step(), Action::kReportReady);
+  }
+  void StartCutover() {
+    CatchUp();
+    input_.last_lsn += 3;
+    input_.is_granted = true;
+    ASSERT_EQ(Step(), Action::kRequireTarget);
+    target_.is_required = true;
+  }
+  void LoseConnection() {
+    target_.failure = "connection reset";
+    target_.has_lost_connection = true;
+    target_.is_established = false;
+  }
+  // Steps through one second.
+  int CountThrottledMilliseconds() {
+    int count = 0;
+    for (int i = 0; i < 1000; ++i, input_.now_us += kMicrosecondsPerMillisecond) {
+      Step();
+      count += cutover_.is_throttled();
+    }
+    return count;
+  }
+
+  Cutover cutover_{100, 10'000, /*has_copied=*/true, 0};
+  Cutover::Input input_{.last_lsn = 10'000};
+  replication::Replica target_{.is_established = true, .durable_lsn = 100, .applied_lsn = 100};
+};
+
+TEST_F(CutoverTest, IsReadyOnlyAfterReplayingTheBacklogOfItsStart) {
+  target_.durable_lsn = 10'000;
+  target_.applied_lsn = 9'999;
+  EXPECT_EQ(Step(), Action::kWait);
+  CatchUp();
+  EXPECT_EQ(Step(), Action::kWait);
+}
+
+TEST_F(CutoverTest, PostponesAGrantedCutoverWhileTheTargetLags) {
+  CatchUp();
+  input_.last_lsn += 1000;
+  input_.is_granted = true;
+  EXPECT_EQ(Step(), Action::kWait);
+  target_.durable_lsn = input_.last_lsn;
+  EXPECT_EQ(Step(), Action::kRequireTarget);
+}
+
+TEST_F(CutoverTest, ProposesOnceTheTargetHoldsAllThatPrecededTheCutover) {
+  StartCutover();
+  input_.last_lsn += 50;
+  target_.durable_lsn = 10'002;
+  EXPECT_EQ(Step(), Action::kWait);
+  target_.durable_lsn = 10'003;
+  EXPECT_EQ(Step(), Action::kProposeActivation);
+  EXPECT_EQ(Step(), Action::kWait);
+  EXPECT_TRUE(cutover_.has_proposed());
+}
+
+TEST_F(CutoverTest, DoesNotProposeBesideAnotherProposal) {
+  StartCutover();
+  target_.durable_lsn = input_.last_lsn;
+  input_.has_other_proposal = true;
+  EXPECT_EQ(Step(), Action::kWait);
+}
+
+TEST_F(CutoverTest, ThrottlesHalfOfTheTimeUntilALaggingTargetHasCaughtUp) {
+  EXPECT_EQ(CountThrottledMilliseconds(), 0);
+  input_.now_us = 10 * kMicrosecondsPerSecond;
+  EXPECT_EQ(CountThrottledMilliseconds(), 500);
+  CatchUp();
+  EXPECT_EQ(CountThrottledMilliseconds(), 0);
+}
+
+TEST_F(CutoverTest, DoesNotThrottleWhileTheTargetGains) {
+  Step();
+  input_.now_us = 10 * kMicrosecondsPerSecond;
+  target_.durable_lsn = target_.applied_lsn = 5'000;
+  EXPECT_EQ(CountThrottledMilliseconds(), 0);
+}
+
+TEST_F(CutoverTest, RestartsTheStreamAtTheDurableLsnUntilTheTimeout) {
+  target_.durable_lsn = 700;
+  LoseConnection();
+  EXPECT_EQ(Step(), Action::kRestartStream);
+  EXPECT_EQ(cutover_.start_lsn(), 700);
+  input_.now_us = Cutover::kReconnectTimeoutUs + 1;
+  EXPECT_EQ(Step(), Action::kAbandon);
+}
+
+TEST_F(CutoverTest, AbandonsIfTheConnectionBreaksWhileWritesWait) {
+  StartCutover();
+  LoseConnection();
+  EXPECT_EQ(Step(), Action::kAbandon);
+}
+
+TEST_F(CutoverTest, AbandonsATargetThatFailsOnAWorkingConnection) {
+  target_.failure = "it did not follow";
+  EXPECT_EQ(Step(), Action::kAbandon);
+}
+
+}  // namespace
+}  // namespace kintsugi::repair
