@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/log.h"
+#include "common/probe.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -13,6 +14,11 @@ constexpr int64_t kIdleRoundIntervalUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kQuietPeriodUs = kMicrosecondsPerSecond;
 constexpr uint64_t kQueuedMovesPerSlot = 8;
 constexpr int kMaxSwapsPerWorker = 16;
+// A new leader has cached only the pages that writes touch, so a worker gets leaderships for only
+// this fraction of its placements in one round.
+constexpr int64_t kPlacementsPerPromotion = 48;
+// A smaller shortfall than this fraction of the mean is not worth copies.
+constexpr int64_t kShortfallDivisor = 16;
 constexpr uint64_t kMaxRackMoves = 1024;
 // Each catch-up takes a core, and these are not urgent, so large shards return one at a time.
 constexpr uint64_t kMaxReturningBytes = 32 << 20;
@@ -25,6 +31,39 @@ void Balancer::OnApplied(const Changes& changes) {
       !changes.shard_ids.empty() || !changes.node_ids.empty() || context_.state().is_rebalancing;
   may_have_returned_workers_ |= !changes.node_ids.empty();
   may_share_racks_ |= !changes.node_ids.empty();
+  for (NodeId id : changes.node_ids) {
+    const Node& node = *context_.state().FindNode(id);
+    if (node.role == NodeRole::kWorker && !node.is_up) absent_worker_ids_.insert(id);
+  }
+}
+
+void Balancer::RecordAbsentWorkers() {
+  const PlacementPolicy& policy = context_.GetPolicy();
+  for (NodeId id : policy.worker_ids()) {
+    if (!policy.CanReceive(context_.state(), id, 0)) absent_worker_ids_.insert(id);
+  }
+  std::erase_if(absent_worker_ids_,
+                [this](NodeId id) { return context_.state().FindNode(id)->membership != MEMBER; });
+}
+
+bool Balancer::CheckReturnedWorkers() {
+  if (absent_worker_ids_.empty()) return false;
+  const int64_t mean_count = ComputeMeanPlacementCount();
+  const int64_t min_count = mean_count - std::max<int64_t>(mean_count / kShortfallDivisor, 1);
+  bool has_shortfall = false;
+  std::erase_if(absent_worker_ids_, [&](NodeId id) {
+    if (!context_.GetPolicy().CanReceive(context_.state(), id, 0)) return false;
+    has_shortfall |= loads_[id].placement_count < min_count;
+    return true;
+  });
+  return has_shortfall;
+}
+
+int64_t Balancer::ComputeMeanPlacementCount() {
+  const std::vector<NodeId> ids = ListUsableWorkers();
+  int64_t total_count = 0;
+  for (NodeId id : ids) total_count += loads_[id].placement_count;
+  return total_count / std::max<int64_t>(std::ssize(ids), 1);
 }
 
 std::vector<NodeId> Balancer::ListUsableWorkers() {
@@ -100,7 +139,10 @@ void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
   --loads_[shard.leader.node_id].leader_count;
   ++loads_[shard.follower.node_id].leader_count;
-  if (!context_.CheckReachable(shard.follower.node_id)) {
+  const NodeId follower_id = shard.follower.node_id;
+  if (!context_.CheckReachable(follower_id) ||
+      promotion_counts_[follower_id]++ >
+          loads_[follower_id].placement_count / kPlacementsPerPromotion) {
     has_postponed_swap_ = true;
     return;
   }
@@ -219,13 +261,9 @@ bool Balancer::SeparateRacks() {
 bool Balancer::BalancePlacements(bool are_moves_pending) {
   std::vector<NodeId> ids = ListUsableWorkers();
   if (ids.empty()) return false;
-  int64_t total_count = 0;
   int64_t min_count = INT64_MAX;
-  for (NodeId id : ids) {
-    total_count += loads_[id].placement_count;
-    min_count = std::min(min_count, loads_[id].placement_count);
-  }
-  const int64_t mean_count = total_count / static_cast<int64_t>(ids.size());
+  for (NodeId id : ids) min_count = std::min(min_count, loads_[id].placement_count);
+  const int64_t mean_count = ComputeMeanPlacementCount();
   // Workers above the mean give to workers with at least two fewer.
   auto move_excess = [&](bool swaps_leaders) {
     bool is_moving = false;
@@ -273,6 +311,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   loads_ = context_.index.loads();
   sharing_.reset();
   decided_shard_ids_.clear();
+  promotion_counts_.clear();
+  RecordAbsentWorkers();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {
       if (node.membership == DRAINING) MoveAway(node.id, kAnyDifference, swaps_leaders);
@@ -280,7 +320,13 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   }
   has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
   if (has_changes_ || ReturnDisplacedPlacements() || SeparateRacks()) return;
-  if (!state.is_rebalancing) {
+  if (!state.is_rebalancing && CheckReturnedWorkers()) {
+    KINTSUGI_PROBE("metadata.automatic_rebalance");
+    LOG_INFO("starting a rebalance, because a returned worker is short of placements");
+    Command command;
+    command.set_is_rebalancing(true);
+    ticket_ = context_.Propose(std::move(command));
+  } else if (!state.is_rebalancing) {
     if (context_.config.balance_leaders) BalanceLeaders();
   } else if (!BalancePlacements(are_moves_pending)) {
     LOG_INFO("rebalance finished");

@@ -11,8 +11,9 @@ namespace kintsugi::metadata {
 
 // Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
 // gives returned workers their displaced placements back, separates placements that share a rack or
-// a machine, evens out placement counts while an operator's rebalance lasts, and evens out leader
-// counts. All but draining wait until repairs have finished.
+// a machine, evens out placement counts while a rebalance lasts, and evens out leader counts. It
+// starts a rebalance itself if a returned worker stays short of placements. All but draining wait
+// until repairs have finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
@@ -33,6 +34,10 @@ class Balancer {
   bool SeparateRacks();
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
+  void RecordAbsentWorkers();
+  // Forgets the absent workers that are back, and returns whether one has too few placements.
+  bool CheckReturnedWorkers();
+  int64_t ComputeMeanPlacementCount();
   // Moves placements off a worker, to targets with at least `min_difference` fewer.
   bool MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leaders);
 
@@ -44,14 +49,17 @@ class Balancer {
   std::optional<Move> ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
                                  int64_t min_difference);
   void RequestMove(const Shard& shard, NodeId target_id);
-  // Leaves the swap to a later round unless every coordinator reaches the follower.
+  // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
+  // received its share of leaderships in this round.
   void RequestSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 
   PrimaryContext& context_;
-  WorkerLoads loads_;                    // With this round's decisions.
-  std::optional<RackSharing> sharing_;   // The same. Built by the round's first MoveAway().
-  std::set<ShardId> decided_shard_ids_;  // In this round.
+  WorkerLoads loads_;                           // With this round's decisions.
+  std::optional<RackSharing> sharing_;          // The same. Built by the round's first MoveAway().
+  std::set<ShardId> decided_shard_ids_;         // In this round.
+  std::map<NodeId, int64_t> promotion_counts_;  // In this round.
+  std::set<NodeId> absent_worker_ids_;          // Down or suspended since the last check.
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
   bool has_postponed_swap_ = false;

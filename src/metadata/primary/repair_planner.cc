@@ -178,6 +178,7 @@ void RepairPlanner::Unpark() {
 
 void RepairPlanner::Tick() {
   const int64_t now_us = context_.GetTimeUs();
+  AccumulateDegradedTime();
   for (NodeId id : context_.flaps.ExpireSuspensions(now_us)) {
     context_.policy.reset();
     CancelCopiesFor(id);

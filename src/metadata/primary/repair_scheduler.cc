@@ -231,7 +231,13 @@ bool RepairScheduler::TryStartCutover(RepairId id, int64_t ready_at_us) {
   return true;
 }
 
+void RepairScheduler::RetryPostponedCutovers() {
+  std::erase_if(postponed_cutovers_,
+                [this](const auto& entry) { return TryStartCutover(entry.first, entry.second); });
+}
+
 void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
+  RetryPostponedCutovers();  // The same reports tell which workers are reachable.
   while (!unacknowledged_cutovers_.empty() && unacknowledged_cutovers_.begin()->first <= index) {
     Command command;
     command.set_granted_repair_id(unacknowledged_cutovers_.begin()->second);
@@ -241,8 +247,7 @@ void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
 }
 
 void RepairScheduler::Tick() {
-  std::erase_if(postponed_cutovers_,
-                [this](const auto& entry) { return TryStartCutover(entry.first, entry.second); });
+  RetryPostponedCutovers();
   if (tasks_.empty()) {
     start_quota_ = {};
   } else if (start_quota_.is_exhausted()) {

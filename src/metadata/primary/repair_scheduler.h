@@ -62,6 +62,7 @@ class RepairScheduler {
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
   // reachable.
   bool TryStartCutover(RepairId id, int64_t ready_at_us);
+  void RetryPostponedCutovers();
   void Abandon(RepairId id, Task& task, const std::string& reason);
 
   PrimaryContext& context_;
