@@ -92,7 +92,7 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kBootstrap:
       return ApplyBootstrap(command.bootstrap());
     case Command::kPrimaryNodeId:
-      return ChangePrimary(command.primary_node_id());
+      return ChangePrimary(command.primary_node_id(), command.keeps_copies());
     case Command::kSessionRenewal:
       return RenewSession(command.session_renewal());
     case Command::kSessionExpiry:

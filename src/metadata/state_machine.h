@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/function.h"
 #include "common/status.h"
 #include "metadata/snapshot.h"
 
@@ -119,8 +120,9 @@ class StateMachine {
   Status AbandonRepair(RepairId id, const std::string& reason);
   Status ApplyRepairEnd(const RepairEnd& end);
   void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
+  void AbandonRepairs(Function<bool(const Repair&)> predicate, const std::string& reason);
   void AbandonMovesFromNode(NodeId node_id, const std::string& reason);
-  Status ChangePrimary(NodeId node_id);
+  Status ChangePrimary(NodeId node_id, bool keeps_copies);
   Repair& EndRepair(RepairId id, Repair::Stage stage, const std::string& reason);
   Repair& SetRepairStage(RepairId id, Repair::Stage stage);
   void IndexRepair(const Repair& repair, int delta);

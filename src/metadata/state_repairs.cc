@@ -141,26 +141,32 @@ Status StateMachine::ApplyRepairEnd(const RepairEnd& end) {
   return {};
 }
 
-// Node 0 means every node.
-void StateMachine::AbandonRepairsOfNode(NodeId node_id, const std::string& reason) {
+void StateMachine::AbandonRepairs(Function<bool(const Repair&)> predicate,
+                                  const std::string& reason) {
   for (auto next = open_repair_ids_.begin(); next != open_repair_ids_.end();) {
     const Repair& repair = *state_.repairs.Find(*next++);
-    if (node_id == 0 || repair.source_node_id == node_id || repair.target.node_id == node_id) {
-      KINTSUGI_CHECK(AbandonRepair(repair.id, reason).ok());
-    }
+    if (predicate(repair)) KINTSUGI_CHECK(AbandonRepair(repair.id, reason).ok());
   }
+}
+
+void StateMachine::AbandonRepairsOfNode(NodeId node_id, const std::string& reason) {
+  AbandonRepairs(
+      [=](const Repair& repair) {
+        return repair.source_node_id == node_id || repair.target.node_id == node_id;
+      },
+      reason);
 }
 
 void StateMachine::AbandonMovesFromNode(NodeId node_id, const std::string& reason) {
-  for (auto next = open_repair_ids_.begin(); next != open_repair_ids_.end();) {
-    const Repair& repair = *state_.repairs.Find(*next++);
-    if (repair.replaced_node_id == node_id) KINTSUGI_CHECK(AbandonRepair(repair.id, reason).ok());
-  }
+  AbandonRepairs([=](const Repair& repair) { return repair.replaced_node_id == node_id; }, reason);
 }
 
-Status StateMachine::ChangePrimary(NodeId node_id) {
+// A repair's locks belong to whoever is the primary.
+Status StateMachine::ChangePrimary(NodeId node_id, bool keeps_copies) {
   state_.primary_node_id = node_id;
-  AbandonRepairsOfNode(0, "the primary changed");
+  AbandonRepairs(
+      [=](const Repair& repair) { return !keeps_copies || repair.stage >= Stage::kCutoverLocked; },
+      "the primary changed");
   return {};
 }
 

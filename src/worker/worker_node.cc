@@ -66,7 +66,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       heartbeat_timer_(loop),
       shutdown_timer_(loop) {}
 
-// A placement sends its last messages as it is destroyed, so it must go before the transports.
+// Placements use the members that are declared after their table.
 WorkerNode::~WorkerNode() { placements_.Clear(); }
 
 Status WorkerNode::Start() {
@@ -156,6 +156,9 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   for (const rpc::ShardConfig& config : update.shards()) {
     control_.DropObsoleteProposal(config.shard_id(), config.epoch());
     shard::Placement& placement = placements_.Configure(config);
+    // The primary lets a removed placement rejoin as soon as it hears from this worker.
+    if (!placement.is_active() && config.follower_node_id() == 0 && !config.has_repair())
+      control_.GetMessage();
     if (shutdown_done_) placement.StartStopping();
     if (update.is_complete()) shard_ids.insert(config.shard_id());
   }

@@ -132,10 +132,12 @@ def test_repair_locks_of_a_failed_primary_are_released(start_cluster, probe, fau
             pool.submit(execute_until_fault, cluster, victim, "SELECT kintsugi.repair_placement(2)")
             wait_until(lambda: query("SELECT 1 FROM kintsugi.repairs"))
             assert_locks_are_released(cluster, victim)
-            wait_until(lambda: query("SELECT 1 FROM kintsugi.repairs WHERE repair_id = 1 "
-                                     "AND phase = 'abandoned'"), LOCK_RELEASE_TIMEOUT)
-            assert query("SELECT active_placement_count FROM kintsugi.shards "
-                         "WHERE shard_id = 2") == [(1,)]
+            # The next primary finishes a copy, and abandons a cutover.
+            expected = ("done", 2) if probe == "copy_locked" else ("abandoned", 1)
+            assert wait_until(lambda: query(
+                "SELECT phase, active_placement_count FROM kintsugi.repairs JOIN kintsugi.shards "
+                "USING (shard_id) WHERE repair_id = 1 AND phase IN ('done', 'abandoned')"),
+                LOCK_RELEASE_TIMEOUT) == [expected]
             query("SELECT kintsugi.repair_placement(2)")
         finally:
             cluster.resume(victim)

@@ -64,6 +64,7 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
   }
   Command command;
   command.set_primary_node_id(node_id);
+  command.set_keeps_copies(true);
   takeover_ticket_ = context_.Propose(std::move(command));
 }
 
@@ -179,6 +180,7 @@ void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
 
 void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message) {
   const State& state = context_.state();
+  if (planner_) planner_->HandleWorkerMessage(node_id);
   for (const rpc::ShardSize& size : message.shard_sizes()) {
     const Shard* shard = state.FindShard(size.shard_id());
     if (shard != nullptr && shard->IsActiveOn(node_id)) *new_observations_.add_shard_sizes() = size;

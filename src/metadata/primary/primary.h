@@ -58,7 +58,7 @@ class Primary {
   const SessionClocks& session_clocks_;
   PrimaryContext context_;
   WorkerDirectory workers_;
-  // These three start once the takeover has abandoned the repairs of earlier terms.
+  // These three start once the takeover has abandoned the cutovers of earlier terms.
   std::optional<RepairPlanner> planner_;
   std::optional<RepairScheduler> scheduler_;
   std::optional<Balancer> balancer_;

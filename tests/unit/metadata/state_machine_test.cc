@@ -241,7 +241,7 @@ TEST_F(StateMachineTest, ActivationNeedsAcknowledgedCutoverLock) {
   EXPECT_TRUE(state().DescribeLocks().empty());
 }
 
-TEST_F(StateMachineTest, NewPrimaryAbandonsRepairsAndRaisesEpochOfGrantedCutover) {
+TEST_F(StateMachineTest, NewPrimaryOfVersion03AbandonsRepairsAndRaisesEpochOfGrantedCutover) {
   RepairId copying = StartRepair(3);
   RepairId granted = StartRepair(kShardId);
   RequestCutover(granted);
@@ -254,6 +254,26 @@ TEST_F(StateMachineTest, NewPrimaryAbandonsRepairsAndRaisesEpochOfGrantedCutover
   EXPECT_EQ(GetShard(kShardId).epoch, 3);
   EXPECT_FALSE(Propose(kShardId, leader_id_, leader_id_, follower_id_));
   EXPECT_TRUE(state().DescribeLocks().empty());
+}
+
+TEST_F(StateMachineTest, NewPrimaryTakesOverACopyAndAbandonsACutover) {
+  const RepairId copying = StartRepair(3);
+  const RepairId granted = StartRepair(kShardId);
+  RequestCutover(granted);
+  GrantCutover(granted);
+  Command command;
+  command.set_primary_node_id(2);
+  command.set_keeps_copies(true);
+  Apply(command);
+  EXPECT_EQ(GetStage(copying), Stage::kCopying);
+  EXPECT_EQ(GetStage(granted), Stage::kAbandoned);
+  EXPECT_EQ(GetShard(kShardId).epoch, 3);
+  EXPECT_FALSE(Propose(kShardId, leader_id_, leader_id_, follower_id_));
+  ASSERT_FALSE(state().DescribeLocks().empty());
+  for (const LockDescription& lock : state().DescribeLocks()) {
+    EXPECT_EQ(lock.owner_node_id, 2);
+    EXPECT_EQ(lock.repair_id, copying);
+  }
 }
 
 TEST_F(StateMachineTest, TargetRestartAbandonsRepair) {
