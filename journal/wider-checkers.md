@@ -63,8 +63,9 @@ With real processes and no fault, the generated statements took a shard of 0.3.0
 | In the first version of the replay fix, every one-row `INSERT` into a table with a constraint but no primary key failed its replay. With a `BEFORE INSERT` trigger, SQLite evaluates the rowid expression of `VALUES` twice, and replay runs no trigger. | 152 of 300 seeds | Such an insert is logged as a resolved statement. |
 | An autocommit write committed, and then the coordinator failed to read its spilled `RETURNING` rows. The client got `58030`, which promises that nothing was applied. 0.3.0 has this defect too. | One of 3,000 seeds, with a shrunken spool and I/O errors | `08007`. Sending the rows before the commit would let a slow client hold locks. |
 | A cancellation missed a request that waited for its placement to become the leader. The read ran later, and its stream kept a snapshot and one of the shard's 256 slots until the connection closed. | One of 3,000 seeds, with one slot | The placement cancels waiting requests. A new check counts the open reads at the end of every run. |
+| Writes that waited for a lock filled the leader's request limit, which then refused the read of the lock's holder. The shard stalled for as long as new waiters came. | One of 5,000 seeds, with a limit of 3 instead of 32,768 | Waiting writes do not count against reads. |
 
-The first guess for that leak was a read that is sent again after a failed confirmation. It was wrong: streamed reads
+The first guess for the leaked stream was a read that is sent again after a failed confirmation. It was wrong: streamed reads
 use the leader's proof. The first scenario for it restarted both workers, and caught nothing in 60 seeds, because a restart
 changes the epoch and the waiting request is then refused.
 

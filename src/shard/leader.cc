@@ -9,6 +9,7 @@ namespace kintsugi::shard {
 namespace {
 
 const ShrinkableLimit<size_t> kMaxRequestCount("leader.max_request_count", 32768, 3);
+constexpr size_t kMaxWaitingCountForReads = 1 << 18;
 // Bounds the time for which one shard holds the event loop.
 const ShrinkableLimit<int> kRequestsPerPoll("leader.requests_per_poll", 64, 1);
 const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_bytes", 32 << 20,
@@ -79,9 +80,21 @@ bool Leader::IsDrained() const {
   return context_.is_log_final && replicator_.commit_lsn() == store_.last_lsn();
 }
 
+bool Leader::HasCapacityFor(const rpc::Request& request) const {
+  const size_t request_count = GetRequestCount();
+  if (request_count < kMaxRequestCount || request.operation() > rpc::WRITE ||
+      request.has_transaction()) {
+    return true;
+  }
+  // Waiting writes must not keep out a read, whose transaction may hold the locks that they need.
+  const size_t waiting_count = queues_.writes().size() + queues_.blocked().size();
+  return request.operation() == rpc::READ && request_count - waiting_count < kMaxRequestCount &&
+         waiting_count < kMaxWaitingCountForReads &&
+         KINTSUGI_SAFETY_RULE("reads_pass_waiting_writes");
+}
+
 void Leader::Submit(RequestPointer request) {
-  if (GetRequestCount() >= kMaxRequestCount && request->request.operation() <= rpc::WRITE &&
-      !request->request.has_transaction()) {
+  if (!HasCapacityFor(request->request)) {
     KINTSUGI_PROBE("leader.busy");
     return host_.clients().Respond(request->connection_id,
                                    MakeResponse(request->request.sequence(), rpc::BUSY));

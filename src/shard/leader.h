@@ -65,6 +65,7 @@ class Leader {
   void WakeBlockedRequests();
   void AnswerCancelledRequests();
   size_t GetRequestCount() const;
+  bool HasCapacityFor(const rpc::Request& request) const;
   // Zero ends the attempt to drain.
   void SetDrainDeadline(int64_t deadline_us);
 

@@ -26,6 +26,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"page_checksum", "damage_shard_files"},
       {"read_proof", "isolate_leader"},
+      {"reads_pass_waiting_writes", "queue_writes_behind_lock"},
       {"reads_wait_for_recovered", "lose_unsynced_commit"},
       {"resolve_unsafe_writes", "restart_with_cold_caches"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},

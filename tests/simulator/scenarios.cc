@@ -34,6 +34,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},
       {"queue_writes_during_restart", &Simulation::QueueWritesDuringRestart},
       {"cancel_read_before_takeover", &Simulation::CancelReadBeforeTakeover},
+      {"queue_writes_behind_lock", &Simulation::QueueWritesBehindLock},
       {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
       {"change_schema_while_prepared", &Simulation::ChangeSchemaWhilePrepared},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
@@ -204,18 +205,39 @@ void Simulation::QueueWritesDuringRestart(const Cast& cast) {
   for (int round = 0; round < 2 && !is_ended(); ++round) {
     Impose("crash", cast.leader);
     Impose("crash", cast.follower);
-    std::deque<Session> sessions;
-    std::deque<std::optional<bool>> outcomes;
-    TaskScope writes;
-    for (int count = 0; count < 24; ++count) {
-      Session& session = sessions.emplace_back(&cluster_, &verdict_, "script");
-      writes.Spawn(ConnectAndRun(&session, workload_.AppendToFirstListConditionally(session),
-                                 &outcomes.emplace_back()));
-    }
-    RunFor(random_.DrawBetween(20, 300) * kMillisecondUs);
-    Heal();
-    RunUntil([&] { return writes.empty(); }, 10 * kSecondUs);
+    RunBesideAppends([this] {
+      RunFor(random_.DrawBetween(20, 300) * kMillisecondUs);
+      Heal();
+    });
   }
+}
+
+// The waiters exceed the leader's request limit, if that is shrunk.
+void Simulation::QueueWritesBehindLock(const Cast& cast) {
+  workload_.set_suspended(true);
+  RunFor(2 * kSecondUs);
+  Session holder(&cluster_, &verdict_, "script");
+  if (!holder.QueryBlocking("BEGIN; SELECT FROM lists WHERE key = 0 FOR UPDATE").ok()) return;
+  RunBesideAppends([&] {
+    RunFor(200 * kMillisecondUs);
+    if (!ReadThrough(cast.primary, 3 * kSecondUs)) {
+      verdict_.ReportViolation("no progress: a read waits behind lock waiters");
+    }
+    holder.Disconnect();
+  });
+}
+
+void Simulation::RunBesideAppends(Callback script) {
+  std::deque<Session> sessions;
+  std::deque<std::optional<bool>> outcomes;
+  TaskScope writes;
+  for (int count = 0; count < 24; ++count) {
+    Session& session = sessions.emplace_back(&cluster_, &verdict_, "script");
+    writes.Spawn(ConnectAndRun(&session, workload_.AppendToFirstListConditionally(session),
+                               &outcomes.emplace_back()));
+  }
+  script();
+  RunUntil([&] { return writes.empty(); }, 10 * kSecondUs);
 }
 
 // A read of a large result times out on a worker that has not yet learned that it leads.

@@ -69,8 +69,11 @@ class Simulation {
   void DamageShardFiles(const Cast& cast);
   void QueueWritesDuringRestart(const Cast& cast);
   void CancelReadBeforeTakeover(const Cast& cast);
+  void QueueWritesBehindLock(const Cast& cast);
   void RestartWithColdCaches(const Cast& cast);
   void ChangeSchemaWhilePrepared(const Cast& cast);
+  // Starts many appends to the cast's key, calls `script`, and waits for their answers.
+  void RunBesideAppends(Callback script);
   // These return whether the statement succeeded within `timeout_us`.
   bool WriteThrough(const Machine& coordinator, int64_t timeout_us);
   bool ReadThrough(const Machine& coordinator, int64_t timeout_us);
