@@ -6,6 +6,7 @@
 #include "common/function.h"
 #include "common/ids.h"
 #include "io/event_loop.h"
+#include "io/resource_scheduler.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
 #include "rpc/peer.pb.h"
@@ -100,6 +101,7 @@ class Host {
   virtual ClientTransport& clients() = 0;
   virtual EmptyShardCache& empty_shards() = 0;
   virtual SnapshotRegistry& snapshots() = 0;
+  virtual ResourceScheduler& resources() = 0;
 
   // A coarse clock that stops while the process does not run, so that a worker that resumes after a
   // pause does not blame its peers for the silence.

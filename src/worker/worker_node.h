@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/file_system.h"
+#include "io/slice_queue.h"
 #include "metadata/standby_voter.h"
 #include "repair/copy_service.h"
 #include "replication/empty_shard_cache.h"
@@ -40,6 +41,7 @@ class WorkerNode : public replication::Host {
   replication::ClientTransport& clients() override { return clients_; }
   replication::EmptyShardCache& empty_shards() override { return empty_shards_; }
   replication::SnapshotRegistry& snapshots() override { return snapshots_; }
+  ResourceScheduler& resources() override { return resources_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
   int64_t GetPeakSyncWaitUs() const override { return placements_.GetPeakSyncWaitUs(); }
   void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
@@ -88,6 +90,7 @@ class WorkerNode : public replication::Host {
   Metric& log_size_bytes_;
   Metric& free_disk_bytes_;
 
+  SliceQueue resources_{loop_};
   std::unique_ptr<storage::StatementLog> log_;
   replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
   ClusterMetadata cluster_{snapshots_};
