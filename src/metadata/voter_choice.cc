@@ -16,8 +16,9 @@ std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates) {
   auto compute_rank = [&](const VoterCandidate& candidate) {
     const Node& node = *candidate.node;
     return std::tuple(!candidate.is_available, node.role != NodeRole::kCoordinator,
+                      candidate.is_voter ? 0 : candidate.failed_catch_up_count,
                       std::ranges::count(voters, node.rack, &Node::rack), !candidate.is_leader,
-                      !candidate.is_voter, candidate.failed_catch_up_count, node.id);
+                      !candidate.is_voter, node.id);
   };
   while (voters.size() < consensus::kMinVoterCount) {
     const auto best = std::ranges::min_element(candidates, {}, compute_rank);

@@ -154,6 +154,41 @@ class FaultDriver:
         self._cluster.query("SELECT kintsugi.undrain_worker(%s)", names)
         self._cluster.query("SELECT kintsugi.rebalance()")
 
+    def _list_voters(self, coordinator):
+        return [name for name, in self._cluster.query(
+            "SELECT node_name FROM kintsugi.nodes WHERE is_voter", coordinator=coordinator)]
+
+    def _start_with_empty_disk(self, name):
+        shutil.rmtree(self._cluster.get_node(name)["data_directory"])
+        self._cluster.start_node(name)
+
+    def run_membership_round(self):
+        """Each removed coordinator is added again, because the checker reads through all."""
+        cluster = self._cluster
+        names = cluster.get_node_names("coordinator")
+        self._sleep()
+        cluster.remove_coordinator(names[-1])
+        self.kill("worker")
+        assert cluster.add_coordinator() == names[-1]
+
+        primary, = self._choose_target("primary")
+        cluster.terminate(primary)
+        cluster.query("SELECT kintsugi.remove_coordinator(%s)", [primary],
+                      max(set(names) - {primary}))
+        self._sleep()
+        self._start_with_empty_disk(primary)
+
+        primary, = self._choose_target("primary")
+        observer = max(set(names) - {primary})
+        cluster.kill(primary)
+        wait_until(lambda: primary not in self._list_voters(observer), 30, "a change of voters")
+        voter = self._generator.choice(self._list_voters(observer))
+        cluster.kill(voter)
+        self._start_with_empty_disk(voter)
+        assert len(self._list_voters(voter)) == 3
+        self.kill("worker")
+        cluster.start_node(primary)
+
     def run_maintenance_round(self):
         self.drain_and_rebalance()
         self.damage_shard_files()
@@ -176,9 +211,12 @@ class FaultDriver:
             time.sleep(self._generator.uniform(0.5, 2))
 
 
-def check_rounds_under_load(start_cluster, tmp_path, run_round, **settings):
+def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinator_count=0,
+                            **settings):
     """Returns the report, after asserting that it covers every workload and has no violation."""
     cluster = start_cluster(repair_bytes_per_second=8_000_000, **settings | SETTINGS)
+    for _ in range(added_coordinator_count):
+        cluster.add_coordinator()
     checker = Checker(tmp_path)
     checker.run("setup", *cluster.urls, "--shards=12")
     with subprocess.Popen(checker.format_command("record", f"--duration={600 * ROUND_COUNT}"),
@@ -220,6 +258,12 @@ def test_promises_hold_through_moves_and_damaged_files(start_cluster, tmp_path):
     """The cache is smaller than the data, so that workers read their shard files."""
     check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_maintenance_round,
                             cache_size_bytes=2 << 20)
+
+
+@pytest.mark.timeout(600 * ROUND_COUNT)
+def test_promises_hold_while_coordinators_are_added_and_removed(start_cluster, tmp_path):
+    check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_membership_round,
+                            added_coordinator_count=2)
 
 
 def test_checker_reports_a_rollback_of_every_disk(cluster, tmp_path):

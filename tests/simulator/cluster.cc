@@ -193,6 +193,16 @@ void Cluster::AddMachine(NodeConfig config, NodeRole role, std::string name, int
   (role == NodeRole::kCoordinator ? coordinators_ : workers_).push_back(machines_.back());
 }
 
+Machine& Cluster::AddCoordinator() {
+  NodeConfig config = coordinators_.back()->config();
+  const std::string name = fmt::format("coordinator-{}", coordinators_.size() + 1);
+  config.coordinators.push_back({name, name + ":7440"});
+  config.advertise_address.clear();
+  AddMachine(std::move(config), NodeRole::kCoordinator, name,
+             scheduler_->random().DrawBetween(1, 4));
+  return *coordinators_.back();
+}
+
 Machine* Cluster::FindMachine(const std::string& name) const {
   for (Machine* machine : machines_) {
     if (machine->name() == name) return machine;

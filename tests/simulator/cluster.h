@@ -103,6 +103,8 @@ class Cluster {
   const std::vector<Machine*>& workers() const { return workers_; }
   // Returns null if there is none.
   Machine* FindMachine(const std::string& name) const;
+  // Starts a coordinator that no other node's setting lists.
+  Machine& AddCoordinator();
 
  private:
   void AddMachine(NodeConfig config, NodeRole role, std::string name, int rack_number);

@@ -25,6 +25,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"log_sync", "restart_all_with_old_disk"},
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"page_checksum", "damage_shard_files"},
+      {"raft_confirms_non_member", "recover_from_replaced_voter"},
+      {"raft_recovers_configuration", "recover_from_replaced_voter"},
       {"read_proof", "isolate_leader"},
       {"reads_pass_waiting_writes", "queue_writes_behind_lock"},
       {"reads_wait_for_recovered", "lose_unsynced_commit"},

@@ -45,6 +45,10 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"hide_cascade_commit", &Simulation::HideCascadeCommit},
       {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
       {"commit_on_deposed_leader", &Simulation::CommitOnDeposedLeader},
+      {"restart_while_voter_is_dead", &Simulation::RestartWhileVoterIsDead},
+      {"recover_from_replaced_voter", &Simulation::RecoverFromReplacedVoter},
+      {"fail_during_voter_change", &Simulation::FailDuringVoterChange},
+      {"add_and_remove_coordinators", &Simulation::AddAndRemoveCoordinators},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

@@ -110,6 +110,15 @@ class Simulation {
   // Cuts both directions between `machine` and all machines but `exceptions`, until Heal().
   void IsolateMachine(const Machine& machine, const std::vector<const Machine*>& exceptions);
 
+  // In voter_scenarios.cc.
+  void RestartWhileVoterIsDead(const Cast& cast);
+  void RecoverFromReplacedVoter(const Cast& cast);
+  void FailDuringVoterChange(const Cast& cast);
+  void AddAndRemoveCoordinators(const Cast& cast);
+  // Waits until there are three voters, all expected. Returns them, or none if the run has ended.
+  std::vector<Machine*> RequireVoters(Function<bool(const Machine&)> is_expected);
+  void RequireWriteThrough(const Machine& coordinator);
+
   // Repeats `sql` until it succeeds.
   void RequireSuccess(const std::string& sql);
   void RequireHealth();

@@ -1,0 +1,69 @@
+#include "metadata/voter_choice.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace kintsugi::metadata {
+namespace {
+
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+// Coordinators 1 to 3 vote, in the racks a, b and c. Node N has the candidate at index N - 1.
+class VoterChoiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* rack : {"a", "b", "c"}) AddNode(NodeRole::kCoordinator, rack).is_voter = true;
+  }
+
+  VoterCandidate& AddNode(NodeRole role, const std::string& rack) {
+    nodes_.push_back({.id = static_cast<NodeId>(nodes_.size() + 1), .role = role, .rack = rack});
+    return candidates_.emplace_back(VoterCandidate{.node = &nodes_.back(), .is_available = true});
+  }
+  std::vector<NodeId> ChooseIds() const {
+    std::vector<NodeId> ids;
+    for (const Node* node : ChooseVoters(candidates_)) ids.push_back(node->id);
+    return ids;
+  }
+
+  std::deque<Node> nodes_;
+  std::vector<VoterCandidate> candidates_;
+};
+
+TEST_F(VoterChoiceTest, KeepsUnavailableVoterRatherThanShrink) {
+  candidates_[2].is_available = false;
+  AddNode(NodeRole::kWorker, "d").is_available = false;
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 3));
+  candidates_[2].is_voter = false;
+  EXPECT_THAT(ChooseIds(), IsEmpty());
+}
+
+TEST_F(VoterChoiceTest, PrefersCoordinatorThenWorkerInRackWithoutVoter) {
+  candidates_[2].is_available = false;
+  AddNode(NodeRole::kWorker, "a");
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 4));
+  AddNode(NodeRole::kWorker, "d");
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 5));
+  AddNode(NodeRole::kCoordinator, "a");
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 6));
+}
+
+TEST_F(VoterChoiceTest, TriesAnotherWorkerAfterFailedCatchUp) {
+  candidates_[2].is_available = false;
+  AddNode(NodeRole::kWorker, "d").failed_catch_up_count = 1;
+  AddNode(NodeRole::kWorker, "a");
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 5));
+}
+
+TEST_F(VoterChoiceTest, ReturningCoordinatorTakesVoteOnlyToSpreadRacks) {
+  candidates_[2].is_voter = false;
+  AddNode(NodeRole::kCoordinator, "d").is_voter = true;
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 4));
+  nodes_[3].rack = "a";
+  candidates_[3].is_leader = true;
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(4, 2, 3));
+}
+
+}  // namespace
+}  // namespace kintsugi::metadata
