@@ -130,10 +130,12 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
                   "WHERE key = 100 AND tariff_id = {}",
                   tariff_id));
   if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
+  // current_setting() makes the coordinator read the reference table.
   client.StartQuery(
       fmt::format("SELECT key, tariff_id FROM charges WHERE key = 100 AND tariff_id = {} "
-                  "AND tariff_id NOT IN (SELECT tariff_id FROM tariffs){}",
-                  tariff_id, kSecondStep),
+                  "AND tariff_id NOT IN (SELECT tariff_id FROM tariffs "
+                  "WHERE tariff_id::text <> current_setting('TimeZone'))",
+                  tariff_id),
       "dangling foreign key");
   RunFor(300 * kMillisecondUs);
 }
@@ -167,17 +169,21 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
 void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   const std::optional<TransferWorkers> workers = FindTransferWorkers(cast);
   if (!workers) return;
-  BackgroundClient writer(&cluster_, &verdict_, cast.primary);
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient writer(&cluster_, &verdict_, third);
   BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
   writer.StartQuery(MakeTransfer(workers->key));
-  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.primary, kSecondUs)) return;
-  IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
-  Cut(cast.primary, cast.secondary);
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", third, kSecondUs)) return;
+  Cut(third, workers->leader);
   cluster_.network().CutLink(workers->leader.name(), workers->decider.name());
   reader.StartQuery(fmt::format("SELECT FROM (SELECT * FROM accounts WHERE key = {} UNION ALL "
                                 "TABLE plain_accounts) a HAVING abs(sum(value)) > 500000000",
                                 workers->key),
                     "total is not conserved");
+  // The participant first asks the primary where the deciding shard is.
+  RunFor(40 * kMillisecondUs);
+  IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
+  Cut(cast.primary, cast.secondary);
   RunUntil([&] { return writer.is_finished(); }, 2 * kSecondUs);
   RunFor(60 * kMillisecondUs);
   cluster_.network().HealLink(workers->leader.name(), workers->decider.name());
