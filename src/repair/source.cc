@@ -155,7 +155,7 @@ bool Source::StepCutover(shard::Leader& leader) {
       cutover_->Step({.now_us = host_.GetRunningTimeUs(),
                       .last_lsn = store_.last_lsn(),
                       .is_granted = placement_.config().repair().is_cutover_granted(),
-                      .has_other_proposal = placement_.has_proposed()},
+                      .has_other_proposal = placement_.protocol().has_proposed()},
                      *target);
   leader.set_throttled(cutover_->is_throttled());
   // Reading the log for a target that is far behind must not meet a trimmed record.
@@ -191,7 +191,7 @@ bool Source::StepCutover(shard::Leader& leader) {
 }
 
 void Source::ProposeActivation() {
-  rpc::ShardProposal proposal = placement_.MakeProposal(
+  rpc::ShardProposal proposal = placement_.protocol().MakeProposal(
       order_.target_node_id(), order_.target_incarnation(), "the repair target caught up");
   proposal.set_repair_id(order_.repair_id());
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
@@ -223,7 +223,7 @@ void Source::ReleaseTarget() {
   if (cutover_ && cutover_->has_proposed()) {
     // The activation may still commit, so the target stays required until the epoch changes.
     KINTSUGI_PROBE("repair.voids_activation");
-    return placement_.Propose(placement_.MakeProposal(
+    return placement_.Propose(placement_.protocol().MakeProposal(
         config.follower_node_id(), config.follower_incarnation(), "an activation was voided"));
   }
   leader->replicator().RemoveTarget(repair_id());

@@ -30,13 +30,17 @@ Replicator::Replicator(Host& host, ShardStore& store, Epoch leader_epoch)
     : host_(host), store_(store), leader_epoch_(leader_epoch), commit_lsn_(store.file_lsn()) {}
 
 Replicator::~Replicator() {
-  for (const HeldResponse& held : held_responses_) {
+  KINTSUGI_CHECK(held_responses_.empty());
+  store_.PinLog(ShardStore::kNoPin);
+}
+
+void Replicator::RefuseHeldResponses() {
+  for (const HeldResponse& held : std::exchange(held_responses_, {})) {
     rpc::Response response;
     response.set_sequence(held.response.sequence());
     response.set_outcome(rpc::WRONG_LEADER);
     host_.clients().Respond(held.connection_id, std::move(response));
   }
-  store_.PinLog(ShardStore::kNoPin);
 }
 
 void Replicator::Configure(const rpc::ShardConfig& config) {

@@ -50,7 +50,6 @@ struct Replica {
 class Replicator {
  public:
   Replicator(Host& host, ShardStore& store, Epoch leader_epoch);
-  // Answers the held responses with WRONG_LEADER.
   ~Replicator();
 
   // Makes the replicas match `config`, which names this placement as the leader.
@@ -82,6 +81,8 @@ class Replicator {
   void HandleConnectionLoss(NodeId node_id, const std::string& reason);
   // Advances commit_lsn() and sends the responses that became safe.
   void ReleaseResponses();
+  // Answers them with WRONG_LEADER. Call it before the destructor.
+  void RefuseHeldResponses();
   // Sends new entries and confirmation requests.
   NextPoll Flush();
   // Has the follower replay the last entry at once, and report that.

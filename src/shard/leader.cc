@@ -14,9 +14,6 @@ constexpr size_t kMaxWaitingCountForReads = 1 << 18;
 const ShrinkableLimit<int> kRequestsPerPoll("leader.requests_per_poll", 64, 1);
 const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_bytes", 32 << 20,
                                                      4 << 10);
-constexpr int64_t kDrainTimeoutUs = 40 * kMicrosecondsPerMillisecond;
-constexpr int64_t kUrgentDrainTimeoutUs = kMicrosecondsPerSecond;
-constexpr int64_t kDrainRetryIntervalUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -28,7 +25,7 @@ Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config)
   Configure(config);
 }
 
-Leader::~Leader() {
+void Leader::Resign() {
   auto refuse = [this](const RequestPointer& request) {
     host_.clients().Respond(request->connection_id,
                             MakeResponse(request->request.sequence(), rpc::WRONG_LEADER));
@@ -38,6 +35,9 @@ Leader::~Leader() {
     request->is_cancelled = true;
     refuse(request);
   }
+  if (verifier_) verifier_->Refuse();
+  reader_.snapshot_reads().RefuseAll();
+  replicator_.RefuseHeldResponses();
   if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
     writer_.AbandonEntry();
     store_.Revert();
@@ -47,33 +47,33 @@ Leader::~Leader() {
 void Leader::Configure(const rpc::ShardConfig& config) {
   if (std::exchange(context_.epoch, config.epoch()) != config.epoch()) {
     context_.is_log_final = false;
-    verifier_ = nullptr;
+    if (verifier_) std::exchange(verifier_, nullptr)->Refuse();
+    handover_ = {};
+    participant_.SetAdmission(Handover::Admission::kAll);
   }
   writer_.set_epoch(context_.epoch);
   replicator_.Configure(config);
   is_blocked_by_repair_ = config.repair().blocks_writes();
-  // A request to drain may have been withdrawn.
-  if (!context_.is_log_final) SetDrainDeadline(0);
   queues_.RequestWake();
 }
 
 void Leader::Drain(bool is_urgent) {
-  const int64_t now_us = host_.GetRunningTimeUs();
-  if (context_.is_log_final || (now_us < next_drain_time_us_ && !is_urgent)) return;
-  if (drain_deadline_us_ == 0) {
-    SetDrainDeadline(now_us + (is_urgent ? kUrgentDrainTimeoutUs : kDrainTimeoutUs));
-  }
-  const bool is_overdue = now_us >= drain_deadline_us_;
-  // The follower must replay its backlog before it can serve.
-  const bool is_quiet = !participant_.HasOpenTransactions() &&
-                        reader_.GetSnapshotReadCount() == 0 && !verifier_ &&
-                        !replicator_.IsBacklogged();
-  if (context_.MayLog() && !store_.is_busy() && (is_quiet || (is_overdue && is_urgent))) {
-    context_.is_log_final = true;
-  } else if (is_overdue && !is_urgent) {
-    SetDrainDeadline(0);
-    next_drain_time_us_ = now_us + kDrainRetryIntervalUs;
-  }
+  if (context_.is_log_final) return;
+  const auto follower = std::ranges::find(replicator_.replicas(), RepairId{0}, &Replica::repair_id);
+  KINTSUGI_CHECK(follower != replicator_.replicas().end());
+  const Handover::Output output =
+      handover_.Step({.now_us = host_.GetRunningTimeUs(),
+                      .is_urgent = is_urgent,
+                      .last_lsn = store_.last_lsn(),
+                      .follower_applied_lsn = follower->applied_lsn,
+                      .has_open_transactions = participant_.HasOpenTransactions(),
+                      .has_marked_transactions = participant_.HasMarkedTransactions(),
+                      .has_long_reads = reader_.GetSnapshotReadCount() != 0 || verifier_,
+                      .is_connection_idle = context_.MayLog() && !store_.is_busy()});
+  if (output.marks_transactions) participant_.MarkTransactions();
+  if (output.requests_replay) replicator_.AwaitReplay();
+  participant_.SetAdmission(output.admission);
+  context_.is_log_final = output.finalizes_log;
 }
 
 bool Leader::IsDrained() const {
@@ -175,7 +175,7 @@ NextPoll Leader::Poll() {
   if (queues_.batch() && !store_.is_busy()) StartBatch();
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
-                drain_deadline_us_ != 0;
+                handover_.holds_transactions();
   if (needs_tick) return NextPoll::kOnTick;
   const bool has_deferred_work = is_resolving || may_have_pending_drop ||
                                  !context_.transactions.transactions().empty() ||
@@ -332,15 +332,10 @@ size_t Leader::GetRequestCount() const {
          replicator_.held_response_count();
 }
 
-void Leader::SetDrainDeadline(int64_t deadline_us) {
-  drain_deadline_us_ = deadline_us;
-  participant_.set_holds_new_transactions(deadline_us != 0);
-}
-
 bool Leader::ShouldCollectBatch() const {
   if (queues_.reads().size() + queues_.writes().size() < host_.GetMinBatchSize()) return false;
   // Draining, and requests that cannot join, need a poll that leaves the connection free.
-  if (!MayRunWrites() || scheduler_.has_resident() || drain_deadline_us_ != 0) return false;
+  if (!MayRunWrites() || scheduler_.has_resident() || handover_.holds_transactions()) return false;
   return (queues_.reads().empty() || CanJoinBatch(*queues_.reads().front())) &&
          (queues_.writes().empty() || CanJoinBatch(*queues_.writes().front()));
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "shard/handover.h"
 #include "shard/leader_context.h"
 #include "shard/schema_upgrader.h"
 #include "shard/shard_executor.h"
@@ -17,22 +18,22 @@ namespace kintsugi::shard {
 class Leader {
  public:
   Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config);
-  // Answers every request with WRONG_LEADER, and reverts what is not committed.
-  ~Leader();
 
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
   ShardHistory& history() { return context_.history; }
 
+  // Answers every request with WRONG_LEADER, and reverts what is not committed. It must be the last
+  // call.
+  void Resign();
   void Configure(const rpc::ShardConfig& config);
   // Logs an entry of this epoch before any other, which makes this log the newer one in any later
   // comparison with a former placement's.
   void MarkEpoch() { needs_epoch_mark_ = true; }
   // Lets a repair target gain on the writers.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
-  // Holds new transactions until the open ones have finished, and then logs nothing more in this
-  // epoch. If that takes too long, it aborts them if `is_urgent`, and else tries again later.
-  // Call it on every tick until IsDrained().
+  // Steps the Handover, after which nothing is logged in this epoch. Requires a follower. Call it
+  // on every tick until IsDrained().
   void Drain(bool is_urgent);
   bool is_log_final() const { return context_.is_log_final; }
   // Whether both logs are equal and final, so that the follower can take over as they are.
@@ -66,8 +67,6 @@ class Leader {
   void AnswerCancelledRequests();
   size_t GetRequestCount() const;
   bool HasCapacityFor(const rpc::Request& request) const;
-  // Zero ends the attempt to drain.
-  void SetDrainDeadline(int64_t deadline_us);
 
   // Batches move short statements off a busy event loop. They pass the usual checks on the loop,
   // execute together in the background, and are logged and answered on the loop in that order.
@@ -98,8 +97,7 @@ class Leader {
   bool has_cancellations_ = false;
   bool is_blocked_by_repair_ = false;
   bool is_throttled_ = false;
-  int64_t drain_deadline_us_ = 0;
-  int64_t next_drain_time_us_ = 0;
+  Handover handover_;
   int64_t lease_expiry_us_ = 0;  // Of the previous leader.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_reference_version_ = 0;

@@ -1,18 +1,18 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
-#include <vector>
 
 #include "replication/follower.h"
 #include "replication/shard_store.h"
+#include "shard/early_requests.h"
 #include "shard/leader.h"
+#include "shard/placement_protocol.h"
 
 namespace kintsugi::shard {
 
-// One copy of a shard on this worker. It takes the role that the shard's configuration gives it,
-// and proposes a new configuration when its peer fails or when both have restarted.
+// One copy of a shard on this worker. It carries out what its PlacementProtocol decides, and
+// passes requests and entries to the object of its role.
 //
 // It is level-triggered: methods only record events, and Poll() acts on them. The worker polls
 // after every call.
@@ -21,17 +21,18 @@ class Placement {
   Placement(Host& host, std::shared_ptr<storage::ShardDirectory> directory, ShardId shard_id,
             bool has_file);
 
-  const rpc::ShardConfig& config() const { return config_; }
+  const rpc::ShardConfig& config() const { return protocol_.config(); }
+  const PlacementProtocol& protocol() const { return protocol_; }
   ShardStore& store() { return store_; }
   // Null unless this placement serves requests.
   Leader* leader() { return leader_.get(); }
-  bool is_active() const;
+  bool is_active() const { return protocol_.is_active(); }
   // Whether this is the follower of `epoch`, and has not sealed it.
   bool IsFollowing(Epoch epoch) const {
-    return follower_ && is_active() && config_.epoch() == epoch;
+    return follower_ && is_active() && config().epoch() == epoch;
   }
   // The other active placement's worker, or zero.
-  NodeId GetPeerNodeId() const;
+  NodeId GetPeerNodeId() const { return protocol_.GetPeerNodeId(); }
 
   // A configuration that does not name this worker ends every role.
   void Configure(const rpc::ShardConfig& config);
@@ -52,55 +53,30 @@ class Placement {
   void StopFollowing();
   void FollowAsTarget(RepairId repair_id);
 
-  // Returns a proposal for the current epoch in which this placement leads.
-  rpc::ShardProposal MakeProposal(NodeId follower_node_id, Incarnation follower_incarnation,
-                                  std::string reason) const;
-  // Whether this placement has proposed anything in the current epoch.
-  bool has_proposed() const { return has_proposed_; }
+  // Sends a result of PlacementProtocol::MakeProposal().
   void Propose(rpc::ShardProposal proposal);
 
  private:
-  bool IsConfiguredLeader() const;
-  Incarnation GetOwnConfiguredIncarnation() const;
-  Incarnation GetPeerConfiguredIncarnation() const;
-  bool HasRestarted() const;
-  bool HasPeerRestarted() const;
   bool ShouldFollow() const;
-
   void UpdateRole();
   void RecoverFromFault();
+  void DispatchEarlyRequests();
   // These return whether they need a poll on every tick.
-  bool SupervisePeer();
-  bool SuperviseReplicas();
-  bool Reconcile();
-  void ReconcileWith(const rpc::PlacementReport& peer);
-  void RemovePeer(const std::string& reason, bool is_cooperative);
-  void ProposeSwap();
-  void SendReport();
-  rpc::PlacementReport MakeReport() const;
-  void DispatchWaitingRequests();
+  bool StepProtocol();
+  bool StepHandover();
 
   Host& host_;
-  rpc::ShardConfig config_;
+  PlacementProtocol protocol_;
   ShardStore store_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<replication::Follower> follower_;
   RepairId followed_repair_id_ = 0;
   ShardHistory::Predecessor followed_leader_;
 
-  // Requests that are ahead of this placement's configuration or start-up, with their deadlines.
-  std::vector<std::pair<RequestPointer, int64_t>> waiting_requests_;
+  EarlyRequests early_requests_;
   bool is_stopping_ = false;
   bool needs_epoch_mark_ = false;
   int64_t fault_retry_time_us_ = 0;
-  int64_t next_report_time_us_ = 0;
-
-  // These last for one epoch.
-  bool has_proposed_ = false;
-  // The peer's removal is proposed. A follower has then sealed the epoch.
-  bool is_removing_peer_ = false;
-  std::string peer_failure_;
-  std::optional<rpc::PlacementReport> peer_report_;
 };
 
 }  // namespace kintsugi::shard

@@ -53,8 +53,8 @@ struct SnapshotReads::Read {
 SnapshotReads::SnapshotReads(Host& host, ShardStore& store, Replicator& replicator)
     : host_(host), store_(store), replicator_(replicator) {}
 
-SnapshotReads::~SnapshotReads() {
-  for (const auto& [key, read] : reads_) {
+void SnapshotReads::RefuseAll() {
+  for (const auto& [key, read] : std::exchange(reads_, {})) {
     read->Stop();
     host_.clients().Respond(key.first, MakeResponse(key.second, rpc::WRONG_LEADER));
   }

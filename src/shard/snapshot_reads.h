@@ -17,8 +17,7 @@ namespace kintsugi::shard {
 class SnapshotReads {
  public:
   SnapshotReads(Host& host, ShardStore& store, Replicator& replicator);
-  // Answers unfinished reads with WRONG_LEADER.
-  ~SnapshotReads();
+  ~SnapshotReads() { KINTSUGI_CHECK(reads_.empty()); }
 
   size_t size() const { return reads_.size(); }
 
@@ -29,6 +28,8 @@ class SnapshotReads {
   void Continue(ConnectionId connection_id, uint64_t sequence);
   void Cancel(ConnectionId connection_id, uint64_t sequence);
   void DropConnection(ConnectionId connection_id);
+  // Stops the reads, and answers them with WRONG_LEADER.
+  void RefuseAll();
 
  private:
   struct Read;

@@ -67,7 +67,8 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   if (transaction ? transaction->is_prepared : !message.begins_transaction()) {
     return responder_.FailLostTransaction(request);
   }
-  if (!transaction && holds_new_transactions_) return Step::kBlocked;
+  if (!transaction && message.transaction().start_time_us() > max_start_time_us_)
+    return Step::kBlocked;
   if (!transaction) {
     transaction = transactions_.Begin(message.transaction(), request.connection_id);
     // Only messages count as activity later, so a paused coordinator's waiters expire together.
@@ -315,6 +316,24 @@ bool TransactionParticipant::MayMissCommit(const PendingRequest& request) const 
 bool TransactionParticipant::HasOpenTransactions() const {
   return std::any_of(transactions_.transactions().begin(), transactions_.transactions().end(),
                      [](const auto& entry) { return !entry.second->is_prepared; });
+}
+
+void TransactionParticipant::MarkTransactions() {
+  for (const auto& [key, transaction] : transactions_.transactions()) transaction->is_marked = true;
+}
+
+bool TransactionParticipant::HasMarkedTransactions() const {
+  return std::ranges::any_of(transactions_.transactions(), [](const auto& entry) {
+    return entry.second->is_marked && !entry.second->is_prepared;
+  });
+}
+
+void TransactionParticipant::SetAdmission(Handover::Admission admission) {
+  if (admission == Handover::Admission::kOlder) {
+    max_start_time_us_ = std::min(max_start_time_us_, host_.loop().GetWallTimeUs());
+  } else {
+    max_start_time_us_ = admission == Handover::Admission::kAll ? INT64_MAX : INT64_MIN;
+  }
 }
 
 void TransactionParticipant::KeepAlive(const rpc::TransactionId& id) {

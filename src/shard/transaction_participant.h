@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "shard/handover.h"
 #include "shard/leader_context.h"
 #include "shard/lock_waits.h"
 #include "shard/transaction_resolver.h"
@@ -42,7 +43,10 @@ class TransactionParticipant {
   // answered.
   bool MayMissCommit(const PendingRequest& request) const;
   bool HasOpenTransactions() const;
-  void set_holds_new_transactions(bool holds) { holds_new_transactions_ = holds; }
+  void MarkTransactions();
+  // Whether a transaction that was open at the last MarkTransactions() still is.
+  bool HasMarkedTransactions() const;
+  void SetAdmission(Handover::Admission admission);
 
   // Queues a request whose answer nobody receives.
   void SubmitOwnRequest(rpc::Request message);
@@ -75,7 +79,8 @@ class TransactionParticipant {
   Responder& responder_;
   LockWaits lock_waits_;
   TransactionResolver resolver_;
-  bool holds_new_transactions_ = false;
+  // A transaction with a later start_time_us waits before it begins on this shard.
+  int64_t max_start_time_us_ = INT64_MAX;
   Timer wake_timer_;
   Lifetime lifetime_;
 };

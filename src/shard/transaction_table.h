@@ -33,6 +33,7 @@ struct Transaction {
   bool needs_undo = false;  // One of its writes has failed without undo information.
   bool is_prepared = false;
   bool is_recovered = false;  // Prepared under an earlier leadership.
+  bool is_marked = false;     // A Handover measures when it ends.
   bool has_ended = false;
 
   std::vector<uint64_t> key_hashes;

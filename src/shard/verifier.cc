@@ -14,8 +14,7 @@ Verifier::Verifier(Host& host, ShardStore& store, Replicator& replicator, Reques
   });
 }
 
-Verifier::~Verifier() {
-  if (!request_) return;
+void Verifier::Refuse() {
   host_.clients().Respond(request_->connection_id,
                           MakeResponse(request_->request.sequence(), rpc::WRONG_LEADER));
 }

@@ -15,11 +15,11 @@ class Verifier {
   // `snapshot` holds the leader's rows as of `lsn`.
   Verifier(Host& host, ShardStore& store, Replicator& replicator, RequestPointer request, Lsn lsn,
            std::shared_ptr<const storage::ShardSnapshot> snapshot);
-  // Answers with WRONG_LEADER if the comparison is unfinished.
-  ~Verifier();
 
   // Returns true once the request is answered.
   bool Poll();
+  // Answers with WRONG_LEADER instead.
+  void Refuse();
 
  private:
   Host& host_;

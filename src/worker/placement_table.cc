@@ -74,6 +74,7 @@ void PlacementTable::RemoveAllExcept(const std::set<ShardId>& shard_ids) {
 }
 
 void PlacementTable::Clear() {
+  for (const auto& [shard_id, slot] : slots_) slot->placement.Configure({});
   slot_index_.clear();
   slots_.clear();
 }

@@ -48,7 +48,7 @@ class PlacementTable {
   // Removes the placements, files and log records of all other shards.
   void RemoveAllExcept(const std::set<ShardId>& shard_ids);
 
-  // Destroys the placements, and leaves their data alone.
+  // Ends the placements' roles, destroys them, and leaves their data alone.
   void Clear();
 
   void SchedulePoll(ShardId shard_id);

@@ -1,0 +1,96 @@
+#include "shard/handover.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+#include "common/status.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr int64_t kMaxTransactionDurationUs = kMicrosecondsPerSecond;
+constexpr int64_t kMinHoldTimeoutUs = 40 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxHoldTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kUrgentTimeoutUs = kMicrosecondsPerSecond;  // For each of steps 2 and 3.
+constexpr int64_t kFirstRetryDelayUs = kMicrosecondsPerSecond;
+constexpr int kMaxRetryDoublings = 3;
+// Replaying this many takes about a millisecond.
+constexpr uint64_t kMaxBacklogEntryCount = 64;
+// Each round replays what was logged during the last one, so the backlog shrinks to its minimum.
+constexpr int kMaxReplayRoundCount = 4;
+
+}  // namespace
+
+Handover::Output Handover::Step(const Input& input) {
+  KINTSUGI_CHECK(stage_ != Stage::kFinal);
+  Output output;
+  if (stage_ == Stage::kMeasuring &&
+      input.now_us - stage_start_time_us_ > kMaxTransactionDurationUs) {
+    stage_ = Stage::kIdle;
+  }
+  bool has_marked_transactions = input.has_marked_transactions;
+  if (stage_ == Stage::kIdle && (input.now_us >= retry_time_us_ || input.is_urgent)) {
+    SetStage(Stage::kMeasuring, input.now_us);
+    output.marks_transactions = true;
+    has_marked_transactions = input.has_open_transactions;
+  }
+  if (stage_ == Stage::kMeasuring && (!has_marked_transactions || input.is_urgent)) {
+    hold_timeout_us_ =
+        std::min(kMinHoldTimeoutUs + 2 * (input.now_us - stage_start_time_us_), kMaxHoldTimeoutUs);
+    SetStage(Stage::kReplaying, input.now_us);
+    replay_round_count_ = 0;
+    RequestReplay(input, output);
+  }
+  if (stage_ == Stage::kReplaying) AwaitReplay(input, output);
+  if (stage_ == Stage::kHolding) HoldTransactions(input, output);
+  return output;
+}
+
+void Handover::SetStage(Stage stage, int64_t now_us) {
+  stage_ = stage;
+  stage_start_time_us_ = now_us;
+}
+
+void Handover::RequestReplay(const Input& input, Output& output) {
+  awaited_lsn_ = input.last_lsn;
+  replay_round_count_ = std::min(replay_round_count_ + 1, kMaxReplayRoundCount);
+  output.requests_replay = true;
+}
+
+void Handover::AwaitReplay(const Input& input, Output& output) {
+  const bool has_replayed = input.follower_applied_lsn >= awaited_lsn_;
+  const bool is_backlog_minimal = input.last_lsn <= awaited_lsn_ + kMaxBacklogEntryCount ||
+                                  replay_round_count_ == kMaxReplayRoundCount;
+  const bool is_overdue =
+      input.is_urgent && input.now_us - stage_start_time_us_ >= kUrgentTimeoutUs;
+  const bool awaits_reads = input.has_long_reads && !input.is_urgent;
+  if (is_overdue || (has_replayed && is_backlog_minimal && !awaits_reads)) {
+    SetStage(Stage::kHolding, input.now_us);
+  } else if (has_replayed) {
+    RequestReplay(input, output);
+  }
+}
+
+void Handover::HoldTransactions(const Input& input, Output& output) {
+  const int64_t timeout_us = input.is_urgent ? kUrgentTimeoutUs : hold_timeout_us_;
+  const int64_t held_us = input.now_us - stage_start_time_us_;
+  const bool is_overdue = held_us >= timeout_us;
+  const bool is_quiescent = !input.has_open_transactions && !input.has_long_reads;
+  if (input.is_connection_idle && (is_quiescent || (is_overdue && input.is_urgent))) {
+    stage_ = Stage::kFinal;
+    output.finalizes_log = output.requests_replay = true;
+    output.admission = Admission::kNone;
+  } else if (is_overdue && !input.is_urgent) {
+    KINTSUGI_PROBE("leader.handover_timeout");
+    stage_ = Stage::kIdle;
+    retry_time_us_ = input.now_us + (kFirstRetryDelayUs << failure_count_);
+    failure_count_ = std::min(failure_count_ + 1, kMaxRetryDoublings);
+  } else {
+    // A coordinator whose clock is behind would have older transactions for ever.
+    output.admission = held_us < timeout_us / 2 ? Admission::kOlder : Admission::kNone;
+    if (input.follower_applied_lsn >= awaited_lsn_) RequestReplay(input, output);
+  }
+}
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/ids.h"
+
+namespace kintsugi::shard {
+
+// Decides when a leader stops logging, so that its follower can take over without failing or
+// noticeably delaying a request. It does no I/O. See journal/rejoin.md.
+//
+// 1. Measure how long the open transactions take to end. Nobody waits, so a long transaction
+//    postpones the handover at no cost.
+// 2. Have the follower replay its backlog, which it would otherwise do while requests wait.
+// 3. Hold new transactions for up to twice the measured time, until none is open.
+//
+// An urgent handover skips step 1, and ends after a timeout instead of starting again.
+class Handover {
+ public:
+  // Which transactions may begin on the shard.
+  enum class Admission {
+    kAll,
+    // Those that began elsewhere before step 3. Holding them could deadlock two handovers.
+    kOlder,
+    kNone
+  };
+
+  struct Input {
+    int64_t now_us = 0;
+    bool is_urgent = false;
+    Lsn last_lsn = 0;
+    Lsn follower_applied_lsn = 0;
+    bool has_open_transactions = false;
+    bool has_marked_transactions = false;  // Open ones.
+    bool has_long_reads = false;
+    bool is_connection_idle = true;
+  };
+  struct Output {
+    bool marks_transactions = false;  // Mark those that are open now.
+    bool requests_replay = false;     // Up to `last_lsn`.
+    bool finalizes_log = false;       // Step() is not called again.
+    Admission admission = Admission::kAll;
+  };
+
+  bool holds_transactions() const { return stage_ >= Stage::kHolding; }
+  Output Step(const Input& input);
+
+ private:
+  enum class Stage { kIdle, kMeasuring, kReplaying, kHolding, kFinal };
+
+  void SetStage(Stage stage, int64_t now_us);
+  void RequestReplay(const Input& input, Output& output);
+  void AwaitReplay(const Input& input, Output& output);
+  void HoldTransactions(const Input& input, Output& output);
+
+  Stage stage_ = Stage::kIdle;
+  int64_t stage_start_time_us_ = 0;
+  int64_t hold_timeout_us_ = 0;
+  Lsn awaited_lsn_ = 0;
+  int replay_round_count_ = 0;
+  int failure_count_ = 0;
+  int64_t retry_time_us_ = 0;
+};
+
+}  // namespace kintsugi::shard

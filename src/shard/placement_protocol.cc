@@ -1,0 +1,212 @@
+#include "shard/placement_protocol.h"
+
+#include <tuple>
+
+#include "common/probe.h"
+#include "common/status.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::shard {
+namespace {
+
+constexpr int64_t kReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
+
+std::tuple<Epoch, Lsn> GetLogPosition(const rpc::PlacementReport& report) {
+  return {report.last_entry_epoch(), report.last_lsn()};
+}
+
+}  // namespace
+
+NodeId PlacementProtocol::GetPeerNodeId() const {
+  if (!is_active()) return 0;
+  return is_configured_leader() ? config_.follower_node_id() : config_.leader_node_id();
+}
+
+PlacementProtocol::Role PlacementProtocol::GetRole() const {
+  if (!is_active() || HasRestarted()) return Role::kNone;
+  if (is_configured_leader()) return config_.is_distrusted() ? Role::kNone : Role::kLeader;
+  return is_removing_peer_ && KINTSUGI_SAFETY_RULE("seal_epoch") ? Role::kNone : Role::kFollower;
+}
+
+bool PlacementProtocol::MayServeDespiteFault() const {
+  // A new Leader would not know of an undecided activation or swap.
+  return is_configured_leader() && (GetPeerNodeId() == 0 || IsPeerFaulty()) && !has_proposed_;
+}
+
+bool PlacementProtocol::NeedsSalvage() const {
+  return is_configured_leader() && config_.leader_incarnation() == 0 && GetPeerNodeId() == 0 &&
+         !config_.is_distrusted();
+}
+
+bool PlacementProtocol::MaySwap() const {
+  // Both sides of a swap stay active, so it must not race with an activation.
+  return GetRole() == Role::kLeader && config_.follower_node_id() != 0 && !has_proposed_;
+}
+
+void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
+  if (config.epoch() != config_.epoch()) {
+    has_proposed_ = is_removing_peer_ = false;
+    leader_failure_.clear();
+    peer_report_.reset();
+    next_report_time_us_ = 0;
+  }
+  config_ = config;
+}
+
+void PlacementProtocol::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report) {
+  if (sender_node_id == GetPeerNodeId() && report.epoch() == config_.epoch()) peer_report_ = report;
+}
+
+void PlacementProtocol::HandleLeaderFailure(NodeId node_id, const std::string& reason) {
+  if (GetRole() == Role::kFollower && node_id == config_.leader_node_id()) leader_failure_ = reason;
+}
+
+PlacementProtocol::Output PlacementProtocol::Step(const Input& input) {
+  Output output;
+  if (is_active() && !config_.is_distrusted()) {
+    HasRestarted() ? Reconcile(input, output) : SupervisePeer(input, output);
+  }
+  return output;
+}
+
+rpc::ShardProposal PlacementProtocol::Propose(NodeId follower_node_id,
+                                              Incarnation follower_incarnation,
+                                              std::string_view reason) {
+  KINTSUGI_CHECK(is_active() && follower_node_id != node_id_);
+  RecordProposal();
+  return MakeProposal(follower_node_id, follower_incarnation, reason);
+}
+
+rpc::ShardProposal PlacementProtocol::MakeProposal(NodeId follower_node_id,
+                                                   Incarnation follower_incarnation,
+                                                   std::string_view reason) const {
+  rpc::ShardProposal proposal;
+  proposal.set_shard_id(config_.shard_id());
+  proposal.set_expected_epoch(config_.epoch());
+  proposal.set_leader_node_id(node_id_);
+  proposal.set_leader_incarnation(incarnation_);
+  proposal.set_follower_node_id(follower_node_id);
+  proposal.set_follower_incarnation(follower_incarnation);
+  proposal.set_reason(std::string(reason));
+  proposal.set_is_cooperative(true);
+  return proposal;
+}
+
+rpc::ShardProposal PlacementProtocol::ProposeSwap() {
+  KINTSUGI_CHECK(MaySwap());
+  KINTSUGI_PROBE("placement.swaps");
+  rpc::ShardProposal proposal = Propose(0, 0, "the leadership was handed over");
+  proposal.set_leader_node_id(config_.follower_node_id());
+  proposal.set_leader_incarnation(config_.follower_incarnation());
+  proposal.set_follower_node_id(node_id_);
+  proposal.set_follower_incarnation(incarnation_);
+  return proposal;
+}
+
+Incarnation PlacementProtocol::GetOwnConfiguredIncarnation() const {
+  return is_configured_leader() ? config_.leader_incarnation() : config_.follower_incarnation();
+}
+
+Incarnation PlacementProtocol::GetPeerConfiguredIncarnation() const {
+  return is_configured_leader() ? config_.follower_incarnation() : config_.leader_incarnation();
+}
+
+void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {
+  output.needs_tick = input.is_faulty;
+  const NodeId peer_node_id = GetPeerNodeId();
+  if (peer_node_id == 0) return;
+  if (input.is_faulty) AddReport(input, output);
+  if (is_removing_peer_) return;
+  const bool has_peer_restarted = input.peer_incarnation > GetPeerConfiguredIncarnation();
+  if (input.is_faulty) {
+    // A restarted peer takes over only if its log is as long as the reported one.
+    if (peer_report_ && has_peer_restarted &&
+        GetLogPosition(*peer_report_) < GetLogPosition(MakeReport(input))) {
+      RemovePeer("its worker restarted, and its log is older", /*is_cooperative=*/true, output);
+    }
+  } else if (has_peer_restarted) {
+    RemovePeer("its worker restarted", /*is_cooperative=*/true, output);
+  } else if (IsPeerFaulty()) {
+    RemovePeer("it is faulty", /*is_cooperative=*/true, output);
+  } else if (config_.evicted_node_id() == peer_node_id) {
+    RemovePeer("its removal was requested", /*is_cooperative=*/true, output);
+  } else if (!leader_failure_.empty()) {
+    RemovePeer(leader_failure_, /*is_cooperative=*/false, output);
+  } else if (!input.follower_failure.empty()) {
+    RemovePeer(input.follower_failure, /*is_cooperative=*/false, output);
+  }
+}
+
+// A restarted worker cannot know that its disk is current. An unrestarted peer removes it; two that
+// both restarted compare their logs.
+void PlacementProtocol::Reconcile(const Input& input, Output& output) {
+  if (GetPeerNodeId() == 0) {
+    if (!has_proposed_ && !input.is_faulty) {
+      output.proposal = Propose(0, 0, "the only active placement restarted");
+    }
+    output.needs_tick = !has_proposed_;
+    return;
+  }
+  output.needs_tick = true;
+  if (!KINTSUGI_SAFETY_RULE("restarted_waits_for_peer") && !has_proposed_) {
+    output.proposal = Propose(0, 0, "restarted");
+  }
+  AddReport(input, output);
+  if (!peer_report_ || has_proposed_ || input.is_faulty || !input.is_log_durable) return;
+  if (peer_report_->incarnation() > GetPeerConfiguredIncarnation()) {
+    ReconcileWith(*peer_report_, input, output);
+  } else if (peer_report_->is_faulty() &&
+             GetLogPosition(MakeReport(input)) >= GetLogPosition(*peer_report_)) {
+    KINTSUGI_PROBE("placement.replaces_faulty_peer");
+    output.proposal = Propose(0, 0, "it is faulty, and its log is not newer");
+  }
+}
+
+void PlacementProtocol::ReconcileWith(const rpc::PlacementReport& peer, const Input& input,
+                                      Output& output) {
+  const auto own_position = GetLogPosition(MakeReport(input));
+  const auto peer_position = GetLogPosition(peer);
+  if (own_position == peer_position && !peer.is_faulty()) {
+    if (!is_configured_leader()) return;
+    KINTSUGI_PROBE("placement.reconciled_equal");
+    output.proposal = Propose(GetPeerNodeId(), peer.incarnation(), "both placements restarted");
+    return;
+  }
+  const bool is_newer = KINTSUGI_SAFETY_RULE("newer_log_leads") ? own_position > peer_position
+                                                                : is_configured_leader();
+  if (!is_newer && !peer.is_faulty()) return;
+  KINTSUGI_PROBE("placement.reconciled_newer");
+  output.proposal = Propose(0, 0,
+                            peer.is_faulty() ? "both restarted, and it is faulty"
+                                             : "both restarted, and its log is older");
+}
+
+void PlacementProtocol::RemovePeer(std::string_view reason, bool is_cooperative, Output& output) {
+  is_configured_leader() ? KINTSUGI_PROBE("placement.removes_follower")
+                         : KINTSUGI_PROBE("placement.takes_over");
+  is_removing_peer_ = true;
+  output.proposal = Propose(0, 0, reason);
+  output.proposal->set_is_cooperative(is_cooperative);
+}
+
+void PlacementProtocol::AddReport(const Input& input, Output& output) {
+  if (input.now_us < next_report_time_us_ || !input.is_log_durable) return;
+  next_report_time_us_ = input.now_us + kReportIntervalUs;
+  output.report = MakeReport(input);
+}
+
+rpc::PlacementReport PlacementProtocol::MakeReport(const Input& input) const {
+  rpc::PlacementReport report;
+  report.set_shard_id(config_.shard_id());
+  report.set_epoch(config_.epoch());
+  report.set_incarnation(incarnation_);
+  // A damaged placement can never serve its log, so it must not outrank its peer.
+  if (!input.is_damaged) {
+    report.set_last_entry_epoch(input.last_entry_epoch);
+    report.set_last_lsn(input.last_lsn);
+  }
+  report.set_is_faulty(input.is_faulty);
+  return report;
+}
+
+}  // namespace kintsugi::shard

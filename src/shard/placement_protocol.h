@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "rpc/control.pb.h"
+#include "rpc/peer.pb.h"
+
+namespace kintsugi::shard {
+
+// Decides a placement's role, when it seals its epoch, and what it proposes when its peer fails or
+// when both have restarted. It does no I/O and reads no clock: the owner passes events and
+// observations in, and carries out the Output.
+class PlacementProtocol {
+ public:
+  enum class Role { kNone, kLeader, kFollower };
+
+  struct Input {
+    int64_t now_us = 0;
+    Epoch last_entry_epoch = 0;
+    Lsn last_lsn = 0;
+    bool is_log_durable = true;
+    bool is_faulty = false;
+    bool is_damaged = false;            // The fault is corruption.
+    Incarnation peer_incarnation = 0;   // The latest that the primary has announced.
+    std::string_view follower_failure;  // Of a leader's replication stream.
+  };
+  // Take the role of GetRole() before sending `proposal`: a follower must seal first.
+  struct Output {
+    std::optional<rpc::ShardProposal> proposal;
+    std::optional<rpc::PlacementReport> report;  // For the peer.
+    bool needs_tick = false;
+  };
+
+  PlacementProtocol(NodeId node_id, Incarnation incarnation)
+      : node_id_(node_id), incarnation_(incarnation) {}
+
+  const rpc::ShardConfig& config() const { return config_; }
+  bool is_active() const {
+    return is_configured_leader() || config_.follower_node_id() == node_id_;
+  }
+  bool is_configured_leader() const { return config_.leader_node_id() == node_id_; }
+  // Whether this placement has proposed anything in the current epoch.
+  bool has_proposed() const { return has_proposed_; }
+  // Whether that is the peer's removal. A follower has then sealed the epoch.
+  bool is_removing_peer() const { return is_removing_peer_; }
+  // Whether this worker has restarted since the active placement was last confirmed.
+  bool HasRestarted() const { return GetOwnConfiguredIncarnation() != incarnation_; }
+  // The other active placement's worker, or zero.
+  NodeId GetPeerNodeId() const;
+  // The role of an active placement whose storage is healthy.
+  Role GetRole() const;
+  // Whether a faulty placement should serve whatever it can read, because no healthy peer can.
+  bool MayServeDespiteFault() const;
+  // Whether an operator has accepted the loss of data. Call Step() only after salvaging the file.
+  bool NeedsSalvage() const;
+  // Whether the leader may start or continue to hand its role over.
+  bool MaySwap() const;
+
+  void Configure(const rpc::ShardConfig& config);
+  void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
+  void HandleLeaderFailure(NodeId node_id, const std::string& reason);
+  Output Step(const Input& input);
+
+  // Returns a proposal for the current epoch in which this placement leads.
+  rpc::ShardProposal MakeProposal(NodeId follower_node_id, Incarnation follower_incarnation,
+                                  std::string_view reason) const;
+  // Call it before sending such a proposal.
+  void RecordProposal() { has_proposed_ = true; }
+  // Requires MaySwap(), and that both logs are equal and final. The result must be sent.
+  rpc::ShardProposal ProposeSwap();
+
+ private:
+  Incarnation GetOwnConfiguredIncarnation() const;
+  Incarnation GetPeerConfiguredIncarnation() const;
+  bool IsPeerFaulty() const { return peer_report_ && peer_report_->is_faulty(); }
+
+  rpc::ShardProposal Propose(NodeId follower_node_id, Incarnation follower_incarnation,
+                             std::string_view reason);
+  void SupervisePeer(const Input& input, Output& output);
+  void Reconcile(const Input& input, Output& output);
+  void ReconcileWith(const rpc::PlacementReport& peer, const Input& input, Output& output);
+  void RemovePeer(std::string_view reason, bool is_cooperative, Output& output);
+  void AddReport(const Input& input, Output& output);
+  rpc::PlacementReport MakeReport(const Input& input) const;
+
+  const NodeId node_id_;
+  const Incarnation incarnation_;
+  rpc::ShardConfig config_;
+
+  // These last for one epoch.
+  bool has_proposed_ = false;
+  bool is_removing_peer_ = false;
+  std::string leader_failure_;
+  std::optional<rpc::PlacementReport> peer_report_;
+  int64_t next_report_time_us_ = 0;
+};
+
+}  // namespace kintsugi::shard

@@ -1,0 +1,70 @@
+"""Workers that return get their placements and leaderships back, and drains fail no request."""
+
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from accounts import INITIAL_BALANCE, add_to_balance, create_accounts
+from harness import wait_until
+
+SHARD_COUNT = 24
+CLIENT_COUNT = 200
+TRANSACTION_SECONDS = 0.2
+
+
+def count_roles(cluster, worker):
+    """Returns the worker's numbers of active placements and of leaderships."""
+    return cluster.query("SELECT count(*), count(*) FILTER (WHERE is_leader) FROM "
+                         "kintsugi.placements WHERE state = 'active' AND node_name = %s",
+                         [worker])[0]
+
+
+def test_a_worker_that_returns_with_an_empty_disk_gets_its_share_again(start_cluster):
+    cluster = start_cluster(workers=4, racks=4, repair_grace_ms=100)
+    create_accounts(cluster, account_count=100, shard_count=SHARD_COUNT)
+    cluster.kill("worker-1")
+    cluster.wait_for_redundancy("worker-1")
+    shutil.rmtree(cluster.get_node("worker-1")["data_directory"])
+    cluster.start_node("worker-1")
+
+    def has_its_share():
+        placement_count, leader_count = count_roles(cluster, "worker-1")
+        return placement_count >= 2 * SHARD_COUNT // 4 and leader_count >= SHARD_COUNT // 4 - 1
+
+    wait_until(has_its_share, timeout=30)
+    cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("keys_per_transaction", [1, 2])
+def test_a_drain_finishes_under_overlapping_transactions(start_cluster, keys_per_transaction):
+    cluster = start_cluster(workers=3)
+    account_count = CLIENT_COUNT * keys_per_transaction
+    create_accounts(cluster, account_count=account_count, shard_count=6)
+    should_stop = threading.Event()
+    commit_counts = [0] * CLIENT_COUNT
+
+    def run_client(index):
+        with cluster.connect(index % 3) as connection:
+            time.sleep(TRANSACTION_SECONDS * index / CLIENT_COUNT)
+            while not should_stop.is_set():
+                with connection.transaction():
+                    for account_id in range(index + 1, account_count + 1, CLIENT_COUNT):
+                        add_to_balance(connection, account_id, 1)
+                        time.sleep(TRANSACTION_SECONDS / keys_per_transaction)
+                commit_counts[index] += 1
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        clients = [pool.submit(run_client, index) for index in range(CLIENT_COUNT)]
+        try:
+            wait_until(lambda: all(commit_counts), description="a commit of every client")
+            cluster.query("SELECT kintsugi.drain_worker('worker-1', wait => false)")
+            wait_until(lambda: count_roles(cluster, "worker-1") == (0, 0), description="the drain")
+        finally:
+            should_stop.set()
+    assert [client.exception() for client in clients if client.exception()] == []
+    assert cluster.query_value(f"SELECT sum(balance - {INITIAL_BALANCE}) FROM accounts") == (
+        sum(commit_counts) * keys_per_transaction)
+    cluster.assert_placements_match()
