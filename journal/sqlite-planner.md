@@ -93,3 +93,10 @@ After the fixes, two runs of a million new statements each, on 82cebd0 and 089ab
 
 Still not generated: expressions that fail on some rows, because the outcome usually depends on the plan, and
 stored values that are equal with different text. Only `regressions.sql` covers conditions on those.
+
+## Constants after the 32nd argument
+
+`greatest` of 5,000 columns failed with `XX000`, which first looked like a size limit. But 4,200 arguments worked and
+4,000 did not. SQLite loads constant arguments once per statement, and gives a call its own registers only if one of its
+first 32 arguments is constant. Otherwise two calls share registers, so `concat(32 columns, 'x')` beside
+`concat(32 columns, 'y')` gave `y` twice. Longer calls now pack their arguments in groups of 31 and a constant descriptor.

@@ -177,3 +177,9 @@ INSERT INTO kinds VALUES (1, 'number')
 WITH n AS MATERIALIZED (SELECT v FROM t JOIN kinds USING (k, kind)) SELECT v FROM n WHERE v::int > 0
 WITH n AS MATERIALIZED (SELECT v FROM t WHERE EXISTS (SELECT FROM kinds s WHERE s.k = t.k AND s.kind = t.kind)) SELECT v FROM n WHERE v::int > 0
 WITH n AS (SELECT k, v FROM t JOIN kinds USING (k, kind)) SELECT a.v FROM n a JOIN n b USING (k) WHERE a.v::int > 0
+
+-- constant_after_32_variable_arguments
+CREATE TABLE t (k int, a int)
+INSERT INTO t VALUES (1, 1), (1, 2)
+SELECT concat(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,'x'), concat(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,'y') FROM t ORDER BY a
+SELECT greatest(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,7), least(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,0) FROM t ORDER BY a

@@ -16,7 +16,9 @@ using Operands = std::span<const std::string>;
 
 // SQLite allows 127 arguments.
 constexpr size_t kMaxChainLength = 60;
-constexpr size_t kMaxDirectArguments = 120;
+// SQLite loads a call's constant arguments only once, but reserves their registers only if one of
+// the first 32 arguments is constant. So the descriptor, which is last, must be among those.
+constexpr size_t kMaxDirectArguments = 31;
 
 std::string JoinOperands(Operands operands) { return absl::StrJoin(operands, ", "); }
 
