@@ -15,7 +15,8 @@ no I/O.
 | Copy the best peer's log before voting. | Safe, but a second transfer protocol beside AppendEntries. |
 | Ask both peers for their term and last position, abstain in that term, and treat that position as one's own when comparing logs. | Chosen. The same votes as with the copied log, for one round trip. |
 
-The price is that a coordinator cannot restart while another is down, until an operator says so.
+The price is that a coordinator cannot restart while another is down, until that one's vote
+has [moved](voter-changes.md).
 
 **Wrong guess.** The first version kept the reported position until its own log reached it. Seed 10
 of the random-network test never elected a leader after healing: the peer had reported an entry that

@@ -27,9 +27,10 @@ struct Observation {
 
 Result<Observation> Observe(SqlClient& client) {
   Observation observation;
-  ASSIGN_OR_RETURN(observation.nodes,
-                   client.Read("SELECT node_name, role, rack, is_up, is_primary, membership "
-                               "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
+  ASSIGN_OR_RETURN(
+      observation.nodes,
+      client.Read("SELECT node_name, role, rack, is_up, is_primary, membership, is_voter "
+                  "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
   ASSIGN_OR_RETURN(
       observation.placement_counts,
       client.Read("SELECT node_name, count(*), count(*) FILTER (WHERE is_leader) "
@@ -67,7 +68,8 @@ std::string FormatNodes(const Observation& observation) {
       ++hidden_count;
       continue;
     }
-    const char* up_state = nodes.GetText(row, 4) == "t" ? "up, primary" : "up";
+    const char* up_state = nodes.GetText(row, 6) == "t" ? "up, voter" : "up";
+    if (nodes.GetText(row, 4) == "t") up_state = "up, primary";
     if (is_draining) up_state = "up, draining";
     const auto [placement_count, leader_count] = counts_by_name[nodes.GetText(row, 0)];
     text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1),

@@ -125,7 +125,8 @@ const std::vector<Setting>& GetSettings() {
   static const std::vector<Setting> settings = {
       DefineText("name", &C::name, "The node's name, unique in the cluster. Required."),
       DefineText("rack", &C::rack,
-                 "A worker's failure domain. A shard's placements go to different racks."),
+                 "The node's failure domain. A shard's placements, and the voters, go to different "
+                 "racks."),
       DefineText("data_directory", &C::data_directory,
                  "Where the node keeps its data. Created if it is missing. Required."),
       DefineAddress("listen_address", &C::listen_address,
@@ -138,8 +139,8 @@ const std::vector<Setting>& GetSettings() {
                     "Where the node serves /metrics and /health over HTTP, without "
                     "authentication. Empty disables both."),
       {"coordinators",
-       "Every coordinator as name=host:port of its listen_address, in the same order on every "
-       "node. Required.",
+       "Every coordinator as name=host:port of its listen_address. A coordinator lists itself "
+       "too. Required.",
        ParseCoordinators, FormatCoordinators},
       DefineText("lost_coordinator", &C::lost_coordinator,
                  "The name of a coordinator that is gone for good. A restarting coordinator does "
