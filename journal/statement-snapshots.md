@@ -39,7 +39,13 @@ the group at once where its keys are computed.
 
 ## Restarts
 
-A new leader has not retained the snapshot. The statement then rolls back its own writes and starts again, which is
+At first only leaders retained a snapshot. That broke a promise of 0.3, that a streamed result survives a failover, and
+buffering on the coordinator could only narrow the window. Followers now open it too, and get 20 ms more than the leaders
+to answer. The first version of that let a new leader exclude inherited writes whenever all leaders had answered. The
+scenario `commit_on_deposed_leader` then found a stale read in 11 of 80 seeds: the leader that had answered was the new
+one itself. Each read therefore names the leader epoch that was opened.
+
+After a move or a restart, the leader has not retained the snapshot. The statement then rolls back its own writes and starts again, which is
 possible only while the client has no row. A plain `SELECT *` sends the healthy shards' rows while the failover is still
 under way, so the coordinator buffers the first 1 MiB of a result. A savepoint per statement would cost time in
 proportion to the transaction's shards; each participant instead records its write count before the last statement.

@@ -71,12 +71,14 @@ bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
   });
 }
 
-// The opening on a leader covers the writes that it and its predecessors have acknowledged.
+// Only an opening on the predecessor covers the writes that it has acknowledged: it may answer a
+// COMMIT_PREPARED even after it was deposed.
 bool ShardHistory::MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const {
   const LogicalTime timestamp = LogicalTime::FromMessage(snapshot.timestamp());
   return timestamp >= min_snapshot_timestamp_ &&
          (timestamp >= inherited_timestamp_ ||
-          snapshot.leaders_metadata_index() >= predecessor_.metadata_index);
+          (snapshot.leaders_metadata_index() >= predecessor_.metadata_index &&
+           snapshot.opened_leader_epoch() == predecessor_.leader_epoch));
 }
 
 Lsn ShardHistory::GetLastVisibleLsn(LogicalTime timestamp) const {

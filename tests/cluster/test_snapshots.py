@@ -9,7 +9,7 @@ import pytest
 from psycopg import errors
 
 from accounts import (INITIAL_BALANCE, TransferLoad, add_to_balance, create_accounts,
-                      find_accounts_on_distinct_shards, get_balance, get_placement_nodes)
+                      get_balance, get_placement_nodes)
 from harness import wait_until
 
 ACCOUNT_COUNT = 100
@@ -295,26 +295,34 @@ def test_repeatable_read_locks_the_tables_that_it_has_read_and_no_others(module_
             reader.execute("SELECT added FROM unread_rows")
 
 
-def test_a_result_that_is_partly_sent_is_never_continued_from_another_snapshot(start_cluster):
-    cluster = start_cluster(workers=3)
-    create_accounts(cluster, account_count=1000, shard_count=2)
-    with cluster.connect() as reader, pytest.raises(errors.SerializationFailure, match="snapshot"):
-        rows = reader.cursor().stream("SELECT balance, repeat(id::text, 30000) FROM accounts")
+def update_and_fail_placements(cluster, loses_both):
+    """Returns a context manager that expects the outcome of reading account 1's old balance."""
+    cluster.query("UPDATE accounts SET balance = 0", coordinator=1)
+    leader, follower = get_placement_nodes(cluster, 1)
+    if not loses_both:
+        cluster.kill(leader)
+        return contextlib.nullcontext()
+    cluster.restart(leader, follower)
+    return pytest.raises(errors.SerializationFailure, match="snapshot")
+
+
+@pytest.mark.parametrize("loses_both", [False, True])
+def test_a_partly_sent_result_continues_only_from_its_own_snapshot(start_cluster, loses_both):
+    cluster = start_cluster(workers=2, racks=2)
+    create_accounts(cluster, account_count=2000, shard_count=4)
+    with cluster.connect() as reader:
+        rows = reader.cursor().stream("SELECT balance, repeat(id::text, 10000) FROM accounts")
         next(rows)
-        cluster.query("UPDATE accounts SET balance = 0")
-        cluster.kill(get_placement_nodes(cluster, 1)[0])
-        for balance, _ in rows:
-            assert balance == INITIAL_BALANCE
+        with update_and_fail_placements(cluster, loses_both):
+            assert [balance for balance, _ in rows] == [INITIAL_BALANCE] * 1999
 
 
-def test_repeatable_read_fails_rather_than_read_a_later_state_after_a_failover(start_cluster):
-    cluster = start_cluster(workers=3)
+@pytest.mark.parametrize("loses_both", [False, True])
+def test_repeatable_read_lasts_as_long_as_one_placement(start_cluster, loses_both):
+    cluster = start_cluster(workers=2, racks=2)
     create_accounts(cluster, ACCOUNT_COUNT, shard_count=4)
-    account_id, = find_accounts_on_distinct_shards(cluster, 1)
-    with cluster.connect() as reader, cluster.connect(1) as writer:
+    with cluster.connect() as reader:
         reader.execute(BEGIN_REPEATABLE_READ)
-        assert get_balance(reader, account_id) == INITIAL_BALANCE
-        add_to_balance(writer, account_id, 1)
-        cluster.kill(get_placement_nodes(cluster, account_id)[0])
-        with pytest.raises(errors.SerializationFailure, match="snapshot"):
-            get_balance(reader, account_id)
+        assert get_balance(reader, 1) == INITIAL_BALANCE
+        with update_and_fail_placements(cluster, loses_both):
+            assert get_balance(reader, 1) == INITIAL_BALANCE

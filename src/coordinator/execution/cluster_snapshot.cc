@@ -87,6 +87,15 @@ Task<Status> ClusterSnapshot::ExcludeLaterWrites(const OpenOptions& options) {
   co_return answers.status();
 }
 
+void ClusterSnapshot::AttachRequest(rpc::Request& request) const {
+  rpc::Snapshot& snapshot = *request.mutable_snapshot() = message_;
+  if (leaders_metadata_ == nullptr) return;
+  if (const metadata::Shard* shard = leaders_metadata_->FindShard(request.shard_id())) {
+    snapshot.set_leaders_metadata_index(leaders_metadata_->index);
+    snapshot.set_opened_leader_epoch(shard->leader_epoch);
+  }
+}
+
 void ClusterSnapshot::ReleaseWorkers() {
   renewal_timer_.Cancel();
   for (const NodeId id : worker_ids_) context_.shard_client().ReleaseSnapshot(id, message_.id());
@@ -106,7 +115,7 @@ Task<Result<LogicalTime>> ClusterSnapshot::OpenOnAllPlacements(const OpenOptions
     }
   }
   CO_ASSIGN_OR_RETURN(const LeaderAnswers answers, co_await CollectTimestamps(options));
-  message_.set_leaders_metadata_index(answers.metadata_index);
+  leaders_metadata_ = answers.metadata;
   LogicalTime timestamp = answers.timestamp;
   Timer timer(context_.loop());
   timer.Start(kFollowerTimeoutUs, [&timeout] {
@@ -167,7 +176,7 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
     }
   }
   KINTSUGI_PROBE("coordinator.snapshot_opened");
-  co_return LeaderAnswers{timestamp, is_complete ? context_.snapshot()->index : 0};
+  co_return LeaderAnswers{timestamp, is_complete ? context_.snapshot() : nullptr};
 }
 
 Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,

@@ -51,14 +51,14 @@ class ClusterSnapshot {
   void ReleaseWorkers();
 
   // These require a successful Open().
-  const rpc::Snapshot& message() const { return message_; }
+  void AttachRequest(rpc::Request& request) const;
   const metadata::Snapshot& metadata() const { return *metadata_; }
 
  private:
   struct LeaderAnswers {
     LogicalTime timestamp;  // The highest.
-    // A version of the metadata all of whose leaders have answered, or zero.
-    metadata::LogIndex metadata_index = 0;
+    // A version of the metadata all of whose leaders have answered, or null.
+    metadata::SnapshotPtr metadata;
   };
 
   // Sends OPEN_SNAPSHOT to the shards' leaders. It skips
@@ -75,7 +75,8 @@ class ClusterSnapshot {
   LoopContext& context_;
   rpc::Snapshot message_;
   metadata::SnapshotPtr metadata_;
-  std::set<NodeId> worker_ids_;  // Those that may retain the snapshot.
+  metadata::SnapshotPtr leaders_metadata_;  // See LeaderAnswers.
+  std::set<NodeId> worker_ids_;             // Those that may retain the snapshot.
   Timer renewal_timer_;
 };
 

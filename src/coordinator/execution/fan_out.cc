@@ -6,6 +6,7 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/concurrency_limits.h"
 
 namespace kintsugi::coordinator {
@@ -205,7 +206,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   request.set_operation(operation);
   request.set_shard_id(target.shard_id);
   request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
-  if (statement_.snapshot != nullptr) *request.mutable_snapshot() = *statement_.snapshot;
+  if (statement_.snapshot != nullptr) statement_.snapshot->AttachRequest(request);
   if (includes_statement && serialized_read_.empty()) {
     *request.mutable_statement() = statement_.statement;
     // Executions for the batches of one shard must not generate the same random values.

@@ -20,6 +20,8 @@
 
 namespace kintsugi::coordinator {
 
+class ClusterSnapshot;
+
 // Limit on an input that is sent whole to each shard.
 inline constexpr uint64_t kMaxShardInputBytes = 256 << 20;
 // A statement with more keys than this locks whole shards.
@@ -45,8 +47,8 @@ struct ShardStatement {
   bool splits_input = false;
   // The input that each target's `keys` replace.
   std::optional<int> key_input_index;
-  const rpc::Snapshot* snapshot = nullptr;  // May be null.
-  bool are_targets_locked = false;          // By an earlier FanOut::Lock().
+  const ClusterSnapshot* snapshot = nullptr;  // May be null.
+  bool are_targets_locked = false;            // By an earlier FanOut::Lock().
   size_t column_count = 0;
   uint32_t lock_timeout_ms = 0;
   CallOptions call_options;

@@ -101,7 +101,7 @@ class PlanRun final : private SchemaGuard {
   // See FanOut::Lock().
   Task<Result<bool>> AcquireLocks(std::span<const ShardTarget> targets);
   // Returns null if the step's requests carry no snapshot.
-  const rpc::Snapshot* GetSnapshotMessage(const sql::Step& step) const;
+  const ClusterSnapshot* GetStepSnapshot(const sql::Step& step) const;
 
   // plan_run_shards.cc.
   // Whether plans that were compiled against `old_table` are valid for `new_table`.

@@ -127,7 +127,7 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   if (statement.targets.empty()) co_return Status();
   if (snapshot_ != nullptr || NeedsNewSnapshot(step, statement.IsSingleRequest())) {
     CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, statement.targets));
-    statement.snapshot = GetSnapshotMessage(step);
+    statement.snapshot = GetStepSnapshot(step);
     statement.are_targets_locked = scan_locks_.ContainsTargets(statement.targets);
   }
   FillStatement(step, statement.statement);

@@ -205,17 +205,17 @@ Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
   statement.lock_timeout_ms = GetLockTimeoutMs(step);
   statement.call_options = MakeCallOptions(step);
   statement.call_options.reads_reference_tables = false;
-  if (snapshot_ != nullptr) statement.snapshot = &snapshot_->message();
+  statement.snapshot = snapshot_;
   has_written_ = true;
   FanOut fan_out(session_.context.shard_client(), statement, &session_.GetShardTransaction(),
                  nullptr);
   co_return co_await fan_out.Lock();
 }
 
-const rpc::Snapshot* PlanRun::GetSnapshotMessage(const sql::Step& step) const {
+const ClusterSnapshot* PlanRun::GetStepSnapshot(const sql::Step& step) const {
   const bool is_used =
       (step.scans_shard_tables && !step.TakesLocks()) || !step.reference_table_ids.empty();
-  return snapshot_ != nullptr && is_used ? &snapshot_->message() : nullptr;
+  return is_used ? snapshot_ : nullptr;
 }
 
 }  // namespace kintsugi::coordinator
