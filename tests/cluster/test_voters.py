@@ -1,5 +1,6 @@
 """Raft's voters repair themselves, and coordinators are added and removed online."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -144,3 +145,28 @@ def test_single_coordinator_grows_to_three_voters(start_cluster):
     cluster.kill("coordinator-1")
     cluster.query("UPDATE kinds SET version = 7", coordinator=1)
     assert cluster.query_value("SELECT version FROM kinds", coordinator=2) == 7
+
+
+def test_worker_that_votes_can_be_declared_lost(start_cluster):
+    cluster = start_cluster(coordinators=2, workers=3)
+    coordinators = set(cluster.get_node_names("coordinator"))
+    worker, = wait_until(lambda: list_voters(cluster, 0) - coordinators)
+    create_counters(cluster)
+    cluster.kill(worker)
+    cluster.restart("coordinator-2")
+    wait_until(lambda: cluster.get_metrics("coordinator-2")["kintsugi_raft_is_recovering"])
+    cluster.query("SELECT kintsugi.declare_coordinator_lost(%s, confirm => true)", [worker])
+    assert coordinators < wait_for_replacement(cluster, worker, 1)
+
+
+def test_coordinator_with_the_name_of_a_worker_does_not_join(start_cluster):
+    cluster = start_cluster(workers=2, request_timeout_ms=1000)
+    name = cluster.add_coordinator()
+    cluster.terminate(name)
+    config_file = Path(cluster.get_node(name)["config_file"])
+    config_file.write_text(re.sub(f"(?<=['\"]){name}", "worker-1", config_file.read_text()))
+    cluster.start_node(name)
+    with pytest.raises(psycopg.Error, match="belongs to a worker"):
+        cluster.query("SELECT count(*) FROM kintsugi.nodes", coordinator=name)
+    assert cluster.query("SELECT role, is_up FROM kintsugi.nodes "
+                         "WHERE node_name = 'worker-1'") == [("worker", True)]

@@ -1,6 +1,7 @@
 // Scripted episodes in which Raft's voters or the set of coordinators change.
 
 #include <algorithm>
+#include <functional>
 
 #include "common/probe.h"
 #include "simulator/simulation_driver.h"
@@ -77,7 +78,7 @@ void Simulation::RecoverFromReplacedVoter(const Cast& cast) {
   std::vector<Machine*> voters =
       RequireVoters([&](const Machine& voter) { return &voter != &replaced; });
   if (voters.empty()) return restart_replaced();
-  std::ranges::stable_partition(voters, &Machine::is_coordinator);
+  std::stable_partition(voters.begin(), voters.end(), std::mem_fn(&Machine::is_coordinator));
   const Machine& lagging = *voters[1];
   CutInput({&lagging});
   RunFor(4 * kSecondUs);

@@ -29,7 +29,7 @@ TEST(RaftTest, ResetConnectionElectsNewLeaderWithoutTimeout) {
   group.RunFor(200ms);
   PeerId leader_id = group.FindLeader();
   group.Crash(leader_id);
-  for (PeerId id : {GetNext(leader_id), GetNext(GetNext(leader_id))}) {
+  for (const PeerId& id : {GetNext(leader_id), GetNext(GetNext(leader_id))}) {
     group.GetMember(id).raft->ReportDisconnected(leader_id, group.now());
     group.RunFor(3ms);
   }
