@@ -16,8 +16,14 @@ namespace {
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
+      {"cascade_needs_snapshot", "delay_snapshot_reads"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
+      {"clock_follows_metadata", "hide_reference_write"},
+      {"commit_at_decision_timestamp", "delay_snapshot_reads"},
       {"commit_removal_first", "isolate_leader"},
+      {"coordinator_clock_follows_metadata", "hide_cascade_commit"},
+      {"coordinator_merges_clocks", "delay_snapshot_reads"},
+      {"decider_raises_clock", "delay_snapshot_reads"},
       {"distrust_old_disk", "roll_back_sole_placement"},
       {"distrust_replaced_disk", "swap_disk_of_sole_placement"},
       {"epoch_compare_and_swap", "isolate_leader"},
@@ -25,19 +31,31 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"log_sync", "restart_all_with_old_disk"},
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"page_checksum", "damage_shard_files"},
+      {"proof_follows_decider", "forget_decision_during_read"},
       {"raft_confirms_non_member", "recover_from_replaced_voter"},
       {"raft_recovers_configuration", "recover_from_replaced_voter"},
       {"read_proof", "isolate_leader"},
       {"reads_pass_waiting_writes", "queue_writes_behind_lock"},
       {"reads_wait_for_recovered", "lose_unsynced_commit"},
       {"resolve_unsafe_writes", "restart_with_cold_caches"},
+      {"restart_on_later_changes", "delay_snapshot_reads"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
       {"seal_epoch", "hide_takeover"},
+      {"snapshot_asks_decider", "delay_snapshot_reads"},
+      {"snapshot_awaits_cascade", "delay_snapshot_reads"},
+      {"snapshot_awaits_metadata", "hide_reference_write"},
+      {"snapshot_excludes_later_writes", "delay_snapshot_reads"},
+      {"snapshot_includes_own_writes", "delay_snapshot_reads"},
+      {"snapshot_includes_recovered", "commit_on_deposed_leader"},
+      {"snapshot_read_raises_clock", "delay_snapshot_reads"},
+      {"snapshot_reference_version", "delay_snapshot_reads"},
       {"stable_row_ids", "restart_with_cold_caches"},
+      {"statement_snapshot", "delay_snapshot_reads"},
       {"store_sole_position", "restart_all_with_old_sole_placement"},
       {"target_fences_reads", "hide_activation"},
-      {"void_proposals_by_incarnation", "delay_proposal_past_restart"}};
+      {"void_proposals_by_incarnation", "delay_proposal_past_restart"},
+      {"write_follows_sender_clock", "delay_snapshot_reads"}};
   return scenarios;
 }
 
