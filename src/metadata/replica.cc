@@ -234,7 +234,7 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     }
   }
   if (primary_ != nullptr && (!raft.IsReadyLeader() || primary_->term() != raft.term())) {
-    primary_.reset();
+    std::exchange(primary_, nullptr)->Resign();
   }
   if (primary_ == nullptr || has_applied) UpdatePrimary(changes);
   if (shared_state_.loops.empty()) ReportApplied();

@@ -8,6 +8,7 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kTickIntervalMs = 20;
+constexpr int64_t kFirstAnswerDelayUs = 500;
 constexpr int kPingIntervalTickCount = 10;
 constexpr int kTimeoutTickCount = 50;
 constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
@@ -15,7 +16,10 @@ constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
 }  // namespace
 
 WorkerProber::WorkerProber(ShardClient& client, Function<void(std::vector<NodeId>)> report)
-    : client_(client), report_(std::move(report)), tick_timer_(client.loop()) {}
+    : client_(client),
+      report_(std::move(report)),
+      tick_timer_(client.loop()),
+      answer_timer_(client.loop()) {}
 
 void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
                               const std::vector<NodeId>& down_ids) {
@@ -28,32 +32,58 @@ void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
   for (const NodeId node_id : probed_ids) {
     if (!workers_.contains(node_id)) add_worker(node_id, /*is_down=*/false);
   }
+  for (auto& [node_id, worker] : workers_) {
+    if (worker.is_down || worker.tick_count != 0) continue;
+    ++worker.tick_count;
+    client_.SendPing(node_id);
+    AwaitAnswers(kFirstAnswerDelayUs);
+  }
   if (!workers_.empty() && !tick_timer_.is_pending()) tick_timer_.Start(0, [this] { Tick(); });
 }
 
-void WorkerProber::Tick() {
+void WorkerProber::AwaitAnswers(int64_t delay_us) {
+  if (delay_us > kTickIntervalMs * kMicrosecondsPerMillisecond / 2) return;
+  answer_timer_.Start(delay_us, [this, delay_us] {
+    ReportReachableWorkers();
+    AwaitAnswers(2 * delay_us);
+  });
+}
+
+void WorkerProber::ReportReachableWorkers() {
   std::vector<NodeId> reachable_ids;
-  bool needs_tick = false;
-  for (auto& [node_id, worker] : workers_) {
-    if (ProbeWorker(node_id, worker) && !worker.is_down) reachable_ids.push_back(node_id);
-    needs_tick |= !worker.is_down || client_.FindOpenConnection(node_id) != nullptr;
+  for (const auto& [node_id, worker] : workers_) {
+    const WorkerConnection* connection = client_.FindOpenConnection(node_id);
+    if (!worker.is_down && connection != nullptr && connection->has_completed_handshake() &&
+        client_.loop().GetMonotonicTimeUs() - connection->last_receive_time_us() <=
+            kMaxAnswerAgeUs) {
+      reachable_ids.push_back(node_id);
+    }
   }
   if (reachable_ids != reachable_ids_) {
     reachable_ids_ = reachable_ids;
     report_(std::move(reachable_ids));
   }
+}
+
+void WorkerProber::Tick() {
+  bool needs_tick = false;
+  for (auto& [node_id, worker] : workers_) {
+    ProbeWorker(node_id, worker);
+    needs_tick |= !worker.is_down || client_.FindOpenConnection(node_id) != nullptr;
+  }
+  ReportReachableWorkers();
   if (needs_tick)
     tick_timer_.Start(kTickIntervalMs * kMicrosecondsPerMillisecond, [this] { Tick(); });
 }
 
-bool WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
+void WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
   WorkerConnection* connection = client_.FindOpenConnection(node_id);
   if (worker.tick_count == 0 && (connection != nullptr || !worker.is_down))
     client_.SendPing(node_id);
   worker.tick_count = (worker.tick_count + 1) % kPingIntervalTickCount;
   if (connection == nullptr) {
     worker.silent_tick_count = 0;
-    return false;
+    return;
   }
   const int64_t receive_time_us = connection->last_receive_time_us();
   const bool has_received =
@@ -67,10 +97,7 @@ bool WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
     client_.CloseConnection(*connection,
                             MakeError(sqlstate::kConnectionFailure, "no answer to pings for {} ms",
                                       kTimeoutTickCount * kTickIntervalMs));
-    return false;
   }
-  return connection->has_completed_handshake() &&
-         client_.loop().GetMonotonicTimeUs() - receive_time_us <= kMaxAnswerAgeUs;
 }
 
 }  // namespace kintsugi::coordinator

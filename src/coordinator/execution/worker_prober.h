@@ -30,14 +30,17 @@ class WorkerProber {
   };
 
   void Tick();
-  // Returns whether the worker has just answered.
-  bool ProbeWorker(NodeId node_id, Worker& worker);
+  void ProbeWorker(NodeId node_id, Worker& worker);
+  void ReportReachableWorkers();
+  // A rejoin waits for the answer to the first ping, so this looks for it before the next tick.
+  void AwaitAnswers(int64_t delay_us);
 
   ShardClient& client_;
   Function<void(std::vector<NodeId>)> report_;
   std::map<NodeId, Worker> workers_;
   std::vector<NodeId> reachable_ids_;
   Timer tick_timer_;
+  Timer answer_timer_;
 };
 
 }  // namespace kintsugi::coordinator

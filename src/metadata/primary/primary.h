@@ -35,6 +35,8 @@ class Primary {
   void Start(SnapshotPtr snapshot, AdminPassword& admin_password);
   void OnApplied(SnapshotPtr snapshot, Changes changes);
   void Tick();
+  // The last call, when the term has ended.
+  void Resign() { workers_.RedirectWorkers(); }
   // Sends all coordinators what bypasses the log.
   void BroadcastState();
   void SendAllObservations(NodeId to);

@@ -39,7 +39,8 @@ WorkerDirectory::WorkerDirectory(PrimaryContext& context, MessageHandler on_mess
   });
 }
 
-WorkerDirectory::~WorkerDirectory() {
+void WorkerDirectory::RedirectWorkers() {
+  registrar_.RedirectCandidates();
   for (auto& [id, worker] : workers_) {
     if (worker.link != nullptr) SendNotPrimary(*worker.link->channel);
   }

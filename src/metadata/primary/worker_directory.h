@@ -20,10 +20,11 @@ class WorkerDirectory {
   using MessageHandler = Function<void(NodeId node_id, const rpc::WorkerMessage& message)>;
 
   WorkerDirectory(PrimaryContext& context, MessageHandler on_message);
-  ~WorkerDirectory();
 
   WorkerRegistrar& registrar() { return registrar_; }
   void Tick();
+  // Tells every connected worker that this coordinator is not the primary.
+  void RedirectWorkers();
   // The lists of `changes` are sorted and have no duplicates.
   void OnApplied(const Snapshot& previous, const Changes& changes);
 

@@ -33,7 +33,7 @@ WorkerRegistrar::WorkerRegistrar(PrimaryContext& context, PositionSource get_pos
       on_registered_(std::move(on_registered)),
       last_id_(context.loop.GetRandom() >> 1) {}
 
-WorkerRegistrar::~WorkerRegistrar() {
+void WorkerRegistrar::RedirectCandidates() {
   for (auto& [id, candidate] : candidates_) SendNotPrimary(*candidate.link->channel);
 }
 

@@ -27,11 +27,11 @@ class WorkerRegistrar {
 
   WorkerRegistrar(PrimaryContext& context, PositionSource get_position,
                   RegisteredHandler on_registered);
-  ~WorkerRegistrar();
 
   void Accept(std::unique_ptr<rpc::Channel> channel);
   void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
   void OnApplied();
+  void RedirectCandidates();
   // Repeats unanswered queries, and closes connections that take too long.
   void Tick();
 
