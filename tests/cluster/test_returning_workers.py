@@ -1,5 +1,6 @@
 """Workers that return get their placements and leaderships back, and drains fail no request."""
 
+import random
 import shutil
 import threading
 import time
@@ -9,6 +10,7 @@ import pytest
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts
 from harness import wait_until
+from single_shard import Repeater
 
 SHARD_COUNT = 24
 CLIENT_COUNT = 200
@@ -20,6 +22,25 @@ def count_roles(cluster, worker):
     return cluster.query("SELECT count(*), count(*) FILTER (WHERE is_leader) FROM "
                          "kintsugi.placements WHERE state = 'active' AND node_name = %s",
                          [worker])[0]
+
+
+def test_a_suspected_worker_rejoins_without_a_copy(start_cluster):
+    cluster = start_cluster(workers=3, repair_grace_ms=600000)
+    create_accounts(cluster, account_count=1000, shard_count=SHARD_COUNT)
+    metric = "kintsugi_degraded_shard_milliseconds_total"
+    previous_ms = cluster.get_metrics(cluster.get_primary_name())[metric]
+    with Repeater(cluster, lambda connection: add_to_balance(
+            connection, random.randint(1, 1000), 1)) as writer:
+        cluster.pause("worker-1")
+        wait_until(lambda: count_roles(cluster, "worker-1") == (0, 0))
+        cluster.resume("worker-1")
+        cluster.wait_for_redundancy()
+        writer.wait_for_successes()
+    assert cluster.query("SELECT DISTINCT bytes_copied FROM kintsugi.repairs") == [(0,)]
+    assert cluster.get_metrics(cluster.get_primary_name())[metric] > previous_ms
+    assert cluster.query_value(f"SELECT sum(balance - {INITIAL_BALANCE}) FROM accounts") == (
+        writer.success_count)
+    cluster.assert_placements_match()
 
 
 def test_a_worker_that_returns_with_an_empty_disk_gets_its_share_again(start_cluster):

@@ -27,6 +27,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"hide_takeover", &Simulation::HideTakeover},
       {"hide_activation", &Simulation::HideActivation},
       {"kill_source_in_catch_up", &Simulation::KillSourceInCatchUp},
+      {"interrupt_copy", &Simulation::InterruptCopy},
+      {"suspect_briefly", &Simulation::SuspectBriefly},
       {"restart_all_with_old_disk", &Simulation::RestartAllWithOldDisk},
       {"roll_back_sole_placement", &Simulation::RollBackSolePlacement},
       {"restart_all_with_old_sole_placement", &Simulation::RestartAllWithOldSolePlacement},

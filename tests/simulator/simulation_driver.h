@@ -89,6 +89,10 @@ class Simulation {
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
 
+  // In repair_scenarios.cc.
+  void InterruptCopy(const Cast& cast);
+  void SuspectBriefly(const Cast& cast);
+
   // In snapshot_scenarios.cc.
   void RunUnderSnapshotLoad(Callback inject_faults);
   void DelaySnapshotReads(const Cast& cast);
