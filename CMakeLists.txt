@@ -30,7 +30,7 @@ include(cmake/targets.cmake)
 file(GLOB library_projects CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 # A directory may depend only on directories that precede it in this list.
 foreach(directory common io rpc types catalog sql pgwire storage consensus metadata replication
-                  shard repair coordinator worker cli)
+                  shard repair backup coordinator worker cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})
   endif()

@@ -52,6 +52,15 @@ const Column* FindColumn(const Table& table, std::string_view name) {
 
 const Index* FindIndex(const Table& table, ObjectId id) { return FindById(table.indexes(), id); }
 
+const Index* FindExpiryIndex(const Table& table) {
+  for (const Index& index : table.indexes()) {
+    if (!index.has_predicate() && index.keys(0).column_id() == table.expiry().column_id()) {
+      return &index;
+    }
+  }
+  return nullptr;
+}
+
 const Index* FindPrimaryKey(const Table& table) {
   for (const Index& index : table.indexes()) {
     if (index.is_primary()) return &index;

@@ -35,6 +35,8 @@ const Column* FindColumn(const Table& table, ColumnId id);
 const Column* FindColumn(const Table& table, std::string_view name);
 const Index* FindIndex(const Table& table, ObjectId id);
 const Index* FindPrimaryKey(const Table& table);
+// An index of all rows that starts with the column of the table's expiry.
+const Index* FindExpiryIndex(const Table& table);
 const Constraint* FindConstraint(const Table& table, ObjectId id);
 const Constraint* FindConstraint(const Table& table, std::string_view name);
 

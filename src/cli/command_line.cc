@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/backup_commands.h"
 #include "cli/bench/bench.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/manifest.h"
@@ -152,6 +153,19 @@ void AddStatusCommand(CLI::App& app, Dispatcher& dispatcher) {
   dispatcher.SetAction(command, [=] { return PrintStatus(*location, watch->count() > 0); });
 }
 
+void AddBackupCommands(CLI::App& app, Dispatcher& dispatcher) {
+  auto directory = std::make_shared<std::string>();
+  auto time = std::make_shared<std::string>();
+  CLI::App* backup = app.add_subcommand("backup", "Inspects a backup directory");
+  backup->require_subcommand(1);
+  CLI::App* list = backup->add_subcommand("list", "Shows the backups and the time that they cover");
+  CLI::App* verify = backup->add_subcommand("verify", "Checks that they are intact and complete");
+  for (CLI::App* command : {list, verify}) command->add_option("DIRECTORY", *directory)->required();
+  verify->add_option("--time", *time, "The restore point, in UTC by default; else the latest one");
+  dispatcher.SetAction(list, [=] { return ListBackups(*directory); });
+  dispatcher.SetAction(verify, [=] { return VerifyBackups(*directory, *time); });
+}
+
 void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   auto options = std::make_shared<BenchOptions>();
   CLI::App* command = app.add_subcommand("bench", "Runs the parcel mix and checks every answer");
@@ -232,6 +246,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddDemoCommand(app, dispatcher);
   AddClusterCommands(app, dispatcher);
   AddStatusCommand(app, dispatcher);
+  AddBackupCommands(app, dispatcher);
   AddBenchCommand(app, dispatcher);
   AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
   AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);

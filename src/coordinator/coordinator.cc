@@ -3,7 +3,9 @@
 #include <string>
 #include <utility>
 
+#include "backup/metadata_archiver.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/expiry/expiry_service.h"
 #include "coordinator/session/sql_server.h"
 #include "metadata/service.h"
 #include "pgwire/scram.h"
@@ -48,7 +50,8 @@ class Coordinator::Implementation {
         sql_loops_(std::move(sql_loops)),
         resources_{.config = config_,
                    .file_system = file_system,
-                   .spill_directory = config_.data_directory + "/spill"},
+                   .spill_directory = config_.data_directory + "/spill",
+                   .backup_progress = &backup_progress_},
         metadata_(config_, control_loop, sql_loops_, file_system, MakeAdminPassword(config_)) {}
 
   Status Start() {
@@ -63,6 +66,9 @@ class Coordinator::Implementation {
           std::make_unique<LoopContext>(resources_, metadata_.GetClient(index), index));
       contexts.push_back(contexts_.back().get());
     }
+    archiver_ = std::make_unique<backup::MetadataArchiver>(
+        contexts.back()->metadata(), resources_.file_system, backup_progress_);
+    expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     RETURN_IF_ERROR(metadata_.Start());
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts));
     return sql_server_->Start();
@@ -82,9 +88,13 @@ class Coordinator::Implementation {
   const NodeConfig config_;
   EventLoop& control_loop_;
   const std::vector<EventLoop*> sql_loops_;
+  backup::SharedProgress backup_progress_;
   NodeResources resources_;
   metadata::Service metadata_;
   std::vector<std::unique_ptr<LoopContext>> contexts_;
+  // These two run on the last SQL loop, which gets sessions last.
+  std::unique_ptr<backup::MetadataArchiver> archiver_;
+  std::unique_ptr<ExpiryService> expiry_;
   std::unique_ptr<SqlServer> sql_server_;
   Callback on_shutdown_;
   Lifetime lifetime_;

@@ -9,8 +9,8 @@
 namespace kintsugi {
 namespace {
 
-constexpr std::array<const char*, 4> kThreadNames = {"log-sync", "statements", "background",
-                                                     "bulk"};
+constexpr std::array<const char*, 5> kThreadNames = {"log-sync", "statements", "background", "bulk",
+                                                     "archive"};
 constexpr int kBulkNiceIncrement = 10;
 
 }  // namespace
@@ -46,7 +46,7 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
 void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
   InstallSignalStack();
-  if (lane == Lane::kBulk) LowerThreadPriority();
+  if (lane >= Lane::kBulk) LowerThreadPriority();
   std::unique_lock lock(queue.mutex);
   while (true) {
     ++queue.idle_thread_count;

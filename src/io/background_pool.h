@@ -37,7 +37,7 @@ class BackgroundPool {
   static void RunJobs(Queue& queue, Lane lane);
 
   const size_t max_thread_count_;
-  std::array<Queue, 4> queues_;
+  std::array<Queue, 5> queues_;
 };
 
 }  // namespace kintsugi

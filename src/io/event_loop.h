@@ -23,6 +23,7 @@ enum class Lane {
   kStatements,  // Batches of short statements, which must not queue behind long ones.
   kGeneral,     // Work that a client waits for: queries, index builds, checkpoints.
   kBulk,        // Repair copies, scrubbing and deletion, at a lower CPU priority.
+  kArchive,     // Access to the backup directory, which may hang. At that priority too.
 };
 
 // Accepts connections until it is destroyed.

@@ -17,6 +17,9 @@ void ApplyObservations(const ObservationUpdate& update, const State& state,
   for (const FreeDisk& disk : update.free_disk()) {
     observations.free_disk.Edit(disk.node_id()) = {disk.node_id(), disk.free_bytes()};
   }
+  for (const rpc::BackupReport& report : update.backups()) {
+    observations.backups.Edit(report.node_id()) = report;
+  }
   for (const rpc::WorkerFaults& faults : update.faults()) {
     observations.faults.Edit(faults.node_id()) = faults;
   }
@@ -43,6 +46,8 @@ ObservationUpdate ExportObservations(const Observations& observations) {
   });
   observations.faults.Visit(
       [&](const rpc::WorkerFaults& faults) { *update.add_faults() = faults; });
+  observations.backups.Visit(
+      [&](const rpc::BackupReport& report) { *update.add_backups() = report; });
   return update;
 }
 

@@ -111,6 +111,7 @@ std::string_view Snapshot::GetPlacementFault(ShardId shard_id, NodeId node_id) c
 std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement& placement) const {
   const Node& node = *FindNode(placement.node_id);
   if (!node.is_up) return node.name + " is down";
+  if (shard.is_restoring) return node.name + " is restoring it from a backup";
   if (shard.is_distrusted) return node.name + " came back with an old or empty disk";
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
     return fmt::format("{} cannot recover its placement: {}", node.name, fault);

@@ -80,6 +80,8 @@ struct Shard {
   NodeId evicted_node_id = 0;
   bool is_swap_requested = false;
   bool is_distrusted = false;  // The shard serves nothing until an operator accepts the loss.
+  bool is_restoring =
+      false;  // It is distrusted until its leader has carried out the restore order.
 };
 
 // A co-location group. Its shards have consecutive ids and split the hash space evenly.
@@ -200,7 +202,8 @@ struct Observations {
   IdTable<ShardSize, 512> shard_sizes;
   IdTable<RepairProgress> repairs;
   IdTable<FreeDisk> free_disk;
-  IdTable<rpc::WorkerFaults, 32> faults;  // By node id.
+  IdTable<rpc::WorkerFaults, 32> faults;   // By node id.
+  IdTable<rpc::BackupReport, 32> backups;  // By node id.
 };
 
 // The cluster's metadata as of one Raft index. A published snapshot is immutable and thread-safe;
@@ -240,7 +243,8 @@ struct Snapshot {
   std::vector<LockDescription> DescribeLocks() const;
 
   LogIndex index = 0;
-  uint64_t cluster_id = 0;  // Random.
+  int64_t wall_time_us = 0;  // The primary's, when it proposed the last commands.
+  uint64_t cluster_id = 0;   // Random.
   NodeId primary_node_id = 0;
   // Never null. Until the cluster is bootstrapped, an empty catalog of version 0.
   catalog::CatalogPtr catalog;
@@ -260,6 +264,8 @@ struct Snapshot {
   std::vector<TableId> write_blocked_table_ids;  // Sorted.
   RepairSettings repair_settings;
   bool is_rebalancing = false;
+  rpc::BackupSettings backup_settings;
+  rpc::RestoreOrder restore_order;  // Of the shards that are restoring.
 
   Observations observations;
   // From Raft's configuration. During a change, both the old and the new voters.

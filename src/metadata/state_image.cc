@@ -52,6 +52,7 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_evicted_node_id(shard.evicted_node_id);
   output.set_is_swap_requested(shard.is_swap_requested);
   output.set_is_distrusted(shard.is_distrusted);
+  output.set_is_restoring(shard.is_restoring);
   for (NodeId id : shard.former_node_ids) {
     if (id != 0) output.add_former_node_ids(id);
   }
@@ -69,7 +70,8 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .repair_id = input.repair_id(),
               .evicted_node_id = input.evicted_node_id(),
               .is_swap_requested = input.is_swap_requested(),
-              .is_distrusted = input.is_distrusted()};
+              .is_distrusted = input.is_distrusted(),
+              .is_restoring = input.is_restoring()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
               shard.former_node_ids.begin());
@@ -207,6 +209,9 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_catalog() = state.catalog->data();
   *output.mutable_references() = state.references->Export();
   *output.mutable_repair_settings() = state.repair_settings;
+  *output.mutable_backup_settings() = state.backup_settings;
+  *output.mutable_restore_order() = state.restore_order;
+  output.set_wall_time_us(state.wall_time_us);
   state.nodes.Visit([&](const Node& node) { Encode(node, *output.add_nodes()); });
   state.groups.Visit([&](const Group& group) { EncodeGroup(state, group, *output.add_groups()); });
   state.repairs.Visit([&](const Repair& repair) { Encode(repair, *output.add_repairs()); });
@@ -238,6 +243,9 @@ Status StateMachine::Restore(const std::string& image) {
   state_.catalog = std::make_shared<const catalog::Catalog>(input.catalog());
   state_.references = state_.references->Apply(input.references());
   state_.repair_settings = input.repair_settings();
+  state_.backup_settings = input.backup_settings();
+  state_.restore_order = input.restore_order();
+  state_.wall_time_us = input.wall_time_us();
   for (const image::Node& node : input.nodes()) state_.nodes.Edit(node.id()) = Decode(node);
   for (const image::Group& group : input.groups()) DecodeGroup(group, state_);
   for (const image::Repair& repair : input.repairs()) {

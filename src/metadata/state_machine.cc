@@ -31,6 +31,7 @@ StateMachine::StateMachine() {
 void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
   state_.index = index;
   wall_time_us_ = batch.wall_time_us();
+  if (wall_time_us_ != 0) state_.wall_time_us = wall_time_us_;
   for (const Command& command : batch.commands()) ApplyCommand(command);
   if (std::exchange(are_locks_changed_, false)) GrantLocks();
 }
@@ -89,6 +90,12 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kIsRebalancing:
       state_.is_rebalancing = command.is_rebalancing();
       return {};
+    case Command::kBackupSettings:
+      return ChangeBackupSettings(command.backup_settings());
+    case Command::kClusterRestore:
+      return RestoreCluster(command.cluster_restore());
+    case Command::kShardRestore:
+      return RestoreShard(command.shard_restore());
     case Command::kBootstrap:
       return ApplyBootstrap(command.bootstrap());
     case Command::kPrimaryNodeId:

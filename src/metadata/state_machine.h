@@ -51,6 +51,9 @@ bool IsPrimaryCommand(const Command& command);
 // The rules of rpc::ShardProposal.
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id, const rpc::ShardProposal& proposal);
 
+// Fails with 55000 unless the cluster may take a ClusterRestore.
+Status CheckClusterIsNew(const Snapshot& snapshot);
+
 // The replicated metadata. Applying an entry is deterministic and does no I/O. A command that fails
 // changes nothing.
 class StateMachine {
@@ -113,6 +116,13 @@ class StateMachine {
   void SetPlacements(ShardId id, Placement leader, Placement follower, const std::string& reason);
   void ForgetFormerPlacements(NodeId node_id);
   Shard& EditShard(ShardId id);
+
+  // state_backups.cc
+  Status ChangeBackupSettings(const rpc::BackupSettings& settings);
+  Status RestoreCluster(const ClusterRestore& restore);
+  void RestoreGroup(const ClusterContent::Group& group, const GroupPlacement& placement);
+  Status RestoreShard(const ShardRestore& restore);
+  void OrderRestore(ShardId shard_id, NodeId node_id);
 
   // state_repairs.cc
   Status RequestRepair(const RepairRequest& request, CommandResult& result);

@@ -242,6 +242,7 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
   // Incarnation 0 makes the worker load and confirm the placement as after a restart.
   SetPlacements(acceptance.shard_id(), {node->id, 0}, {}, "an operator accepted the loss of data");
   EditShard(acceptance.shard_id()).is_distrusted = false;
+  EditShard(acceptance.shard_id()).is_restoring = false;
   return {};
 }
 

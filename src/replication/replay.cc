@@ -100,6 +100,7 @@ Result<rpc::LogEntry::Kind> ReplayEntry(const ReplayTarget& target, Lsn lsn,
     ASSIGN_OR_RETURN(statements, ParseAssembledEntry(std::move(*whole_entry), entry));
     entry.set_epoch(epoch);
   }
+  if (target.edit_entry) target.edit_entry(entry);
   const rpc::LogEntry::Kind kind = entry.kind();
   if (!rpc::LogEntry::Kind_IsValid(kind)) return MakeMalformedEntryError(lsn);
   WriteResult result;

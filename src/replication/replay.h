@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 
 #include "common/ids.h"
@@ -31,6 +32,8 @@ struct ReplayTarget {
   // An entry changes only the state if it is stamped above this, or with `skips_statements`.
   LogicalTime max_timestamp = LogicalTime::Max();
   bool skips_statements = false;
+  // If set, it may change the kind of each whole entry before that is applied.
+  std::function<void(rpc::LogEntry&)> edit_entry;
 };
 
 // Applies the serialized entry at `lsn`, and returns its kind.

@@ -47,6 +47,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   state.applied_lsn_ = record.applied_lsn();
   state.schema_version_ = record.schema_version();
   state.max_timestamp_ = LogicalTime::FromMessage(record.max_timestamp());
+  state.max_commit_time_us_ = record.max_timestamp().commit_time_us();
   state.last_row_id_ = record.last_row_id();
   for (const auto& start : record.epochs()) {
     state.epochs_.push_back({start.epoch(), start.first_lsn()});
@@ -98,6 +99,7 @@ Result<std::string> ShardState::Serialize() const {
   record.set_applied_lsn(applied_lsn_);
   record.set_schema_version(schema_version_);
   max_timestamp_.CopyTo(record.mutable_max_timestamp());
+  record.mutable_max_timestamp()->set_commit_time_us(max_commit_time_us_);
   record.set_last_row_id(last_row_id_);
   for (const EpochStart& start : epochs_) {
     auto& stored = *record.add_epochs();
@@ -131,6 +133,7 @@ void ShardState::Record(Lsn lsn, rpc::LogEntry entry, WriteResult result,
   Advance(lsn, entry.epoch());
   fragments_ = nullptr;
   max_timestamp_ = std::max(max_timestamp_, {entry.timestamp_index(), entry.timestamp_counter()});
+  max_commit_time_us_ = std::max(max_commit_time_us_, entry.commit_time_us());
   last_row_id_ = std::max(last_row_id_, entry.last_row_id());
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE:
@@ -174,6 +177,19 @@ Result<std::unique_ptr<storage::PooledBuffer>> ShardState::RecordFragment(
     fragments_ = std::make_unique<storage::PooledBuffer>(pool);
   RETURN_IF_ERROR(fragments_->Append(entry.fragment()));
   return entry.fragment_index() + 1 < entry.fragment_count() ? nullptr : std::move(fragments_);
+}
+
+void ShardState::ResetForNewCluster() {
+  ShardState state;
+  if (applied_lsn_ != 0) state.Advance(applied_lsn_, /*epoch=*/1);
+  state.schema_version_ = schema_version_;
+  state.last_row_id_ = last_row_id_;
+  state.obsolete_table_ids_ = obsolete_table_ids_;
+  for (const auto& [key, prepared] : prepared_) {
+    const rpc::PreparedTransaction& header = prepared.header;
+    if (header.has_statements_in_table()) state.obsolete_table_ids_.push_back(header.id());
+  }
+  *this = std::move(state);
 }
 
 std::optional<Epoch> ShardState::GetEpochAt(Lsn lsn) const {

@@ -64,6 +64,9 @@ class ShardState {
   Result<std::unique_ptr<storage::PooledBuffer>> RecordFragment(
       Lsn lsn, const rpc::LogEntry& entry, const std::shared_ptr<storage::PagePool>& pool);
   bool has_fragments() const { return fragments_ != nullptr; }
+  // Keeps only the LSN, the schema version and the row id counter. It aborts the prepared
+  // transactions, and makes all entries count as those of epoch 1.
+  void ResetForNewCluster();
 
   Lsn applied_lsn() const { return applied_lsn_; }
   Epoch applied_epoch() const { return epochs_.empty() ? 0 : epochs_.back().epoch; }
@@ -74,6 +77,7 @@ class ShardState {
   uint64_t schema_version() const { return schema_version_; }
   // The highest timestamp of an applied entry.
   LogicalTime max_timestamp() const { return max_timestamp_; }
+  int64_t max_commit_time_us() const { return max_commit_time_us_; }
   // No logged statement has a higher row id: see storage/row_identity.h.
   int64_t last_row_id() const { return last_row_id_; }
 
@@ -104,6 +108,7 @@ class ShardState {
   Lsn applied_lsn_ = 0;
   uint64_t schema_version_ = 0;
   LogicalTime max_timestamp_;
+  int64_t max_commit_time_us_ = 0;
   int64_t last_row_id_ = 0;
   std::vector<EpochStart> epochs_;
   std::map<uint32_t, OriginResults> origins_;

@@ -27,6 +27,9 @@ class SnapshotRegistry {
   // At least every timestamp that this worker has assigned or received.
   LogicalTime clock() const { return clock_; }
   void RaiseClock(LogicalTime time) { clock_ = std::max(clock_, time); }
+  // See rpc::Timestamp.
+  int64_t commit_time_us() const { return commit_time_us_; }
+  void RaiseCommitTime(int64_t time_us) { commit_time_us_ = std::max(commit_time_us_, time_us); }
   // The lowest timestamp that follows the metadata that this worker has applied.
   LogicalTime metadata_time() const { return metadata_time_; }
   void NoteMetadataIndex(uint64_t metadata_index);
@@ -85,6 +88,7 @@ class SnapshotRegistry {
 
   const uint64_t retention_bytes_;
   LogicalTime clock_;
+  int64_t commit_time_us_ = 0;
   LogicalTime metadata_time_;
   LogicalTime min_write_timestamp_;
   LogicalTime last_open_timestamp_;

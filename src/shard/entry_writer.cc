@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "replication/entry_fragments.h"
 #include "replication/responses.h"
+#include "replication/snapshot_registry.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -13,6 +14,18 @@ namespace {
 constexpr size_t kFragmentsPerJob = 2;
 // Other shards' entries share the log's syncs, so fragments must not make those slow.
 constexpr uint64_t kMaxUnsyncedBytes = 2 << 20;
+
+// Every entry raises the worker's commit time, so the answer to a PREPARE carries the shard's to
+// the decision. A COMMIT_PREPARED arrives with its decision's.
+void StampCommitTime(replication::SnapshotRegistry& registry, const replication::ShardState& state,
+                     rpc::LogEntry& entry) {
+  registry.RaiseCommitTime(std::max(state.max_commit_time_us(), entry.commit_time_us()));
+  if (entry.kind() != rpc::LogEntry::WRITE) return;
+  entry.set_commit_time_us(registry.commit_time_us());
+  if (entry.has_decision()) {
+    entry.mutable_decision()->mutable_timestamp()->set_commit_time_us(entry.commit_time_us());
+  }
+}
 
 }  // namespace
 
@@ -71,6 +84,7 @@ void EntryWriter::Start(PendingEntry& pending) {
   KINTSUGI_CHECK(store_.connection_owner() == ConnectionOwner::kEventLoop);
   rpc::LogEntry& entry = pending.entry;
   entry.set_epoch(epoch_);
+  StampCommitTime(host_.snapshots(), store_.state(), entry);
   if (const int64_t row_id = store_.GetRowIdCounter(); row_id > store_.state().last_row_id()) {
     entry.set_last_row_id(row_id);
   }

@@ -229,6 +229,7 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
                                     ? LogicalTime::FromMessage(request.request.commit_timestamp())
                                     : history_.AssignTimestamp(request.sender_clock);
   history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
+  entry.set_commit_time_us(request.request.commit_timestamp().commit_time_us());
   // An earlier leader may have answered this commit before this worker's clock had reached it.
   if (transaction.is_recovered && KINTSUGI_SAFETY_RULE("snapshot_includes_recovered")) {
     history_.NoteRecoveredCommit(

@@ -330,6 +330,15 @@ Status ShardFile::Install(std::unique_ptr<ImageWriter> image) {
   });
 }
 
+Result<std::unique_ptr<ImageWriter>> ShardFile::ConvertToImage() {
+  KINTSUGI_CHECK(!is_open() && GetUncheckpointedBytes() == 0);
+  const std::string path = ShardPaths(GetPathPrefix()).GetDatabase();
+  ASSIGN_OR_RETURN(auto file, directory_->file_system_->Open(path, OpenMode::kReadWrite));
+  auto image = std::make_unique<ImageWriter>(directory_->file_system_, path, std::move(file));
+  image->size_bytes_ = image->expected_size_bytes_ = GetSizeBytes();
+  return image;
+}
+
 Status ShardFile::Delete() {
   return ChangeFiles([](FileSystem* file_system, const ShardPaths& paths) {
     return PageFile::Remove(file_system, paths, "");

@@ -138,6 +138,8 @@ class ShardFile {
 
   // Replaces the shard's content and state.
   Status Install(std::unique_ptr<ImageWriter> image);
+  // Gives the checkpointed file away, for another shard's Install. No call may follow.
+  Result<std::unique_ptr<ImageWriter>> ConvertToImage();
   // Makes the shard empty.
   Status Delete();
   // Like Delete, but keeps the file for inspection, in place of the shard's last such file.

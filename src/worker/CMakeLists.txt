@@ -1,1 +1,1 @@
-kintsugi_library(worker kintsugi_metadata kintsugi_repair)
+kintsugi_library(worker kintsugi_backup kintsugi_metadata kintsugi_repair)

@@ -74,6 +74,8 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
   const LogicalTime sender_clock = LogicalTime::FromMessage(received_batch_.clock());
   host_.snapshots().RaiseClock(sender_clock);
+  host_.snapshots().RaiseCommitTime(
+      std::max(received_batch_.clock().commit_time_us(), host_.loop().GetWallTimeUs()));
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
     if (request.operation() == rpc::OPEN_SNAPSHOT) {
       OpenSnapshot(connection_id, request);
@@ -212,6 +214,7 @@ void DataService::CheckClients() {
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
+  client.batch.mutable_clock()->set_commit_time_us(host_.snapshots().commit_time_us());
   client.channel->Send(client.batch);
   client.batch.Clear();
   client.batch_row_bytes = 0;

@@ -149,6 +149,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
 
   const uint64_t previous_reference_version = cluster_.reference_version;
   cluster_.ApplyUpdate(update);
+  archiver_.HandleUpdate(update);
   placements_.HandleStoredPosition(cluster_.stored_position);
   copies_.rate_controller().SetLimit(update.repair_bytes_per_second());
   for (const rpc::NodeState& node : update.nodes()) ApplyNodeState(node);
@@ -156,6 +157,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   for (const rpc::ShardConfig& config : update.shards()) {
     control_.DropObsoleteProposal(config.shard_id(), config.epoch());
     shard::Placement& placement = placements_.Configure(config);
+    restorer_.HandleConfig(config);
     // The primary lets a removed placement rejoin as soon as it hears from this worker.
     if (!placement.is_active() && config.follower_node_id() == 0 && !config.has_repair())
       control_.GetMessage();
@@ -213,6 +215,8 @@ void WorkerNode::SendHeartbeat() {
   message.set_free_disk_bytes(free_disk_bytes_.value());
   placements_.AddRepairReports(message);
   placements_.AddShardSizes(message);
+  archiver_.FillReport(*message.mutable_backup_report());
+  restorer_.FillMessage(message);
   placements_.AddFaults(*message.mutable_faults());
 }
 

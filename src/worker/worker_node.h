@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "backup/shard_restorer.h"
 #include "io/file_system.h"
 #include "io/slice_queue.h"
 #include "metadata/standby_voter.h"
@@ -104,6 +105,10 @@ class WorkerNode : public replication::Host {
   ControlClient control_;
   ShardClient shard_client_;
   Scrubber scrubber_;
+  backup::ShardArchiver archiver_{*this, file_system_,
+                                  [this](ShardId id) { return placements_.Find(id); }};
+  backup::ShardRestorer restorer_{*this, file_system_, directory_,
+                                  [this](ShardId id) { return placements_.Find(id); }};
   metadata::StandbyVoter standby_voter_;
   rpc::ChannelServer server_;
 

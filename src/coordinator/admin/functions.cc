@@ -12,6 +12,8 @@ std::vector<AdminFunction> DeclareFunctions() {
   admin::AddPlacementFunctions(functions);
   admin::AddNodeFunctions(functions);
   admin::AddRepairControlFunctions(functions);
+  admin::AddBackupFunctions(functions);
+  admin::AddRestoreFunctions(functions);
   return functions;
 }
 

@@ -14,6 +14,8 @@ inline constexpr std::string_view kCancellationReason = "an operator cancelled i
 
 // Each file of functions appends its declarations.
 void AddPlacementFunctions(std::vector<AdminFunction>& functions);
+void AddBackupFunctions(std::vector<AdminFunction>& functions);
+void AddRestoreFunctions(std::vector<AdminFunction>& functions);
 void AddNodeFunctions(std::vector<AdminFunction>& functions);
 void AddRepairControlFunctions(std::vector<AdminFunction>& functions);
 

@@ -15,6 +15,7 @@ struct ShardLocation {
   NodeId follower_node_id = 0;  // Zero if the leader is the only active placement.
   uint64_t schema_version = 0;
   bool is_distrusted = false;
+  bool is_restoring = false;
 };
 
 struct WorkerEndpoint {

@@ -34,7 +34,8 @@ class SnapshotClusterView final : public ClusterView {
                          .leader_node_id = shard->leader.node_id,
                          .follower_node_id = shard->follower.node_id,
                          .schema_version = snapshot.FindGroup(shard->colocation_id)->schema_version,
-                         .is_distrusted = shard->is_distrusted};
+                         .is_distrusted = shard->is_distrusted,
+                         .is_restoring = shard->is_restoring};
   }
 
   std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const override {

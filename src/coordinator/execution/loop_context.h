@@ -15,6 +15,10 @@
 #include "metadata/client.h"
 #include "rpc/channel.h"
 
+namespace kintsugi::backup {
+class SharedProgress;
+}  // namespace kintsugi::backup
+
 namespace kintsugi::storage {
 class PagePool;
 }  // namespace kintsugi::storage
@@ -37,6 +41,7 @@ struct NodeResources {
   rpc::Credentials credentials;
   std::string spill_directory;
   std::shared_ptr<storage::PagePool> page_pool;
+  const backup::SharedProgress* backup_progress = nullptr;
 };
 
 // What the sessions of one event loop share. Used only on that loop, and outlives its sessions.
@@ -48,6 +53,7 @@ class LoopContext {
   EventLoop& loop() const { return metadata_.loop(); }
   const NodeConfig& config() const { return node_.config; }
   FileSystem& file_system() const { return node_.file_system; }
+  const backup::SharedProgress& backup_progress() const { return *node_.backup_progress; }
   // Zero-based among the coordinator's SQL loops.
   size_t loop_index() const { return loop_index_; }
 

@@ -164,6 +164,11 @@ void ShardClient::DispatchCall(ShardCall& call) {
                                                        "shard {} was dropped", request.shard_id())
                                            : status);
   }
+  if (location->is_restoring) {
+    return InterruptCall(call,
+                         MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                                   "shard {} is being restored from a backup", request.shard_id()));
+  }
   if (location->is_distrusted) {
     return InterruptCall(
         call, Error{.sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),

@@ -128,6 +128,7 @@ class ShardClient {
   uint64_t session_id_ = 0;
   uint64_t next_sequence_ = 0;
   LogicalTime clock_;
+  int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;

@@ -135,6 +135,7 @@ void ShardClient::SendBatch(WorkerConnection& connection) {
   connection.control_fields().set_batch_interval_us(interval_us);
   connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
   clock_.CopyTo(connection.control_fields().mutable_clock());
+  connection.control_fields().mutable_clock()->set_commit_time_us(commit_time_us_);
   connection.SendBatch(
       origin_, exactly_once_sequences_.empty() ? next_sequence_ : *exactly_once_sequences_.begin());
 }
@@ -146,6 +147,9 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
   }
   if (KINTSUGI_SAFETY_RULE("coordinator_merges_clocks")) {
     AdvanceClock(LogicalTime::FromMessage(response_batch_.clock()));
+  }
+  if (KINTSUGI_SAFETY_RULE("coordinator_merges_commit_times")) {
+    commit_time_us_ = std::max(commit_time_us_, response_batch_.clock().commit_time_us());
   }
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());

@@ -14,14 +14,6 @@ namespace {
 
 constexpr size_t kMaxResponseSizeBytes = 64 << 20;
 
-void FillMissingContext(EventLoop& loop, rpc::Request& request) {
-  if (!request.has_statement() || request.statement().has_context()) return;
-  rpc::StatementContext& context = *request.mutable_statement()->mutable_context();
-  context.set_transaction_timestamp_us(types::ConvertUnixToTimestamp(loop.GetWallTimeUs()));
-  context.set_statement_timestamp_us(context.transaction_timestamp_us());
-  context.set_random_seed(loop.GetRandom());
-}
-
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
   rpc::Request request;
   request.set_operation(operation);
@@ -113,6 +105,14 @@ class LoopShardRunner final : public ShardRunner {
 };
 
 }  // namespace
+
+void FillMissingContext(EventLoop& loop, rpc::Request& request) {
+  if (!request.has_statement() || request.statement().has_context()) return;
+  rpc::StatementContext& context = *request.mutable_statement()->mutable_context();
+  context.set_transaction_timestamp_us(types::ConvertUnixToTimestamp(loop.GetWallTimeUs()));
+  context.set_statement_timestamp_us(context.transaction_timestamp_us());
+  context.set_random_seed(loop.GetRandom());
+}
 
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
                                       Cancellation* cancellation) {

@@ -26,6 +26,8 @@ namespace kintsugi::coordinator {
 // fan-out.
 using ResponseHandler = Function<Status(ShardId shard_id, rpc::Response& response)>;
 
+void FillMissingContext(EventLoop& loop, rpc::Request& request);
+
 // Runs a READ, a VERIFY, or a WRITE that commits by itself, on request.shard_id().
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
                                       Cancellation* cancellation = nullptr);

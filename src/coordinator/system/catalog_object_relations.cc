@@ -73,12 +73,22 @@ Value FormatGrants(const SystemContext& context, const catalog::AccessControl& a
   return types::MakeArray(oid::kText, items);
 }
 
+Value FormatOptions(const Table& table) {
+  if (!table.has_expiry()) return Value::Null();
+  const catalog::Expiry& expiry = table.expiry();
+  const std::vector<Value> items = {
+      Value::Text("expire_column=" + catalog::FindColumn(table, expiry.column_id())->name()),
+      Value::Text("expire_after=" +
+                  types::FormatText(oid::kInterval, Value::Text(expiry.age()), {}))};
+  return types::MakeArray(oid::kText, items);
+}
+
 void ReadClasses(const SystemContext& context, RowBuilder& rows) {
   for (const Relation& relation : GetSystemRelations()) {
     const bool is_table = relation.schema.oid == kCatalogSchema.oid;
     rows.Add({relation.definition.oid, relation.definition.name, relation.schema.oid,
               catalog::kBootstrapRoleId, is_table ? kHeapOid : 0, false, is_table ? "r" : "v",
-              relation.constants.size(), 0, false, "n", nullptr});
+              relation.constants.size(), 0, false, "n", nullptr, nullptr});
   }
   for (const Table& table : context.catalog.data().tables()) {
     const catalog::RoleId owner = table.access().owner_role_id();
@@ -86,15 +96,16 @@ void ReadClasses(const SystemContext& context, RowBuilder& rows) {
               table.indexes_size() > 0, "r", table.last_column_id(),
               CountConstraints(table, catalog::CONSTRAINT_CHECK),
               HasForeignKeys(context.catalog, table), "d",
-              FormatGrants(context, table.access(), "arwdDxt")});
+              FormatGrants(context, table.access(), "arwdDxt"), FormatOptions(table)});
     for (const catalog::Index& index : table.indexes()) {
       rows.Add({index.id(), index.name(), kPublicSchema.oid, owner, kBtreeOid, false, "i",
-                CountIndexColumns(index), 0, false, "n", nullptr});
+                CountIndexColumns(index), 0, false, "n", nullptr, nullptr});
     }
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     rows.Add({sequence.id(), sequence.name(), kPublicSchema.oid, sequence.access().owner_role_id(),
-              0, false, "S", 3, 0, false, "n", FormatGrants(context, sequence.access(), "rwU")});
+              0, false, "S", 3, 0, false, "n", FormatGrants(context, sequence.access(), "rwU"),
+              nullptr});
   }
 }
 
@@ -253,7 +264,7 @@ constexpr RelationDefinition kRelations[] = {
      "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool=f, "
      "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, "
      "relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, "
-     "relispartition bool=f, relrewrite oid=0, relacl _text, reloptions _text=null, "
+     "relispartition bool=f, relrewrite oid=0, relacl _text, reloptions _text, "
      "relpartbound pg_node_tree=null",
      ReadClasses},
     {1249, "pg_attribute",

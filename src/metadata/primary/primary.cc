@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "metadata/observations.h"
+#include "metadata/primary/backup_reports.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -191,6 +192,7 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
     scheduler_->HandleReport(node_id, report);
     if (report.phase() <= rpc::CUTOVER) *new_observations_.add_repairs() = report;
   }
+  HandleBackupReports(context_, node_id, message, new_observations_);
   if (message.has_faults()) {
     const rpc::WorkerFaults* known_faults = state.observations.faults.Find(node_id);
     if (known_faults == nullptr

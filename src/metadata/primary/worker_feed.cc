@@ -17,6 +17,7 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   config.set_evicted_node_id(shard.evicted_node_id);
   config.set_is_swap_requested(shard.is_swap_requested);
   config.set_is_distrusted(shard.is_distrusted);
+  if (shard.is_restoring) *config.mutable_restore() = snapshot.restore_order;
   for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
     if (sent_node_ids_.insert(id).second) AddNode(snapshot, id);
@@ -94,6 +95,10 @@ void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node) {
 
 std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
                                     uint64_t stored_position) {
+  const rpc::BackupSettings& backup_settings = snapshot.backup_settings;
+  if (std::exchange(sent_backup_id_, backup_settings.backup_id()) != backup_settings.backup_id()) {
+    *message_.mutable_backup_settings() = backup_settings;
+  }
   message_.set_stored_position(stored_position);
   message_.set_metadata_index(snapshot.index);
   message_.set_reference_version(snapshot.reference_version);

@@ -39,6 +39,7 @@ class WorkerFeed {
 
   rpc::PrimaryMessage message_;
   std::set<NodeId> sent_node_ids_;
+  uint64_t sent_backup_id_ = 0;
   std::map<ColocationId, uint64_t> sent_schema_versions_;
 };
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -81,8 +82,10 @@ class TableAlteration {
       case pg_query::AT_ChangeOwner:
         return ChangeOwner(editor_, {.table = table_}, command.newowner());
       case pg_query::AT_SetRelOptions:
-        return CheckStorageOptions(command.def().list().items());
+        return SetTableOptions(editor_, table_, command.def().list().items());
       case pg_query::AT_ResetRelOptions:
+        ResetTableOptions(table_, command.def().list().items());
+        return {};
       case pg_query::AT_SetLogged:
         return {};
       default:

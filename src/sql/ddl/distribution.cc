@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -153,6 +154,7 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
     RETURN_IF_ERROR(DistributeByHash(editor, request, table));
   } else {
     table->set_kind(catalog::TABLE_REFERENCE);
+    RETURN_IF_ERROR(CheckExpiry(*table));
     table->clear_colocation_id();
   }
   return editor.TakeNotices();

@@ -3,6 +3,7 @@
 #include "sql/ddl/draft.h"
 #include "sql/ddl/editor.h"
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -104,6 +105,7 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
                                                const EditContext& context, Draft* draft) {
   Editor editor(draft, context);
   RETURN_IF_ERROR(DispatchStatement(editor, *statement.node));
+  for (const catalog::Table& table : draft->catalog.tables()) RETURN_IF_ERROR(CheckExpiry(table));
   return editor.TakeNotices();
 }
 

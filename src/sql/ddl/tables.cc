@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -56,7 +57,6 @@ Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
   ASSIGN_OR_RETURN(const bool is_created,
                    editor.CheckCreation(statement.relation(), statement.if_not_exists()));
   if (!is_created) return {};
-  RETURN_IF_ERROR(CheckStorageOptions(statement.options()));
 
   catalog::Table* table = editor.data().add_tables();
   table->set_id(editor.AllocateId());
@@ -80,7 +80,8 @@ Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
     }
   }
   if (table->columns().empty()) return MakeUnsupportedError("a table with no columns");
-  return AddConstraints(editor, table, std::move(constraints));
+  RETURN_IF_ERROR(AddConstraints(editor, table, std::move(constraints)));
+  return SetTableOptions(editor, table, statement.options());
 }
 
 Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement) {

@@ -1,0 +1,1 @@
+kintsugi_library(backup kintsugi_metadata kintsugi_shard)

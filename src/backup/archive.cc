@@ -1,0 +1,154 @@
+#include "backup/archive.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "backup/archive.pb.h"
+#include "storage/checksum.h"
+#include "types/io.h"
+
+namespace kintsugi::backup {
+namespace {
+
+std::string_view GetFileName(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+}  // namespace
+
+Result<Archive> Archive::Open(FileSystem& file_system, const std::string& directory) {
+  Archive archive(file_system, directory, 0);
+  Result<RecordReader> reader = RecordReader::Open(file_system, archive.GetIdentityPath());
+  if (!reader.ok()) {
+    const Error& error = reader.status().error();
+    return MakeError(error.sqlstate, "{} is not an accessible backup directory: {}", directory,
+                     error.message);
+  }
+  ArchiveIdentity identity;
+  RETURN_IF_ERROR(reader->ReadAt(0, identity));
+  archive.cluster_id_ = identity.cluster_id();
+  return archive;
+}
+
+Status Archive::Initialize() const {
+  ASSIGN_OR_RETURN(const bool exists, file_system_->Exists(GetIdentityPath()));
+  if (exists) return CheckIdentity();
+  ASSIGN_OR_RETURN(RecordWriter writer,
+                   RecordWriter::Create(*file_system_, GetIdentityPath().append(kTemporarySuffix)));
+  ArchiveIdentity identity;
+  identity.set_cluster_id(cluster_id_);
+  RETURN_IF_ERROR(writer.Append(identity));
+  return PublishFile(GetIdentityPath());
+}
+
+Status Archive::CheckIdentity() const {
+  ASSIGN_OR_RETURN(const Archive stored, Open(*file_system_, directory_));
+  if (stored.cluster_id_ == cluster_id_) return {};
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "{} holds the backups of cluster {:016x}, expected {:016x}", directory_,
+                   stored.cluster_id_, cluster_id_);
+}
+
+std::string Archive::GetPath(BackupId backup_id, Section section, NodeId node_id,
+                             std::string_view name) const {
+  return fmt::format("{}/{}/{}", GetSectionDirectory(backup_id, section), node_id, name);
+}
+
+Result<RecordWriter> Archive::CreateFile(const std::string& path) const {
+  RETURN_IF_ERROR(CheckIdentity());
+  return RecordWriter::Create(*file_system_, path);
+}
+
+Status Archive::PublishFile(const std::string& path) const {
+  RETURN_IF_ERROR(file_system_->Rename(std::string(path).append(kTemporarySuffix), path));
+  return file_system_->SyncDirectory(path.substr(0, path.rfind('/')));
+}
+
+Result<std::vector<BackupId>> Archive::ListBackups() const { return ListNumbers(directory_); }
+
+Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section section,
+                                                    std::vector<NodeId> node_ids) const {
+  const std::string directory = GetSectionDirectory(backup_id, section);
+  if (node_ids.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(directory));
+    node_ids.assign(numbers.begin(), numbers.end());
+  }
+  std::vector<std::string> paths;
+  for (const NodeId node_id : node_ids) {
+    ASSIGN_OR_RETURN(const auto names, ListNames(fmt::format("{}/{}", directory, node_id)));
+    for (const std::string& name : names) {
+      if (name.ends_with(kTemporarySuffix)) continue;
+      paths.push_back(GetPath(backup_id, section, node_id, name));
+    }
+  }
+  std::ranges::stable_sort(paths, {}, [](const std::string& path) { return GetFileName(path); });
+  return paths;
+}
+
+// The metadata goes first, so that no restore chooses a backup that is partly removed.
+Status Archive::RemoveBackup(BackupId backup_id) const {
+  for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
+    RETURN_IF_ERROR(RemoveTree(GetSectionDirectory(backup_id, section), /*depth=*/2));
+  }
+  return file_system_->Remove(fmt::format("{}/{}", directory_, backup_id));
+}
+
+std::string Archive::GetSectionDirectory(BackupId backup_id, Section section) const {
+  constexpr std::array<std::string_view, 3> kNames = {"metadata", "log", "images"};
+  return fmt::format("{}/{}/{}", directory_, backup_id, kNames[static_cast<size_t>(section)]);
+}
+
+Result<std::vector<std::string>> Archive::ListNames(const std::string& directory) const {
+  Result<std::vector<std::string>> names = file_system_->ListDirectory(directory);
+  if (names.status().HasCode(sqlstate::kUndefinedFile)) return std::vector<std::string>();
+  return names;
+}
+
+Result<std::vector<uint64_t>> Archive::ListNumbers(const std::string& directory) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(directory));
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    if (uint64_t number = 0; absl::SimpleAtoi(name, &number)) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+Status Archive::RemoveTree(const std::string& path, int depth) const {
+  if (depth > 0) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(path));
+    for (const std::string& name : names) {
+      RETURN_IF_ERROR(RemoveTree(fmt::format("{}/{}", path, name), depth - 1));
+    }
+  }
+  return file_system_->Remove(path);
+}
+
+std::string MakeSegmentName(uint64_t metadata_index, Incarnation incarnation, uint64_t sequence) {
+  return fmt::format("{:016}-{:08}-{:010}", metadata_index, incarnation, sequence);
+}
+
+uint64_t ParseLeadingNumber(std::string_view path) {
+  const std::string_view name = GetFileName(path);
+  uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
+}
+
+uint64_t HashLeadership(ShardId shard_id, Epoch leader_epoch) {
+  return storage::ComputeChecksum({reinterpret_cast<const char*>(&shard_id), sizeof(shard_id)},
+                                  leader_epoch);
+}
+
+int64_t ConvertToUnixTime(int64_t timestamp) {
+  return std::min(timestamp, INT64_MAX - types::kEpochUnixMicroseconds) +
+         types::kEpochUnixMicroseconds;
+}
+
+std::string FormatTime(int64_t time_us) {
+  return types::FormatText(types::oid::kTimestamptz,
+                           types::ValueView::Integer(types::ConvertUnixToTimestamp(time_us)), {});
+}
+
+}  // namespace kintsugi::backup

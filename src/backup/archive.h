@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "backup/record_file.h"
+#include "common/ids.h"
+#include "common/status.h"
+#include "io/file_system.h"
+
+namespace kintsugi::backup {
+
+// The Raft index at which a backup began.
+using BackupId = uint64_t;
+
+// The directory that all nodes of one cluster write their backups to. Each file has one writer.
+//   identity
+//   <backup id>/metadata/<node id>/<segment>    MetadataPoints, from each coordinator
+//   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
+//   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
+// A backup has one image of each shard, and the segments from its start to the next one's. The
+// names of segments sort by the Raft index at which they were created.
+// Cheap to copy. Calls that return a Status or Result block, perhaps forever: see Lane::kArchive.
+class Archive {
+ public:
+  enum class Section { kMetadata, kLog, kImages };
+  // Of a file that is not finished. Listings omit it.
+  static constexpr std::string_view kTemporarySuffix = ".tmp";
+
+  Archive(FileSystem& file_system, std::string directory, uint64_t cluster_id)
+      : file_system_(&file_system), directory_(std::move(directory)), cluster_id_(cluster_id) {}
+  // Opens the archive of any cluster.
+  static Result<Archive> Open(FileSystem& file_system, const std::string& directory);
+
+  FileSystem& file_system() const { return *file_system_; }
+  const std::string& directory() const { return directory_; }
+  uint64_t cluster_id() const { return cluster_id_; }
+
+  // Creates the archive unless it exists. Refuses that of another cluster.
+  Status Initialize() const;
+  // Fails unless the directory holds the archive of cluster_id(), as when it is not mounted.
+  Status CheckIdentity() const;
+
+  std::string GetPath(BackupId backup_id, Section section, NodeId node_id,
+                      std::string_view name) const;
+  // Calls CheckIdentity() first.
+  Result<RecordWriter> CreateFile(const std::string& path) const;
+  // Durably removes kTemporarySuffix from the name of `path` + kTemporarySuffix.
+  Status PublishFile(const std::string& path) const;
+
+  // In ascending order.
+  Result<std::vector<BackupId>> ListBackups() const;
+  // Returns paths in the order of the file names. No `node_ids` means all nodes.
+  Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
+                                             std::vector<NodeId> node_ids = {}) const;
+  Status RemoveBackup(BackupId backup_id) const;
+
+ private:
+  std::string GetIdentityPath() const { return directory_ + "/identity"; }
+  std::string GetSectionDirectory(BackupId backup_id, Section section) const;
+  // A missing directory is empty.
+  Result<std::vector<std::string>> ListNames(const std::string& directory) const;
+  Result<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
+  // `depth` is the number of directory levels from `path` down to the files.
+  Status RemoveTree(const std::string& path, int depth) const;
+
+  FileSystem* file_system_;
+  std::string directory_;
+  uint64_t cluster_id_;
+};
+
+// `sequence` rises within an incarnation of the node.
+std::string MakeSegmentName(uint64_t metadata_index, Incarnation incarnation, uint64_t sequence);
+// Returns the index in a segment's name, the shard id in an image's, or zero.
+uint64_t ParseLeadingNumber(std::string_view path);
+
+// Their sum over a worker's shards is rpc::BackupReport::leadership_digest.
+uint64_t HashLeadership(ShardId shard_id, Epoch leader_epoch);
+
+// Converts a timestamptz to microseconds since the Unix epoch. The result saturates.
+int64_t ConvertToUnixTime(int64_t timestamp);
+// Formats microseconds since the Unix epoch as a timestamptz in UTC.
+std::string FormatTime(int64_t time_us);
+
+}  // namespace kintsugi::backup

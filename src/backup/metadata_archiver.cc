@@ -1,0 +1,208 @@
+#include "backup/metadata_archiver.h"
+
+#include <algorithm>
+
+#include "backup/archive_job.h"
+#include "backup/metadata_history.h"
+#include "common/shrinkable_limit.h"
+#include "metadata/cluster_content.h"
+
+namespace kintsugi::backup {
+namespace {
+
+constexpr int64_t kTickIntervalUs = 500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
+// While the directory is slow or hangs, the points beyond these limits are left out.
+constexpr size_t kMaxPendingSnapshotCount = 64;
+constexpr size_t kMaxPendingPointCount = 50'000;
+const ShrinkableLimit<uint64_t> kSegmentSizeBytes("backup.metadata_segment_size_bytes", 16 << 20,
+                                                  1 << 10);
+
+}  // namespace
+
+// Used by one background job at a time.
+class MetadataArchiver::SegmentWriter {
+ public:
+  SegmentWriter(Archive archive, NodeId node_id)
+      : archive_(std::move(archive)), node_id_(node_id) {}
+
+  Status Write(const PendingPoint& pending, Incarnation incarnation) {
+    if (pending.snapshot) content_ = metadata::ExportContent(*pending.snapshot).SerializeAsString();
+    if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) writer_ = nullptr;
+    Status status;
+    if (!writer_ || writer_->size_bytes() >= kSegmentSizeBytes + first_content_.size()) {
+      status = StartSegment(pending.point, incarnation);
+    } else {
+      status = writer_->Append(pending.point, pending.snapshot ? content_ : std::string_view(),
+                               first_content_);
+    }
+    if (!status.ok()) writer_ = nullptr;
+    return status;
+  }
+
+ private:
+  // A repetition replaces the file of the failed attempt.
+  Status StartSegment(const MetadataPoint& point, Incarnation incarnation) {
+    const std::string path = archive_.GetPath(backup_id_, Archive::Section::kMetadata, node_id_,
+                                              MakeSegmentName(point.index(), incarnation, 0));
+    ASSIGN_OR_RETURN(RecordWriter writer, archive_.CreateFile(path));
+    writer_ = std::make_unique<RecordWriter>(std::move(writer));
+    first_content_ = content_;
+    return writer_->Append(point, content_);
+  }
+
+  const Archive archive_;
+  const NodeId node_id_;
+  BackupId backup_id_ = 0;
+  std::unique_ptr<RecordWriter> writer_;
+  std::string first_content_;
+  std::string content_;
+};
+
+MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_system,
+                                   SharedProgress& progress)
+    : metadata_(metadata),
+      loop_(metadata.loop()),
+      file_system_(file_system),
+      shared_progress_(progress),
+      lag_ms_(loop_.metrics().AddGauge("kintsugi_backup_lag_ms",
+                                       "Age of the latest state that the backups can restore.")),
+      pending_shard_count_(loop_.metrics().AddGauge(
+          "kintsugi_backup_pending_shards", "Shards that lack their image of the latest backup.")),
+      snapshot_(metadata.snapshot()) {
+  metadata.AddListener(lifetime_.Guard([this] { HandleSnapshot(); }));
+}
+
+Archive MetadataArchiver::GetArchive() const {
+  return {file_system_, GetSettings().directory(), snapshot_->cluster_id};
+}
+
+void MetadataArchiver::HandleSnapshot() {
+  // Without a session, this coordinator may be replaying old entries.
+  if (metadata_.session_id() == 0) return;
+  const metadata::SnapshotPtr previous = std::exchange(snapshot_, metadata_.snapshot());
+  const bool is_same_archive = previous->backup_settings.directory() == GetSettings().directory();
+  if (!is_same_archive) Restart();
+  if (GetSettings().directory().empty() || previous->index == snapshot_->index) return;
+  const uint64_t version = metadata::ComputeContentVersion(*snapshot_);
+  if (std::exchange(content_version_, version) == version) return;
+  if (is_same_archive) AddPoint(previous);
+  AddPoint(snapshot_);
+}
+
+void MetadataArchiver::Restart() {
+  tasks_.CancelAll();
+  state_ = {};
+  shared_progress_.Set({});
+  lag_ms_.Set(0);
+  pending_shard_count_.Set(0);
+  if (GetSettings().directory().empty()) return;
+  tasks_.Spawn(RunTicks());
+  tasks_.Spawn(WritePoints());
+  tasks_.Spawn(RunPrimaryDuties());
+}
+
+void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
+  if (snapshot->index <= state_.last_point_index || snapshot->wall_time_us == 0 ||
+      state_.pending_snapshot_count == kMaxPendingSnapshotCount ||
+      state_.pending_points.size() == kMaxPendingPointCount) {
+    return;
+  }
+  PendingPoint& pending = state_.pending_points.emplace_back();
+  pending.backup_id = snapshot->backup_settings.backup_id();
+  pending.point.set_index(state_.last_point_index = snapshot->index);
+  pending.point.set_time_us(snapshot->wall_time_us);
+  pending.point.set_content_version(metadata::ComputeContentVersion(*snapshot));
+  const uint64_t hash = pending.point.content_version() + metadata::HashSequenceValues(*snapshot);
+  if (std::exchange(state_.last_content_hash, hash) == hash) return;
+  pending.snapshot = snapshot;
+  ++state_.pending_snapshot_count;
+}
+
+Task<> MetadataArchiver::RunTicks() {
+  while (true) {
+    UpdateRestorableIndex();
+    AddPoint(snapshot_);
+    PublishProgress();
+    co_await Sleep(loop_, kTickIntervalUs);
+  }
+}
+
+void MetadataArchiver::UpdateRestorableIndex() {
+  const ShardProgress shards = CombineReports(*snapshot_);
+  pending_shard_count_.Set(static_cast<int64_t>(shards.pending_shard_count));
+  if (shards.pending_shard_count == 0 && state_.imaged_backup_id != GetSettings().backup_id()) {
+    state_.imaged_backup_id = GetSettings().backup_id();
+    state_.imaged_index = snapshot_->index;
+  }
+  const auto unclosed =
+      std::ranges::lower_bound(state_.recent_points, std::pair(shards.closed_index, INT64_MIN));
+  if (unclosed != state_.recent_points.begin() && unclosed[-1].first >= shards.base_index) {
+    state_.restorable_index = std::max(state_.restorable_index, unclosed[-1].first);
+  }
+}
+
+void MetadataArchiver::PublishProgress() {
+  shared_progress_.Set(state_.progress);
+  const int64_t time_us = state_.progress.restorable_index != 0 ? state_.progress.restorable_time_us
+                                                                : GetSettings().started_at_us();
+  lag_ms_.Set((loop_.GetWallTimeUs() - time_us) / kMicrosecondsPerMillisecond);
+}
+
+Task<> MetadataArchiver::WritePoints() {
+  const auto writer = std::make_shared<SegmentWriter>(GetArchive(), metadata_.node_id());
+  const Incarnation incarnation = metadata_.session_id();
+  ArchiveProgress& progress = state_.progress;
+  auto& recent_points = state_.recent_points;
+  while (true) {
+    if (!progress.status.ok()) co_await Sleep(loop_, kRetryIntervalUs);
+    while (state_.pending_points.empty()) co_await Sleep(loop_, kPollIntervalUs);
+    PendingPoint pending = state_.pending_points.front();
+    MetadataPoint& point = pending.point;
+    point.set_restorable_index(state_.restorable_index);
+    point.set_is_complete(state_.imaged_backup_id == pending.backup_id &&
+                          state_.restorable_index > state_.imaged_index);
+    auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };
+    const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
+    SetArchiveStatus(status, progress.status);
+    if (!status.ok()) continue;
+    state_.pending_points.pop_front();
+    if (pending.snapshot) --state_.pending_snapshot_count;
+    if (recent_points.size() == kMaxPendingPointCount) recent_points.pop_back();
+    recent_points.emplace_back(point.index(), point.time_us());
+    for (; recent_points.front().first <= point.restorable_index(); recent_points.pop_front()) {
+      std::tie(progress.restorable_index, progress.restorable_time_us) = recent_points.front();
+    }
+    progress.backup_id = pending.backup_id;
+    progress.is_complete = point.is_complete();
+    PublishProgress();
+  }
+}
+
+Task<> MetadataArchiver::RunPrimaryDuties() {
+  BackupId cleaned_backup_id = 0;
+  while (true) {
+    co_await Sleep(loop_, kTickIntervalUs);
+    const rpc::BackupSettings settings = GetSettings();
+    if (snapshot_->primary_node_id != metadata_.node_id() || !metadata_.HasLease() ||
+        state_.progress.backup_id != settings.backup_id() || !state_.progress.is_complete) {
+      continue;
+    }
+    // After a failure, the next backup tries again.
+    if (std::exchange(cleaned_backup_id, settings.backup_id()) != settings.backup_id()) {
+      const auto removal = RunInBackground(
+          loop_, Lane::kArchive, [archive = GetArchive(), count = settings.retained_count()] {
+            return RemoveOldBackups(archive, count);
+          });
+      const Status status = co_await removal;
+      if (!status.ok()) LOG_ERROR("cannot remove old backups", "error", status.ToString());
+    } else if (loop_.GetWallTimeUs() - settings.started_at_us() >= settings.interval_us()) {
+      metadata::Command command;
+      *command.mutable_backup_settings() = settings;
+      std::ignore = co_await metadata_.Propose(std::move(command));
+    }
+  }
+}
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "backup/archive.pb.h"
+#include "backup/progress.h"
+#include "io/task.h"
+#include "metadata/client.h"
+
+namespace kintsugi::backup {
+
+// A coordinator's part in backups. Every coordinator archives the metadata, so that an election
+// leaves no gap: a point twice a second, and one on each side of a change. The points also say how
+// far the workers have come. The primary starts each periodic backup, and removes old ones.
+class MetadataArchiver {
+ public:
+  // It runs on the loop of `metadata`. The references outlive it.
+  MetadataArchiver(metadata::Client& metadata, FileSystem& file_system, SharedProgress& progress);
+
+ private:
+  struct PendingPoint {
+    MetadataPoint point;
+    BackupId backup_id = 0;
+    metadata::SnapshotPtr snapshot;  // Null if the content equals the previous point's.
+  };
+  class SegmentWriter;
+
+  const rpc::BackupSettings& GetSettings() const { return snapshot_->backup_settings; }
+  Archive GetArchive() const;
+  void HandleSnapshot();
+  void Restart();
+  void AddPoint(const metadata::SnapshotPtr& snapshot);
+  Task<> RunTicks();
+  void UpdateRestorableIndex();
+  void PublishProgress();
+  Task<> WritePoints();
+  Task<> RunPrimaryDuties();
+
+  metadata::Client& metadata_;
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  SharedProgress& shared_progress_;
+  Metric& lag_ms_;
+  Metric& pending_shard_count_;
+
+  metadata::SnapshotPtr snapshot_;
+  uint64_t content_version_ = 0;  // Of snapshot_.
+
+  // These last until the directory changes.
+  struct State {
+    std::deque<PendingPoint> pending_points;
+    size_t pending_snapshot_count = 0;
+    uint64_t last_point_index = 0;
+    uint64_t last_content_hash = 0;
+    // The (index, time) of the points that are not known to be restorable in the archive.
+    std::deque<std::pair<uint64_t, int64_t>> recent_points;
+    uint64_t restorable_index = 0;
+    // The latest backup of which all shards had an image, and the index at which that was seen.
+    BackupId imaged_backup_id = 0;
+    uint64_t imaged_index = 0;
+    ArchiveProgress progress;
+  };
+  State state_;
+
+  Lifetime lifetime_;
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,179 @@
+#include "backup/metadata_history.h"
+
+#include <algorithm>
+
+#include "backup/archive.pb.h"
+#include "common/probe.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::backup {
+namespace {
+
+// However far a worker's clock is ahead, a restore has the writes that precede its time by this
+// much. It is also the longest time without a point that a restore may skip.
+constexpr int64_t kMaxTimeErrorUs = 5 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+ShardGroups RestorePoint::ListShards() const {
+  ShardGroups shards;
+  for (const metadata::ClusterContent::Group& group : content.groups()) {
+    for (uint32_t index = 0; index < group.shard_count(); ++index) {
+      shards[group.first_shard_id() + index] = group.id();
+    }
+  }
+  return shards;
+}
+
+Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
+  MetadataHistory history(archive);
+  std::vector<uint64_t> completed_indexes;
+  Status damage;
+  uint64_t damaged_index = 0;
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  for (const BackupId backup_id : backup_ids) {
+    completed_indexes.push_back(UINT64_MAX);
+    ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(backup_id, Archive::Section::kMetadata));
+    for (const std::string& path : paths) {
+      const Status status = history.LoadSegment(path, completed_indexes.back());
+      if (!status.HasCode(sqlstate::kDataCorrupted)) RETURN_IF_ERROR(status);
+      if (status.ok()) continue;
+      damage = status;
+      const bool has_points = !history.points_.empty() && *history.points_.back().path == path;
+      damaged_index = std::max(
+          damaged_index, has_points ? history.points_.back().index : ParseLeadingNumber(path));
+    }
+  }
+  std::vector<Point>& points = history.points_;
+  std::ranges::stable_sort(points, {}, &Point::index);
+  points.erase(
+      std::unique(points.begin(), points.end(),
+                  [](const Point& left, const Point& right) { return left.index == right.index; }),
+      points.end());
+  if (!damage.ok() && (points.empty() || points.back().index <= damaged_index)) return damage;
+  for (size_t index = 0; index < backup_ids.size(); ++index) {
+    const auto first_point = history.FindPointAfter(backup_ids[index] - 1);
+    const uint64_t completed_index = completed_indexes[index];
+    history.first_restorable_index_ = std::min(history.first_restorable_index_, completed_index);
+    history.backups_.push_back(
+        {.id = backup_ids[index],
+         .started_at_us = first_point == points.end() ? 0 : first_point->time_us,
+         .completed_at_us =
+             completed_index == UINT64_MAX ? 0 : history.GetTimeUs(completed_index)});
+  }
+  return history;
+}
+
+int64_t MetadataHistory::GetTimeUs(uint64_t index) const {
+  const auto next = FindPointAfter(index);
+  return next == points_.begin() ? 0 : std::prev(next)->time_us;
+}
+
+Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> time_us) const {
+  if (first_restorable_index_ > restorable_index_ || GetTimeUs(restorable_index_) == 0) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} has no complete backup",
+                     archive_.directory());
+  }
+  if (time_us) return FindPointAtTime(*time_us);
+  return ReadRestorePoint(*std::prev(FindPointAfter(restorable_index_)));
+}
+
+Status MetadataHistory::LoadSegment(const std::string& path, uint64_t& completed_index) {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), path));
+  const auto shared_path = std::make_shared<const std::string>(path);
+  uint64_t content_offset = 0;
+  for (MetadataPoint point;;) {
+    ASSIGN_OR_RETURN(const bool has_point, reader.ReadNext(point));
+    if (!has_point) return {};
+    if (reader.has_payload()) content_offset = reader.offset();
+    points_.push_back(
+        {point.index(), point.time_us(), point.content_version(), shared_path, content_offset});
+    restorable_index_ = std::max(restorable_index_, point.restorable_index());
+    if (point.is_complete()) completed_index = std::min(completed_index, point.restorable_index());
+  }
+}
+
+MetadataHistory::PointIterator MetadataHistory::FindPointAfter(uint64_t index) const {
+  return std::ranges::upper_bound(points_, index, {}, &Point::index);
+}
+
+Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
+  // If the primary's clock has jumped, several pairs of points enclose the time. The closest
+  // counts.
+  auto after = points_.end();
+  const auto get_gap_us = [](PointIterator point) { return point->time_us - point[-1].time_us; };
+  const auto end = FindPointAfter(restorable_index_);
+  for (auto point = std::max(FindPointAfter(first_restorable_index_ - 1), points_.begin() + 1);
+       point < end; ++point) {
+    const int64_t min_time_us =
+        point->index == first_restorable_index_ ? point->time_us : point[-1].time_us + 1;
+    if (time_us < min_time_us || time_us > point->time_us) continue;
+    if (after == points_.end() || get_gap_us(point) < get_gap_us(after)) after = point;
+  }
+  if (after == points_.end()) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "cannot restore to {}: the backups cover the time from {} to {}",
+                     FormatTime(time_us), FormatTime(GetTimeUs(first_restorable_index_)),
+                     FormatTime(GetTimeUs(restorable_index_)));
+  }
+  const auto before = after - 1;
+  const bool is_unchanged = before->content_version == after->content_version;
+  const bool includes_after = is_unchanged || time_us == after->time_us;
+  const bool is_exact = includes_after || before->index + 1 == after->index;
+  if (!is_exact && time_us - before->time_us > kMaxTimeErrorUs) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "cannot restore to {}: no metadata was archived between {} and {}",
+                     FormatTime(time_us), FormatTime(before->time_us), FormatTime(after->time_us));
+  }
+  auto first = includes_after ? after : before;
+  ASSIGN_OR_RETURN(RestorePoint point, ReadRestorePoint(*first));
+  // The last change of the content may depend on every write before it, as a new constraint does.
+  while (first != points_.begin() && first[-1].content_version == first->content_version &&
+         first->time_us > time_us - kMaxTimeErrorUs) {
+    --first;
+  }
+  point.cut.set_complete_index(first->index);
+  point.cut.set_max_commit_time_us(time_us);
+  point.time_us = is_exact ? time_us : before->time_us;
+  return point;
+}
+
+Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), *point.path));
+  MetadataPoint message;
+  RETURN_IF_ERROR(reader.ReadAt(0, message));
+  ASSIGN_OR_RETURN(std::string content, reader.ReadPayload());
+  if (point.content_offset != 0) {
+    RETURN_IF_ERROR(reader.ReadAt(point.content_offset, message));
+    ASSIGN_OR_RETURN(content, reader.ReadPayload(content));
+  }
+  RestorePoint result{.time_us = point.time_us};
+  if (!result.content.ParseFromString(content)) {
+    return MakeError(sqlstate::kDataCorrupted, "{} has malformed metadata at offset {}",
+                     *point.path, point.content_offset);
+  }
+  result.cut.set_complete_index(point.index + 1);
+  result.cut.set_end_index(point.index + 1);
+  for (const metadata::ClusterContent::Group& group : result.content.groups()) {
+    rpc::RestoreCut::GroupVersion& version = *result.cut.add_groups();
+    version.set_colocation_id(group.id());
+    version.set_schema_version(group.schema_history_size());
+  }
+  return result;
+}
+
+Status RemoveOldBackups(const Archive& archive, size_t retained_count) {
+  RETURN_IF_ERROR(archive.CheckIdentity());
+  ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
+  const auto is_complete = [](const auto& backup) { return backup.completed_at_us != 0; };
+  size_t later_count = std::ranges::count_if(history.backups(), is_complete);
+  for (const MetadataHistory::Backup& backup : history.backups()) {
+    if (is_complete(backup)) --later_count;
+    if (later_count < retained_count) break;
+    KINTSUGI_PROBE("backup.removed");
+    RETURN_IF_ERROR(archive.RemoveBackup(backup.id));
+  }
+  return {};
+}
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/restore_plan.h"
+#include "metadata/command.pb.h"
+
+namespace kintsugi::backup {
+
+// A state of the cluster that an archive can restore.
+struct RestorePoint {
+  ShardGroups ListShards() const;
+
+  metadata::ClusterContent content;
+  rpc::RestoreCut cut;
+  int64_t time_us = 0;  // It has every write that was acknowledged before this time.
+};
+
+// The MetadataPoints that all coordinators have archived. Calls that return a Result block.
+class MetadataHistory {
+ public:
+  struct Backup {
+    BackupId id = 0;
+    int64_t started_at_us = 0;
+    // The earliest time that needs no earlier backup. Zero unless the backup is complete.
+    int64_t completed_at_us = 0;
+  };
+
+  // Fails if a segment is damaged, unless another coordinator's segments reach further.
+  static Result<MetadataHistory> Load(const Archive& archive);
+
+  const std::vector<Backup>& backups() const { return backups_; }
+  // Of the latest point to which the whole cluster can be restored, or zero.
+  uint64_t restorable_index() const { return restorable_index_; }
+  // Returns the time of the latest point up to `index`, or zero.
+  int64_t GetTimeUs(uint64_t index) const;
+  // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered.
+  Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us) const;
+
+ private:
+  struct Point {
+    uint64_t index = 0;
+    int64_t time_us = 0;
+    uint64_t content_version = 0;
+    std::shared_ptr<const std::string> path;
+    uint64_t content_offset = 0;
+  };
+  using PointIterator = std::vector<Point>::const_iterator;
+
+  explicit MetadataHistory(Archive archive) : archive_(std::move(archive)) {}
+
+  // Lowers `completed_index` to the backup's first restorable index that is complete.
+  Status LoadSegment(const std::string& path, uint64_t& completed_index);
+  PointIterator FindPointAfter(uint64_t index) const;
+  Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
+  // With all writes up to the index of `point`.
+  Result<RestorePoint> ReadRestorePoint(const Point& point) const;
+
+  Archive archive_;
+  std::vector<Backup> backups_;
+  std::vector<Point> points_;  // By ascending index.
+  uint64_t first_restorable_index_ = UINT64_MAX;
+  uint64_t restorable_index_ = 0;
+};
+
+// Blocking. Removes the backups before the latest `retained_count` complete ones.
+Status RemoveOldBackups(const Archive& archive, size_t retained_count);
+
+}  // namespace kintsugi::backup

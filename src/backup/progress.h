@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+
+#include "backup/archive.h"
+#include "metadata/snapshot.h"
+
+namespace kintsugi::backup {
+
+// The workers' rpc::BackupReports, combined.
+struct ShardProgress {
+  uint64_t closed_index = 0;  // Zero unless the reports cover every shard.
+  uint64_t base_index = 0;
+  uint64_t pending_shard_count = 0;
+  uint64_t pending_bytes = 0;
+  uint64_t restoring_shard_count = 0;
+  // Each names one of the workers that have such an error.
+  std::string error;
+  std::string restore_error;
+};
+
+// O(shard count).
+ShardProgress CombineReports(const metadata::Snapshot& snapshot);
+
+// What a coordinator's own part of the archive says.
+struct ArchiveProgress {
+  BackupId backup_id = 0;
+  bool is_complete = false;
+  uint64_t restorable_index = 0;
+  int64_t restorable_time_us = 0;
+  Status status;
+};
+
+// Thread-safe.
+class SharedProgress {
+ public:
+  ArchiveProgress Get() const {
+    const std::lock_guard lock(mutex_);
+    return progress_;
+  }
+  void Set(const ArchiveProgress& progress) {
+    const std::lock_guard lock(mutex_);
+    progress_ = progress;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  ArchiveProgress progress_;
+};
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,229 @@
+#include "backup/shard_archiver.h"
+
+#include <algorithm>
+
+#include "backup/archive_job.h"
+
+namespace kintsugi::backup {
+namespace {
+
+// A round takes their sum. The second lets the entries of a closure commit within the round.
+constexpr int64_t kRoundPauseUs = 450 * kMicrosecondsPerMillisecond;
+constexpr int64_t kClosureDelayUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
+
+}  // namespace
+
+ShardArchiver::ShardArchiver(replication::Host& host, FileSystem& file_system,
+                             PlacementFinder find_placement)
+    : host_(host),
+      file_system_(file_system),
+      find_placement_(std::move(find_placement)),
+      image_bytes_(host.loop().metrics().AddCounter(
+          "kintsugi_backup_image_bytes_total", "Bytes of shard files copied to the archive.")) {}
+
+void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
+  if (update.is_complete()) cluster_id_ = update.cluster_id();
+  metadata_index_ = update.metadata_index();
+  if (update.has_backup_settings()) ApplySettings(update.backup_settings());
+  std::set<ShardId> unlisted_shard_ids;
+  if (update.is_complete()) {
+    for (const auto& [shard_id, chain] : chains_) unlisted_shard_ids.insert(shard_id);
+  }
+  for (const rpc::ShardConfig& config : update.shards()) {
+    unlisted_shard_ids.erase(config.shard_id());
+    const bool is_led =
+        config.leader_node_id() == host_.cluster().own_node_id && !config.is_distrusted();
+    const auto found = chains_.find(config.shard_id());
+    if (is_led && found != chains_.end() &&
+        found->second->leader_epoch() == config.leader_epoch()) {
+      continue;
+    }
+    EndChain(config.shard_id(), /*dropped_at_index=*/0);
+    if (!is_led) continue;
+    const ChainPointer chain = chains_[config.shard_id()] = CreateChain(config);
+    if (!is_enabled() || config.epoch() != 1 || update.is_complete()) continue;
+    chain->StartEmpty(settings_.backup_id());
+    needs_new_segment_ = true;
+  }
+  // A deposed leader stays an inactive placement, so one that is removed at once was dropped.
+  for (const ShardId shard_id : update.removed_shard_ids()) EndChain(shard_id, metadata_index_);
+  for (const ShardId shard_id : unlisted_shard_ids) EndChain(shard_id, /*dropped_at_index=*/0);
+}
+
+void ShardArchiver::FillReport(rpc::BackupReport& report) const {
+  if (!is_enabled()) return;
+  report.set_backup_id(settings_.backup_id());
+  // A shard that has left may need its last entries.
+  uint64_t closed_index = metadata_index_;
+  for (const auto& [shard_id, increment] : final_increments_) {
+    closed_index = std::min(closed_index, increment.closed_index);
+  }
+  uint64_t digest = 0;
+  uint64_t base_index = 0;
+  uint64_t pending_bytes = 0;
+  for (const auto& [shard_id, chain] : chains_) {
+    const ShardPosition& position = chain->position();
+    digest += HashLeadership(shard_id, chain->leader_epoch());
+    closed_index = std::min(closed_index, chain->closed_index());
+    base_index =
+        std::max(base_index, position.backup_id() == 0 ? UINT64_MAX : position.base_index());
+    if (position.backup_id() == settings_.backup_id()) continue;
+    report.set_pending_shard_count(report.pending_shard_count() + 1);
+    const replication::ShardStore& store = find_placement_(shard_id)->store();
+    if (store.file_lsn() != 0) pending_bytes += store.GetSizeBytes();
+  }
+  report.set_leadership_digest(digest);
+  report.set_closed_index(closed_index);
+  report.set_base_index(base_index);
+  report.set_pending_bytes(pending_bytes - std::min(pending_bytes, copied_bytes_));
+  const Status& status = log_status_.ok() ? image_status_ : log_status_;
+  if (!status.ok()) report.set_error(status.error().message);
+}
+
+void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
+  needs_new_segment_ |= settings.backup_id() != settings_.backup_id();
+  if (std::exchange(settings_, settings).directory() == settings.directory()) return;
+  tasks_.CancelAll();
+  needs_new_segment_ = true;
+  final_increments_.clear();
+  log_status_ = image_status_ = {};
+  copied_bytes_ = 0;
+  for (auto& [shard_id, chain] : chains_) chain = CreateChain(find_placement_(shard_id)->config());
+  if (!is_enabled()) return;
+  tasks_.Spawn(ArchiveLog());
+  tasks_.Spawn(ArchiveImages());
+}
+
+ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& config) const {
+  std::vector<NodeId> node_ids(config.inactive_node_ids().begin(),
+                               config.inactive_node_ids().end());
+  node_ids.insert(node_ids.end(), {config.leader_node_id(), config.follower_node_id()});
+  if (const shard::Placement* placement = find_placement_(config.shard_id())) {
+    node_ids.push_back(placement->config().leader_node_id());
+  }
+  return std::make_shared<ShardChain>(config, std::move(node_ids));
+}
+
+void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
+  const auto entry = chains_.extract(shard_id);
+  if (!entry || !entry.mapped()->has_position()) return;
+  needs_new_segment_ = true;
+  final_increments_[shard_id] =
+      entry.mapped()->MakeFinalIncrement(host_, *find_placement_(shard_id), dropped_at_index);
+}
+
+bool ShardArchiver::IsCurrent(const ChainPointer& chain) const {
+  const auto found = chains_.find(chain->position().shard_id());
+  return found != chains_.end() && found->second == chain;
+}
+
+Task<> ShardArchiver::ArchiveLog() {
+  for (int64_t pause_us = 0;;) {
+    co_await Sleep(host_.loop(), pause_us);
+    Status status = co_await WriteFinalIncrements();
+    if (status.ok()) status = co_await ResumeChains();
+    pause_us = kRetryIntervalUs;
+    if (status.ok()) {
+      const Result<bool> has_backlog = co_await WriteRound();
+      status = has_backlog.status();
+      if (status.ok()) pause_us = *has_backlog ? 0 : kRoundPauseUs;
+    }
+    SetArchiveStatus(status, log_status_);
+  }
+}
+
+Task<Status> ShardArchiver::WriteFinalIncrements() {
+  if (final_increments_.empty()) co_return Status();
+  Increments increments;
+  for (const auto& [shard_id, increment] : final_increments_) increments.push_back(increment);
+  const std::shared_ptr<LogSegmentWriter> segment = CreateSegment();
+  const Result<Increments> written =
+      co_await WriteIncrements(segment, std::move(increments), metadata_index_);
+  CO_RETURN_IF_ERROR(written.status());
+  for (const ShardIncrement& increment : *written) {
+    final_increments_.erase(increment.position.shard_id());
+  }
+  co_return Status();
+}
+
+Task<Status> ShardArchiver::ResumeChains() {
+  std::vector<ChainPointer> chains;
+  std::set<ShardId> shard_ids;
+  std::set<NodeId> node_ids;
+  for (const auto& [shard_id, chain] : chains_) {
+    if (chain->has_position() || find_placement_(shard_id)->leader() == nullptr) continue;
+    chains.push_back(chain);
+    shard_ids.insert(shard_id);
+    node_ids.insert(chain->writer_node_ids().begin(), chain->writer_node_ids().end());
+  }
+  if (chains.empty()) co_return Status();
+  auto search = [archive = GetArchive(), shard_ids, node_ids] {
+    return FindPositions(archive, shard_ids, {node_ids.begin(), node_ids.end()});
+  };
+  CO_ASSIGN_OR_RETURN(const auto positions,
+                      co_await RunArchiveJob(host_.loop(), std::move(search), log_status_));
+  for (const ChainPointer& chain : chains) {
+    if (!IsCurrent(chain)) continue;
+    const ShardId shard_id = chain->position().shard_id();
+    const auto found = positions.find(shard_id);
+    chain->Resume(host_, *find_placement_(shard_id),
+                  found == positions.end() ? nullptr : &found->second, settings_.backup_id());
+    needs_new_segment_ |= chain->has_position();
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> ShardArchiver::WriteRound() {
+  const uint64_t closed_index = metadata_index_;
+  for (const auto& [shard_id, chain] : chains_) {
+    if (chain->has_position()) chain->BeginClosure(*find_placement_(shard_id), closed_index);
+  }
+  co_await Sleep(host_.loop(), kClosureDelayUs);
+  std::vector<ChainPointer> chains;
+  Increments increments;
+  for (const auto& [shard_id, chain] : chains_) {
+    if (!chain->has_position()) continue;
+    shard::Placement& placement = *find_placement_(shard_id);
+    needs_new_segment_ |= chain->RestartAfterGap(host_, placement);
+    chains.push_back(chain);
+    increments.push_back(chain->MakeIncrement(host_, placement, settings_.backup_id()));
+  }
+  if (chains.empty()) co_return false;
+  if (std::exchange(needs_new_segment_, false) || segment_->IsFull()) {
+    segment_ = CreateSegment();
+  }
+  const Result<Increments> written =
+      co_await WriteIncrements(segment_, std::move(increments), closed_index);
+  needs_new_segment_ |= !written.ok() && !segment_->is_empty();
+  CO_RETURN_IF_ERROR(written.status());
+  bool has_backlog = false;
+  for (size_t index = 0; index < chains.size(); ++index) {
+    const ShardIncrement& increment = (*written)[index];
+    chains[index]->NoteWritten(increment);
+    has_backlog |= increment.read_status.ok() && increment.position.lsn() < increment.last_lsn;
+  }
+  co_return has_backlog;
+}
+
+std::shared_ptr<LogSegmentWriter> ShardArchiver::CreateSegment() {
+  const replication::ClusterView& cluster = host_.cluster();
+  const Archive archive = GetArchive();
+  const std::string name =
+      MakeSegmentName(metadata_index_, cluster.own_incarnation, ++segment_count_);
+  return std::make_shared<LogSegmentWriter>(
+      archive,
+      archive.GetPath(settings_.backup_id(), Archive::Section::kLog, cluster.own_node_id, name));
+}
+
+Task<Result<ShardArchiver::Increments>> ShardArchiver::WriteIncrements(
+    std::shared_ptr<LogSegmentWriter> segment, Increments increments, uint64_t closed_index) {
+  auto write = [segment, increments = std::move(increments),
+                closed_index]() mutable -> Result<Increments> {
+    RETURN_IF_ERROR(segment->WriteRound(increments, closed_index));
+    return std::move(increments);
+  };
+  co_return co_await RunArchiveJob(host_.loop(), std::move(write), log_status_);
+}
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "backup/image_file.h"
+#include "backup/shard_chain.h"
+#include "io/task.h"
+
+namespace kintsugi::backup {
+
+using PlacementFinder = Function<shard::Placement*(ShardId) const>;
+
+// Copies the log entries and the images of the shards that a worker leads to the archive.
+//
+// Nothing waits for it, and it pins no log: if the archive falls behind the worker's
+// `log_retention_bytes`, the shards concerned get new images.
+class ShardArchiver {
+ public:
+  ShardArchiver(replication::Host& host, FileSystem& file_system, PlacementFinder find_placement);
+
+  // Call it after the ClusterView has taken `update`, and before the placements do.
+  void HandleUpdate(const rpc::PrimaryMessage& update);
+  bool is_enabled() const { return !settings_.directory().empty(); }
+  void FillReport(rpc::BackupReport& report) const;
+
+ private:
+  using ChainPointer = std::shared_ptr<ShardChain>;
+  using Increments = std::vector<ShardIncrement>;
+
+  Archive GetArchive() const { return {file_system_, settings_.directory(), cluster_id_}; }
+  void ApplySettings(const rpc::BackupSettings& settings);
+  ChainPointer CreateChain(const rpc::ShardConfig& config) const;
+  void EndChain(ShardId shard_id, uint64_t dropped_at_index);
+  bool IsCurrent(const ChainPointer& chain) const;
+
+  // The log: shard_archiver.cc.
+  Task<> ArchiveLog();
+  Task<Status> WriteFinalIncrements();
+  Task<Status> ResumeChains();
+  // Returns whether committed entries are left.
+  Task<Result<bool>> WriteRound();
+  std::shared_ptr<LogSegmentWriter> CreateSegment();
+  Task<Result<Increments>> WriteIncrements(std::shared_ptr<LogSegmentWriter> segment,
+                                           Increments increments, uint64_t closed_index);
+
+  // The images: shard_archiver_images.cc.
+  Task<> ArchiveImages();
+  Task<Status> WriteImage(ChainPointer chain);
+  // Returns false if the image is no longer needed.
+  Task<Result<bool>> CopyPages(std::shared_ptr<const storage::ShardSnapshot> snapshot,
+                               std::shared_ptr<ImageFileWriter> writer, ChainPointer chain);
+
+  replication::Host& host_;
+  FileSystem& file_system_;
+  const PlacementFinder find_placement_;
+  Metric& image_bytes_;
+
+  uint64_t cluster_id_ = 0;
+  uint64_t metadata_index_ = 0;
+  rpc::BackupSettings settings_;
+  // The shards that this worker leads as of metadata_index_.
+  std::map<ShardId, ChainPointer> chains_;
+  std::map<ShardId, ShardIncrement> final_increments_;
+
+  std::shared_ptr<LogSegmentWriter> segment_;
+  bool needs_new_segment_ = true;
+  uint64_t segment_count_ = 0;
+  Status log_status_;
+  Status image_status_;
+  uint64_t copied_bytes_ = 0;  // Of the image that is being written.
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::backup

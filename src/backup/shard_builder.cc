@@ -1,0 +1,122 @@
+#include "backup/shard_builder.h"
+
+#include "backup/image_file.h"
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+#include "replication/replay.h"
+
+namespace kintsugi::backup {
+namespace {
+
+using replication::ShardState;
+
+const ShrinkableLimit<uint64_t> kCommitSizeBytes("restore.commit_size_bytes", 16 << 20, 16 << 10);
+// No shard has such an id, so a worker deletes a file that a crash has left.
+constexpr ShardId kScratchIdBit = ShardId{1} << 31;
+
+class ShardBuilder {
+ public:
+  ShardBuilder(const ShardBuild& build, const std::shared_ptr<storage::ShardDirectory>& directory)
+      : build_(build), directory_(*directory), file_(directory, build.shard_id | kScratchIdBit) {}
+
+  Result<std::unique_ptr<storage::ImageWriter>> Run() {
+    const Status status = FillFile();
+    file_.Close();
+    if (status.ok()) return file_.ConvertToImage();
+    std::ignore = file_.Delete();
+    return status;
+  }
+
+ private:
+  Status FillFile() {
+    RETURN_IF_ERROR(build_.plan.image_path.empty() ? file_.Delete() : InstallImage());
+    RETURN_IF_ERROR(file_.Open());
+    ASSIGN_OR_RETURN(state_, ShardState::Parse(file_.state()));
+    RETURN_IF_ERROR(state_.ReadPreparedTables(file_.database(), file_.pool()));
+    for (const ChunkLocation& chunk : build_.plan.chunks) {
+      RETURN_IF_ERROR(ReplayChunk(chunk));
+      if (!state_.has_fragments() && file_.GetUncommittedBytes() >= kCommitSizeBytes) {
+        RETURN_IF_ERROR(Commit());
+      }
+    }
+    // An entry whose last fragment is missing has no effect.
+    if (state_.has_fragments()) state_.Record(state_.applied_lsn(), MakeEmptyEntry(), {});
+    if (build_.cut) state_.ResetForNewCluster();
+    return Commit();
+  }
+
+  rpc::LogEntry MakeEmptyEntry() const {
+    rpc::LogEntry entry;
+    entry.set_epoch(state_.applied_epoch());
+    return entry;
+  }
+
+  Status InstallImage() {
+    ASSIGN_OR_RETURN(std::unique_ptr<storage::ImageWriter> image, directory_.CreateImageWriter());
+    RETURN_IF_ERROR(ReadImagePages(build_.archive, build_.plan.image_path,
+                                   [&](std::string_view pages) { return image->Append(pages); }));
+    return file_.Install(std::move(image));
+  }
+
+  Status ReplayChunk(const ChunkLocation& location) {
+    ASSIGN_OR_RETURN(auto reader, RecordReader::Open(build_.archive.file_system(), *location.path));
+    LogBatch batch;
+    RETURN_IF_ERROR(reader.ReadAt(location.offset, batch));
+    ASSIGN_OR_RETURN(const std::string payload, reader.ReadPayload());
+    std::string_view remaining = payload;
+    for (const LogChunk& chunk : batch.chunks()) {
+      const bool is_needed = chunk.shard_id() == build_.shard_id && chunk.epoch() == location.epoch;
+      Lsn lsn = chunk.first_lsn();
+      for (const uint32_t size_bytes : chunk.entry_sizes()) {
+        const std::string_view entry = remaining.substr(0, size_bytes);
+        remaining.remove_prefix(entry.size());
+        if (is_needed && lsn == state_.applied_lsn() + 1 && lsn <= location.last_lsn) {
+          RETURN_IF_ERROR(ReplayEntry(lsn, entry));
+        }
+        ++lsn;
+      }
+    }
+    if (state_.applied_lsn() == location.last_lsn) return {};
+    return MakeError(sqlstate::kDataCorrupted, "{} lacks the entry at LSN {} of shard {}",
+                     *location.path, state_.applied_lsn() + 1, build_.shard_id);
+  }
+
+  Status ReplayEntry(Lsn lsn, std::string_view entry) {
+    replication::ReplayTarget target{file_.database(), state_, build_.shard_id, file_.pool()};
+    if (build_.cut) target.edit_entry = [this](rpc::LogEntry& parsed) { ApplyCut(parsed); };
+    return replication::ReplayEntry(target, lsn, entry).status();
+  }
+
+  // Removes the effect of an entry that is beyond the cut.
+  void ApplyCut(rpc::LogEntry& entry) const {
+    const rpc::RestoreCut& cut = *build_.cut;
+    if (IncludesWrite(cut, entry.timestamp_index(), entry.commit_time_us()) &&
+        entry.schema_version() <= GetSchemaVersion(cut, build_.colocation_id)) {
+      return;
+    }
+    KINTSUGI_PROBE("restore.entry_excluded");
+    entry.set_kind(entry.kind() == rpc::LogEntry::COMMIT_PREPARED ? rpc::LogEntry::ABORT_PREPARED
+                                                                  : rpc::LogEntry::NO_OPERATION);
+  }
+
+  Status Commit() {
+    RETURN_IF_ERROR(state_.WritePreparedTables(file_.database()));
+    ASSIGN_OR_RETURN(std::string record, state_.Serialize());
+    RETURN_IF_ERROR(file_.Commit(std::move(record)));
+    return file_.Checkpoint();
+  }
+
+  const ShardBuild& build_;
+  storage::ShardDirectory& directory_;
+  storage::ShardFile file_;
+  ShardState state_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<storage::ImageWriter>> BuildShard(
+    const ShardBuild& build, const std::shared_ptr<storage::ShardDirectory>& directory) {
+  return ShardBuilder(build, directory).Run();
+}
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "backup/restore_plan.h"
+#include "storage/shard_file.h"
+
+namespace kintsugi::backup {
+
+struct ShardBuild {
+  Archive archive;
+  ShardId shard_id = 0;
+  ColocationId colocation_id = 0;
+  RestorePlan plan;
+  // If set, the result is a shard of a new cluster: it has only the writes of the cut, and no
+  // transaction, request or timestamp of the old cluster.
+  std::shared_ptr<const rpc::RestoreCut> cut;
+};
+
+// Blocking. Replays a plan in a scratch file of `directory`, and returns that file for
+// ShardStore::InstallImage. One shard must not be built twice at a time.
+Result<std::unique_ptr<storage::ImageWriter>> BuildShard(
+    const ShardBuild& build, const std::shared_ptr<storage::ShardDirectory>& directory);
+
+}  // namespace kintsugi::backup

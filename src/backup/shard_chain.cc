@@ -1,0 +1,163 @@
+#include "backup/shard_chain.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+
+namespace kintsugi::backup {
+namespace {
+
+const ShrinkableLimit<uint64_t> kIncrementSizeBytes("backup.increment_size_bytes", 2 << 20, 4096);
+constexpr uint64_t kFinalIncrementSizeBytes = 32 << 20;
+// The previous leader writes its last entries in its next round.
+constexpr int kMaxSearchCount = 4;
+// A log this short is smaller than an image.
+const ShrinkableLimit<Lsn> kMaxImagelessEntryCount("backup.max_imageless_entry_count", 8, 0);
+
+bool HasEntriesAfter(replication::Host& host, const replication::ShardStore& store, Lsn lsn) {
+  if (lsn >= store.last_lsn()) return lsn == store.last_lsn();
+  const std::optional<storage::LogRange> range = host.log().GetRange(store.shard_id());
+  return range && range->first_lsn <= lsn + 1;
+}
+
+// Whether the state reflects every entry that has a timestamp.
+bool IsStateSettled(shard::Placement& placement) {
+  return placement.leader() != nullptr && placement.store().is_state_current() &&
+         placement.store().connection_owner() != replication::ConnectionOwner::kEntryWriter;
+}
+
+}  // namespace
+
+ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids)
+    : leader_epoch_(config.leader_epoch()), writer_node_ids_(std::move(writer_node_ids)) {
+  position_.set_shard_id(config.shard_id());
+}
+
+void ShardChain::StartEmpty(BackupId backup_id) {
+  KINTSUGI_CHECK(!has_position_);
+  has_position_ = true;
+  position_.set_backup_id(backup_id);
+}
+
+void ShardChain::Resume(replication::Host& host, shard::Placement& placement,
+                        const ShardPosition* archived, BackupId backup_id) {
+  const replication::ShardStore& store = placement.store();
+  if (placement.leader() == nullptr || !store.is_state_current()) return;
+  // Equal LSNs are the same entry only in the same epoch.
+  if (archived != nullptr && HasEntriesAfter(host, store, archived->lsn()) &&
+      (archived->lsn() == 0 || store.state().GetEpochAt(archived->lsn()) == archived->epoch() ||
+       host.log().GetEpoch(store.shard_id(), archived->lsn()) == archived->epoch())) {
+    KINTSUGI_PROBE("backup.chain_resumed");
+    position_ = *archived;
+    has_position_ = true;
+  } else if (store.last_lsn() <= kMaxImagelessEntryCount && HasEntriesAfter(host, store, 0)) {
+    StartEmpty(backup_id);
+  } else if (archived == nullptr || ++search_count_ >= kMaxSearchCount) {
+    Restart(store);
+  }
+}
+
+void ShardChain::BeginClosure(shard::Placement& placement, uint64_t metadata_index) {
+  if (closure_ || metadata_index <= closed_index_ || !IsStateSettled(placement)) return;
+  Closure closure{.metadata_index = metadata_index, .lsn = placement.store().last_lsn()};
+  for (const auto& [key, prepared] : placement.store().state().prepared()) {
+    if (KINTSUGI_SAFETY_RULE("backup_awaits_prepared")) closure.prepared_keys.push_back(key);
+  }
+  closure_ = std::move(closure);
+}
+
+bool ShardChain::RestartAfterGap(replication::Host& host, shard::Placement& placement) {
+  const replication::ShardStore& store = placement.store();
+  if (placement.leader() == nullptr) return false;
+  if (!is_log_unreadable_ && HasEntriesAfter(host, store, position_.lsn())) return false;
+  KINTSUGI_PROBE("backup.log_gap");
+  LOG_WARNING("the log lacks entries that were not archived, so the shard needs a new image",
+              "shard_id", store.shard_id(), "archived_lsn", position_.lsn());
+  Restart(store);
+  return true;
+}
+
+ShardIncrement ShardChain::MakeIncrement(replication::Host& host, shard::Placement& placement,
+                                         BackupId backup_id) {
+  if (std::exchange(current_backup_id_, backup_id) != backup_id) {
+    first_backup_lsn_ = position_.lsn();
+    if (position_.lsn() == 0) position_.set_backup_id(backup_id);
+  }
+  shard::Leader* leader = placement.leader();
+  const replication::ShardStore& store = placement.store();
+  Lsn last_lsn = leader == nullptr ? 0 : leader->replicator().commit_lsn();
+  if (leader != nullptr && !KINTSUGI_SAFETY_RULE("backup_awaits_commit")) {
+    last_lsn = store.last_lsn();
+  }
+  ShardIncrement increment = SelectEntries(host, last_lsn, kIncrementSizeBytes);
+  if (!closure_) return increment;
+  if (!closure_->prepared_keys.empty() && IsStateSettled(placement)) {
+    std::erase_if(closure_->prepared_keys,
+                  [&](const auto& key) { return !store.state().prepared().contains(key); });
+    closure_->lsn = store.last_lsn();
+  }
+  if (closure_->prepared_keys.empty()) {
+    increment.next_closed_index = closure_->metadata_index;
+    increment.closing_lsn = closure_->lsn;
+  }
+  return increment;
+}
+
+ShardIncrement ShardChain::MakeFinalIncrement(replication::Host& host, shard::Placement& placement,
+                                              uint64_t dropped_at_index) const {
+  if (placement.leader() == nullptr) return SelectEntries(host, 0, 0);
+  const replication::ShardStore& store = placement.store();
+  if (dropped_at_index == 0 || !IsStateSettled(placement) || !store.state().prepared().empty()) {
+    return SelectEntries(host, placement.leader()->replicator().commit_lsn(),
+                         kFinalIncrementSizeBytes);
+  }
+  // No leader follows, so this log is the shard's whole history.
+  ShardIncrement increment = SelectEntries(host, store.last_lsn(), kFinalIncrementSizeBytes);
+  increment.next_closed_index = dropped_at_index;
+  increment.closing_lsn = store.last_lsn();
+  return increment;
+}
+
+void ShardChain::NoteWritten(const ShardIncrement& increment) {
+  position_.set_epoch(increment.position.epoch());
+  position_.set_lsn(increment.position.lsn());
+  recorded_backup_id_ = increment.position.backup_id();
+  is_log_unreadable_ = increment.read_status.HasCode(sqlstate::kDataCorrupted);
+  closed_index_ = increment.closed_index;
+  if (closure_ && closure_->metadata_index <= closed_index_) closure_.reset();
+}
+
+bool ShardChain::IsReadyForImage(shard::Placement& placement, BackupId backup_id) const {
+  return current_backup_id_ == backup_id && placement.leader() != nullptr &&
+         placement.store().file_lsn() >= first_backup_lsn_;
+}
+
+void ShardChain::NoteImage(BackupId backup_id, uint64_t base_index) {
+  if (position_.backup_id() == 0) position_.set_base_index(base_index);
+  position_.set_backup_id(backup_id);
+}
+
+void ShardChain::Restart(const replication::ShardStore& store) {
+  has_position_ = true;
+  is_log_unreadable_ = false;
+  ++generation_;
+  current_backup_id_ = 0;
+  position_.set_epoch(store.last_epoch());
+  position_.set_lsn(store.last_lsn());
+  position_.set_backup_id(0);
+}
+
+ShardIncrement ShardChain::SelectEntries(replication::Host& host, Lsn last_lsn,
+                                         uint64_t max_bytes) const {
+  ShardIncrement increment{.position = position_,
+                           .has_new_image = position_.backup_id() != recorded_backup_id_,
+                           .last_lsn = last_lsn,
+                           .closed_index = closed_index_};
+  if (last_lsn > position_.lsn()) {
+    increment.read_entries =
+        host.log().PrepareRead(position_.shard_id(), position_.lsn() + 1, max_bytes);
+  }
+  return increment;
+}
+
+}  // namespace kintsugi::backup

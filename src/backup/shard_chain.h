@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "backup/log_segment.h"
+#include "shard/placement.h"
+
+namespace kintsugi::backup {
+
+// How far the archive covers a shard, during one leadership of this worker. It does no I/O.
+//
+// The shard is closed at metadata index N (see rpc::BackupReport) in three steps:
+//  1. This worker has applied N and leads the shard there. So it stamps each later write at least
+//     N, and so does every later leader and the decider of every transaction that prepares later.
+//  2. The transactions that were prepared at that moment have ended.
+//  3. The entries up to then are committed and archived.
+class ShardChain {
+ public:
+  // `writer_node_ids` may have archived the shard before.
+  ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids);
+
+  Epoch leader_epoch() const { return leader_epoch_; }
+  const std::vector<NodeId>& writer_node_ids() const { return writer_node_ids_; }
+  bool has_position() const { return has_position_; }
+  const ShardPosition& position() const { return position_; }
+  uint64_t closed_index() const { return closed_index_; }
+  // Changes when the chain starts anew after a gap.
+  uint64_t generation() const { return generation_; }
+
+  // Begins at LSN 0, which needs no image.
+  void StartEmpty(BackupId backup_id);
+  // Continues from `archived`, which may be null, if the log reaches back to it. Otherwise it
+  // starts anew, or leaves the chain without a position if another search may find a later one.
+  void Resume(replication::Host& host, shard::Placement& placement, const ShardPosition* archived,
+              BackupId backup_id);
+
+  // The rest require has_position().
+
+  // Step 1, unless an earlier closure is unfinished.
+  void BeginClosure(shard::Placement& placement, uint64_t metadata_index);
+  // Starts the chain anew and returns true if the log lacks the entries after the position.
+  bool RestartAfterGap(replication::Host& host, shard::Placement& placement);
+  ShardIncrement MakeIncrement(replication::Host& host, shard::Placement& placement,
+                               BackupId backup_id);
+  // For the end of the leadership. `dropped_at_index` is zero unless the shard was dropped.
+  ShardIncrement MakeFinalIncrement(replication::Host& host, shard::Placement& placement,
+                                    uint64_t dropped_at_index) const;
+  void NoteWritten(const ShardIncrement& increment);
+
+  // Whether the file's last commit can be the image of `backup_id`. The entries after an image must
+  // be in the same backup.
+  bool IsReadyForImage(shard::Placement& placement, BackupId backup_id) const;
+  void NoteImage(BackupId backup_id, uint64_t base_index);
+
+ private:
+  struct Closure {
+    uint64_t metadata_index = 0;
+    std::vector<replication::TransactionKey> prepared_keys;
+    Lsn lsn = 0;  // Valid once `prepared_keys` is empty.
+  };
+
+  void Restart(const replication::ShardStore& store);
+  ShardIncrement SelectEntries(replication::Host& host, Lsn last_lsn, uint64_t max_bytes) const;
+
+  Epoch leader_epoch_;
+  std::vector<NodeId> writer_node_ids_;
+  int search_count_ = 0;
+  bool has_position_ = false;
+  ShardPosition position_;
+  uint64_t generation_ = 0;
+  bool is_log_unreadable_ = false;
+  uint64_t closed_index_ = 0;
+  std::optional<Closure> closure_;
+  // The backup that receives the entries after `first_backup_lsn_`.
+  BackupId current_backup_id_ = 0;
+  Lsn first_backup_lsn_ = 0;
+  BackupId recorded_backup_id_ = 0;  // The last position().backup_id() that a segment has.
+};
+
+}  // namespace kintsugi::backup

@@ -1,0 +1,61 @@
+#include "backup/verification.h"
+
+#include "backup/image_file.h"
+#include "backup/metadata_history.h"
+
+namespace kintsugi::backup {
+namespace {
+
+using Section = Archive::Section;
+
+// Bounds the memory of the plans.
+constexpr size_t kBatchShardCount = 512;
+
+// Returns the size of the file's records.
+Result<uint64_t> VerifyRecords(const Archive& archive, const std::string& path,
+                               google::protobuf::MessageLite&& message) {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(message));
+    if (!has_record) return reader.offset();
+    RETURN_IF_ERROR(reader.VerifyPayload());
+  }
+}
+
+Result<uint64_t> VerifyFile(const Archive& archive, Section section, const std::string& path) {
+  if (section == Section::kMetadata) return VerifyRecords(archive, path, MetadataPoint());
+  if (section == Section::kLog) return VerifyRecords(archive, path, LogBatch());
+  RETURN_IF_ERROR(
+      ReadImagePages(archive, path, [](std::string_view /*pages*/) { return Status(); }));
+  ASSIGN_OR_RETURN(const auto file, archive.file_system().Open(path, OpenMode::kReadOnly));
+  return file->GetSize();
+}
+
+}  // namespace
+
+Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t> time_us) {
+  ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
+  ASSIGN_OR_RETURN(const RestorePoint point, history.FindRestorePoint(time_us));
+  ShardGroups shards = point.ListShards();
+  Verification result{.time_us = point.time_us, .shard_count = shards.size()};
+  while (!shards.empty()) {
+    ShardGroups batch;
+    while (!shards.empty() && batch.size() < kBatchShardCount) {
+      batch.insert(shards.extract(shards.begin()));
+    }
+    RETURN_IF_ERROR(PlanRestore(archive, batch, &point.cut).status());
+  }
+  for (const MetadataHistory::Backup& backup : history.backups()) {
+    for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
+      ASSIGN_OR_RETURN(const std::vector<std::string> paths, archive.ListFiles(backup.id, section));
+      for (const std::string& path : paths) {
+        ASSIGN_OR_RETURN(const uint64_t size_bytes, VerifyFile(archive, section, path));
+        result.size_bytes += size_bytes;
+      }
+      result.file_count += paths.size();
+    }
+  }
+  return result;
+}
+
+}  // namespace kintsugi::backup

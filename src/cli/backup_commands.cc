@@ -1,0 +1,41 @@
+#include "cli/backup_commands.h"
+
+#include "backup/metadata_history.h"
+#include "backup/verification.h"
+#include "types/io.h"
+
+namespace kintsugi::cli {
+
+using backup::FormatTime;
+
+Status ListBackups(const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(GetPosixFileSystem(), directory));
+  ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
+  int64_t first_time_us = 0;
+  fmt::print("{:<12} {:<30} {}\n", "backup_id", "started_at", "completed_at");
+  for (const backup::MetadataHistory::Backup& entry : history.backups()) {
+    fmt::print("{:<12} {:<30} {}\n", entry.id,
+               entry.started_at_us == 0 ? "unknown" : FormatTime(entry.started_at_us),
+               entry.completed_at_us == 0 ? "incomplete" : FormatTime(entry.completed_at_us));
+    if (first_time_us == 0) first_time_us = entry.completed_at_us;
+  }
+  ASSIGN_OR_RETURN(const backup::RestorePoint latest, history.FindRestorePoint(std::nullopt));
+  fmt::print("Restorable from {} to {}.\n", FormatTime(first_time_us), FormatTime(latest.time_us));
+  return {};
+}
+
+Status VerifyBackups(const std::string& directory, const std::string& time) {
+  std::optional<int64_t> time_us;
+  if (!time.empty()) {
+    ASSIGN_OR_RETURN(const types::Value value,
+                     types::ParseText(types::oid::kTimestamptz, time, {}));
+    time_us = backup::ConvertToUnixTime(value.integer());
+  }
+  ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(GetPosixFileSystem(), directory));
+  ASSIGN_OR_RETURN(const backup::Verification result, backup::VerifyArchive(archive, time_us));
+  fmt::print("{} files of {} bytes are intact. All {} shards can be restored to {}.\n",
+             result.file_count, result.size_bytes, result.shard_count, FormatTime(result.time_us));
+  return {};
+}
+
+}  // namespace kintsugi::cli

@@ -1,0 +1,169 @@
+// The functions that restore a cluster or one shard from a backup.
+#include <optional>
+
+#include "backup/metadata_history.h"
+#include "backup/progress.h"
+#include "common/log.h"
+#include "coordinator/admin/archive_access.h"
+#include "metadata/placement.h"
+#include "metadata/state_machine.h"
+#include "types/context.h"
+
+namespace kintsugi::coordinator::admin {
+namespace {
+
+namespace oid = types::oid;
+
+constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+
+// Fails with the first error of a worker, which goes on trying.
+Task<Status> WaitUntilRestored(AdminCall& call) {
+  while (true) {
+    const backup::ShardProgress progress = backup::CombineReports(*call.context.snapshot());
+    if (progress.restoring_shard_count == 0) co_return co_await WaitUntilVisibleEverywhere(call);
+    if (!progress.restore_error.empty()) {
+      co_return MakeError(sqlstate::kDataCorrupted, "the restore is failing on {}",
+                          progress.restore_error);
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+  }
+}
+
+struct PreparedRestore {
+  metadata::Command command;
+  int64_t time_us = 0;  // The result has every write that was acknowledged before.
+};
+
+// Blocking.
+Result<PreparedRestore> PrepareClusterRestore(FileSystem& file_system, const std::string& directory,
+                                              std::optional<int64_t> time_us) {
+  ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system, directory));
+  ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
+  ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
+  PreparedRestore prepared{.time_us = point.time_us};
+  metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
+  *restore.mutable_content() = std::move(point.content);
+  restore.mutable_order()->set_directory(directory);
+  restore.mutable_order()->set_cluster_id(archive.cluster_id());
+  *restore.mutable_order()->mutable_cut() = std::move(point.cut);
+  return prepared;
+}
+
+Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
+  CO_ASSIGN_OR_RETURN(const std::string directory, ParseDirectory(call.arguments[0]));
+  CO_RETURN_IF_ERROR(metadata::CheckClusterIsNew(*call.context.snapshot()));
+  std::optional<int64_t> time_us;
+  if (!call.arguments[1].is_null())
+    time_us = backup::ConvertToUnixTime(call.arguments[1].integer());
+  auto prepare = [&file_system = call.context.file_system(), directory, time_us] {
+    return PrepareClusterRestore(file_system, directory, time_us);
+  };
+  CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
+  const metadata::SnapshotPtr snapshot = call.context.snapshot();
+  const metadata::PlacementPolicy policy(*snapshot, call.context.config());
+  for (const metadata::ClusterContent::Group& group : restore.content().groups()) {
+    CO_ASSIGN_OR_RETURN(*restore.add_placements(),
+                        policy.PlaceGroup(*snapshot, group.id(), group.shard_count()));
+  }
+  LOG_INFO("restoring the cluster", "directory", directory, "time",
+           backup::FormatTime(prepared.time_us));
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
+  CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
+  RowBatch batch;
+  AppendRow({types::ValueView::Integer(types::ConvertUnixToTimestamp(prepared.time_us))}, batch);
+  co_return batch;
+}
+
+// Blocking.
+Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
+                                            const metadata::Shard& shard) {
+  ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
+  ASSIGN_OR_RETURN(const backup::RestorePlans plans,
+                   backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, nullptr));
+  const uint64_t closed_index = plans.at(shard.id).closed_index;
+  PreparedRestore prepared{.time_us = history.GetTimeUs(closed_index)};
+  if (closed_index <= history.restorable_index()) {
+    // The archive had more of the shard, and this names the file that is at fault.
+    ASSIGN_OR_RETURN(const backup::RestorePoint point, history.FindRestorePoint(std::nullopt));
+    RETURN_IF_ERROR(
+        backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, &point.cut).status());
+  }
+  rpc::RestoreOrder& order = *prepared.command.mutable_shard_restore()->mutable_order();
+  order.set_directory(archive.directory());
+  order.set_cluster_id(archive.cluster_id());
+  order.set_min_closed_index(closed_index);
+  return prepared;
+}
+
+// Fails unless the shard has lost all its placements.
+Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard& shard) {
+  const metadata::Snapshot& snapshot = *call.context.snapshot();
+  for (const NodeId node_id : {shard.leader.node_id, shard.follower.node_id}) {
+    if (node_id != 0 && snapshot.FindNode(node_id)->is_up && !shard.is_distrusted &&
+        snapshot.GetPlacementFault(shard.id, node_id).empty()) {
+      return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                       "shard {} needs no restore: its active placement on {} is intact", shard.id,
+                       snapshot.GetNodeName(node_id));
+    }
+  }
+  const metadata::PlacementPolicy policy(snapshot, call.context.config());
+  const metadata::WorkerLoads loads = metadata::PlacementPolicy::ComputeLoads(snapshot);
+  NodeId target_id = 0;
+  for (const NodeId id : policy.worker_ids()) {
+    if (!policy.CanReceive(snapshot, id, snapshot.GetShardSize(shard.id))) continue;
+    if (target_id == 0 || loads[id].placement_count < loads[target_id].placement_count) {
+      target_id = id;
+    }
+  }
+  if (target_id != 0) return target_id;
+  return MakeError(sqlstate::kInsufficientResources, "no worker can receive shard {}", shard.id);
+}
+
+Task<Result<RowBatch>> RestoreShard(AdminCall call) {
+  CO_ASSIGN_OR_RETURN(metadata::Shard shard, FindShard(call, call.arguments[0]));
+  CO_RETURN_IF_ERROR(ChooseRestoreTarget(call, shard).status());
+  std::string directory = call.context.snapshot()->backup_settings.directory();
+  if (!call.arguments[2].is_null()) {
+    CO_ASSIGN_OR_RETURN(directory, ParseDirectory(call.arguments[2]));
+  } else if (directory.empty()) {
+    co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                        "no backup is running, so the argument directory is required");
+  }
+  const backup::Archive archive(call.context.file_system(), directory,
+                                call.context.snapshot()->cluster_id);
+  auto prepare = [archive, shard] { return PrepareShardRestore(archive, shard); };
+  CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  // A placement may have returned meanwhile.
+  CO_ASSIGN_OR_RETURN(const NodeId node_id, ChooseRestoreTarget(call, shard));
+  const std::string loss = fmt::format(
+      "{} rebuilds shard {} from the backup, which has every write acknowledged before {}. Later "
+      "writes to this shard may be lost, also those of transactions that stay committed on other "
+      "shards.",
+      call.context.snapshot()->GetNodeName(node_id), shard.id,
+      backup::FormatTime(prepared.time_us));
+  if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
+  LOG_WARNING("an operator is restoring a shard", "effect", loss);
+  metadata::LossAcceptance& target = *prepared.command.mutable_shard_restore()->mutable_target();
+  target.set_shard_id(shard.id);
+  target.set_expected_epoch(shard.epoch);
+  target.set_node_id(node_id);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
+  CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
+  co_return MakeTextResult("Done. " + loss);
+}
+
+}  // namespace
+
+void AddRestoreFunctions(std::vector<AdminFunction>& functions) {
+  functions.push_back(DeclareFunction(
+      "restore_cluster", {{"directory", oid::kText}, {"target_time", oid::kTimestamptz, "NULL"}},
+      oid::kTimestamptz, RestoreCluster));
+  functions.push_back(DeclareFunction("restore_shard",
+                                      {{"shard_id", oid::kInt8},
+                                       {"confirm", oid::kBool, "false"},
+                                       {"directory", oid::kText, "NULL"}},
+                                      oid::kText, RestoreShard));
+}
+
+}  // namespace kintsugi::coordinator::admin

@@ -1,0 +1,221 @@
+#include "coordinator/expiry/shard_expiry.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+#include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/shard_requests.h"
+#include "io/future.h"
+#include "sql/tree/table_layout.h"
+#include "types/hash.h"
+#include "types/row.h"
+#include "types/values/failure.h"
+#include "types/values/interval.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+const ShrinkableLimit<size_t> kReadRowCount("expiry.read_row_count", 256, 3);
+// A delete of this many rows stays a short statement even if all their pages are on disk, so it
+// never holds the shard's other writes.
+const ShrinkableLimit<size_t> kDeleteRowCount("expiry.delete_row_count", 8, 2);
+// Each request is followed by a pause of this many times its latency, so a busy worker gets fewer.
+constexpr int64_t kPauseFactor = 3;
+constexpr int64_t kMinPauseUs = 2 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxPauseUs = kMicrosecondsPerSecond;
+// Writers of the other keys of a batch queue behind a delete that waits.
+constexpr uint32_t kLockTimeoutMs = 1;
+constexpr int64_t kDayUs = 86'400 * kMicrosecondsPerSecond;
+
+struct ExpiredRow {
+  std::string identity;  // Row codec.
+  uint64_t key_hash = 0;
+};
+
+class ShardExpiry final : private SchemaGuard {
+ public:
+  ShardExpiry(LoopContext& context, const catalog::Table& table, ShardId shard_id,
+              ExpiryMetrics& metrics)
+      : context_(context),
+        catalog_(context.snapshot()->catalog),
+        table_(table),
+        shard_id_(shard_id),
+        metrics_(metrics),
+        identity_indexes_(sql::GetIdentityIndexes(table)) {
+    std::vector<std::string> names;
+    std::vector<std::string> input_names;
+    for (const size_t index : identity_indexes_) {
+      names.push_back(sql::GetPhysicalName(table, index));
+      input_names.push_back(catalog::GetPhysicalColumnName(names.size()));
+    }
+    const std::string identity = absl::StrJoin(names, ", ");
+    const std::string table_name = catalog::GetPhysicalTableName(table.id());
+    const std::string column = catalog::GetPhysicalColumnName(table.expiry().column_id());
+    select_sql_ = fmt::format("SELECT {0} FROM {1} WHERE {2} < ?1 ORDER BY {2} LIMIT {3} OFFSET ?2",
+                              identity, table_name, column, kReadRowCount.value());
+    // The row may have changed since it was read. The unary plus keeps the plan on the identity.
+    delete_sql_ = fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT {} FROM {}) AND +{} < ?1",
+                              table_name, identity, absl::StrJoin(input_names, ", "),
+                              sql::RenderRowSet(-1, names.size()), column);
+  }
+
+  Task<Status> Run() {
+    CO_ASSIGN_OR_RETURN(cutoff_, ComputeCutoff());
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::vector<ExpiredRow> rows, co_await ReadRows());
+      for (std::span<const ExpiredRow> rest = rows; !rest.empty();) {
+        const size_t count = std::min(rest.size(), kDeleteRowCount.value());
+        CO_RETURN_IF_ERROR(co_await DeleteRows(rest.first(count)));
+        rest = rest.subspan(count);
+      }
+      if (!has_more_rows_) co_return Status();
+    }
+  }
+
+ private:
+  // A table that is being moved or rebuilt takes no write, and a delete may cascade to any table.
+  Status CheckSchema() override {
+    const metadata::Snapshot& snapshot = *context_.snapshot();
+    const bool has_blocked_tables = std::ranges::any_of(
+        catalog_->data().pending_operations(),
+        [](const auto& operation) { return !operation.blocked_table_ids().empty(); });
+    if (context_.is_serving() && snapshot.catalog->version() == catalog_->version() &&
+        !has_blocked_tables && snapshot.exclusive_locks.empty()) {
+      return {};
+    }
+    return MakeError(sqlstate::kSerializationFailure, "a schema change has interrupted the expiry");
+  }
+
+  // Rows expire early only if this coordinator's clock and the primary's are both ahead.
+  Result<int64_t> ComputeCutoff() const {
+    const int64_t now = types::ConvertUnixToTimestamp(
+        std::min(context_.loop().GetWallTimeUs(), context_.snapshot()->wall_time_us));
+    ASSIGN_OR_RETURN(const int64_t cutoff, types::CatchFailure([&] {
+                       return types::AddInterval(
+                           now, -types::Interval::Decode(table_.expiry().age()), {});
+                     }));
+    const catalog::Column& column = *catalog::FindColumn(table_, table_.expiry().column_id());
+    if (column.type_oid() != types::oid::kDate) return cutoff;
+    return cutoff / kDayUs - (cutoff % kDayUs < 0 ? 1 : 0);
+  }
+
+  Task<Result<std::vector<ExpiredRow>>> ReadRows() {
+    rpc::Request request = MakeRequest(rpc::READ, select_sql_);
+    types::AppendValue(types::ValueView::Integer(skipped_count_),
+                       request.mutable_statement()->mutable_parameters());
+    CO_ASSIGN_OR_RETURN(const rpc::Response response, co_await SendRequest(std::move(request)));
+    has_more_rows_ = response.is_partial() || response.row_count() == kReadRowCount;
+    CO_ASSIGN_OR_RETURN(const auto values, types::DecodeValues(response.rows()));
+    std::vector<ExpiredRow> rows(values.size() / identity_indexes_.size());
+    auto value = values.begin();
+    for (ExpiredRow& row : rows) {
+      for (const size_t index : identity_indexes_) {
+        if (table_.kind() == catalog::TABLE_DISTRIBUTED &&
+            index == sql::GetColumnIndex(table_, table_.distribution_column_id())) {
+          row.key_hash =
+              types::HashValue(table_.columns(static_cast<int>(index)).type_oid(), *value);
+        }
+        types::AppendValue(*value++, &row.identity);
+      }
+    }
+    co_return rows;
+  }
+
+  Task<Status> DeleteRows(std::span<const ExpiredRow> rows) {
+    rpc::Request request = MakeRequest(rpc::WRITE, delete_sql_);
+    request.set_lock_timeout_ms(kLockTimeoutMs);
+    rpc::RowSet& input = *request.mutable_statement()->add_inputs();
+    input.set_column_count(identity_indexes_.size());
+    input.set_row_count(rows.size());
+    std::set<uint64_t> key_hashes;
+    for (const ExpiredRow& row : rows) {
+      input.mutable_rows()->append(row.identity);
+      if (table_.kind() == catalog::TABLE_DISTRIBUTED) key_hashes.insert(row.key_hash);
+    }
+    request.mutable_key_hashes()->Add(key_hashes.begin(), key_hashes.end());
+    const Result<rpc::Response> response = co_await SendRequest(std::move(request));
+    if (response.ok()) {
+      KINTSUGI_PROBE("expiry.rows_deleted");
+      metrics_.deleted_row_count.Add(static_cast<int64_t>(response->changed_row_count()));
+      co_return Status();
+    }
+    const std::string_view code = response.status().error().sqlstate;
+    if (!code.starts_with("23") && code != sqlstate::kLockNotAvailable) co_return response.status();
+    if (rows.size() == 1) {
+      ++skipped_count_;
+      metrics_.skipped_row_count.Add();
+      co_return Status();
+    }
+    for (size_t index = 0; index < rows.size(); ++index) {
+      CO_RETURN_IF_ERROR(co_await DeleteRows(rows.subspan(index, 1)));
+    }
+    co_return Status();
+  }
+
+  rpc::Request MakeRequest(rpc::Operation operation, const std::string& sql) const {
+    rpc::Request request;
+    request.set_operation(operation);
+    request.set_shard_id(shard_id_);
+    request.mutable_statement()->set_sql(sql);
+    types::AppendValue(types::ValueView::Integer(cutoff_),
+                       request.mutable_statement()->mutable_parameters());
+    FillMissingContext(context_.loop(), request);
+    return request;
+  }
+
+  // Returns only the first part of a long result.
+  Task<Result<rpc::Response>> SendRequest(rpc::Request request) {
+    EventLoop& loop = context_.loop();
+    const int64_t start_time_us = loop.GetMonotonicTimeUs();
+    ShardCall call(context_.shard_client());
+    call.request() = std::move(request);
+    call.Start({.schema_guard = this});
+    const Status status = co_await call.Wait();
+    rpc::Response response = std::move(call.response());
+    call.Abandon();
+    co_await Sleep(loop, std::clamp(kPauseFactor * (loop.GetMonotonicTimeUs() - start_time_us),
+                                    kMinPauseUs, kMaxPauseUs));
+    CO_RETURN_IF_ERROR(status);
+    co_return response;
+  }
+
+  LoopContext& context_;
+  const catalog::CatalogPtr catalog_;
+  const catalog::Table& table_;
+  const ShardId shard_id_;
+  ExpiryMetrics& metrics_;
+  const std::vector<size_t> identity_indexes_;
+  std::string select_sql_;
+  std::string delete_sql_;
+  int64_t cutoff_ = 0;
+  int64_t skipped_count_ = 0;
+  bool has_more_rows_ = false;
+};
+
+}  // namespace
+
+ExpiryMetrics::ExpiryMetrics(MetricRegistry& registry)
+    : deleted_row_count(
+          registry.AddCounter("kintsugi_expired_rows_total", "Rows that expiry has deleted.")),
+      skipped_row_count(registry.AddCounter(
+          "kintsugi_expiry_skipped_rows_total",
+          "Attempts to delete an expired row that was locked or still referenced.")) {}
+
+Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
+                         ExpiryMetrics& metrics) {
+  const catalog::Table* table = context.snapshot()->catalog->FindTable(table_id);
+  const metadata::Shard* shard = context.snapshot()->FindShard(shard_id);
+  if (table == nullptr || !table->has_expiry() || shard == nullptr ||
+      shard->colocation_id != table->colocation_id()) {
+    co_return Status();
+  }
+  ShardExpiry expiry(context, *table, shard_id, metrics);
+  co_return co_await expiry.Run();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/metrics.h"
+#include "coordinator/execution/loop_context.h"
+
+namespace kintsugi::coordinator {
+
+struct ExpiryMetrics {
+  explicit ExpiryMetrics(MetricRegistry& registry);
+
+  Metric& deleted_row_count;
+  Metric& skipped_row_count;
+};
+
+// Deletes the expired rows of one table on one shard, a few in each write. It skips rows that are
+// locked or still referenced. It fails with 40001 if the catalog changes meanwhile.
+Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
+                         ExpiryMetrics& metrics);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+#include "metadata/command.pb.h"
+#include "metadata/snapshot.h"
+
+// The part of the metadata that a backup holds.
+namespace kintsugi::metadata {
+
+ClusterContent ExportContent(const Snapshot& snapshot);
+// Changes with the content, except when values of a sequence are reserved.
+uint64_t ComputeContentVersion(const Snapshot& snapshot);
+// Changes when values of a sequence are reserved.
+uint64_t HashSequenceValues(const Snapshot& snapshot);
+
+}  // namespace kintsugi::metadata

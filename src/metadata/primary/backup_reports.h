@@ -1,0 +1,12 @@
+#pragma once
+
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Adds a worker's BackupReport to `observations` if it has changed, and ends the restore orders
+// that the worker has carried out.
+void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::WorkerMessage& message,
+                         ObservationUpdate& observations);
+
+}  // namespace kintsugi::metadata

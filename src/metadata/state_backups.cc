@@ -1,0 +1,105 @@
+// The settings of backups, and the orders to restore from one.
+#include <algorithm>
+
+#include "metadata/schema_history.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+
+Status CheckClusterIsNew(const Snapshot& snapshot) {
+  const catalog::CatalogData& data = snapshot.catalog->data();
+  if (data.last_object_id() == catalog::MakeInitialCatalog("", "").last_object_id() &&
+      snapshot.reference_version == 0 && snapshot.backup_settings.backup_id() == 0) {
+    return {};
+  }
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "a backup can be restored only into a new cluster, which has never had a table, "
+                   "sequence, role or backup");
+}
+
+Status StateMachine::ChangeBackupSettings(const rpc::BackupSettings& settings) {
+  if (settings.backup_id() != 0 && settings.backup_id() != state_.backup_settings.backup_id()) {
+    return MakeError(sqlstate::kSerializationFailure, "the latest backup is {}, expected {}",
+                     state_.backup_settings.backup_id(), settings.backup_id());
+  }
+  state_.backup_settings = settings;
+  state_.backup_settings.set_backup_id(state_.index);
+  state_.backup_settings.set_started_at_us(wall_time_us_);
+  return {};
+}
+
+Status StateMachine::RestoreCluster(const ClusterRestore& restore) {
+  RETURN_IF_ERROR(CheckClusterIsNew(state_));
+  const ClusterContent& content = restore.content();
+  KINTSUGI_CHECK(restore.placements_size() == content.groups_size());
+  for (int index = 0; index < content.groups_size(); ++index) {
+    RETURN_IF_ERROR(
+        ValidatePlacement(restore.placements(index), content.groups(index).shard_count()));
+  }
+  state_.restore_order = restore.order();
+  catalog::CatalogData data = content.catalog();
+  data.set_version(std::max(data.version(), state_.catalog->version()) + 1);
+  for (catalog::Role& role : *data.mutable_roles()) {
+    if (role.id() == catalog::kBootstrapRoleId) role = *state_.catalog->FindRole(role.id());
+  }
+  state_.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
+  state_.references = state_.references->Apply(content.references());
+  ++state_.reference_version;
+  changes_.reference_changes.push_back(content.references());
+  for (const SequenceReset& sequence : content.sequences()) {
+    state_.sequences.Edit(sequence.sequence_id()) = {sequence.sequence_id(), sequence.value(),
+                                                     sequence.is_called()};
+  }
+  for (int index = 0; index < content.groups_size(); ++index) {
+    RestoreGroup(content.groups(index), restore.placements(index));
+  }
+  are_locks_changed_ = true;
+  return {};
+}
+
+// The shards keep their ids, which their entries need for replay. Repair adds the followers.
+void StateMachine::RestoreGroup(const ClusterContent::Group& group,
+                                const GroupPlacement& placement) {
+  auto history = std::make_shared<SchemaHistory>();
+  for (const rpc::SchemaChange& change : group.schema_history()) {
+    history->push_back(std::make_shared<const rpc::SchemaChange>(change));
+  }
+  state_.groups.Edit(group.id()) = {group.id(), group.first_shard_id(), group.shard_count(),
+                                    history->size(), history};
+  changes_.group_ids.push_back(group.id());
+  ShardId shard_id = group.first_shard_id();
+  for (const NodeId node_id : placement.leader_node_ids()) {
+    Shard& shard = EditShard(shard_id);
+    shard.id = shard_id;
+    shard.colocation_id = group.id();
+    state_.last_shard_id = std::max(state_.last_shard_id, shard_id);
+    OrderRestore(shard_id++, node_id);
+  }
+}
+
+Status StateMachine::RestoreShard(const ShardRestore& restore) {
+  rpc::RestoreOrder order = restore.order();
+  bool has_other_restore = false;
+  state_.shards.Visit([&](const Shard& shard) { has_other_restore |= shard.is_restoring; });
+  if (has_other_restore) {
+    const rpc::RestoreOrder& other = state_.restore_order;
+    if (other.has_cut() || other.directory() != order.directory()) {
+      return MakeError(sqlstate::kObjectInUse, "a restore from {} is in progress",
+                       other.directory());
+    }
+    order.set_min_closed_index(std::min(order.min_closed_index(), other.min_closed_index()));
+  }
+  RETURN_IF_ERROR(AcceptLoss(restore.target()));
+  state_.restore_order = std::move(order);
+  OrderRestore(restore.target().shard_id(), restore.target().node_id());
+  return {};
+}
+
+// The worker's report ends the order, through AcceptLoss().
+void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id) {
+  SetPlacements(shard_id, {node_id, 0}, {}, "it is being restored from a backup");
+  Shard& shard = EditShard(shard_id);
+  shard.is_distrusted = shard.is_restoring = true;
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "sql/ddl/editor.h"
+
+// The table options expire_column and expire_after.
+namespace kintsugi::sql::ddl {
+
+// Applies WITH (...) or SET (...), and adds the index that expiry needs if there is none.
+Status SetTableOptions(Editor& editor, catalog::Table* table, const NodeList& options);
+// Resetting either option ends the expiry.
+void ResetTableOptions(catalog::Table* table, const NodeList& options);
+// Fails if an edit has taken away what the table's expiry depends on.
+Status CheckExpiry(const catalog::Table& table);
+
+}  // namespace kintsugi::sql::ddl
