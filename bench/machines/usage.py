@@ -34,6 +34,7 @@ class UsageSample:
             "stolen_cores": steal,
             "read_mb_per_second": sum(int(disk[2]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
             "write_mb_per_second": sum(int(disk[6]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
+            "disk_reads_per_second": sum(int(disk[0]) for disk in disks),
             "disk_operations_per_second": sum(int(disk[0]) + int(disk[4]) for disk in disks),
             "sent_mb_per_second": read_network_counter("tx_bytes") / 1e6,
             "sent_packets_per_second": read_network_counter("tx_packets"),
