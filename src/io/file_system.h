@@ -21,11 +21,16 @@ enum class CacheAdvice {
   kWillNeed,        // Start reading the range into the page cache.
   kStartWriteback,  // Start writing the range's dirty pages. Promises no durability.
   kDontNeed,        // Drop the range's clean pages from the page cache.
+  kRandom,          // Never read ahead in the file.
 };
 
 struct alignas(kDirectIoAlignment) AlignedBlock {
   char bytes[kDirectIoAlignment];
 };
+
+inline std::span<char> GetBytes(std::span<AlignedBlock> blocks) {
+  return {reinterpret_cast<char*>(blocks.data()), blocks.size_bytes()};
+}
 
 class File {
  public:
@@ -34,10 +39,12 @@ class File {
   // Returns the number of bytes read, which is less than requested only at the end of the file.
   virtual Result<size_t> Read(uint64_t offset, std::span<char> buffer) = 0;
   // Like Read(), but from the disk even if the page cache holds the range. `offset` and the size of
-  // `buffer` must be multiples of kDirectIoAlignment.
+  // `buffer` must be multiples of kDirectIoAlignment. Such an address saves a copy.
   virtual Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) = 0;
   // Like Read(), but may fail with kNotCachedCode instead of waiting for the disk.
   virtual Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) = 0;
+  // Whether the page cache is known to hold all of the range. Starts no read.
+  virtual bool IsCached(uint64_t /*offset*/, uint64_t /*size_bytes*/) { return false; }
   // Writes all of `data`. After an error, any part of it may have been written.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
   // Like Write(), but bypasses the page cache if the file system can, and if `offset` and the
@@ -74,6 +81,11 @@ struct DiskSpace {
   uint64_t total_bytes = 0;
 };
 
+struct DiskCounters {
+  int64_t operation_count = 0;
+  int64_t size_bytes = 0;
+};
+
 // Creating, renaming and removing a file are durable only after SyncDirectory() on its directory.
 class FileSystem {
  public:
@@ -91,6 +103,9 @@ class FileSystem {
   virtual Result<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
   virtual Status SyncDirectory(const std::string& path) = 0;
   virtual Result<DiskSpace> GetDiskSpace(const std::string& path) = 0;
+  // What all processes have read and written on the device of `path`. Zeros if that is unknown.
+  // Waits for no disk.
+  virtual DiskCounters ReadDiskCounters(const std::string& /*path*/) { return {}; }
   // Fails at once if the directory is locked. Creates no file.
   virtual Result<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) = 0;
 

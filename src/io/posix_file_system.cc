@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
@@ -50,12 +52,15 @@ class PosixFile final : public File {
   Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) override {
     KINTSUGI_CHECK(offset % kDirectIoAlignment == 0 && buffer.size() % kDirectIoAlignment == 0);
     if (const FileDescriptor direct = Reopen(O_RDONLY | O_DIRECT); direct.is_open()) {
-      const auto blocks =
-          std::make_unique_for_overwrite<AlignedBlock[]>(buffer.size() / kDirectIoAlignment);
-      const ssize_t size =
-          TEMP_FAILURE_RETRY(pread(direct.get(), blocks.get(), buffer.size(), offset));
+      std::unique_ptr<AlignedBlock[]> blocks;
+      if (reinterpret_cast<uintptr_t>(buffer.data()) % kDirectIoAlignment != 0) {
+        blocks = std::make_unique_for_overwrite<AlignedBlock[]>(buffer.size() / kDirectIoAlignment);
+      }
+      const ssize_t size = TEMP_FAILURE_RETRY(
+          pread(direct.get(), blocks ? static_cast<void*>(blocks.get()) : buffer.data(),
+                buffer.size(), offset));
       if (size >= 0) {
-        std::memcpy(buffer.data(), blocks.get(), size);
+        if (blocks) std::memcpy(buffer.data(), blocks.get(), size);
         ASSIGN_OR_RETURN(const size_t remaining_size, Read(offset + size, buffer.subspan(size)));
         return size + remaining_size;
       }
@@ -77,6 +82,15 @@ class PosixFile final : public File {
     ASSIGN_OR_RETURN(const size_t remaining_size,
                      ReadIfCached(offset + size, buffer.subspan(size)));
     return size + remaining_size;
+  }
+
+  // cachestat(2) is in Linux since 6.5, but not in Debian 12's headers.
+  bool IsCached(uint64_t offset, uint64_t size_bytes) override {
+    constexpr int kCachestatNumber = 451;
+    const uint64_t range[] = {offset, size_bytes};
+    uint64_t page_counts[5] = {};  // The first is that of the cached pages.
+    return syscall(kCachestatNumber, descriptor_.get(), range, page_counts, 0) == 0 &&
+           page_counts[0] * getpagesize() >= size_bytes;
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
@@ -126,6 +140,8 @@ class PosixFile final : public File {
     if (advice == CacheAdvice::kStartWriteback) {
       // Without a WAIT flag this does not consume a writeback error, so Sync() still reports it.
       sync_file_range(descriptor_.get(), offset, size_bytes, SYNC_FILE_RANGE_WRITE);
+    } else if (advice == CacheAdvice::kRandom) {
+      posix_fadvise(descriptor_.get(), offset, size_bytes, POSIX_FADV_RANDOM);
     } else {
       posix_fadvise(descriptor_.get(), offset, size_bytes,
                     advice == CacheAdvice::kWillNeed ? POSIX_FADV_WILLNEED : POSIX_FADV_DONTNEED);
@@ -206,6 +222,23 @@ class PosixFileSystem final : public FileSystem {
     struct statvfs space {};
     if (statvfs(path.c_str(), &space) != 0) return MakeFileError("get the disk space of", path);
     return DiskSpace{space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize};
+  }
+
+  // See Documentation/block/stat.rst in Linux.
+  DiskCounters ReadDiskCounters(const std::string& path) override {
+    constexpr int64_t kSectorSizeBytes = 512;
+    struct stat attributes {};
+    if (stat(path.c_str(), &attributes) != 0) return {};
+    std::ifstream input(fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev),
+                                    minor(attributes.st_dev)));
+    DiskCounters counters;
+    for (int direction = 0; direction < 2; ++direction) {
+      int64_t operation_count = 0, merge_count = 0, sector_count = 0, duration_ms = 0;
+      if (!(input >> operation_count >> merge_count >> sector_count >> duration_ms)) return {};
+      counters.operation_count += operation_count;
+      counters.size_bytes += sector_count * kSectorSizeBytes;
+    }
+    return counters;
   }
 
   Result<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override {

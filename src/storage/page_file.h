@@ -58,6 +58,9 @@ class PageFile {
   // Reads whole pages without verifying them. What lies beyond the end of the file reads as zeros.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached) const;
+  bool IsCached(uint64_t offset, uint64_t size_bytes) const {
+    return file_->IsCached(offset, size_bytes);
+  }
 
   // These are not safe beside an update.
   PageNumber page_count() const { return page_count_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "storage/checkpoint.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -158,7 +159,7 @@ Status PageFileUpdate::WriteRun(PageMap::const_iterator end) {
     RETURN_IF_ERROR(
         next_page_->second->Read(&buffer_[GetPageOffset(next_page_->first) - run_offset]));
   }
-  budget_bytes_ -= static_cast<int64_t>(std::max(buffer_.size(), kMaxGapSize));
+  budget_bytes_ -= std::max(std::ssize(buffer_), kMinCheckpointWriteCostBytes);
   return file_.file_->Write(run_offset, buffer_);
 }
 

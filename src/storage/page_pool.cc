@@ -6,6 +6,7 @@
 #include "common/probe.h"
 #include "io/file_system.h"
 #include "storage/checksum.h"
+#include "storage/eviction_file.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -22,16 +23,19 @@ PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(st
   ++pool_->memory_page_count_;
 }
 
-PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum)
-    : pool_(pool), slot_(slot), checksum_(checksum) {
+PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum,
+                       std::shared_ptr<EvictionFile> eviction_file)
+    : pool_(pool), eviction_file_(std::move(eviction_file)), slot_(slot), checksum_(checksum) {
   MemoryAccount::Exempt(kHandleBytes);
-  ++pool_->spilled_page_count_;
+  ++(eviction_file_ ? pool_->evicted_page_count_ : pool_->spilled_page_count_);
 }
 
 PooledPage::~PooledPage() {
   MemoryAccount::Exempt(-kHandleBytes);
   if (bytes_) {
     --pool_->memory_page_count_;
+  } else if (eviction_file_) {
+    --pool_->evicted_page_count_;
   } else {
     --pool_->spilled_page_count_;
     pool_->FreeSlot(slot_);
@@ -43,13 +47,15 @@ Status PooledPage::Read(char* output, ReadMode mode) const {
     std::memcpy(output, bytes_.get(), kPageSize);
     return {};
   }
-  ASSIGN_OR_RETURN(size_t size,
-                   ReadWithMode(*pool_->spill_file_, slot_ * kPageSize, {output, kPageSize}, mode));
-  if (ComputeChecksum({output, size}, slot_) != checksum_) {
-    return MakeError(sqlstate::kDataCorrupted, "checksum mismatch in slot {} of {}", slot_,
-                     pool_->spill_path_);
-  }
-  return {};
+  File& file = eviction_file_ ? eviction_file_->file() : *pool_->spill_file_;
+  ASSIGN_OR_RETURN(size_t size, ReadWithMode(file, slot_ * kPageSize, {output, kPageSize}, mode));
+  return VerifyChecksum({output, size});
+}
+
+Status PooledPage::VerifyChecksum(std::string_view bytes) const {
+  if (ComputeChecksum(bytes, slot_) == checksum_) return {};
+  return MakeError(sqlstate::kDataCorrupted, "checksum mismatch in slot {} of {}", slot_,
+                   eviction_file_ ? eviction_file_->path() : pool_->spill_path_);
 }
 
 PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t memory_limit_bytes,
@@ -84,10 +90,17 @@ Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
   return page;
 }
 
+uint64_t PagePool::GetUsedBytes() const {
+  return (memory_page_count_ + spilled_page_count_) * kPageSize +
+         evicted_page_count_ * kHandleBytes;
+}
+
 bool PagePool::HasFreeMemory(bool is_bulk) const {
   const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
   return file_system_ == nullptr ||
-         memory_page_count_ + spilled_page_count_ / kSpilledPagesPerMemoryPage < page_limit;
+         memory_page_count_ +
+                 (spilled_page_count_ + evicted_page_count_) / kSpilledPagesPerMemoryPage <
+             page_limit;
 }
 
 bool PagePool::HasFreeSlot() {

@@ -14,22 +14,31 @@
 
 namespace kintsugi::storage {
 
+class EvictionFile;
 class PagePool;
 
-// An immutable page that is held in memory or in its pool's spill file. Thread-safe.
+// An immutable page that is held in memory, its pool's spill file or an EvictionFile. Thread-safe.
 class PooledPage {
  public:
   PooledPage(PagePool* pool, PageBlock bytes);
-  PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum);
+  PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum,
+             std::shared_ptr<EvictionFile> eviction_file = nullptr);
   PooledPage(const PooledPage&) = delete;
   PooledPage& operator=(const PooledPage&) = delete;
   ~PooledPage();
 
   // Copies kPageSize bytes to `output`.
   Status Read(char* output, ReadMode mode = ReadMode::kCached) const;
+  bool is_in_memory() const { return bytes_ != nullptr; }
+  bool is_evicted() const { return eviction_file_ != nullptr; }
 
  private:
+  friend class EvictionFile;
+
+  Status VerifyChecksum(std::string_view bytes) const;
+
   PagePool* pool_;
+  std::shared_ptr<EvictionFile> eviction_file_;
   PageBlock bytes_;
   uint64_t slot_ = 0;
   uint64_t checksum_ = 0;
@@ -60,10 +69,11 @@ class PagePool {
 
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
   uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }
-  // In memory and in the spill file.
-  uint64_t GetUsedBytes() const { return (memory_page_count_ + spilled_page_count_) * kPageSize; }
+  // In memory and in the spill file, with the handles of evicted pages.
+  uint64_t GetUsedBytes() const;
 
  private:
+  friend class EvictionFile;
   friend class PooledPage;
 
   bool HasFreeMemory(bool is_bulk) const;
@@ -77,6 +87,9 @@ class PagePool {
   DiskBudget disk_budget_;
   std::atomic<uint64_t> memory_page_count_ = 0;
   std::atomic<uint64_t> spilled_page_count_ = 0;
+  std::atomic<uint64_t> evicted_page_count_ = 0;
+  std::atomic<uint64_t> eviction_file_count_ = 0;
+  std::atomic<uint64_t> last_eviction_file_number_ = 0;
 
   std::mutex mutex_;
   // Open while any slot is allocated.

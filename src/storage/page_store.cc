@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/probe.h"
+#include "storage/eviction_file.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -89,6 +90,10 @@ void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoi
   }
   DropPagesAfter(page_count, committed_pages_, dropped_pages);
   MergePages(pages, committed_pages_);
+  if (evicted_page_count_ != 0) {
+    for (const PageHandle& page : dropped_pages) evicted_page_count_ -= page->is_evicted();
+    for (const auto& [page_number, page] : pages) evicted_page_count_ -= page && page->is_evicted();
+  }
   page_count_ = page_count;
   needs_checkpoint_ |= needs_checkpoint;
   current_snapshot_.reset();
@@ -159,8 +164,11 @@ Status PageStore::BeginCheckpoint() {
   PageMap obsolete_pages;
   std::vector<PageHandle> dropped_pages;
   std::vector<std::shared_ptr<PageSnapshot>> snapshots;
+  std::shared_ptr<EvictionFile> eviction_file;
   {
     const std::lock_guard lock(mutex_);
+    eviction_file.swap(eviction_file_);
+    evicted_page_count_ = 0;
     page_count = page_count_;
     DropPagesAfter(page_count, checkpointing_pages_, dropped_pages);
     MergePages(committed_pages_, checkpointing_pages_);
@@ -171,6 +179,14 @@ Status PageStore::BeginCheckpoint() {
   }
   obsolete_pages.clear();
   for (const auto& snapshot : snapshots) snapshot->PreservePages(checkpointing_pages_);
+  unloaded_page_numbers_.clear();
+  for (const auto& [page_number, page] : checkpointing_pages_) {
+    if (page->is_evicted()) unloaded_page_numbers_.push_back(page_number);
+  }
+  std::ranges::sort(unloaded_page_numbers_, [this](PageNumber left, PageNumber right) {
+    return EvictionFile::HasEarlierLocation(*checkpointing_pages_.at(right),
+                                            *checkpointing_pages_.at(left));
+  });
   if (!file_) {
     ASSIGN_OR_RETURN(new_file_, PageFile::Create(file_system_, paths_));
   }
@@ -180,7 +196,8 @@ Status PageStore::BeginCheckpoint() {
 }
 
 Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
-  Status status = update_->RunStep(size_bytes);
+  Status status =
+      unloaded_page_numbers_.empty() ? update_->RunStep(size_bytes) : LoadEvictedPages();
   if (status.ok() && !update_->is_finished()) return {};
   update_.reset();
   RETURN_IF_ERROR(status);
@@ -190,6 +207,11 @@ Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
   obsolete_pages.swap(checkpointing_pages_);
   lock.unlock();
   return ReleaseFileExcess();
+}
+
+bool PageStore::IsCached(uint64_t offset, uint64_t size_bytes) const {
+  const PageFile* file = GetFile();
+  return file == nullptr || file->IsCached(offset, size_bytes);
 }
 
 void PageStore::PrefetchPage(PageNumber page_number) const {

@@ -47,6 +47,12 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   Status ContinueCheckpoint(int64_t size_bytes);
   // For the checkpointing thread.
   bool is_checkpointing() const { return update_ != nullptr; }
+  // Moves up to 1 MiB of committed pages from memory to an EvictionFile, and returns their size.
+  // That is zero if a checkpoint would be about as cheap, or the file cannot be written. Call it on
+  // the checkpointing thread.
+  uint64_t EvictPages();
+  EvictionSizes GetEvictionSizes() const;
+  bool IsCached(uint64_t offset, uint64_t size_bytes) const;
   void PrefetchPage(PageNumber page_number) const;
 
   PageNumber GetPageCount() const;
@@ -66,6 +72,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   // The most pages that the last commit or a snapshot has.
   PageNumber GetNeededPageCount();
   Status ReleaseFileExcess();
+  PageMap SelectEvictablePages();
+  Status LoadEvictedPages();
   // Requires mutex_.
   void UpdateReservation();
 
@@ -77,6 +85,9 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   mutable std::mutex mutex_;
   std::unique_ptr<PageFile> file_;  // Null until the first checkpoint of a new shard.
   PageMap committed_pages_;
+  uint64_t evicted_page_count_ = 0;  // In committed_pages_.
+  std::shared_ptr<EvictionFile> eviction_file_;
+  PageNumber last_evicted_page_number_ = 0;
   // Changed only by a checkpoint, which therefore reads it without the mutex.
   PageMap checkpointing_pages_;
   PageNumber page_count_ = 0;
@@ -89,6 +100,7 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
 
   // These belong to the running checkpoint.
   std::unique_ptr<PageFile> new_file_;
+  std::vector<PageNumber> unloaded_page_numbers_;  // Evicted ones, by descending location.
   std::unique_ptr<PageFileUpdate> update_;
 };
 
@@ -105,6 +117,7 @@ class PageSnapshot : public PageSource {
                    ReadMode mode = ReadMode::kCached);
   // The number of its pages that later commits have replaced.
   uint64_t GetReplacedPageCount() const;
+  const PageStore& store() const { return *store_; }
 
  private:
   friend class PageStore;

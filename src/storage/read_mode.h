@@ -12,11 +12,15 @@ enum class ReadMode : uint8_t {
   kCached,
   kUncached,    // Bypasses the operating system's page cache, which can hide damage on the disk.
   kOnlyCached,  // May fail with kNotCachedCode instead of waiting for the disk.
+  kOnce,        // Uses the page cache if that has all of the range, but adds nothing to it.
 };
 
 inline Result<size_t> ReadWithMode(File& file, uint64_t offset, std::span<char> buffer,
                                    ReadMode mode) {
-  if (mode == ReadMode::kUncached) return file.ReadUncached(offset, buffer);
+  if (mode == ReadMode::kUncached ||
+      (mode == ReadMode::kOnce && !file.IsCached(offset, buffer.size()))) {
+    return file.ReadUncached(offset, buffer);
+  }
   if (mode == ReadMode::kOnlyCached) return file.ReadIfCached(offset, buffer);
   return file.Read(offset, buffer);
 }

@@ -87,6 +87,15 @@ Result<std::string> ShardSnapshot::ReadImage(uint64_t offset, uint64_t max_bytes
   return pages;
 }
 
+Status ShardSnapshot::ReadImageOnce(uint64_t offset, std::span<char> pages) const {
+  KINTSUGI_CHECK(offset % kPageSize == 0 && offset + pages.size() <= GetSizeBytes());
+  return pages_->ReadPages(offset / kPageSize + 1, pages, ReadMode::kOnce);
+}
+
+bool ShardSnapshot::IsCached(uint64_t offset, uint64_t size_bytes) const {
+  return pages_->store().IsCached(offset, size_bytes);
+}
+
 Status ShardSnapshot::Scrub(uint64_t offset, uint64_t max_bytes) const {
   KINTSUGI_CHECK(offset < GetSizeBytes());
   std::string pages(std::min(max_bytes, GetSizeBytes() - offset), '\0');

@@ -39,6 +39,10 @@ class ShardSnapshot {
   // Blocking. Returns up to `max_bytes` of the image from `offset`, both multiples of kPageSize,
   // after verifying every page's checksum.
   Result<std::string> ReadImage(uint64_t offset, uint64_t max_bytes) const;
+  // The same for exactly `pages`, without adding to the operating system's cache.
+  Status ReadImageOnce(uint64_t offset, std::span<char> pages) const;
+  // Whether that cache is known to hold all of the range.
+  bool IsCached(uint64_t offset, uint64_t size_bytes) const;
 
   // Blocking. Verifies the same range as the disk holds it, whatever the page cache holds. Requires
   // that `offset` is inside the image. A pass may take a new snapshot for each range.
