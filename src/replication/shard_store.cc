@@ -282,7 +282,15 @@ void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
 ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
   return {file_lsn_ - checkpointed_lsn_,       core_->file.GetUncheckpointedBytes(),
           first_uncheckpointed_time_us_,       last_commit_time_us_,
-          !is_open_ && checkpointed_lsn_ != 0, core_->file.GetFileExcess()};
+          !is_open_ && checkpointed_lsn_ != 0, core_->file.GetFileExcess(),
+          core_->file.GetEvictionSizes()};
+}
+
+void ShardStore::EvictPages(Function<void(uint64_t size_bytes)> done) {
+  auto size_bytes = std::make_shared<uint64_t>();
+  host_.loop().RunInBackground(
+      Lane::kBulk, [size_bytes, core = core_] { *size_bytes = core->file.EvictPages(); },
+      [size_bytes, done = std::move(done)]() mutable { done(*size_bytes); });
 }
 
 void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done) {

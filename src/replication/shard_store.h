@@ -141,11 +141,14 @@ class ShardStore {
     int64_t last_commit_time_us;
     bool holds_descriptor;  // The connection is closed, but the file stays open for these commits.
     storage::FileExcess file_excess;
+    storage::EvictionSizes eviction;
   };
   Backlog GetCheckpointBacklog() const;
   // Begins or continues to make them durable, by about `size_bytes` in the background. After the
   // last step the log may drop their entries. `done` also runs if the store is destroyed.
   void RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done);
+  // Runs PageStore::EvictPages in the background. `done` also runs if the store is destroyed.
+  void EvictPages(Function<void(uint64_t size_bytes)> done);
   // Closes the connection unless it is in use, or was used since the last call. Otherwise its
   // commit is no longer deferred.
   bool TryClose();

@@ -307,6 +307,17 @@ Result<bool> ShardFile::RunCheckpointStep(int64_t size_bytes, bool is_first) {
   return !store->is_checkpointing();
 }
 
+uint64_t ShardFile::EvictPages() {
+  const std::lock_guard file_lock(file_mutex_);
+  const std::shared_ptr<PageStore> store = GetStore();
+  return store ? store->EvictPages() : 0;
+}
+
+EvictionSizes ShardFile::GetEvictionSizes() const {
+  const std::shared_ptr<PageStore> store = GetStore();
+  return store ? store->GetEvictionSizes() : EvictionSizes();
+}
+
 Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change) {
   const std::lock_guard file_lock(file_mutex_);
   const ShardPaths paths(GetPathPrefix());

@@ -132,6 +132,9 @@ class ShardFile {
   // Blocking. The same in steps that write about `size_bytes`. Returns whether the checkpoint has
   // finished; it covers the commits that preceded the step that `is_first`.
   Result<bool> RunCheckpointStep(int64_t size_bytes, bool is_first);
+  // Blocking. See PageStore::EvictPages.
+  uint64_t EvictPages();
+  EvictionSizes GetEvictionSizes() const;
 
   // Blocking. These require !is_open() until they return, abandon an unfinished checkpoint, drop
   // the commits that are not durable, and are atomic and durable.
