@@ -21,6 +21,7 @@ enum class CacheAdvice {
   kWillNeed,        // Start reading the range into the page cache.
   kStartWriteback,  // Start writing the range's dirty pages. Promises no durability.
   kDontNeed,        // Drop the range's clean pages from the page cache.
+  kNoReuse,         // The same, unless the machine has free memory.
   kRandom,          // Never read ahead in the file.
 };
 
@@ -45,6 +46,9 @@ class File {
   virtual Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) = 0;
   // Whether the page cache is known to hold all of the range. Starts no read.
   virtual bool IsCached(uint64_t /*offset*/, uint64_t /*size_bytes*/) { return false; }
+  // Returns a bit for each of `block_count` (at most 64) blocks of kDirectIoAlignment bytes from
+  // the aligned `offset`. It is set if the page cache is known to lack the block. Starts no read.
+  virtual uint64_t FindUncachedBlocks(uint64_t /*offset*/, int /*block_count*/) { return 0; }
   // Writes all of `data`. After an error, any part of it may have been written.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
   // Like Write(), but bypasses the page cache if the file system can, and if `offset` and the

@@ -1,16 +1,21 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysinfo.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <mutex>
+#include <shared_mutex>
 
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
@@ -31,6 +36,60 @@ Result<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   if (!descriptor.is_open()) return MakeFileError("open", path);
   return descriptor;
 }
+
+bool IsFreeMemoryScarce() {
+  constexpr int kMinFreeMemoryDivisor = 8;
+  struct sysinfo memory {};
+  return sysinfo(&memory) == 0 && memory.freeram < memory.totalram / kMinFreeMemoryDivisor;
+}
+
+// An inaccessible mapping of a file, which mincore(2) needs to inspect the page cache.
+class ResidencyProbe {
+ public:
+  ~ResidencyProbe() { Unmap(); }
+
+  uint64_t FindUncachedBlocks(int descriptor, uint64_t offset, int block_count) {
+    static const bool is_supported = sysconf(_SC_PAGESIZE) == kDirectIoAlignment;
+    if (!is_supported) return 0;
+    std::array<unsigned char, 64> states{};
+    KINTSUGI_CHECK(block_count <= std::ssize(states));
+    const uint64_t end_offset = offset + block_count * kDirectIoAlignment;
+    std::shared_lock lock(mutex_);
+    if (end_offset > mapping_.size()) {
+      lock.unlock();
+      GrowMapping(descriptor, std::max(2 * end_offset, kMinMappingBytes));
+      lock.lock();
+    }
+    if (end_offset > mapping_.size() ||
+        mincore(&mapping_[offset], end_offset - offset, states.data()) != 0) {
+      return 0;
+    }
+    uint64_t blocks = 0;
+    for (int index = 0; index < block_count; ++index) {
+      if ((states[index] & 1) == 0) blocks |= uint64_t{1} << index;
+    }
+    return blocks;
+  }
+
+ private:
+  static constexpr uint64_t kMinMappingBytes = 1 << 30;
+
+  void GrowMapping(int descriptor, uint64_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    if (size_bytes <= mapping_.size()) return;
+    void* address = mmap(nullptr, size_bytes, PROT_NONE, MAP_PRIVATE, descriptor, 0);
+    if (address == MAP_FAILED) return;
+    Unmap();
+    mapping_ = {static_cast<char*>(address), size_bytes};
+  }
+
+  void Unmap() {
+    if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
+  }
+
+  std::shared_mutex mutex_;
+  std::span<char> mapping_;
+};
 
 class PosixFile final : public File {
  public:
@@ -93,6 +152,10 @@ class PosixFile final : public File {
            page_counts[0] * getpagesize() >= size_bytes;
   }
 
+  uint64_t FindUncachedBlocks(uint64_t offset, int block_count) override {
+    return residency_probe_.FindUncachedBlocks(descriptor_.get(), offset, block_count);
+  }
+
   Status Write(uint64_t offset, std::string_view data) override {
     while (!data.empty()) {
       const ssize_t size =
@@ -142,7 +205,7 @@ class PosixFile final : public File {
       sync_file_range(descriptor_.get(), offset, size_bytes, SYNC_FILE_RANGE_WRITE);
     } else if (advice == CacheAdvice::kRandom) {
       posix_fadvise(descriptor_.get(), offset, size_bytes, POSIX_FADV_RANDOM);
-    } else {
+    } else if (advice != CacheAdvice::kNoReuse || IsFreeMemoryScarce()) {
       posix_fadvise(descriptor_.get(), offset, size_bytes,
                     advice == CacheAdvice::kWillNeed ? POSIX_FADV_WILLNEED : POSIX_FADV_DONTNEED);
     }
@@ -157,6 +220,7 @@ class PosixFile final : public File {
 
   std::string path_;
   FileDescriptor descriptor_;
+  ResidencyProbe residency_probe_;
 };
 
 class PosixDirectoryLock final : public DirectoryLock {

@@ -135,6 +135,11 @@ bool IsLeafPage(PageNumber page_number, const char* page) {
   return type == kIndexLeaf || type == kTableLeaf;
 }
 
+bool IsInteriorPage(PageNumber page_number, const char* page) {
+  const auto type = static_cast<uint8_t>(page[GetHeaderOffset(page_number)]);
+  return type == kIndexInterior || type == kTableInterior;
+}
+
 Result<std::vector<PageReference>> ListPageReferences(PageNumber page_number, const char* page,
                                                       bool is_schema) {
   PageParser parser(page, is_schema);

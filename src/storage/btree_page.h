@@ -22,6 +22,8 @@ struct PageReference {
 };
 
 bool IsLeafPage(PageNumber page_number, const char* page);
+// May also be true for an overflow or free page.
+bool IsInteriorPage(PageNumber page_number, const char* page);
 
 // Lists the references of a B-tree page. The leaves of sqlite_schema also refer to the roots of the
 // other trees. Fails with XX001 if the page is malformed.

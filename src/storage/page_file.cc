@@ -19,7 +19,10 @@ uint64_t ParseNumber(const char* bytes) {
 }  // namespace
 
 PageFile::PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file)
-    : file_system_(file_system), paths_(std::move(paths)), file_(std::move(file)) {}
+    : file_system_(file_system), paths_(std::move(paths)), file_(std::move(file)) {
+  // PageLoader decides what to read ahead.
+  file_->Advise(0, 0, CacheAdvice::kRandom);
+}
 
 Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const ShardPaths& paths) {
   auto file = file_system->Open(paths.GetDatabase(), OpenMode::kReadWrite);

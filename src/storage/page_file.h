@@ -61,6 +61,8 @@ class PageFile {
   bool IsCached(uint64_t offset, uint64_t size_bytes) const {
     return file_->IsCached(offset, size_bytes);
   }
+  // For reads.
+  const std::shared_ptr<File>& file() const { return file_; }
 
   // These are not safe beside an update.
   PageNumber page_count() const { return page_count_; }
@@ -74,7 +76,7 @@ class PageFile {
 
   FileSystem* const file_system_;
   const ShardPaths paths_;
-  const std::unique_ptr<File> file_;
+  const std::shared_ptr<File> file_;
   PageNumber page_count_ = 0;
   Status failure_;
 };

@@ -21,6 +21,7 @@ constexpr int64_t kHandleBytes = kPageSize / kSpilledPagesPerMemoryPage;
 PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(std::move(bytes)) {
   MemoryAccount::Exempt(kHandleBytes);
   ++pool_->memory_page_count_;
+  pool_->clean_pages_.ShrinkTo(pool_->GetCleanPageLimit());
 }
 
 PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum,
@@ -97,10 +98,16 @@ uint64_t PagePool::GetUsedBytes() const {
 
 bool PagePool::HasFreeMemory(bool is_bulk) const {
   const uint64_t page_limit = is_bulk ? memory_page_limit_ / 8 * 7 : memory_page_limit_;
-  return file_system_ == nullptr ||
-         memory_page_count_ +
-                 (spilled_page_count_ + evicted_page_count_) / kSpilledPagesPerMemoryPage <
-             page_limit;
+  return file_system_ == nullptr || CountUsedMemoryPages() < page_limit;
+}
+
+uint64_t PagePool::GetCleanPageLimit() const {
+  return memory_page_limit_ - std::min(memory_page_limit_, CountUsedMemoryPages());
+}
+
+uint64_t PagePool::CountUsedMemoryPages() const {
+  return memory_page_count_ +
+         (spilled_page_count_ + evicted_page_count_) / kSpilledPagesPerMemoryPage;
 }
 
 bool PagePool::HasFreeSlot() {

@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "common/status.h"
+#include "storage/clean_page_cache.h"
 #include "storage/disk_budget.h"
 #include "storage/page_arena.h"
+#include "storage/page_loader.h"
 #include "storage/read_mode.h"
 
 namespace kintsugi::storage {
@@ -48,6 +50,7 @@ using PageHandle = std::shared_ptr<const PooledPage>;
 
 // Holds pages that need no durability: those waiting for a checkpoint, and SQLite's journals, sorts
 // and temporary tables. One per node, thread-safe. It must outlive its pages.
+// The memory that they leave free caches the pages of shard files.
 class PagePool {
  public:
   // Pages beyond `memory_limit_bytes` go to the file `spill_path`, which is created on first use
@@ -64,6 +67,11 @@ class PagePool {
   // Copies a page of a statement's temporary file. Fails with 53100 if the disk is nearly full.
   Result<PageHandle> StoreTemporary(const char* bytes);
 
+  CleanPageCache& clean_pages() { return clean_pages_; }
+  PageLoader& loader() { return loader_; }
+  // How many pages clean_pages() may hold now.
+  uint64_t GetCleanPageLimit() const;
+
   // Of the volume that holds the spill file.
   DiskBudget& disk_budget() { return disk_budget_; }
 
@@ -77,14 +85,17 @@ class PagePool {
   friend class PooledPage;
 
   bool HasFreeMemory(bool is_bulk) const;
+  uint64_t CountUsedMemoryPages() const;
   bool HasFreeSlot();
   Result<uint64_t> AllocateSlot();
   void FreeSlot(uint64_t slot);
 
+  CleanPageCache clean_pages_;
   FileSystem* const file_system_;
   const std::string spill_path_;
   const uint64_t memory_page_limit_;
   DiskBudget disk_budget_;
+  PageLoader loader_;
   std::atomic<uint64_t> memory_page_count_ = 0;
   std::atomic<uint64_t> spilled_page_count_ = 0;
   std::atomic<uint64_t> evicted_page_count_ = 0;

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/probe.h"
+#include "storage/btree_page.h"
 #include "storage/eviction_file.h"
 
 namespace kintsugi::storage {
@@ -61,12 +62,44 @@ PageHandle PageStore::FindPage(PageNumber page_number) const {
 Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) const {
   std::unique_lock lock(mutex_);
   const PageHandle page = FindPage(page_number);
-  const PageFile* file = file_.get();
   lock.unlock();
-  if (page) return page->Read(output, mode);
   // No checkpoint can write this page meanwhile, because the writer would have to commit it first.
-  RETURN_IF_ERROR(file->ReadPages(page_number, {output, kPageSize}, mode));
-  return VerifyPageChecksum(page_number, output, path_);
+  return page ? page->Read(output, mode) : ReadFilePage(page_number, output, mode);
+}
+
+Status PageStore::ReadFilePage(PageNumber page_number, char* output, ReadMode mode) const {
+  const bool is_reuse = mode != ReadMode::kScan && mode != ReadMode::kPrefetch;
+  if (pool_->clean_pages().ReadPage(read_state_.MakeKey(page_number), output, is_reuse)) {
+    if (mode != ReadMode::kPrefetch) read_state_.NoteRead(page_number);
+    return {};
+  }
+  std::unique_lock lock(mutex_);
+  const PageFile* file = file_.get();
+  const uint64_t checkpoint_count = checkpoint_count_;
+  lock.unlock();
+  ASSIGN_OR_RETURN(const size_t size,
+                   pool_->loader().ReadPage(file->file(), read_state_, page_number, output, mode));
+  std::memset(output + size, 0, kPageSize - size);
+  RETURN_IF_ERROR(VerifyPageChecksum(page_number, output, path_));
+  CachePage(page_number, output, mode, checkpoint_count);
+  return {};
+}
+
+void PageStore::CachePage(PageNumber page_number, const char* page, ReadMode mode,
+                          uint64_t checkpoint_count) const {
+  CleanPageCache& cache = pool_->clean_pages();
+  const uint64_t page_limit = pool_->GetCleanPageLimit();
+  if (mode == ReadMode::kScan || page_limit == 0) return;
+  // A leaf of a file that the operating system caches whole is not worth a second copy.
+  const bool is_interior = IsInteriorPage(page_number, page);
+  if (!is_interior && !read_state_.has_recent_miss()) return;
+  cache.ShrinkTo(page_limit - 1);
+  const std::lock_guard lock(mutex_);
+  if (checkpoint_count != checkpoint_count_ || page_number > page_count_ || FindPage(page_number)) {
+    return;
+  }
+  cache.InsertPage(read_state_.MakeKey(page_number), page, is_interior,
+                   /*is_prefetched=*/mode == ReadMode::kPrefetch);
 }
 
 void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoint) {
@@ -89,6 +122,7 @@ void PageStore::Commit(PageMap pages, PageNumber page_count, bool needs_checkpoi
     keep_old_pages(checkpointing_pages_, page_count + 1);
   }
   DropPagesAfter(page_count, committed_pages_, dropped_pages);
+  for (const auto& page : pages) pool_->clean_pages().ErasePage(read_state_.MakeKey(page.first));
   MergePages(pages, committed_pages_);
   if (evicted_page_count_ != 0) {
     for (const PageHandle& page : dropped_pages) evicted_page_count_ -= page->is_evicted();
@@ -205,6 +239,7 @@ Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
   std::unique_lock lock(mutex_);
   if (!file_) file_ = std::move(new_file_);
   obsolete_pages.swap(checkpointing_pages_);
+  ++checkpoint_count_;
   lock.unlock();
   return ReleaseFileExcess();
 }
@@ -215,9 +250,15 @@ bool PageStore::IsCached(uint64_t offset, uint64_t size_bytes) const {
 }
 
 void PageStore::PrefetchPage(PageNumber page_number) const {
-  char page[kPageSize];
-  // Beside the writer, the read may see a torn page.
-  if (page_number <= GetPageCount()) std::ignore = ReadPage(page_number, page, ReadMode::kCached);
+  std::unique_lock lock(mutex_);
+  const PageHandle page = FindPage(page_number);
+  // A snapshot may need the file's version of a page that has changed since.
+  const bool reads_file = page_number <= file_page_count_ && (!page || !snapshots_.empty());
+  lock.unlock();
+  char bytes[kPageSize];
+  if (page) std::ignore = page->Read(bytes);
+  // Beside a checkpoint, the read may see a torn page.
+  if (reads_file) std::ignore = ReadFilePage(page_number, bytes, ReadMode::kPrefetch);
 }
 
 PageNumber PageStore::GetPageCount() const {
@@ -255,7 +296,16 @@ Status PageSnapshot::FindPages(PageNumber first_page_number, std::span<PageHandl
 }
 
 Status PageSnapshot::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
-  return ReadPages(page_number, {output, kPageSize}, mode);
+  PageHandle page;
+  RETURN_IF_ERROR(FindPages(page_number, {&page, 1}));
+  if (!page) {
+    Status status = store_->ReadFilePage(page_number, output, mode);
+    // A checkpoint may have overwritten the page meanwhile, but only after preserving it.
+    RETURN_IF_ERROR(FindPages(page_number, {&page, 1}));
+    if (!page) return status;
+  }
+  RETURN_IF_ERROR(page->Read(output, mode));
+  return VerifyPageChecksum(page_number, output, store_->path());
 }
 
 Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output,

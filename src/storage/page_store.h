@@ -53,6 +53,7 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   uint64_t EvictPages();
   EvictionSizes GetEvictionSizes() const;
   bool IsCached(uint64_t offset, uint64_t size_bytes) const;
+  // Loads the page for which a read with kOnlyCached has failed. Errors are left to its next read.
   void PrefetchPage(PageNumber page_number) const;
 
   PageNumber GetPageCount() const;
@@ -69,6 +70,11 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   PageHandle FindPage(PageNumber page_number) const;
   std::vector<std::shared_ptr<PageSnapshot>> CollectLiveSnapshots();
   const PageFile* GetFile() const;
+  // Reads and verifies the file's version of a page, through the caches.
+  Status ReadFilePage(PageNumber page_number, char* output, ReadMode mode) const;
+  // Caches a page whose read began after `checkpoint_count` checkpoints, unless it is outdated.
+  void CachePage(PageNumber page_number, const char* page, ReadMode mode,
+                 uint64_t checkpoint_count) const;
   // The most pages that the last commit or a snapshot has.
   PageNumber GetNeededPageCount();
   Status ReleaseFileExcess();
@@ -81,15 +87,18 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   const ShardPaths paths_;
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
+  mutable PageLoader::FileState read_state_{pool_->loader()};
 
   mutable std::mutex mutex_;
   std::unique_ptr<PageFile> file_;  // Null until the first checkpoint of a new shard.
+  // The pool's clean pages include no page of these two maps.
   PageMap committed_pages_;
   uint64_t evicted_page_count_ = 0;  // In committed_pages_.
   std::shared_ptr<EvictionFile> eviction_file_;
   PageNumber last_evicted_page_number_ = 0;
   // Changed only by a checkpoint, which therefore reads it without the mutex.
   PageMap checkpointing_pages_;
+  uint64_t checkpoint_count_ = 0;
   PageNumber page_count_ = 0;
   // The file's length, which a compaction leaves above page_count_.
   PageNumber file_page_count_ = 0;

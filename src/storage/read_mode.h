@@ -10,6 +10,8 @@ namespace kintsugi::storage {
 
 enum class ReadMode : uint8_t {
   kCached,
+  kPrefetch,    // kCached, for a statement that is repeated afterwards.
+  kScan,        // kCached, for a statement that reads too many pages for caches to keep them.
   kUncached,    // Bypasses the operating system's page cache, which can hide damage on the disk.
   kOnlyCached,  // May fail with kNotCachedCode instead of waiting for the disk.
   kOnce,        // Uses the page cache if that has all of the range, but adds nothing to it.

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <utility>
+
+namespace kintsugi::storage {
+
+// Marks work of the calling thread that must not wait for the disk, now or when it is undone. The
+// pages that it stores stay in memory, even beyond their PagePool's limit, and the rollback journal
+// keeps the old content of the pages that it changes.
+class NonBlockingScope {
+ public:
+  explicit NonBlockingScope(bool is_active = true)
+      : was_active_(std::exchange(is_active_, is_active_ || is_active)) {}
+  NonBlockingScope(const NonBlockingScope&) = delete;
+  NonBlockingScope& operator=(const NonBlockingScope&) = delete;
+  ~NonBlockingScope() { is_active_ = was_active_; }
+
+  static bool is_active() { return is_active_; }
+
+ private:
+  static inline constinit thread_local bool is_active_ = false;
+  const bool was_active_;
+};
+
+}  // namespace kintsugi::storage
