@@ -29,7 +29,7 @@ include(cmake/targets.cmake)
 # Globbing makes CMake run again when a directory is added.
 file(GLOB library_projects CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 # A directory may depend only on directories that precede it in this list.
-foreach(directory common io rpc types catalog sql pgwire storage consensus metadata replication
+foreach(directory common io rpc health types catalog sql pgwire storage consensus metadata replication
                   shard repair backup coordinator worker cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})

@@ -12,12 +12,14 @@ def run_nft(rules: str) -> None:
     subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
 
 
-def drop_node_packets(machine: Machine) -> None:
+def drop_node_packets(machine: Machine, percent: int = 100,
+                      hooks: tuple[str, ...] = ("input", "output")) -> None:
     ports = f"{machine.port + SQL_PORT_OFFSET}-{machine.port + METRICS_PORT_OFFSET}"
-    rules = "".join(f"meta l4proto {{ tcp, udp }} th {field} {ports} drop; "
+    selection = f"numgen random mod 100 < {percent} " if percent < 100 else ""
+    rules = "".join(f"meta l4proto {{ tcp, udp }} th {field} {ports} {selection}drop; "
                     for field in ["sport", "dport"])
     chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; {rules}}}\n"
-                     for hook in ["input", "output"])
+                     for hook in hooks)
     run_nft(f"{TABLE} {{\n{chains}}}\n")
 
 

@@ -1,5 +1,7 @@
 """The step that runs checked load, with or without a fault."""
 
+import contextlib
+import copy
 import json
 import signal
 import subprocess
@@ -8,6 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from degradation import CONDITIONS
 from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
 from packet_filter import accept_node_packets, drop_node_packets
@@ -48,6 +51,13 @@ def resolve_names(machine: Machine, names: str) -> list[str]:
     return names.replace("primary", values[machine.client_host]).split("+")
 
 
+def exclude_coordinators(machine: Machine, names: list[str]) -> Machine:
+    result = copy.copy(machine)
+    result.urls = [url for index, url in enumerate(machine.urls)
+                   if f"coordinator-{index + 1}" not in names]
+    return result
+
+
 def summarize_usage(machine: Machine, rates: dict[str, Counters]) -> Report:
     groups = {"client": [machine.client_host], "coordinators": machine.coordinator_hosts,
               "workers": [host for host in machine.worker_hosts
@@ -70,37 +80,47 @@ def describe_repairs(machine: Machine, start_time: float) -> Report:
 
 
 def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = "",
-                heal_after: str = "", external: str = "", **options: str) -> Report | None:
+                heal_after: str = "", external: str = "", degrade: str = "",
+                condition: str = "loss", avoid: str = "", **options: str) -> Report | None:
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
     is `kill`, `pause` or `cut` (all packets are dropped): nodes, racks or `primary`, joined by +.
     A cut ends after `heal_after` seconds. Without that, the nodes are killed after the run. The
     script exits on the machines of `external`, so that you can destroy them during the run.
+    The fault `degrade` imposes a `condition` until the run ends: loss or inbound-loss (10%),
+    inbound-cut, cpu, or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
+    Clients do not use the coordinators of `avoid`.
     Reports the mean and maximum usage of the machines in each role."""
     nodes = [node for node in find_nodes(machine.directory) if node.role != "ballast"]
     victims = find_nodes(machine.directory, resolve_names(machine, kill or pause or cut))
+    is_degraded = bool(find_nodes(machine.directory, resolve_names(machine, degrade)))
+    client = exclude_coordinators(machine, resolve_names(machine, avoid))
     if find_nodes(machine.directory, external.split("+")):
         raise SystemExit()
     start_time = time.time()
     report_file = machine.output_directory / time.strftime("traffic-%Y%m%d-%H%M%S.json")
     options = {**DEFAULT_OPTIONS, **options, "json": str(report_file)}
     prefixes, windows = [FIRST_SECOND_LINE, END_LINE], ["whole_run"]
-    if kill or pause or cut:
+    if kill or pause or cut or degrade:
         options["fault_command"] = "true"  # Each machine signals its own nodes.
         prefixes, windows = [FIRST_SECOND_LINE, FAULT_LINE, END_LINE], ["before_fault", "incident"]
 
     samples = []
+    conditions = contextlib.ExitStack()
     try:
-        for prefix in (run_bench(machine, options, report_file.with_suffix(".log"), prefixes)
+        for prefix in (run_bench(client, options, report_file.with_suffix(".log"), prefixes)
                        if machine.is_client else prefixes):
             machine.barrier.gather_values()
             if prefix == FAULT_LINE and cut and victims:
                 drop_node_packets(machine)
                 if heal_after:
                     threading.Timer(float(heal_after), accept_node_packets).start()
+            elif prefix == FAULT_LINE and is_degraded:
+                conditions.enter_context(CONDITIONS[condition](machine))
             elif prefix == FAULT_LINE:
                 signal_nodes(victims, signal.SIGKILL if kill else signal.SIGSTOP)
             samples.append(UsageSample(nodes))
     finally:
+        conditions.close()
         if not heal_after:
             signal_nodes(victims, signal.SIGKILL)
         if cut and victims:

@@ -44,7 +44,7 @@ Status PrepareSpillDirectory(FileSystem& file_system, const std::string& path) {
 class Coordinator::Implementation {
  public:
   Implementation(const NodeConfig& config, EventLoop& control_loop,
-                 std::vector<EventLoop*> sql_loops, FileSystem& file_system)
+                 std::vector<EventLoop*> sql_loops, EventLoop& probe_loop, FileSystem& file_system)
       : config_(config),
         control_loop_(control_loop),
         sql_loops_(std::move(sql_loops)),
@@ -52,7 +52,8 @@ class Coordinator::Implementation {
                    .file_system = file_system,
                    .spill_directory = config_.data_directory + "/spill",
                    .backup_progress = &backup_progress_},
-        metadata_(config_, control_loop, sql_loops_, file_system, MakeAdminPassword(config_)) {}
+        metadata_(config_, control_loop, sql_loops_, probe_loop, file_system,
+                  MakeAdminPassword(config_)) {}
 
   Status Start() {
     ASSIGN_OR_RETURN(resources_.credentials, rpc::Credentials::FromConfig(config_));
@@ -101,9 +102,10 @@ class Coordinator::Implementation {
 };
 
 Coordinator::Coordinator(const NodeConfig& config, EventLoop& control_loop,
-                         std::vector<EventLoop*> sql_loops, FileSystem& file_system)
+                         std::vector<EventLoop*> sql_loops, EventLoop& probe_loop,
+                         FileSystem& file_system)
     : implementation_(std::make_unique<Implementation>(config, control_loop, std::move(sql_loops),
-                                                       file_system)) {}
+                                                       probe_loop, file_system)) {}
 
 Coordinator::~Coordinator() = default;
 

@@ -11,14 +11,15 @@
 
 namespace kintsugi::coordinator {
 
-// A coordinator node: Raft and metadata on the control loop, and clients on the SQL loops. The
-// loops may all be the same one. They and `file_system` outlive the node.
+// A coordinator node: Raft and metadata on the control loop, heartbeats on the probe loop, and
+// clients on the SQL loops. The loops may all be the same one. They and `file_system` outlive the
+// node.
 //
 // The constructor, Start() and the destructor run while no other thread runs any of the loops.
 class Coordinator {
  public:
   Coordinator(const NodeConfig& config, EventLoop& control_loop, std::vector<EventLoop*> sql_loops,
-              FileSystem& file_system);
+              EventLoop& probe_loop, FileSystem& file_system);
   ~Coordinator();
 
   // Recovers the metadata and opens the node and SQL ports. Statements wait for a session lease.

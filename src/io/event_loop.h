@@ -10,6 +10,8 @@
 #include "common/metrics.h"
 #include "common/status.h"
 #include "io/connection.h"
+#include "io/datagram_socket.h"
+#include "io/sync_gauge.h"
 
 namespace kintsugi {
 
@@ -63,9 +65,21 @@ class EventLoop {
   // Runs `work` on a thread of `lane`, and then `done` on this loop. Both are destroyed on this
   // loop. `work` cannot be cancelled, so it must own, or share ownership of, all that it touches.
   virtual void RunInBackground(Lane lane, Callback work, Callback done) = 0;
+  // RunInBackground() for a write and sync of the loop's one log, which sync_gauge() then shows.
+  void RunLogSync(uint64_t size_bytes, Callback work, Callback done) {
+    sync_gauge_.BeginSync(GetMonotonicTimeUs(), size_bytes);
+    auto measured_work = [this, work = std::move(work)]() mutable {
+      work();
+      sync_gauge_.EndSync();
+    };
+    RunInBackground(Lane::kLogSync, std::move(measured_work), std::move(done));
+  }
+  const SyncGauge& sync_gauge() const { return sync_gauge_; }  // Thread-safe.
 
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
+  // The CPU time of all threads of the process, or 0 if it is unknown.
+  virtual int64_t GetProcessCpuTimeUs() { return 0; }
 
   // Returns the fraction of the time since the last call in which the loop worked on a core. It is
   // at most 0.6 while the loop has time to sleep between batches.
@@ -95,6 +109,9 @@ class EventLoop {
                                   AcceptHandler on_accept) = 0;
   // Whether the peer of a started connection may send during TransferConnection().
   virtual bool CanTransferActiveConnections() const { return false; }
+  // `on_readable` runs while datagrams are waiting. If it is null, they do not wake the loop.
+  virtual Result<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(const std::string& address,
+                                                                     Callback on_readable) = 0;
 
   // The node's registry: all loops of a node return the same one.
   virtual MetricRegistry& metrics() = 0;
@@ -103,6 +120,9 @@ class EventLoop {
   virtual TimerId AddTimer(int64_t delay_us, Callback callback) = 0;
   virtual void CancelTimer(TimerId id) = 0;
   virtual bool IsTimerPending(TimerId id) const = 0;
+
+ private:
+  SyncGauge sync_gauge_;
 };
 
 // A one-shot timer that is cancelled on destruction. Its callback may restart or destroy it.

@@ -15,6 +15,7 @@
 #include "io/epoll_driver.h"
 #include "io/tcp_listener.h"
 #include "io/timer_queue.h"
+#include "io/udp_socket.h"
 #include "io/uring_driver.h"
 #include "io/wake_coalescer.h"
 #include "io/working_set.h"
@@ -177,6 +178,13 @@ class LinuxEventLoop final : public SystemEventLoop {
   }
 
   bool CanTransferActiveConnections() const override { return can_transfer_active_connections_; }
+
+  Result<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(const std::string& address,
+                                                             Callback on_readable) override {
+    return OpenUdpSocket(*this, poller_, address, std::move(on_readable));
+  }
+
+  int64_t GetProcessCpuTimeUs() override { return ReadClockUs(CLOCK_PROCESS_CPUTIME_ID); }
 
   double MeasureUtilization() override {
     const int64_t now_us = GetMonotonicTimeUs();

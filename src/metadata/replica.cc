@@ -10,6 +10,7 @@
 namespace kintsugi::metadata {
 namespace {
 
+constexpr size_t kMaxWaitingWorkerCount = 4096;
 constexpr int64_t kShutdownTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
 
 bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
@@ -18,9 +19,11 @@ bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
 
 }  // namespace
 
-Replica::Replica(EventLoop& loop, const NodeConfig& config, FileSystem& file_system,
-                 SharedState& shared_state, AdminPassword admin_password, Callback on_published)
+Replica::Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& config,
+                 FileSystem& file_system, SharedState& shared_state, AdminPassword admin_password,
+                 Callback on_published)
     : loop_(loop),
+      probe_loop_(probe_loop),
       config_(config),
       file_system_(file_system),
       shared_state_(shared_state),
@@ -47,6 +50,9 @@ Status Replica::Start() {
           [this](bool is_heartbeat_due) { Tick(is_heartbeat_due); }});
   RETURN_IF_ERROR(member_->Start(file_system_));
   log_ = &member_->log();
+  health_ = std::make_unique<CoordinatorHealth>(config_, loop_, probe_loop_, *log_, [this] {
+    if (primary_ != nullptr) primary_->UpdateSuspicions();
+  });
   session_ = std::make_unique<SessionKeeper>(
       loop_, config_, log_->state(), admin_password_, [this](CommandBatch batch) {
         CoordinatorMessage message;
@@ -65,6 +71,7 @@ Status Replica::Start() {
 
 void Replica::Tick(bool is_heartbeat_due) {
   session_->Tick();
+  health_->Tick(is_heartbeat_due);
   for (Command& renewal : std::exchange(batched_renewals_, {})) log_->Append(std::move(renewal));
   if (primary_ != nullptr) primary_->Tick();
   if (is_heartbeat_due) {
@@ -160,9 +167,20 @@ void Replica::HandleConnected(const std::string& peer_name) {
   if (primary_ != nullptr) primary_->SendAllObservations(FindCoordinatorId(peer_name));
 }
 
+bool Replica::IsBecomingPrimary() const {
+  return primary_ == nullptr && (log_->raft().role() == consensus::Raft::Role::kCandidate ||
+                                 log_->raft().role() == consensus::Raft::Role::kLeader);
+}
+
 void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
+  channel->ResumeReading();
   if (primary_ != nullptr) return primary_->AcceptWorker(std::move(channel));
   channel->Start({[](std::string_view, std::string_view) {}, [](const Status&) {}});
+  if (IsBecomingPrimary()) {
+    channel->PauseReading();
+    if (waiting_workers_.size() == kMaxWaitingWorkerCount) waiting_workers_.pop_front();
+    return waiting_workers_.push_back(std::move(channel));
+  }
   SendNotPrimary(*channel, log_->state().FindNode(FindCoordinatorId(log_->raft().leader_id())));
 }
 
@@ -223,6 +241,7 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     session_->OnApplied(changes, was_restored);
     Publish();
   }
+  health_->AnnounceCandidacy();
   std::pair leader{raft.term(), raft.leader_id()};
   if (leader != known_leader_) {
     known_leader_ = leader;
@@ -237,6 +256,9 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     std::exchange(primary_, nullptr)->Resign();
   }
   if (primary_ == nullptr || has_applied) UpdatePrimary(changes);
+  for (; !waiting_workers_.empty() && !IsBecomingPrimary(); waiting_workers_.pop_front()) {
+    AcceptWorker(std::move(waiting_workers_.front()));
+  }
   if (shared_state_.loops.empty()) ReportApplied();
   if (on_shutdown_) ContinueShutdown();
 }
@@ -251,11 +273,11 @@ void Replica::IndexCoordinators() {
 void Replica::UpdatePrimary(const Changes& changes) {
   if (primary_ != nullptr) return primary_->OnApplied(snapshot_, changes);
   if (!log_->raft().IsReadyLeader()) return;
-  primary_ =
-      std::make_unique<Primary>(loop_, config_, *log_, primary_metrics_, session_clocks_,
-                                [this](NodeId to, const CoordinatorMessage& message) {
-                                  SendTo(std::string(log_->state().GetNodeName(to)), message);
-                                });
+  primary_ = std::make_unique<Primary>(
+      loop_, config_, *log_, primary_metrics_, session_clocks_, health_->reports(),
+      [this](NodeId to, const CoordinatorMessage& message) {
+        SendTo(std::string(log_->state().GetNodeName(to)), message);
+      });
   primary_->Start(snapshot_, admin_password_);
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
 
+#include "metadata/coordinator_health.h"
 #include "metadata/primary/primary.h"
 #include "metadata/raft_member.h"
 #include "metadata/session_keeper.h"
@@ -16,7 +18,7 @@ namespace kintsugi::metadata {
 class Replica {
  public:
   // `on_published` runs after each change of shared_state.publication.
-  Replica(EventLoop& loop, const NodeConfig& config, FileSystem& file_system,
+  Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& config, FileSystem& file_system,
           SharedState& shared_state, AdminPassword admin_password, Callback on_published);
 
   Status Start();
@@ -38,6 +40,7 @@ class Replica {
   NodeId FindCoordinatorId(const std::string& name) const;
   void IndexCoordinators();
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
+  bool IsBecomingPrimary() const;
   // Also delivers to this coordinator.
   void SendTo(const std::string& to, CoordinatorMessage message);
   void AnswerPositionQuery(const std::string& from, PositionQuery query);
@@ -48,6 +51,7 @@ class Replica {
   std::string DescribeUnavailability() const;
 
   EventLoop& loop_;
+  EventLoop& probe_loop_;
   const NodeConfig& config_;
   FileSystem& file_system_;
   SharedState& shared_state_;
@@ -61,8 +65,11 @@ class Replica {
   std::unique_ptr<RaftMember> member_;
   ReplicatedLog* log_ = nullptr;  // Owned by member_.
   std::unique_ptr<SessionKeeper> session_;
+  std::unique_ptr<CoordinatorHealth> health_;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<rpc::ChannelServer> server_;
+  // Workers that followed this coordinator's announcement, and wait for the end of its election.
+  std::deque<std::unique_ptr<rpc::Channel>> waiting_workers_;
 
   std::pair<consensus::Term, std::string> known_leader_;
   SnapshotPtr snapshot_;

@@ -163,8 +163,10 @@ void ReplicatedLog::StartWrite(std::shared_ptr<const consensus::PersistentState>
     TransferLeadership();
     write_retry_timer_.Start(kWriteRetryIntervalUs, [this, write] { StartWrite(write); });
   };
-  loop_.RunInBackground(
-      Lane::kLogSync, [file = file_, write, status] { *status = file->Write(*write); },
+  size_t size_bytes = write->image.data ? write->image.data->size() : 0;
+  for (const consensus::Entry& entry : write->entries) size_bytes += entry.data().size();
+  loop_.RunLogSync(
+      size_bytes, [file = file_, write, status] { *status = file->Write(*write); },
       lifetime_.Guard(std::move(finish)));
 }
 

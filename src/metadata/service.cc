@@ -6,7 +6,7 @@
 namespace kintsugi::metadata {
 
 Service::Service(const NodeConfig& config, EventLoop& control_loop,
-                 std::vector<EventLoop*> sql_loops, FileSystem& file_system,
+                 std::vector<EventLoop*> sql_loops, EventLoop& probe_loop, FileSystem& file_system,
                  AdminPassword admin_password)
     : config_(config), control_loop_(control_loop), shared_state_(std::make_unique<SharedState>()) {
   shared_state_->publication = {.snapshot = std::make_shared<const State>(StateMachine().state()),
@@ -15,8 +15,9 @@ Service::Service(const NodeConfig& config, EventLoop& control_loop,
     shared_state_->loops.emplace_back();
     clients_.push_back(std::make_unique<Client>(*this, *shared_state_, *loop, clients_.size()));
   }
-  replica_ = std::make_unique<Replica>(control_loop, config, file_system, *shared_state_,
-                                       std::move(admin_password), [this] { NotifyClients(); });
+  replica_ =
+      std::make_unique<Replica>(control_loop, probe_loop, config, file_system, *shared_state_,
+                                std::move(admin_password), [this] { NotifyClients(); });
 }
 
 Service::~Service() = default;

@@ -21,7 +21,7 @@ class Service {
  public:
   // The references outlive the service.
   Service(const NodeConfig& config, EventLoop& control_loop, std::vector<EventLoop*> sql_loops,
-          FileSystem& file_system, AdminPassword admin_password);
+          EventLoop& probe_loop, FileSystem& file_system, AdminPassword admin_password);
   ~Service();
 
   // Reads the log and listens. Call it before any loop runs.

@@ -54,7 +54,7 @@ class Channel {
 
   virtual ~Channel() = default;
 
-  // Sets the handlers of an accepted channel. Called once, in the accept handler.
+  // Sets the handlers of an accepted channel. Called in the accept handler, and by a later owner.
   virtual void Start(Handlers handlers) = 0;
   // Serializes into the output buffer, which is flushed at the end of the iteration. `payload` is
   // raw bytes that travel beside the message. Discarded if the channel has closed.

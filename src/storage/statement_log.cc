@@ -266,8 +266,8 @@ std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
 
 void SegmentedLog::StartWrite() {
   running_write_ = TakeOpenBatch();
-  loop_->RunInBackground(
-      Lane::kLogSync, [write = running_write_] { write->Run(); },
+  loop_->RunLogSync(
+      running_write_->bytes.size(), [write = running_write_] { write->Run(); },
       lifetime_.Guard([this] { FinishWrite(); }));
   // Zeros spare each sync a change of the file's size, but halve the bandwidth for large batches.
   const bool is_large = running_write_->bytes.size() >= kLargeBatchBytes;

@@ -54,6 +54,18 @@ void ControlClient::Connect() {
   channel_->Send(message);
 }
 
+void ControlClient::FollowPrimary(uint64_t term, CoordinatorAddress coordinator) {
+  if (term <= term_) return;
+  term_ = term;
+  const auto known = std::ranges::find(coordinators_, coordinator.name, &CoordinatorAddress::name);
+  if (channel_ != nullptr && channel_->peer_name() != coordinator.name) {
+    failed_primary_address_ = GetCoordinator().address;
+  }
+  redirect_ = known != coordinators_.end() ? *known : std::move(coordinator);
+  is_synchronized_ = false;
+  Connect();
+}
+
 rpc::WorkerMessage& ControlClient::GetMessage() {
   has_message_ = true;
   scheduler_.RequestOutput();
@@ -110,6 +122,7 @@ void ControlClient::HandleMessage(std::string_view message) {
     LOG_INFO("connected to the primary", "coordinator", channel_->peer_name(), "incarnation",
              update.incarnation(), "placement_count", update.shards_size());
     is_synchronized_ = true;
+    term_ = std::max(term_, update.term());
     failed_attempt_count_ = 0;
     failed_primary_address_.clear();
   }

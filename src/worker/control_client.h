@@ -24,6 +24,8 @@ class ControlClient {
                 Handlers handlers);
 
   void Connect();
+  // Connects to `coordinator` at once, unless the primary of `term` or a later one is known.
+  void FollowPrimary(uint64_t term, CoordinatorAddress coordinator);
   // Whether the current connection has delivered a complete update.
   bool is_synchronized() const { return is_synchronized_; }
 
@@ -65,6 +67,7 @@ class ControlClient {
   bool is_synchronized_ = false;
   bool is_stopping_ = false;
   uint64_t metadata_index_ = 0;
+  uint64_t term_ = 0;  // The highest that a primary or a candidate has announced.
   uint64_t requested_position_ = 0;
   int64_t connect_time_us_ = 0;
   Timer timer_;

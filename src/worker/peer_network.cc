@@ -35,6 +35,11 @@ void PeerNetwork::HandleRestart(NodeId node_id) {
   link.reconnect_time_us = 0;
 }
 
+void PeerNetwork::FailPeer(NodeId node_id, const std::string& reason) {
+  if (const auto found = links_.find(node_id); found != links_.end())
+    FailLink(found->second, reason);
+}
+
 void PeerNetwork::Suspect(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found != links_.end() && found->second.channel) ProbePeer(node_id);

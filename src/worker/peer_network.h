@@ -17,8 +17,8 @@ namespace kintsugi::worker {
 // The `peer` service, in both directions: one outgoing link to each worker that shares a shard with
 // this one, and theirs to this one. Each carries one batch per loop iteration for all shards.
 //
-// It is also the failure detector. A link fails when it is reset, or when a confirmation is awaited
-// and nothing arrives for the failure timeout. There are no heartbeats between workers.
+// A link fails when it is reset, when a confirmation is awaited and nothing arrives for the failure
+// timeout, or when the primary suspects its worker.
 class PeerNetwork : public replication::PeerTransport {
  public:
   PeerNetwork(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,
@@ -34,6 +34,8 @@ class PeerNetwork : public replication::PeerTransport {
   void Accept(std::unique_ptr<rpc::Channel> channel);
   // Drops the link to a process that has been replaced.
   void HandleRestart(NodeId node_id);
+  // Removes `node_id` from the shards that it shares with this worker.
+  void FailPeer(NodeId node_id, const std::string& reason);
   // Probes `node_id` if this worker has a link to it.
   void Suspect(NodeId node_id);
   // Call it repeatedly while the primary holds `node_id` to be down. It may have lost only its link

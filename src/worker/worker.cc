@@ -23,10 +23,11 @@ storage::ShardDirectory::Options DivideCache(uint64_t cache_size_bytes) {
 }  // namespace
 
 Worker::Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
-               FileSystem& file_system)
+               EventLoop& probe_loop, FileSystem& file_system)
     : config_(config),
       loop_(loop),
       copy_loop_(copy_loop),
+      probe_loop_(probe_loop),
       file_system_(file_system),
       fatal_handler_(
           [](const Status& status) { FailCheck(status.ToString(), __FILE__, __LINE__); }) {}
@@ -39,9 +40,9 @@ Status Worker::Start() {
   options.disk_limits = storage::DiskLimits::FromConfig(config_);
   ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
                                        &file_system_, config_.data_directory + "/shards", options));
-  node_ =
-      std::make_unique<WorkerNode>(config_, loop_, copy_loop_, file_system_, std::move(credentials),
-                                   std::move(directory), std::move(fatal_handler_));
+  node_ = std::make_unique<WorkerNode>(config_, loop_, copy_loop_, probe_loop_, file_system_,
+                                       std::move(credentials), std::move(directory),
+                                       std::move(fatal_handler_));
   return node_->Start();
 }
 

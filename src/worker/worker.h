@@ -12,11 +12,12 @@ namespace kintsugi::worker {
 
 class WorkerNode;
 
-// A worker node. Repair copies run on `copy_loop`, and all else on `loop`. It may be destroyed
-// while neither loop runs a callback, and neither may run one afterwards.
+// A worker node. Repair copies run on `copy_loop`, heartbeats on `probe_loop`, and all else on
+// `loop`. It may be destroyed while no loop runs a callback, and none may run one afterwards.
 class Worker {
  public:
-  Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop, FileSystem& file_system);
+  Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop, EventLoop& probe_loop,
+         FileSystem& file_system);
   ~Worker();
 
   // `handler` runs when the worker cannot go on, such as after a failed log sync. The caller must
@@ -32,6 +33,7 @@ class Worker {
   const NodeConfig config_;
   EventLoop& loop_;
   EventLoop& copy_loop_;
+  EventLoop& probe_loop_;
   FileSystem& file_system_;
   Function<void(Status)> fatal_handler_;
   std::unique_ptr<WorkerNode> node_;

@@ -13,7 +13,7 @@ constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
 }  // namespace
 
 WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
-                       FileSystem& file_system, rpc::Credentials credentials,
+                       EventLoop& probe_loop, FileSystem& file_system, rpc::Credentials credentials,
                        std::shared_ptr<storage::ShardDirectory> directory,
                        Function<void(Status)> fatal_handler)
     : config_(config),
@@ -60,6 +60,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                {.on_update = [this](const auto& update) { ApplyUpdate(update); },
                 .on_refusal = [this](const Status& status) { Fail(status); }}),
       shard_client_(*this, credentials_, control_),
+      health_(*this, probe_loop, control_, peers_, placements_),
       scrubber_(*this, placements_),
       standby_voter_(copy_loop, config, file_system, credentials_),
       server_(loop, credentials_),
@@ -83,6 +84,7 @@ Status WorkerNode::Start() {
       &copies_.copy_loop());
   RETURN_IF_ERROR(AttributeToSetting("listen_address", server_.Listen(config_.listen_address)));
   standby_voter_.Start();
+  health_.Start();
   control_.Connect();
   SendHeartbeat();
   return {};
@@ -127,6 +129,7 @@ Status WorkerNode::OpenLog() {
 
 void WorkerNode::Flush() {
   if (has_failed_) return;
+  health_.NoteActivity();
   placements_.RunPolls();
   peers_.Flush();
   clients_.Flush();
@@ -168,6 +171,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     control_.DropObsoleteProposal(shard_id, 0);
     placements_.Remove(shard_id);
   }
+  health_.ApplyUpdate(update);
   for (const rpc::ShardRoute& route : update.routes()) shard_client_.HandleRoute(route);
   // Requests may be waiting for these versions.
   if (cluster_.reference_version != previous_reference_version ||

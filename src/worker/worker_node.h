@@ -19,13 +19,14 @@
 #include "worker/scheduler.h"
 #include "worker/scrubber.h"
 #include "worker/shard_client.h"
+#include "worker/worker_health.h"
 
 namespace kintsugi::worker {
 
 // Connects the parts of a running worker to each other, and applies the primary's updates to them.
 class WorkerNode : public replication::Host {
  public:
-  WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
+  WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop, EventLoop& probe_loop,
              FileSystem& file_system, rpc::Credentials credentials,
              std::shared_ptr<storage::ShardDirectory> directory,
              Function<void(Status)> fatal_handler);
@@ -104,6 +105,7 @@ class WorkerNode : public replication::Host {
   DataService clients_;
   ControlClient control_;
   ShardClient shard_client_;
+  WorkerHealth health_;
   Scrubber scrubber_;
   backup::ShardArchiver archiver_{*this, file_system_,
                                   [this](ShardId id) { return placements_.Find(id); }};

@@ -128,7 +128,7 @@ void Machine::Start() {
   disk_.CreateDirectories(config_.data_directory);
   is_shutting_down_ = has_had_disk_fault_ = false;
   file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
-  const int loop_count = is_coordinator() ? 1 + config_.sql_thread_count : 2;
+  const int loop_count = is_coordinator() ? 2 + config_.sql_thread_count : 3;
   process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
   ApplyConditions();
   LOG_INFO("process starts");
@@ -138,14 +138,14 @@ void Machine::Start() {
 Status Machine::StartNode() {
   if (!is_coordinator()) {
     worker_ = std::make_unique<worker::Worker>(config_, process_->loop(), process_->loop(1),
-                                               *file_system_);
+                                               process_->loop(2), *file_system_);
     worker_->set_fatal_handler([this](const Status& error) { HandleFatalError(error); });
     return worker_->Start();
   }
   std::vector<EventLoop*> sql_loops;
   for (int i = 1; i <= config_.sql_thread_count; ++i) sql_loops.push_back(&process_->loop(i));
-  coordinator_ = std::make_unique<coordinator::Coordinator>(config_, process_->loop(), sql_loops,
-                                                            *file_system_);
+  coordinator_ = std::make_unique<coordinator::Coordinator>(
+      config_, process_->loop(), sql_loops, process_->loop(1 + sql_loops.size()), *file_system_);
   return coordinator_->Start();
 }
 
@@ -160,19 +160,21 @@ void Machine::HandleFatalError(const Status& error) {
   Crash(/*is_power_loss=*/false);
 }
 
-Cluster::Cluster(Scheduler* scheduler, Verdict* verdict)
+Cluster::Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector)
     : scheduler_(scheduler),
       verdict_(verdict),
       network_(scheduler),
       client_process_(scheduler, &network_, "client", 1) {
   Random& random = scheduler->random();
   DrawShrunkLimits(random);
+  // Without heartbeats only the timeouts detect failures, and a run is much cheaper.
+  network_.set_has_datagrams(tests_detector || random.DrawPercent(25));
   const NodeConfig config = DrawCommonConfig(random);
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     AddMachine(config, NodeRole::kCoordinator, coordinator.name, 1 + coordinators_.size());
   }
-  const int worker_count = random.DrawBetween(2, 5);
-  const int rack_count = random.DrawBetween(2, 3);
+  const int worker_count = tests_detector ? 6 : random.DrawBetween(2, 5);
+  const int rack_count = tests_detector ? 3 : random.DrawBetween(2, 3);
   for (int i = 0; i < worker_count; ++i) {
     AddMachine(config, NodeRole::kWorker, fmt::format("worker-{}", i + 1), 1 + i % rack_count);
   }

@@ -92,7 +92,8 @@ class Machine {
 // Three coordinators, a few workers and a client host, with settings drawn from the seed.
 class Cluster {
  public:
-  Cluster(Scheduler* scheduler, Verdict* verdict);
+  // With `tests_detector` it has heartbeats, and six workers in three racks.
+  Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector = false);
 
   Scheduler& scheduler() { return *scheduler_; }
   Network& network() { return network_; }

@@ -132,6 +132,11 @@ Callback InjectDelay(Cluster& cluster, Machine& victim) {
   return [&cluster, &victim] { cluster.network().SetExtraDelay(victim.name(), 0); };
 }
 
+Callback InjectPacketLoss(Cluster& cluster, Machine& victim) {
+  cluster.network().SetLossPercent(victim.name(), 10);
+  return [&cluster, &victim] { cluster.network().SetLossPercent(victim.name(), 0); };
+}
+
 Callback InjectConnectionReset(Cluster& cluster, Machine& victim) {
   cluster.network().ResetConnections(victim.name(), GetRandom(cluster).DrawElement<int>({30, 100}));
   return [] {};
@@ -190,6 +195,7 @@ const std::vector<Fault>& GetFaults() {
       {"partial_partition", 10, false, InjectPartialPartition},
       {"one_way_partition", 6, false, InjectOneWayPartition},
       {"delay", 5, false, InjectDelay},
+      {"packet_loss", 4, false, InjectPacketLoss},
       {"connection_reset", 5, false, InjectConnectionReset},
       {"clock_jump", 2, false, InjectClockJump},
       {"slow_disk", 4, false, InjectCondition<&Conditions::slow_disk_count>},

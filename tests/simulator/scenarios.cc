@@ -51,6 +51,12 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"recover_from_replaced_voter", &Simulation::RecoverFromReplacedVoter},
       {"fail_during_voter_change", &Simulation::FailDuringVoterChange},
       {"add_and_remove_coordinators", &Simulation::AddAndRemoveCoordinators},
+      {"detect_silent_rack", &Simulation::DetectSilentRack},
+      {"detect_slow_worker", &Simulation::DetectSlowWorker},
+      {"detect_slow_primary", &Simulation::DetectSlowPrimary},
+      {"detect_no_failure", &Simulation::DetectNoFailure},
+      {"detect_short_pauses", &Simulation::DetectShortPauses},
+      {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

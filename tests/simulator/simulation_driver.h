@@ -114,6 +114,18 @@ class Simulation {
   // Cuts both directions between `machine` and all machines but `exceptions`, until Heal().
   void IsolateMachine(const Machine& machine, const std::vector<const Machine*>& exceptions);
 
+  // In detection_scenarios.cc.
+  void DetectSilentRack(const Cast& cast);
+  void DetectSlowWorker(const Cast& cast);
+  void DetectSlowPrimary(const Cast& cast);
+  void DetectNoFailure(const Cast& cast);
+  void DetectShortPauses(const Cast& cast);
+  void DetectGeneralSlowness(const Cast& cast);
+  void RequireDetection(bool condition, std::string_view violation);
+  bool HasActivePlacement(const Machine& worker, const Machine& coordinator);
+  // Imposes a random kind of slowness until Heal().
+  void SlowDownMachine(Machine& victim);
+
   // In voter_scenarios.cc.
   void RestartWhileVoterIsDead(const Cast& cast);
   void RecoverFromReplacedVoter(const Cast& cast);
@@ -145,7 +157,7 @@ class Simulation {
   Scheduler scheduler_;
   Random& random_ = scheduler_.random();
   Verdict verdict_;
-  Cluster cluster_{&scheduler_, &verdict_};
+  Cluster cluster_{&scheduler_, &verdict_, scenario_name_.starts_with("detect_")};
   Workload workload_{&cluster_, &verdict_, scenario_name_};
   Session operator_session_{&cluster_, &verdict_, "operator"};
   Session repair_session_{&cluster_, &verdict_, "repair"};

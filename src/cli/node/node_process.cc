@@ -108,6 +108,18 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   return loops;
 }
 
+// The real-time priority needs RLIMIT_RTPRIO or CAP_SYS_NICE. Without it, a busy machine delays
+// heartbeats, and its peers adapt their timeouts.
+void StartProbeThread(SystemEventLoop& loop) {
+  std::thread([&loop] {
+    pthread_setname_np(pthread_self(), "probe-loop");
+    const sched_param parameters{.sched_priority = 1};
+    sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+    InstallSignalStack();
+    loop.Run();
+  }).detach();
+}
+
 // Nothing is destroyed on exit: all that must survive is durable, as it has to be for a crash.
 [[noreturn]] void ServeUntilSignal(const NodeConfig& config, EventLoops& loops,
                                    Function<void(Callback)> shut_down) {
@@ -146,11 +158,13 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
 }
 
 template <typename Node>
-[[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops, Node& node) {
+[[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops,
+                                SystemEventLoop& probe_loop, Node& node) {
   if (Status status = node.Start(); !status.ok()) {
     LOG_ERROR("node failed to start", "error", status.error().message);
     ExitProcess(EXIT_FAILURE);
   }
+  StartProbeThread(probe_loop);
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
 }
 
@@ -181,6 +195,7 @@ Status RunNode(NodeConfig config) {
                                  [&] { return file_system.LockDirectory(config.data_directory); });
   RETURN_IF_ERROR(AttributeToSetting("data_directory", lock.status()));
   ASSIGN_OR_RETURN(EventLoops loops, CreateEventLoops(config));
+  const std::unique_ptr<SystemEventLoop> probe_loop = SystemEventLoop::Create();
   MetricsServer metrics_server(*loops[0]);
   if (!config.metrics_listen_address.empty()) {
     RETURN_IF_ERROR(AttributeToSetting("metrics_listen_address",
@@ -188,14 +203,14 @@ Status RunNode(NodeConfig config) {
   }
 
   if (config.role == NodeRole::kWorker) {
-    worker::Worker node(config, *loops[0], *loops[1], file_system);
+    worker::Worker node(config, *loops[0], *loops[1], *probe_loop, file_system);
     node.set_fatal_handler(ExitOnFatalError);
-    StartAndServe(config, loops, node);
+    StartAndServe(config, loops, *probe_loop, node);
   }
   std::vector<EventLoop*> sql_loops;
   for (size_t i = 1; i < loops.size(); ++i) sql_loops.push_back(loops[i].get());
-  coordinator::Coordinator node(config, *loops[0], sql_loops, file_system);
-  StartAndServe(config, loops, node);
+  coordinator::Coordinator node(config, *loops[0], sql_loops, *probe_loop, file_system);
+  StartAndServe(config, loops, *probe_loop, node);
 }
 
 }  // namespace kintsugi::cli

@@ -5,6 +5,10 @@ namespace kintsugi::metadata {
 PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
     : is_primary(registry.AddGauge("kintsugi_is_primary", "1 on the primary coordinator.")),
       workers_down(registry.AddGauge("kintsugi_workers_down", "Workers that send no heartbeat.")),
+      workers_suspected(registry.AddGauge("kintsugi_workers_suspected",
+                                          "Workers that their observers find silent or slow.")),
+      suspicions(registry.AddCounter("kintsugi_agreed_suspicions_total",
+                                     "Times that a worker became suspected.")),
       shards_degraded(
           registry.AddGauge("kintsugi_shards_degraded", "Shards with only one active placement.")),
       degraded_shard_time_ms(
@@ -28,8 +32,8 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
                                            "Coordinator sessions whose lease lapsed.")) {}
 
 void PrimaryMetrics::ClearGauges() {
-  for (Metric* gauge : {&is_primary, &workers_down, &shards_degraded, &shards_unavailable,
-                        &repairs_queued, &repairs_running}) {
+  for (Metric* gauge : {&is_primary, &workers_down, &workers_suspected, &shards_degraded,
+                        &shards_unavailable, &repairs_queued, &repairs_running}) {
     gauge->Set(0);
   }
 }

@@ -23,6 +23,8 @@ struct PrimaryMetrics {
 
   Metric& is_primary;
   Metric& workers_down;
+  Metric& workers_suspected;
+  Metric& suspicions;
   Metric& shards_degraded;
   Metric& degraded_shard_time_ms;
   Metric& shards_unavailable;
@@ -59,8 +61,10 @@ struct PrimaryContext {
   bool CheckReachable(NodeId id) { return reachability.CheckReachable(state(), id, GetTimeUs()); }
   uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
   const PlacementPolicy& GetPolicy() {
-    if (!policy) policy.emplace(state(), config, flaps.suspended_ids());
-    return *policy;
+    if (policy) return *policy;
+    std::set<NodeId> excluded_ids = flaps.suspended_ids();
+    excluded_ids.insert(suspected_ids.begin(), suspected_ids.end());
+    return policy.emplace(state(), config, std::move(excluded_ids));
   }
 
   EventLoop& loop;
@@ -73,8 +77,9 @@ struct PrimaryContext {
   int64_t started_at_us = 0;
   ShardIndex index;
   FlapDetector flaps;
+  std::set<NodeId> suspected_ids;
   ReachabilityTracker reachability;
-  std::optional<PlacementPolicy> policy;  // Reset when nodes or suspensions change.
+  std::optional<PlacementPolicy> policy;  // Reset when nodes, suspensions or suspicions change.
   std::vector<int64_t> heard_at_us;       // By node id.
   // Shards whose requested repair target was active until a moment ago.
   std::set<ShardId> rejoining_shard_ids;

@@ -34,11 +34,12 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 
 Primary::Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log,
                  PrimaryMetrics& metrics, const SessionClocks& session_clocks,
-                 PrimaryContext::Sender send)
+                 const health::Reports& reports, PrimaryContext::Sender send)
     : term_(log.raft().term()),
       session_clocks_(session_clocks),
       context_{loop, config, log, metrics, std::move(send), loop.GetMonotonicTimeUs()},
-      workers_(context_, [this](NodeId id, const rpc::WorkerMessage& message) {
+      suspicions_(context_, reports),
+      workers_(context_, suspicions_, [this](NodeId id, const rpc::WorkerMessage& message) {
         HandleWorkerMessage(id, message);
       }) {}
 
@@ -76,7 +77,10 @@ void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
   SortAndDeduplicate(changes.node_ids);
   SortAndDeduplicate(changes.repair_ids);
   SortAndDeduplicate(changes.group_ids);
-  if (!changes.node_ids.empty()) context_.policy.reset();
+  if (!changes.node_ids.empty()) {
+    context_.policy.reset();
+    suspicions_.UpdateWorkers();
+  }
   are_gauges_stale_ |= !changes.node_ids.empty() || !changes.shard_ids.empty();
 
   context_.index.Update(*previous, *snapshot_, changes.shard_ids);
@@ -92,6 +96,7 @@ void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
     balancer_->OnApplied(changes);
   }
   if (!changes.node_ids.empty()) PlacePlainShard();
+  if (!changes.node_ids.empty()) UpdateSuspicions();
   for (NodeId id : changes.node_ids) {
     if (previous->FindNode(id) == nullptr && snapshot_->FindNode(id)->IsCurrentCoordinator()) {
       SendAllObservations(id);
@@ -120,7 +125,17 @@ void Primary::LogPlacementEvents(const Changes& changes) {
       [] {});
 }
 
+void Primary::UpdateSuspicions() {
+  const std::vector<NodeId> changed_ids = suspicions_.Update();
+  if (changed_ids.empty()) return;
+  workers_.SendHealthConfigs();
+  for (const NodeId id : changed_ids) {
+    if (planner_ && !context_.suspected_ids.contains(id)) planner_->HandleRecovery(id);
+  }
+}
+
 void Primary::Tick() {
+  UpdateSuspicions();
   ExpireSessions();
   workers_.Tick();
   PlacePlainShard();

@@ -28,13 +28,16 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 class Primary {
  public:
   Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log, PrimaryMetrics& metrics,
-          const SessionClocks& session_clocks, PrimaryContext::Sender send);
+          const SessionClocks& session_clocks, const health::Reports& reports,
+          PrimaryContext::Sender send);
   ~Primary();
 
   // `snapshot` is a copy of the log's state, here and in OnApplied.
   void Start(SnapshotPtr snapshot, AdminPassword& admin_password);
   void OnApplied(SnapshotPtr snapshot, Changes changes);
   void Tick();
+  // Call it when the health reports have changed.
+  void UpdateSuspicions();
   // The last call, when the term has ended.
   void Resign() { workers_.RedirectWorkers(); }
   // Sends all coordinators what bypasses the log.
@@ -59,6 +62,7 @@ class Primary {
   const consensus::Term term_;
   const SessionClocks& session_clocks_;
   PrimaryContext context_;
+  SuspicionTracker suspicions_;
   WorkerDirectory workers_;
   // These three start once the takeover has abandoned the cutovers of earlier terms.
   std::optional<RepairPlanner> planner_;

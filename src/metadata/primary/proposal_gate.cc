@@ -20,12 +20,13 @@ NodeId ProposalGate::FindAccused(const rpc::ShardProposal& proposal) const {
 }
 
 bool ProposalGate::SeemsAlive(NodeId id) const {
-  return id != 0 && context_.state().FindNode(id)->is_up &&
+  return id != 0 && !context_.suspected_ids.contains(id) && context_.state().FindNode(id)->is_up &&
          context_.GetTimeUs() - context_.GetHeardTimeUs(id) < kAliveTimeoutUs;
 }
 
 bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
   if (context_.GetTimeUs() - accuser.first_accusation_at_us >= kMaxHoldUs) return false;
+  if (context_.suspected_ids.contains(accuser.event.node_id())) return true;
   const State& state = context_.state();
   const std::string& own_rack = state.FindNode(accuser.event.node_id())->rack;
   // The accuser's own rack has not failed, so each peer in it counts as a separate failure.

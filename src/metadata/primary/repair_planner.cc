@@ -82,10 +82,25 @@ void RepairPlanner::HandleWorkerMessage(NodeId node_id) {
   }
 }
 
+void RepairPlanner::HandleRecovery(NodeId node_id) {
+  unconfirmed_flap_times_us_.erase(node_id);
+  unparked_at_us_ = -kUnparkIntervalUs;
+  CancelCopiesFor(node_id);
+  HandleWorkerMessage(node_id);
+}
+
 void RepairPlanner::RecordDeactivation(NodeId node_id) {
+  if (!context_.suspected_ids.contains(node_id) || !KINTSUGI_SAFETY_RULE("confirm_flaps")) {
+    return RecordFlap(node_id);
+  }
+  unconfirmed_flap_times_us_.try_emplace(node_id, context_.GetTimeUs());
+}
+
+void RepairPlanner::RecordFlap(NodeId node_id) {
   const int64_t duration_us = context_.flaps.RecordDeactivation(
       node_id, context_.GetTimeUs(), context_.GetPolicy().worker_ids().size());
   if (duration_us == 0) return;
+  KINTSUGI_PROBE("metadata.worker_suspended");
   LOG_WARNING("suspending a flapping worker", "worker", context_.state().GetNodeName(node_id),
               "duration_ms", duration_us / kMicrosecondsPerMillisecond);
   context_.policy.reset();
@@ -179,6 +194,12 @@ void RepairPlanner::Unpark() {
 void RepairPlanner::Tick() {
   const int64_t now_us = context_.GetTimeUs();
   AccumulateDegradedTime();
+  std::erase_if(unconfirmed_flap_times_us_, [&](const auto& entry) {
+    const bool is_confirmed =
+        now_us - entry.second >= context_.config.failure_timeout_ms * kMicrosecondsPerMillisecond;
+    if (is_confirmed) RecordFlap(entry.first);
+    return is_confirmed;
+  });
   for (NodeId id : context_.flaps.ExpireSuspensions(now_us)) {
     context_.policy.reset();
     CancelCopiesFor(id);

@@ -17,6 +17,8 @@ class RepairPlanner {
   void Tick();
   // Plans at once for the shards that wait to hear from `node_id`.
   void HandleWorkerMessage(NodeId node_id);
+  // The worker is no longer suspected.
+  void HandleRecovery(NodeId node_id);
   // The lists of `changes` are sorted and have no duplicates.
   void OnApplied(const Snapshot& previous, const Changes& changes);
 
@@ -42,6 +44,7 @@ class RepairPlanner {
 
   void UpdateNeed(ShardId id, const Shard* previous);
   void RecordDeactivation(NodeId node_id);
+  void RecordFlap(NodeId node_id);
   void RecordFailure(const Repair& repair);
   void Schedule(ShardId id, Need& need, int64_t due_at_us);
   void Plan(const Shard& shard, Need& need);
@@ -58,6 +61,9 @@ class RepairPlanner {
   int64_t unparked_at_us_ = 0;
   // Shards in their grace period, by the worker that they lost. It may list others too.
   std::map<NodeId, std::set<ShardId>> awaiting_shard_ids_;
+  // When each suspected worker lost placements. That is a flap only if the suspicion lasts for the
+  // failure timeout, so false suspicions cause no suspension, and thus no copy.
+  std::map<NodeId, int64_t> unconfirmed_flap_times_us_;
   int64_t accumulated_until_ms_ = 0;
 };
 

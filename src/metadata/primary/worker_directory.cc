@@ -20,8 +20,10 @@ constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
 }  // namespace
 
-WorkerDirectory::WorkerDirectory(PrimaryContext& context, MessageHandler on_message)
+WorkerDirectory::WorkerDirectory(PrimaryContext& context, const SuspicionTracker& suspicions,
+                                 MessageHandler on_message)
     : context_(context),
+      suspicions_(suspicions),
       on_message_(std::move(on_message)),
       gate_(context),
       registrar_(
@@ -76,7 +78,8 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   ProposeStatus(id, true, worker.is_stopping, "it connected");
 
   worker.feed = {};
-  worker.feed.MarkComplete(state, node);
+  worker.feed.MarkComplete(state, node, context_.log.raft().term());
+  worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
   for (ShardId shard_id : context_.index.GetShardIds(id)) {
     worker.feed.AddShard(state, *state.FindShard(shard_id));
   }
@@ -192,6 +195,14 @@ void WorkerDirectory::Tick() {
   registrar_.Tick();
 }
 
+void WorkerDirectory::SendHealthConfigs() {
+  for (auto& [id, worker] : workers_) {
+    if (worker.link == nullptr) continue;
+    worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
+    if (worker.feed.has_changes()) Flush(worker);
+  }
+}
+
 void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes) {
   const State& state = context_.state();
   gate_.OnShardsChanged(changes.shard_ids);
@@ -227,6 +238,7 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
       for (NodeId node_id : changes.node_ids) worker.feed.RefreshNode(state, node_id);
       for (ColocationId group_id : changes.group_ids) worker.feed.RefreshGroup(state, group_id);
       if (are_coordinators_changed) worker.feed.AddCoordinators(state);
+      if (!changes.node_ids.empty()) worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
       if (concerns_all || worker.feed.has_changes()) affected_ids.insert(id);
     }
   }

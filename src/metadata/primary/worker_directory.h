@@ -7,6 +7,7 @@
 
 #include "metadata/primary/context.h"
 #include "metadata/primary/proposal_gate.h"
+#include "metadata/primary/suspicion_tracker.h"
 #include "metadata/primary/worker_feed.h"
 #include "metadata/primary/worker_registrar.h"
 
@@ -19,10 +20,12 @@ class WorkerDirectory {
   // Receives every message of a registered worker, without its proposals.
   using MessageHandler = Function<void(NodeId node_id, const rpc::WorkerMessage& message)>;
 
-  WorkerDirectory(PrimaryContext& context, MessageHandler on_message);
+  WorkerDirectory(PrimaryContext& context, const SuspicionTracker& suspicions,
+                  MessageHandler on_message);
 
   WorkerRegistrar& registrar() { return registrar_; }
   void Tick();
+  void SendHealthConfigs();
   // Tells every connected worker that this coordinator is not the primary.
   void RedirectWorkers();
   // The lists of `changes` are sorted and have no duplicates.
@@ -58,6 +61,7 @@ class WorkerDirectory {
   const std::string& GetSerializedReferences();
 
   PrimaryContext& context_;
+  const SuspicionTracker& suspicions_;
   MessageHandler on_message_;
   std::map<NodeId, Worker> workers_;
   ProposalGate gate_;

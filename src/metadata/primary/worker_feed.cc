@@ -80,12 +80,20 @@ void WorkerFeed::AddCoordinators(const Snapshot& snapshot) {
   snapshot.nodes.Visit([&](const Node& node) {
     if (!node.IsCurrentCoordinator()) return;
     rpc::NodeState& coordinator = *message_.add_coordinators();
+    coordinator.set_node_id(node.id);
     coordinator.set_node_name(node.name);
     coordinator.set_address(node.address);
   });
 }
 
-void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node) {
+void WorkerFeed::SetHealthConfig(rpc::HealthConfig config) {
+  const std::string serialized = config.SerializeAsString();
+  if (std::exchange(sent_health_config_, serialized) == serialized) return;
+  *message_.mutable_health() = std::move(config);
+}
+
+void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node, uint64_t term) {
+  message_.set_term(term);
   AddCoordinators(snapshot);
   message_.set_cluster_id(snapshot.cluster_id);
   message_.set_is_complete(true);

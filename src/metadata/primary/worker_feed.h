@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -21,13 +22,15 @@ class WorkerFeed {
   void RefreshGroup(const Snapshot& snapshot, ColocationId id);
   void AddRoute(const Snapshot& snapshot, ShardId id);
   void AddCoordinators(const Snapshot& snapshot);
-  void MarkComplete(const Snapshot& snapshot, const Node& node);
+  void MarkComplete(const Snapshot& snapshot, const Node& node, uint64_t term);
+  // Adds nothing if the connection has been sent the same.
+  void SetHealthConfig(rpc::HealthConfig config);
 
   bool has_changes() const {
-    return message_.shards_size() + message_.removed_shard_ids_size() + message_.nodes_size() +
-               message_.schema_changes_size() + message_.routes_size() +
-               message_.coordinators_size() >
-           0;
+    return message_.has_health() || message_.shards_size() + message_.removed_shard_ids_size() +
+                                            message_.nodes_size() + message_.schema_changes_size() +
+                                            message_.routes_size() + message_.coordinators_size() >
+                                        0;
   }
   // Returns the serialized message and starts the next. Appending another serialized message to it
   // merges the two, so reference changes are serialized once for all workers.
@@ -39,6 +42,7 @@ class WorkerFeed {
 
   rpc::PrimaryMessage message_;
   std::set<NodeId> sent_node_ids_;
+  std::optional<std::string> sent_health_config_;
   uint64_t sent_backup_id_ = 0;
   std::map<ColocationId, uint64_t> sent_schema_versions_;
 };

@@ -97,8 +97,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   void DeliverPacket() {
     const bool is_handshake = packets_.front().kind == PacketKind::kConnect;
-    if (!packets_.front().is_lost && (!network_->CanDeliver(host_, peer_host_) ||
-                                      (is_handshake && !network_->CanDeliver(peer_host_, host_)))) {
+    if (!packets_.front().is_lost &&
+        (!network_->CanDeliver(host_, peer_host_) || network_->DrawLoss(host_, peer_host_) ||
+         (is_handshake && !network_->CanDeliver(peer_host_, host_)))) {
       ScheduleDelivery(retransmission_delay_us_);
       retransmission_delay_us_ = std::min(2 * retransmission_delay_us_, kMaxRetransmissionDelayUs);
       return;
@@ -306,6 +307,11 @@ void Network::CloseSockets(const Process& process, bool is_power_loss) {
 bool Network::CanDeliver(const std::string& from_host, const std::string& to_host) const {
   return !unpowered_hosts_.contains(to_host) &&
          (cut_links_.empty() || !cut_links_.contains({from_host, to_host}));
+}
+
+bool Network::DrawLoss(const std::string& from_host, const std::string& to_host) {
+  return !loss_percents_.empty() &&
+         scheduler_->random().DrawPercent(loss_percents_[from_host] + loss_percents_[to_host]);
 }
 
 int64_t Network::DrawLatencyUs(const std::string& from_host, const std::string& to_host) {

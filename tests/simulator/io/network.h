@@ -27,6 +27,12 @@ class Network {
                                            EventLoop::AcceptHandler on_accept);
   std::unique_ptr<Connection> Connect(SimulatedEventLoop& loop, const std::string& address);
   static void MoveConnection(Connection& connection, SimulatedEventLoop& target);
+  // Datagrams have the same latency, may be reordered or duplicated, and are lost on a cut link.
+  Result<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(SimulatedEventLoop& loop,
+                                                             const std::string& address,
+                                                             Callback on_readable);
+  // False makes OpenDatagramSocket fail.
+  void set_has_datagrams(bool has_datagrams) { has_datagrams_ = has_datagrams; }
 
   // Cuts are one-way, and counted: each needs its own HealLink.
   void CutLink(const std::string& from_host, const std::string& to_host);
@@ -35,6 +41,8 @@ class Network {
   void SetExtraDelay(const std::string& host, int64_t delay_us) {
     extra_delays_us_[host] = delay_us;
   }
+  // Loses each packet from or to `host` with this probability.
+  void SetLossPercent(const std::string& host, int percent) { loss_percents_[host] = percent; }
   // Resets each connection of `host` with this probability, as a middlebox might.
   void ResetConnections(const std::string& host, int percent);
 
@@ -45,12 +53,16 @@ class Network {
  private:
   friend class Socket;
   friend class SimulatedListener;
+  friend class SimulatedDatagramSocket;
 
   struct Acceptor {
     SimulatedEventLoop* loop;
     EventLoop::AcceptHandler on_accept;
   };
 
+  struct DatagramQueue;
+
+  bool DrawLoss(const std::string& from_host, const std::string& to_host);
   bool CanDeliver(const std::string& from_host, const std::string& to_host) const;
   int64_t DrawLatencyUs(const std::string& from_host, const std::string& to_host);
   std::shared_ptr<Socket> CreateSocket(SimulatedEventLoop& loop, std::string peer_address);
@@ -64,6 +76,9 @@ class Network {
   std::multiset<std::pair<std::string, std::string>> cut_links_;
   std::map<std::string, int64_t> extra_delays_us_;
   std::set<std::string> unpowered_hosts_;
+  std::map<std::string, int> loss_percents_;
+  std::map<std::string, std::weak_ptr<DatagramQueue>> datagram_queues_;
+  bool has_datagrams_ = true;
 };
 
 }  // namespace kintsugi::simulator

@@ -167,6 +167,11 @@ std::unique_ptr<Connection> SimulatedEventLoop::Connect(const std::string& addre
   return process_->network().Connect(*this, address);
 }
 
+Result<std::unique_ptr<DatagramSocket>> SimulatedEventLoop::OpenDatagramSocket(
+    const std::string& address, Callback on_readable) {
+  return process_->network().OpenDatagramSocket(*this, address, std::move(on_readable));
+}
+
 void SimulatedEventLoop::TransferConnection(std::unique_ptr<Connection> connection,
                                             EventLoop& target, AcceptHandler on_accept) {
   Network::MoveConnection(*connection, static_cast<SimulatedEventLoop&>(target));

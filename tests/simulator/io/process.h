@@ -37,6 +37,8 @@ class SimulatedEventLoop : public EventLoop {
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   void TransferConnection(std::unique_ptr<Connection> connection, EventLoop& target,
                           AcceptHandler on_accept) override;
+  Result<std::unique_ptr<DatagramSocket>> OpenDatagramSocket(const std::string& address,
+                                                             Callback on_readable) override;
   MetricRegistry& metrics() override;
   TimerId AddTimer(int64_t delay_us, Callback callback) override;
   void CancelTimer(TimerId id) override;

@@ -1,0 +1,1 @@
+kintsugi_library(health kintsugi_io)

@@ -1,0 +1,133 @@
+#include "health/arbiter.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "common/probe.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::health {
+namespace {
+
+constexpr size_t kObserversPerSide = 2;
+constexpr int kMinReportCount = 2;
+constexpr size_t kWorkersPerExtraSuspect = 10;
+
+// A worker that is slow only under load recovers as soon as it has lost its placements. So repeated
+// suspicions outlast their reports, by a time that doubles.
+constexpr int64_t kStablePeriodUs = 5 * kMicrosecondsPerSecond;
+constexpr int kFirstExtendedSuspicion = 3;
+constexpr int64_t kFirstExtensionUs = 250 * kMicrosecondsPerMillisecond;
+constexpr int kMaxExtensionDoublings = 7;
+
+int64_t ComputeExtensionUs(int suspicion_count) {
+  const int doublings = suspicion_count - kFirstExtendedSuspicion;
+  return doublings < 0 ? 0 : kFirstExtensionUs << std::min(doublings, kMaxExtensionDoublings);
+}
+
+}  // namespace
+
+Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation) {
+  for (const Finding& finding : datagram.report().findings()) {
+    if (finding.node_id() == node_id && finding.incarnation() == incarnation) {
+      return finding.symptom();
+    }
+  }
+  return HEALTHY;
+}
+
+void Arbiter::SetWorkers(const std::vector<Worker>& ring) {
+  std::map<NodeId, Member> previous_members = std::exchange(members_, {});
+  for (size_t index = 0; index < ring.size(); ++index) {
+    const Worker& worker = ring[index];
+    Member& member = members_[worker.node_id] = std::move(previous_members[worker.node_id]);
+    if (member.worker.incarnation != worker.incarnation) member = {};
+    member.worker = worker;
+    std::set<NodeId> observer_ids;
+    for (size_t distance = 1; distance <= std::min(kObserversPerSide, ring.size() - 1);
+         ++distance) {
+      observer_ids.insert(ring[(index + distance) % ring.size()].node_id);
+      observer_ids.insert(ring[(index + ring.size() - distance) % ring.size()].node_id);
+    }
+    member.observer_ids.assign(observer_ids.begin(), observer_ids.end());
+  }
+  std::erase_if(suspects_, [this](const auto& entry) { return !members_.contains(entry.first); });
+}
+
+std::vector<NodeId> Arbiter::GetObserverIds(NodeId node_id) const {
+  const auto found = members_.find(node_id);
+  return found == members_.end() ? std::vector<NodeId>() : found->second.observer_ids;
+}
+
+void Arbiter::Update(const Reports& reports, int64_t now_us) {
+  std::map<NodeId, Symptom> agreed;
+  for (const auto& [observer_id, datagram] : reports) {
+    for (const Finding& finding : datagram.report().findings()) {
+      const auto subject = members_.find(finding.node_id());
+      if (subject == members_.end() || agreed.contains(subject->first)) continue;
+      const Symptom symptom = FindAgreedSymptom(subject->second, reports);
+      if (symptom != HEALTHY) agreed[subject->first] = symptom;
+    }
+  }
+  std::erase_if(suspects_, [&](const auto& entry) {
+    return !agreed.contains(entry.first) && now_us >= members_.at(entry.first).suspected_until_us;
+  });
+  std::map<NodeId, Symptom> candidates = agreed;
+  candidates.insert(suspects_.begin(), suspects_.end());
+  const bool admits_suspects = IsWithinLimit(candidates) || !KINTSUGI_SAFETY_RULE("limit_suspects");
+  for (const auto& [node_id, symptom] : agreed) {
+    Member& member = members_.at(node_id);
+    if (!suspects_.contains(node_id)) {
+      if (!admits_suspects) continue;
+      suspects_[node_id] = symptom;
+      if (now_us - member.suspected_until_us > kStablePeriodUs) member.suspicion_count = 0;
+      ++member.suspicion_count;
+    }
+    member.suspected_until_us = now_us + ComputeExtensionUs(member.suspicion_count);
+  }
+}
+
+Symptom Arbiter::FindAgreedSymptom(const Member& subject, const Reports& reports) const {
+  const auto is_in_other_rack = [&](NodeId node_id) {
+    return members_.at(node_id).worker.rack != subject.worker.rack;
+  };
+  const bool ignores_own_rack =
+      std::ranges::count_if(subject.observer_ids, is_in_other_rack) >= kMinReportCount;
+  int observer_count = 0;
+  int report_count = 0;
+  Symptom agreed_symptom = HEALTHY;
+  for (const NodeId observer_id : subject.observer_ids) {
+    const Worker& observer = members_.at(observer_id).worker;
+    if (!observer.is_up || suspects_.contains(observer_id)) continue;
+    if (ignores_own_rack && !is_in_other_rack(observer_id)) continue;
+    ++observer_count;
+    const auto report = reports.find(observer_id);
+    if (report == reports.end() || report->second.sender_incarnation() != observer.incarnation) {
+      continue;
+    }
+    const Symptom symptom =
+        FindSymptom(report->second, subject.worker.node_id, subject.worker.incarnation);
+    if (symptom == HEALTHY) continue;
+    ++report_count;
+    agreed_symptom = symptom;
+  }
+  const bool is_agreed = report_count >= kMinReportCount && 2 * report_count > observer_count;
+  return is_agreed || !KINTSUGI_SAFETY_RULE("observers_agree") ? agreed_symptom : HEALTHY;
+}
+
+bool Arbiter::IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const {
+  std::map<std::string_view, size_t> counts_by_rack;
+  size_t total_count = 0;
+  size_t max_rack_count = 0;
+  for (const auto& [node_id, symptom] : suspects) {
+    const Worker& worker = members_.at(node_id).worker;
+    if (!worker.is_up) continue;
+    ++total_count;
+    max_rack_count = std::max(max_rack_count, ++counts_by_rack[worker.rack]);
+  }
+  return total_count <= members_.size() / 2 &&
+         total_count - max_rack_count <= members_.size() / kWorkersPerExtraSuspect;
+}
+
+}  // namespace kintsugi::health

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "health/datagram.pb.h"
+
+namespace kintsugi::health {
+
+// The current Datagram with a nonempty report of each observer.
+using Reports = std::map<NodeId, Datagram>;
+
+// Returns what `datagram` reports about that incarnation of the node.
+Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation);
+
+// Decides from the observers' reports which workers are suspected. It does no I/O.
+//
+// A worker is suspected while most of its observers in other racks, and at least two, report it.
+// Observers that are down or suspected themselves do not count. If more workers are reported than
+// one rack and a tenth of the cluster, the cause is general, and no further one is suspected.
+class Arbiter {
+ public:
+  struct Worker {
+    NodeId node_id = 0;
+    Incarnation incarnation = 0;
+    std::string rack;
+    bool is_up = false;
+  };
+
+  // Racks should alternate in `ring`.
+  void SetWorkers(const std::vector<Worker>& ring);
+  // Returns the worker's neighbours in the ring. The relation is symmetric.
+  std::vector<NodeId> GetObserverIds(NodeId node_id) const;
+  // Call it when the reports or the workers have changed, and periodically.
+  void Update(const Reports& reports, int64_t now_us);
+
+  const std::map<NodeId, Symptom>& suspects() const { return suspects_; }
+
+ private:
+  struct Member {
+    Worker worker;
+    std::vector<NodeId> observer_ids;
+    int suspicion_count = 0;  // In close succession.
+    int64_t suspected_until_us = 0;
+  };
+
+  Symptom FindAgreedSymptom(const Member& subject, const Reports& reports) const;
+  bool IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const;
+
+  std::map<NodeId, Member> members_;
+  std::map<NodeId, Symptom> suspects_;
+};
+
+}  // namespace kintsugi::health

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/crypto.h"
+#include "health/datagram.pb.h"
+
+namespace kintsugi::health {
+
+// Authenticates datagrams. They hold no user data, so they are not encrypted.
+class DatagramCodec {
+ public:
+  explicit DatagramCodec(std::string_view cluster_secret)
+      : key_(ComputeHmacSha256(cluster_secret, "kintsugi datagram 1")) {}
+
+  std::string Encode(const Datagram& datagram) const {
+    const std::string bytes = datagram.SerializeAsString();
+    return bytes + ComputeTag(bytes);
+  }
+
+  // Returns false unless `bytes` were encoded with the same secret.
+  bool Decode(std::string_view bytes, Datagram& datagram) const {
+    if (bytes.size() < kTagSizeBytes) return false;
+    const std::string_view message = bytes.substr(0, bytes.size() - kTagSizeBytes);
+    return AreSecretsEqual(bytes.substr(message.size()), ComputeTag(message)) &&
+           datagram.ParseFromArray(message.data(), static_cast<int>(message.size()));
+  }
+
+ private:
+  static constexpr size_t kTagSizeBytes = 16;
+
+  std::string ComputeTag(std::string_view message) const {
+    return ComputeHmacSha256(key_, message).substr(0, kTagSizeBytes);
+  }
+
+  const std::string key_;
+};
+
+}  // namespace kintsugi::health

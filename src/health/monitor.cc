@@ -1,0 +1,226 @@
+#include "health/monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/log.h"
+
+namespace kintsugi::health {
+namespace {
+
+constexpr int64_t kIntervalsPerFailureTimeout = 30;
+constexpr int64_t kMinIntervalUs = 5 * kMicrosecondsPerMillisecond;
+// A changed report and an announcement are sent in this many consecutive ticks, in case of loss.
+constexpr int kTransmissionCount = 3;
+// In intervals.
+constexpr int64_t kReportPeriod = 10;
+constexpr int64_t kReportLifetime = 35;
+
+constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
+constexpr double kLoadSampleWeight = 0.25;
+constexpr double kMaxMachineLoad = 0.8;
+
+std::string_view GetHost(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
+bool AreEqual(const Report& left, const Report& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+}  // namespace
+
+Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& probe_loop,
+                 Handlers handlers)
+    : config_(config),
+      owner_loop_(owner_loop),
+      loop_(probe_loop),
+      handlers_(std::move(handlers)),
+      interval_us_(std::max(
+          kMinIntervalUs,
+          config.failure_timeout_ms * kMicrosecondsPerMillisecond / kIntervalsPerFailureTimeout)),
+      codec_(config.cluster_secret),
+      silence_timeout_ms_(owner_loop.metrics().AddGauge(
+          "kintsugi_heartbeat_timeout_milliseconds",
+          "The longest silence that this node tolerates of a peer; 0 without UDP heartbeats.")),
+      finding_count_(owner_loop.metrics().AddCounter(
+          "kintsugi_heartbeat_findings_total", "Times that this node found a peer unhealthy.")),
+      stall_meter_(owner_loop),
+      observer_(interval_us_),
+      tick_timer_(probe_loop) {}
+
+void Monitor::Start() {
+  // A worker reads its socket only in its ticks, because a wake-up costs more than a datagram.
+  Callback on_readable;
+  if (handlers_.on_reports) {
+    on_readable = [this] {
+      ReceiveDatagrams();
+      PublishReports();
+    };
+  }
+  auto socket = loop_.OpenDatagramSocket(config_.listen_address, std::move(on_readable));
+  if (!socket.ok()) {
+    LOG_WARNING("detecting this node's failure will take failure_timeout_ms", "error",
+                socket.status().error().message);
+    return;
+  }
+  socket_ = *std::move(socket);
+  tick_timer_.Start(0, [this] { Tick(); });
+}
+
+void Monitor::SetTopology(Topology topology) {
+  if (topology == posted_topology_) return;
+  posted_topology_ = topology;
+  loop_.Post(lifetime_.Guard([this, topology = std::move(topology)]() mutable {
+    // The peers ignore this node until they have learnt its new incarnation.
+    if (topology.self != topology_.self) observer_.SetPeers({});
+    topology_ = std::move(topology);
+    observer_.SetPeers(topology_.peers);
+    has_local_peer_ = std::ranges::any_of(
+        topology_.peers, [this](const Endpoint& peer) { return IsOnThisMachine(peer); });
+  }));
+}
+
+void Monitor::Announce(Announcement announcement, std::vector<Endpoint> recipients) {
+  loop_.Post(lifetime_.Guard(
+      [this, announcement = std::move(announcement), recipients = std::move(recipients)]() mutable {
+        if (socket_ == nullptr) return;
+        announcement_ = std::move(announcement);
+        announcement_recipients_ = std::move(recipients);
+        remaining_announcement_count_ = kTransmissionCount;
+        next_tick_time_us_ = 0;
+        Tick();
+      }));
+}
+
+void Monitor::Tick() {
+  ReceiveDatagrams();
+  next_tick_time_us_ += interval_us_;
+  if (next_tick_time_us_ <= now_us_) next_tick_time_us_ = now_us_ + interval_us_;
+  tick_timer_.Start(next_tick_time_us_ - now_us_, [this] { Tick(); });
+
+  observer_.Tick(stall_meter_.MeasureStallUs(loop_));
+  Datagram datagram = MakeDatagram();
+  for (const Endpoint& peer : topology_.peers) {
+    *datagram.mutable_heartbeat() = observer_.MakeHeartbeat(peer.node_id);
+    Send(datagram, peer);
+  }
+  if (remaining_announcement_count_ > 0) {
+    --remaining_announcement_count_;
+    *datagram.mutable_announcement() = announcement_;
+    for (const Endpoint& recipient : announcement_recipients_) Send(datagram, recipient);
+  }
+  if (has_local_peer_) SampleMachineLoad();
+  SendReport();
+  for (auto& [node_id, report] : reports_) {
+    if (now_us_ - report.received_at_us <= kReportLifetime * interval_us_) continue;
+    are_reports_changed_ |= !report.datagram.report().findings().empty();
+    report.datagram.clear_report();
+  }
+  PublishReports();
+  silence_timeout_ms_.Set(observer_.GetMaxSilenceTimeoutUs() / kMicrosecondsPerMillisecond);
+}
+
+void Monitor::ReceiveDatagrams() {
+  now_us_ = loop_.GetMonotonicTimeUs();
+  observer_.AdvanceClock(now_us_);
+  socket_->Receive([this](std::string_view bytes, int64_t age_us) {
+    Datagram datagram;
+    if (codec_.Decode(bytes, datagram) && datagram.cluster_id() == topology_.cluster_id &&
+        datagram.recipient_id() == topology_.self.node_id) {
+      HandleDatagram(datagram, now_us_ - age_us);
+    }
+  });
+}
+
+void Monitor::HandleDatagram(const Datagram& datagram, int64_t received_at_us) {
+  if (datagram.has_heartbeat()) {
+    observer_.HandleHeartbeat(datagram, received_at_us);
+  } else if (datagram.has_report()) {
+    StoreReport(datagram, received_at_us);
+  } else if (datagram.has_announcement() && handlers_.on_announcement) {
+    owner_loop_.Post(lifetime_.Guard([this, announcement = datagram.announcement()] {
+      handlers_.on_announcement(announcement);
+    }));
+  }
+}
+
+void Monitor::StoreReport(const Datagram& datagram, int64_t received_at_us) {
+  if (!handlers_.on_reports) return;
+  ReceivedReport& stored = reports_[datagram.sender_id()];
+  if (std::pair(datagram.sender_incarnation(), datagram.sent_at_us()) <=
+      std::pair(stored.datagram.sender_incarnation(), stored.datagram.sent_at_us())) {
+    return;
+  }
+  are_reports_changed_ |= !AreEqual(stored.datagram.report(), datagram.report());
+  stored = {datagram, received_at_us};
+}
+
+void Monitor::PublishReports() {
+  if (!std::exchange(are_reports_changed_, false)) return;
+  Reports reports;
+  for (const auto& [node_id, report] : reports_) {
+    if (!report.datagram.report().findings().empty()) reports[node_id] = report.datagram;
+  }
+  owner_loop_.Post(lifetime_.Guard([this, reports = std::move(reports)]() mutable {
+    handlers_.on_reports(std::move(reports));
+  }));
+}
+
+// A machine without idle cores delays any of its processes, and a failover among them gains
+// nothing.
+Report Monitor::MakeReport() {
+  Report report;
+  for (const Endpoint& peer : topology_.peers) {
+    const Symptom symptom = observer_.GetSymptom(peer.node_id);
+    if (symptom == HEALTHY) continue;
+    if (std::ranges::count(own_report_.findings(), peer.node_id, &Finding::node_id) == 0) {
+      if (machine_load_ > kMaxMachineLoad && IsOnThisMachine(peer)) continue;
+      finding_count_.Add();
+    }
+    Finding& finding = *report.add_findings();
+    finding.set_node_id(peer.node_id);
+    finding.set_incarnation(peer.incarnation);
+    finding.set_symptom(symptom);
+  }
+  return report;
+}
+
+void Monitor::SendReport() {
+  Report report = MakeReport();
+  own_report_tick_count_ = AreEqual(report, own_report_) ? own_report_tick_count_ + 1 : 0;
+  own_report_ = std::move(report);
+  if (own_report_tick_count_ >= kTransmissionCount &&
+      (own_report_.findings().empty() || own_report_tick_count_ % kReportPeriod != 0)) {
+    return;
+  }
+  Datagram datagram = MakeDatagram();
+  *datagram.mutable_report() = own_report_;
+  StoreReport(datagram, now_us_);
+  for (const Endpoint& recipient : topology_.report_recipients) Send(datagram, recipient);
+}
+
+bool Monitor::IsOnThisMachine(const Endpoint& peer) const {
+  return GetHost(peer.address) == GetHost(topology_.self.address) ||
+         peer.address.starts_with("127.");
+}
+
+void Monitor::SampleMachineLoad() {
+  if (now_us_ - load_sampled_at_us_ < kLoadSampleIntervalUs) return;
+  const double weight = std::exchange(load_sampled_at_us_, now_us_) == 0 ? 1 : kLoadSampleWeight;
+  machine_load_ += weight * (loop_.GetRunnableThreadsPerCore() - machine_load_);
+}
+
+Datagram Monitor::MakeDatagram() {
+  Datagram datagram;
+  datagram.set_cluster_id(topology_.cluster_id);
+  datagram.set_sender_id(topology_.self.node_id);
+  datagram.set_sender_incarnation(topology_.self.incarnation);
+  datagram.set_sent_at_us(now_us_);
+  return datagram;
+}
+
+void Monitor::Send(Datagram& datagram, const Endpoint& recipient) {
+  datagram.set_recipient_id(recipient.node_id);
+  socket_->Send(recipient.address, codec_.Encode(datagram));
+}
+
+}  // namespace kintsugi::health

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+#include "health/arbiter.h"
+#include "health/datagram_codec.h"
+#include "health/observer.h"
+#include "health/stall_meter.h"
+#include "io/event_loop.h"
+
+namespace kintsugi::health {
+
+// Runs a node's Observer on the probe loop, which does nothing else, and exchanges its datagrams.
+// Its methods are called, and its handlers run, on the owner's loop.
+class Monitor {
+ public:
+  struct Topology {
+    bool operator==(const Topology&) const = default;
+
+    uint64_t cluster_id = 0;
+    Endpoint self;
+    std::vector<Endpoint> peers;
+    std::vector<Endpoint> report_recipients;
+  };
+  // A worker sets only the first, and a coordinator only the second.
+  struct Handlers {
+    Function<void(const Announcement&)> on_announcement;
+    // Runs when any finding changes. The reports include this node's.
+    Function<void(Reports)> on_reports;
+  };
+
+  Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& probe_loop,
+          Handlers handlers);
+
+  // Call it before the loops run. Without its UDP port the node relies on failure_timeout_ms.
+  void Start();
+  void SetTopology(Topology topology);
+  void Announce(Announcement announcement, std::vector<Endpoint> recipients);
+  void NoteActivity() { stall_meter_.NoteActivity(); }
+
+ private:
+  struct ReceivedReport {
+    Datagram datagram;
+    int64_t received_at_us = 0;
+  };
+
+  // These run on the probe loop.
+  void Tick();
+  void ReceiveDatagrams();
+  void HandleDatagram(const Datagram& datagram, int64_t received_at_us);
+  void StoreReport(const Datagram& datagram, int64_t received_at_us);
+  void PublishReports();
+  Report MakeReport();
+  void SendReport();
+  bool IsOnThisMachine(const Endpoint& peer) const;
+  void SampleMachineLoad();
+  Datagram MakeDatagram();
+  void Send(Datagram& datagram, const Endpoint& recipient);
+
+  const NodeConfig& config_;
+  EventLoop& owner_loop_;
+  EventLoop& loop_;
+  Handlers handlers_;
+  const int64_t interval_us_;
+  const DatagramCodec codec_;
+  Metric& silence_timeout_ms_;
+  Metric& finding_count_;
+  StallMeter stall_meter_;
+  Topology posted_topology_;  // The owner's copy.
+
+  std::unique_ptr<DatagramSocket> socket_;
+  Topology topology_;
+  Observer observer_;
+  Timer tick_timer_;
+  int64_t now_us_ = 0;
+  int64_t next_tick_time_us_ = 0;
+
+  Report own_report_;
+  int64_t own_report_tick_count_ = INT32_MAX;  // Since it changed.
+  std::map<NodeId, ReceivedReport> reports_;
+  bool are_reports_changed_ = false;
+
+  Announcement announcement_;
+  std::vector<Endpoint> announcement_recipients_;
+  int remaining_announcement_count_ = 0;
+
+  bool has_local_peer_ = false;
+  int64_t load_sampled_at_us_ = 0;
+  double machine_load_ = 0;  // A moving average of the runnable threads per core.
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::health

@@ -1,0 +1,179 @@
+#include "health/observer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+
+namespace kintsugi::health {
+namespace {
+
+// In heartbeat intervals. journal/failure-detection.md has the measurements behind them.
+constexpr int64_t kMinNetworkTimeout = 2;
+constexpr int64_t kMinStallTimeout = 5;
+constexpr int64_t kMaxJitter = 25;
+
+// More consecutive losses are an outage, which must not outlast its end as a finding.
+constexpr uint64_t kMaxLossBurstLength = 3;
+constexpr size_t kMinLossCount = 2;
+
+void UpdateMean(int64_t& mean, int64_t sample) { mean += (sample - mean) / 16; }
+
+int64_t ComputeTimeoutUs(int64_t min_timeout_us, int64_t jitter_us) {
+  return std::max(min_timeout_us, jitter_us * 3 / 2);
+}
+
+}  // namespace
+
+bool Observer::Link::IsLossy() const { return loss_history.count() >= kMinLossCount; }
+
+void Observer::SetPeers(const std::vector<Endpoint>& peers) {
+  std::map<NodeId, Link> previous_links = std::exchange(links_, {});
+  for (const Endpoint& peer : peers) {
+    const Link& previous = previous_links[peer.node_id];
+    Link& link = links_[peer.node_id] =
+        previous.peer == peer ? previous : Link{.peer = peer, .interval_us = interval_us_};
+    if (previous.peer.address == peer.address) link.min_round_trip_us = previous.min_round_trip_us;
+  }
+}
+
+void Observer::AdvanceClock(int64_t now_us) {
+  now_us_ = now_us;
+  if (now_us - ticked_at_us_ > 2 * interval_us_ && KINTSUGI_SAFETY_RULE("discount_own_pause")) {
+    resumed_at_us_ = now_us;
+  }
+}
+
+void Observer::Tick(int64_t own_stall_us) {
+  ++tick_count_;
+  ticked_at_us_ = now_us_;
+  own_stall_us_ = own_stall_us;
+  UpdateMean(mean_own_stall_us_, own_stall_us);
+  for (auto& [node_id, link] : links_) {
+    link.network.DecayJitter();
+    link.stall.DecayJitter();
+    link.is_silent |= GetLatenessUs(link, now_us_) > GetNetworkTimeoutUs(link);
+  }
+}
+
+void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us) {
+  const auto found = links_.find(datagram.sender_id());
+  if (found == links_.end()) return;
+  Link& link = found->second;
+  if (datagram.sender_incarnation() != link.peer.incarnation ||
+      datagram.sent_at_us() <= link.sent_at_us) {
+    return;
+  }
+  const Heartbeat& heartbeat = datagram.heartbeat();
+  // The time of arrival comes from the wall clock, which may jump.
+  received_at_us = std::max({received_at_us, link.received_at_us, ticked_at_us_ - interval_us_});
+  link.interval_us = std::max(interval_us_, heartbeat.interval_us());
+  if (link.is_established) {
+    const uint64_t lost_count = heartbeat.tick_count() - link.tick_count - 1;
+    link.loss_history <<= 1;
+    link.loss_history[0] = lost_count > 0 && lost_count <= kMaxLossBurstLength && !link.is_silent;
+    RecordNetworkDelay(link, heartbeat, received_at_us);
+    RecordStall(link, heartbeat.stall_us());
+  }
+  link.is_established = heartbeat.echoed_time_us() != 0;
+  link.is_silent = false;
+  link.sent_at_us = datagram.sent_at_us();
+  link.received_at_us = received_at_us;
+  link.tick_count = heartbeat.tick_count();
+  link.reports_loss = heartbeat.is_lossy();
+}
+
+void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us) {
+  if (heartbeat.echoed_time_us() == 0) return;
+  const int64_t round_trip_us =
+      std::max<int64_t>(received_at_us - heartbeat.echoed_time_us() - heartbeat.hold_us(), 0);
+  link.min_round_trip_us = std::min(link.min_round_trip_us, round_trip_us);
+  UpdateMean(link.mean_round_trip_us, round_trip_us);
+  int64_t reference_us = link.mean_round_trip_us;
+  for (const auto& [node_id, other] : links_) {
+    if (other.is_established && !other.is_silent) {
+      reference_us = std::min(reference_us, other.mean_round_trip_us);
+    }
+  }
+  reference_us = std::max(reference_us, link.min_round_trip_us);
+  // By how much this node's heartbeat is overdue at the peer.
+  const int64_t outbound_lateness_us =
+      std::min(heartbeat.hold_us(), received_at_us - resumed_at_us_ - reference_us) -
+      link.interval_us;
+  link.network.RecordSample(std::max({round_trip_us - reference_us, outbound_lateness_us,
+                                      GetLatenessUs(link, received_at_us)}),
+                            {.normal_us = link.interval_us + reference_us,
+                             .timeout_us = GetNetworkTimeoutUs(link),
+                             .max_jitter_us = kMaxJitter * link.interval_us});
+}
+
+// A peer is compared with this node and its healthy peers, because a failover gains nothing if
+// their disks or cores are as busy.
+void Observer::RecordStall(Link& link, int64_t stall_us) {
+  UpdateMean(link.mean_stall_us, stall_us);
+  int64_t sum_us = mean_own_stall_us_;
+  int64_t node_count = 1;
+  for (const auto& [node_id, other] : links_) {
+    if (&other == &link || other.is_silent || other.stall.is_faulty()) continue;
+    sum_us += other.mean_stall_us;
+    ++node_count;
+  }
+  const int64_t timeout_us =
+      ComputeTimeoutUs(kMinStallTimeout * link.interval_us, GetJitterUs(link, &Link::stall));
+  link.stall.RecordSample(
+      stall_us,
+      {.normal_us = link.interval_us + 3 * std::max(sum_us / node_count, mean_own_stall_us_),
+       .timeout_us = timeout_us + 2 * own_stall_us_,
+       .max_jitter_us = kMaxJitter * link.interval_us});
+}
+
+Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
+  const Link& link = links_.at(node_id);
+  Heartbeat heartbeat;
+  heartbeat.set_tick_count(tick_count_);
+  heartbeat.set_interval_us(interval_us_);
+  heartbeat.set_echoed_time_us(link.sent_at_us);
+  heartbeat.set_hold_us(now_us_ - link.received_at_us);
+  heartbeat.set_stall_us(own_stall_us_);
+  heartbeat.set_is_lossy(link.IsLossy());
+  return heartbeat;
+}
+
+Symptom Observer::GetSymptom(NodeId node_id) const {
+  const Link& link = links_.at(node_id);
+  if (!link.is_established) return HEALTHY;
+  if (link.is_silent) return SILENCE;
+  if (link.network.is_faulty()) return NETWORK_DELAY;
+  if (link.IsLossy() || link.reports_loss) return PACKET_LOSS;
+  return link.stall.is_faulty() ? STALL : HEALTHY;
+}
+
+int64_t Observer::GetMaxSilenceTimeoutUs() const {
+  int64_t timeout_us = 0;
+  for (const auto& [node_id, link] : links_) {
+    if (!link.is_established) continue;
+    timeout_us = std::max(timeout_us, link.interval_us + GetNetworkTimeoutUs(link));
+  }
+  return timeout_us;
+}
+
+int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
+  return time_us - std::max(link.received_at_us, resumed_at_us_) - link.interval_us;
+}
+
+int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
+  return ComputeTimeoutUs(kMinNetworkTimeout * link.interval_us, GetJitterUs(link, &Link::network));
+}
+
+int64_t Observer::GetJitterUs(const Link& link, DelaySignal Link::*signal) const {
+  int64_t highest_us = 0;
+  int64_t second_highest_us = 0;
+  for (const auto& [node_id, other] : links_) {
+    const int64_t jitter_us = (other.*signal).jitter_us();
+    second_highest_us = std::max(second_highest_us, std::min(highest_us, jitter_us));
+    highest_us = std::max(highest_us, jitter_us);
+  }
+  return std::max((link.*signal).jitter_us(), second_highest_us);
+}
+
+}  // namespace kintsugi::health

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "health/datagram.pb.h"
+#include "health/delay_signal.h"
+
+namespace kintsugi::health {
+
+struct Endpoint {
+  bool operator==(const Endpoint&) const = default;
+
+  NodeId node_id = 0;
+  Incarnation incarnation = 0;
+  std::string address;
+};
+
+// One node's opinion of the few peers with which it exchanges heartbeats. It does no I/O.
+//
+// A peer is judged only after heartbeats have passed in both directions, so a network that blocks
+// them causes no finding.
+class Observer {
+ public:
+  explicit Observer(int64_t interval_us) : interval_us_(interval_us) {}
+
+  void SetPeers(const std::vector<Endpoint>& peers);
+  // Call it before the other methods whenever time has passed. The time for which this node did not
+  // run is held against no peer.
+  void AdvanceClock(int64_t now_us);
+  // Call it once per interval. `own_stall_us` is this node's Heartbeat.stall_us.
+  void Tick(int64_t own_stall_us);
+  void HandleHeartbeat(const Datagram& datagram, int64_t received_at_us);
+
+  // Both require a peer's id.
+  Heartbeat MakeHeartbeat(NodeId node_id) const;
+  Symptom GetSymptom(NodeId node_id) const;
+  // The longest silence that is tolerated of any peer at present.
+  int64_t GetMaxSilenceTimeoutUs() const;
+
+ private:
+  struct Link {
+    bool IsLossy() const;
+
+    Endpoint peer;
+    int64_t interval_us = 0;  // The longer of the two nodes'.
+    bool is_established = false;
+    bool is_silent = false;
+    // Of the latest heartbeat.
+    int64_t sent_at_us = 0;
+    int64_t received_at_us = 0;
+    uint64_t tick_count = 0;
+    bool reports_loss = false;
+
+    std::bitset<128> loss_history;
+    int64_t mean_round_trip_us = 0;
+    // A distant peer is not slow: only an increase over this counts.
+    int64_t min_round_trip_us = INT64_MAX;
+    int64_t mean_stall_us = 0;
+    DelaySignal network;
+    DelaySignal stall;
+  };
+
+  void RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us);
+  void RecordStall(Link& link, int64_t stall_us);
+  // Returns by how much the next heartbeat is overdue at `time_us`.
+  int64_t GetLatenessUs(const Link& link, int64_t time_us) const;
+  int64_t GetNetworkTimeoutUs(const Link& link) const;
+  // Returns the jitter of `link`, or the highest one that two links have reached.
+  int64_t GetJitterUs(const Link& link, DelaySignal Link::*signal) const;
+
+  const int64_t interval_us_;
+  std::map<NodeId, Link> links_;
+  uint64_t tick_count_ = 0;
+  int64_t now_us_ = 0;
+  int64_t ticked_at_us_ = 0;
+  int64_t resumed_at_us_ = 0;  // The end of this node's last pause.
+  int64_t own_stall_us_ = 0;
+  int64_t mean_own_stall_us_ = 0;
+};
+
+}  // namespace kintsugi::health

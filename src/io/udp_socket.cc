@@ -1,0 +1,124 @@
+#include "io/udp_socket.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <map>
+#include <optional>
+
+#include "io/socket_address.h"
+
+namespace kintsugi {
+namespace {
+
+constexpr int kBatchSize = 16;
+constexpr int kMaxBatchesPerCall = 64;
+constexpr int64_t kLookupIntervalUs = 10 * kMicrosecondsPerSecond;
+
+int64_t GetAgeUs(msghdr& header, int64_t wall_time_us) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMP) return 0;
+  timeval time{};
+  std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+  return std::max<int64_t>(wall_time_us - time.tv_sec * kMicrosecondsPerSecond - time.tv_usec, 0);
+}
+
+class UdpSocket final : public DatagramSocket, private Poller::Handler {
+ public:
+  UdpSocket(EventLoop& loop, Poller& poller, FileDescriptor socket, Callback on_readable)
+      : loop_(loop),
+        poller_(poller),
+        socket_(std::move(socket)),
+        on_readable_(std::move(on_readable)) {
+    if (on_readable_) poller_.Add(socket_.get(), EPOLLIN, this);
+  }
+  ~UdpSocket() override {
+    if (on_readable_) poller_.Remove(socket_.get(), this);
+  }
+
+  void Send(const std::string& address, std::string_view bytes) override {
+    Destination& destination = destinations_[address];
+    if (loop_.GetMonotonicTimeUs() >= destination.next_lookup_time_us) {
+      ResolveDestination(address, destination);
+    }
+    if (!destination.address) return;
+    sendto(socket_.get(), bytes.data(), bytes.size(), 0, destination.address->get(),
+           destination.address->size);
+  }
+
+  void Receive(DatagramSocket::Handler handler) override {
+    for (int batch_index = 0; batch_index < kMaxBatchesPerCall; ++batch_index) {
+      std::array<mmsghdr, kBatchSize> headers{};
+      for (int i = 0; i < kBatchSize; ++i) {
+        Buffer& buffer = buffers_[i];
+        headers[i].msg_hdr = {.msg_iov = &buffer.vector,
+                              .msg_iovlen = 1,
+                              .msg_control = buffer.control.data(),
+                              .msg_controllen = buffer.control.size()};
+      }
+      const int count = recvmmsg(socket_.get(), headers.data(), kBatchSize, 0, nullptr);
+      const int64_t wall_time_us = loop_.GetWallTimeUs();
+      for (int i = 0; i < count; ++i) {
+        handler({buffers_[i].bytes.data(), headers[i].msg_len},
+                GetAgeUs(headers[i].msg_hdr, wall_time_us));
+      }
+      if (count < kBatchSize) return;
+    }
+  }
+
+ private:
+  struct Destination {
+    std::optional<SocketAddress> address;
+    int64_t next_lookup_time_us = 0;
+  };
+  struct Buffer {
+    std::array<char, kMaxSizeBytes> bytes{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timeval))> control{};
+    iovec vector{bytes.data(), bytes.size()};
+  };
+
+  void HandleEvents(uint32_t /*events*/) override { on_readable_(); }
+
+  void ResolveDestination(const std::string& address, Destination& destination) {
+    destination.next_lookup_time_us = INT64_MAX;
+    auto resolved =
+        std::make_shared<Result<SocketAddress>>(ResolveAddress(address, /*allow_lookup=*/false));
+    if (resolved->ok()) {
+      destination.address = **resolved;
+      return;
+    }
+    loop_.RunInBackground(
+        Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
+        lifetime_.Guard([this, resolved, &destination] {
+          if (resolved->ok()) destination.address = **resolved;
+          destination.next_lookup_time_us = loop_.GetMonotonicTimeUs() + kLookupIntervalUs;
+        }));
+  }
+
+  EventLoop& loop_;
+  Poller& poller_;
+  FileDescriptor socket_;
+  Callback on_readable_;
+  std::map<std::string, Destination> destinations_;
+  std::array<Buffer, kBatchSize> buffers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DatagramSocket>> OpenUdpSocket(EventLoop& loop, Poller& poller,
+                                                      const std::string& address,
+                                                      Callback on_readable) {
+  ASSIGN_OR_RETURN(SocketAddress resolved, ResolveAddress(address, /*allow_lookup=*/true));
+  FileDescriptor descriptor(
+      socket(resolved.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  if (!descriptor.is_open() || bind(descriptor.get(), resolved.get(), resolved.size) != 0 ||
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_TIMESTAMP, &enabled, sizeof(enabled)) != 0) {
+    return MakeSocketError("open the UDP port", address, errno);
+  }
+  return std::make_unique<UdpSocket>(loop, poller, std::move(descriptor), std::move(on_readable));
+}
+
+}  // namespace kintsugi

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "health/arbiter.h"
+#include "metadata/primary/context.h"
+
+namespace kintsugi::metadata {
+
+// Runs the primary's health::Arbiter, and keeps PrimaryContext::suspected_ids current.
+class SuspicionTracker {
+ public:
+  SuspicionTracker(PrimaryContext& context, const health::Reports& reports);
+
+  // Call it after each change of a node, and then call Update().
+  void UpdateWorkers();
+  // Returns the workers whose suspicion has begun or ended.
+  std::vector<NodeId> Update();
+  rpc::HealthConfig MakeHealthConfig(NodeId worker_id) const;
+
+ private:
+  PrimaryContext& context_;
+  const health::Reports& reports_;
+  health::Arbiter arbiter_;
+};
+
+}  // namespace kintsugi::metadata

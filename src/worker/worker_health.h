@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "health/monitor.h"
+#include "replication/host.h"
+#include "worker/control_client.h"
+#include "worker/peer_network.h"
+#include "worker/placement_table.h"
+
+namespace kintsugi::worker {
+
+// A worker's part in failure detection. It observes the workers that the primary assigns to it, and
+// removes the peers that the primary suspects from its shards.
+class WorkerHealth {
+ public:
+  WorkerHealth(replication::Host& host, EventLoop& probe_loop, ControlClient& control,
+               PeerNetwork& peers, PlacementTable& placements);
+
+  void Start() { monitor_.Start(); }
+  void NoteActivity() { monitor_.NoteActivity(); }
+  // Call it after the placements have been configured from `update`.
+  void ApplyUpdate(const rpc::PrimaryMessage& update);
+
+ private:
+  void UpdateTopology(const rpc::PrimaryMessage& update);
+  // A suspected worker has no traffic that would show whether its disk has recovered.
+  void TestDiskWhileSuspected();
+  bool IsSuspected() const { return suspected_ids_.contains(host_.cluster().own_node_id); }
+
+  replication::Host& host_;
+  PeerNetwork& peers_;
+  PlacementTable& placements_;
+  health::Monitor monitor_;
+  health::Monitor::Topology topology_;
+  std::set<NodeId> suspected_ids_;
+  Timer disk_test_timer_;
+};
+
+}  // namespace kintsugi::worker

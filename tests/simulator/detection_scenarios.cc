@@ -1,0 +1,132 @@
+// Scripted episodes with silent and slow nodes. When one is run by name, the cluster has six
+// workers in three racks and no earlier fault, and the episode also checks the failure detector's
+// decisions.
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "simulator/simulation_driver.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
+constexpr int64_t kSettlingTimeUs = 2 * kSecondUs;
+
+// Counts the hits of a probe since its construction.
+class HitCounter {
+ public:
+  explicit HitCounter(std::string_view name) : probe_(*GetProbes().at(name)) {}
+  uint64_t GetCount() const { return probe_.hit_count() - initial_count_; }
+
+ private:
+  const Probe& probe_;
+  const uint64_t initial_count_ = probe_.hit_count();
+};
+
+}  // namespace
+
+void Simulation::RequireDetection(bool condition, std::string_view violation) {
+  if (!condition && !scenario_name_.empty()) {
+    verdict_.ReportViolation(fmt::format("failure detection: {}", violation));
+  }
+}
+
+bool Simulation::HasActivePlacement(const Machine& worker, const Machine& coordinator) {
+  Session session(&cluster_, &verdict_, "observer");
+  session.PinCoordinator(&coordinator);
+  const QueryResult result = session.QueryBlocking(
+      fmt::format("SELECT 1 FROM kintsugi.placements WHERE state = 'active' AND node_name = '{}'",
+                  worker.name()));
+  return !result.ok() || !result.rows.empty();
+}
+
+void Simulation::SlowDownMachine(Machine& victim) {
+  const auto condition =
+      random_.DrawElement<std::string_view>({"delay", "packet_loss", "input_cut", "slow_disk"});
+  LOG_INFO("machine becomes slow", "victim", victim.name(), "condition", condition);
+  if (condition == "delay") {
+    cluster_.network().SetExtraDelay(victim.name(), 150 * kMillisecondUs);
+    remedies_.emplace_back([&] { cluster_.network().SetExtraDelay(victim.name(), 0); });
+  } else if (condition == "slow_disk") {
+    victim.process().set_disk_slowdown(2000);
+    remedies_.emplace_back([&] { victim.process().set_disk_slowdown(1); });
+  } else if (condition == "input_cut") {
+    CutInput({&victim});
+  } else {
+    Impose(condition, victim);
+  }
+}
+
+void Simulation::DetectSilentRack(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  if (random_.DrawPercent(50)) Impose("power_loss", cast.primary);
+  for (Machine* worker : cluster_.workers()) {
+    if (worker->config().rack == cast.leader.config().rack) Impose("pause", *worker);
+  }
+  RunFor(200 * kMillisecondUs);
+  RequireDetection(!HasActivePlacement(cast.leader, cast.secondary),
+                   "a silent rack has an active placement after 200 ms");
+}
+
+void Simulation::DetectSlowWorker(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  SlowDownMachine(cast.leader);
+  RunFor(kSecondUs);
+  for (int check_count = 0; check_count < 10; ++check_count) {
+    RequireDetection(!HasActivePlacement(cast.leader, cast.primary),
+                     "a slow worker has an active placement");
+    RunFor(400 * kMillisecondUs);
+  }
+}
+
+void Simulation::DetectSlowPrimary(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  SlowDownMachine(cast.primary);
+  const auto has_successor = [&] {
+    return std::ranges::any_of(cluster_.coordinators(), [&](Machine* machine) {
+      return machine != &cast.primary && machine->is_running() &&
+             machine->process().loop().metrics().GetValue("kintsugi_is_primary") == 1;
+    });
+  };
+  RequireDetection(RunUntil(has_successor, 2 * kSecondUs), "a slow primary keeps its role");
+}
+
+// One link fails briefly, and then the whole cluster pauses.
+void Simulation::DetectNoFailure(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  const HitCounter suspicions("health.worker_suspected");
+  Cut(cast.leader, cast.follower);
+  RunFor(100 * kMillisecondUs);
+  Heal();
+  RunFor(kSettlingTimeUs);
+  for (Machine* machine : cluster_.machines()) Impose("pause", *machine);
+  RunFor(200 * kMillisecondUs);
+  Heal();
+  RunFor(kSecondUs);
+  RequireDetection(suspicions.GetCount() == 0, "a healthy worker is suspected");
+}
+
+// Each pause outlasts the timeout that the observers have learnt from the previous one.
+void Simulation::DetectShortPauses(const Cast& cast) {
+  const HitCounter suspensions("metadata.worker_suspended");
+  for (const int64_t duration_ms : {60, 130, 250}) {
+    RunFor(6 * kSecondUs);
+    Impose("pause", cast.leader);
+    RunFor(duration_ms * kMillisecondUs);
+    Heal();
+  }
+  RunFor(kSecondUs);
+  RequireDetection(suspensions.GetCount() == 0, "short pauses cause a suspension");
+}
+
+void Simulation::DetectGeneralSlowness(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  for (Machine* worker : cluster_.workers()) Impose("packet_loss", *worker);
+  const auto is_over_limit = [&] {
+    return cast.primary.is_running() &&
+           cast.primary.process().loop().metrics().GetValue("kintsugi_workers_suspected") > 2;
+  };
+  RequireDetection(!RunUntil(is_over_limit, 2 * kSecondUs), "more than one rack is suspected");
+}
+
+}  // namespace kintsugi::simulator

@@ -1,0 +1,84 @@
+#include "health/arbiter.h"
+
+#include <gmock/gmock.h>
+
+namespace kintsugi::health {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+// Workers 1 to 6 in three alternating racks.
+class ArbiterTest : public testing::Test {
+ protected:
+  ArbiterTest() {
+    for (NodeId id = 1; id <= 6; ++id) ring_.push_back({id, 1, std::to_string(id % 3), true});
+    arbiter_.SetWorkers(ring_);
+  }
+
+  void AddFinding(NodeId observer_id, NodeId subject_id) {
+    reports_[observer_id].set_sender_incarnation(1);
+    Finding& finding = *reports_[observer_id].mutable_report()->add_findings();
+    finding.set_node_id(subject_id);
+    finding.set_incarnation(1);
+    finding.set_symptom(PACKET_LOSS);
+  }
+  // Both ends of each of the worker's links report it.
+  void FailLinks(NodeId node_id) {
+    for (const NodeId observer_id : arbiter_.GetObserverIds(node_id)) {
+      AddFinding(observer_id, node_id);
+      AddFinding(node_id, observer_id);
+    }
+  }
+  std::map<NodeId, Symptom> UpdateAfter(int64_t delay_ms) {
+    arbiter_.Update(reports_, now_us_ += delay_ms * 1000);
+    return arbiter_.suspects();
+  }
+
+  std::vector<Arbiter::Worker> ring_;
+  Arbiter arbiter_;
+  Reports reports_;
+  int64_t now_us_ = 0;
+};
+
+TEST_F(ArbiterTest, NeedsMostObservers) {
+  AddFinding(2, 1);
+  AddFinding(3, 1);
+  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+  AddFinding(5, 1);
+  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1)));
+}
+
+TEST_F(ArbiterTest, SuspectsTheFaultyRackAndNotThoseThatItReports) {
+  FailLinks(1);
+  FailLinks(4);
+  UpdateAfter(1);
+  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1), Key(4)));
+}
+
+TEST_F(ArbiterTest, SuspectsNobodyForAGeneralFault) {
+  for (NodeId id = 1; id <= 6; ++id) FailLinks(id);
+  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+}
+
+TEST_F(ArbiterTest, ExtendsTheThirdSuspicionInCloseSuccession) {
+  for (const size_t expected_count : {0, 0, 1}) {
+    FailLinks(1);
+    UpdateAfter(1000);
+    reports_.clear();
+    EXPECT_EQ(UpdateAfter(1).size(), expected_count);
+  }
+  EXPECT_THAT(UpdateAfter(1000), IsEmpty());
+}
+
+TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
+  FailLinks(1);
+  UpdateAfter(1);
+  ++ring_[0].incarnation;
+  arbiter_.SetWorkers(ring_);
+  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kintsugi::health
