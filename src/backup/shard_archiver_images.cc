@@ -24,7 +24,12 @@ Future<Result<std::string>> ReadChunk(replication::Host& host,
   host.resources().RunSlice(
       WorkClass::kMaintenance,
       {.operation_count = 1, .size_bytes = static_cast<int64_t>(size_bytes)},
-      [=, snapshot = std::move(snapshot)] { *pages = snapshot->ReadImage(offset, size_bytes); },
+      [=, snapshot = std::move(snapshot)] {
+        std::vector<AlignedBlock> blocks(size_bytes / sizeof(AlignedBlock));
+        char* const bytes = reinterpret_cast<char*>(blocks.data());
+        const Status status = snapshot->ReadImageOnce(offset, {bytes, size_bytes});
+        *pages = status.ok() ? Result<std::string>(std::string(bytes, size_bytes)) : status;
+      },
       [promise, pages] { promise.Set(std::move(*pages)); });
   return promise.GetFuture();
 }

@@ -53,6 +53,7 @@ void ShardChain::Resume(replication::Host& host, shard::Placement& placement,
   } else if (store.last_lsn() <= kMaxImagelessEntryCount && HasEntriesAfter(host, store, 0)) {
     StartEmpty(backup_id);
   } else if (archived == nullptr || ++search_count_ >= kMaxSearchCount) {
+    if (leader_epoch_ > 1) KINTSUGI_PROBE("backup.chain_broken");
     Restart(store);
   }
 }
@@ -70,7 +71,7 @@ bool ShardChain::RestartAfterGap(replication::Host& host, shard::Placement& plac
   const replication::ShardStore& store = placement.store();
   if (placement.leader() == nullptr) return false;
   if (!is_log_unreadable_ && HasEntriesAfter(host, store, position_.lsn())) return false;
-  KINTSUGI_PROBE("backup.log_gap");
+  KINTSUGI_PROBE("backup.chain_broken");
   LOG_WARNING("the log lacks entries that were not archived, so the shard needs a new image",
               "shard_id", store.shard_id(), "archived_lsn", position_.lsn());
   Restart(store);

@@ -3,6 +3,7 @@ add_library(kintsugi_simulated_io STATIC ${io_sources})
 target_include_directories(kintsugi_simulated_io PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(kintsugi_simulated_io PUBLIC kintsugi_io)
 target_link_libraries(storage_test PRIVATE kintsugi_simulated_io)
+target_link_libraries(backup_test PRIVATE kintsugi_simulated_io)
 target_link_libraries(coordinator_test PRIVATE kintsugi_simulated_io)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS *.cc)

@@ -102,12 +102,13 @@ Status SimulatedFileSystem::CheckChange(const std::string& path, bool needs_spac
 
 Result<std::unique_ptr<File>> SimulatedFileSystem::Open(const std::string& path, OpenMode mode) {
   RETURN_IF_ERROR(CheckAccess(path));
-  std::shared_ptr<Inode> inode = disk_->FindFile(path);
+  std::shared_ptr<Inode> inode = GetDisk(path).FindFile(path);
   if (!inode) {
     const bool creates = mode == OpenMode::kCreate || mode == OpenMode::kTruncate;
-    if (!creates || !disk_->HasDirectory(GetParentPath(path))) return MakeMissingFileError(path);
+    if (!creates || !GetDisk(path).HasDirectory(GetParentPath(path)))
+      return MakeMissingFileError(path);
     RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/true));
-    inode = disk_->CreateFile(path);
+    inode = GetDisk(path).CreateFile(path);
   } else if (mode == OpenMode::kTruncate) {
     RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/false));
     inode->Resize(0);
@@ -117,15 +118,15 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::Open(const std::string& path,
 
 Result<bool> SimulatedFileSystem::Exists(const std::string& path) {
   RETURN_IF_ERROR(CheckAccess(path));
-  return disk_->FindFile(path) != nullptr || disk_->HasDirectory(path);
+  return GetDisk(path).FindFile(path) != nullptr || GetDisk(path).HasDirectory(path);
 }
 
 Status SimulatedFileSystem::Rename(const std::string& from, const std::string& to) {
   RETURN_IF_ERROR(CheckChange(from, /*needs_space=*/false));
-  if (disk_->HasDirectory(from)) {
-    disk_->RenameDirectory(from, to);
-  } else if (disk_->FindFile(from)) {
-    disk_->RenameFile(from, to);
+  if (GetDisk(from).HasDirectory(from)) {
+    GetDisk(from).RenameDirectory(from, to);
+  } else if (GetDisk(from).FindFile(from)) {
+    GetDisk(from).RenameFile(from, to);
   } else {
     return MakeMissingFileError(from);
   }
@@ -134,10 +135,10 @@ Status SimulatedFileSystem::Rename(const std::string& from, const std::string& t
 
 Status SimulatedFileSystem::Remove(const std::string& path) {
   RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/false));
-  if (disk_->FindFile(path)) {
-    disk_->RemoveFile(path);
-  } else if (disk_->ListDirectory(path).empty()) {
-    disk_->RemoveDirectory(path);
+  if (GetDisk(path).FindFile(path)) {
+    GetDisk(path).RemoveFile(path);
+  } else if (GetDisk(path).ListDirectory(path).empty()) {
+    GetDisk(path).RemoveDirectory(path);
   } else {
     return MakeError(sqlstate::kIoError, "{}: directory is not empty", path);
   }
@@ -145,21 +146,21 @@ Status SimulatedFileSystem::Remove(const std::string& path) {
 }
 
 Status SimulatedFileSystem::CreateDirectories(const std::string& path) {
-  RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/!disk_->HasDirectory(path)));
-  disk_->CreateDirectories(path);
+  RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/!GetDisk(path).HasDirectory(path)));
+  GetDisk(path).CreateDirectories(path);
   return {};
 }
 
 Result<std::vector<std::string>> SimulatedFileSystem::ListDirectory(const std::string& path) {
   RETURN_IF_ERROR(CheckAccess(path));
-  if (!disk_->HasDirectory(path)) return MakeMissingFileError(path);
-  return disk_->ListDirectory(path);
+  if (!GetDisk(path).HasDirectory(path)) return MakeMissingFileError(path);
+  return GetDisk(path).ListDirectory(path);
 }
 
 Status SimulatedFileSystem::SyncDirectory(const std::string& path) {
   RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/false));
-  if (!disk_->HasDirectory(path)) return MakeMissingFileError(path);
-  disk_->SyncDirectory(path);
+  if (!GetDisk(path).HasDirectory(path)) return MakeMissingFileError(path);
+  GetDisk(path).SyncDirectory(path);
   return {};
 }
 

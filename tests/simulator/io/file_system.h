@@ -10,10 +10,15 @@
 
 namespace kintsugi::simulator {
 
+inline constexpr std::string_view kSharedDirectory = "/shared";
+
 // One process's access to a Disk, with injected faults. Not thread-safe. It must outlive its files.
 class SimulatedFileSystem : public FileSystem {
  public:
   SimulatedFileSystem(Disk* disk, uint64_t seed) : disk_(disk), random_(seed) {}
+
+  // Mounts a disk that other machines use too at kSharedDirectory. The faults apply to it as well.
+  void set_shared_disk(Disk* disk) { shared_disk_ = disk; }
 
   // While the disk is full, creating or extending a file fails.
   void set_is_full(bool is_full) { is_full_ = is_full; }
@@ -39,10 +44,14 @@ class SimulatedFileSystem : public FileSystem {
  private:
   friend class SimulatedFile;
 
+  Disk& GetDisk(const std::string& path) const {
+    return *(shared_disk_ != nullptr && path.starts_with(kSharedDirectory) ? shared_disk_ : disk_);
+  }
   Status CheckAccess(const std::string& path);
   Status CheckChange(const std::string& path, bool needs_space);
 
   Disk* disk_;
+  Disk* shared_disk_ = nullptr;
   Random random_;
   bool is_connected_ = true;
   bool is_full_ = false;
