@@ -11,8 +11,8 @@ constexpr int kSustainedExcessCount = 20;
 constexpr int kRecoveredExcessCount = 12;
 // An episode ends with three normal samples.
 constexpr uint32_t kEpisodeEndMask = 0b111;
-// A half-life of 2,000 intervals.
-constexpr double kJitterDecayFactor = 0.99965;
+// A half-life of 12,000 intervals.
+constexpr double kJitterDecayFactor = 0.999942;
 
 }  // namespace
 

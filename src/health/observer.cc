@@ -12,6 +12,10 @@ namespace {
 constexpr int64_t kMinNetworkTimeout = 2;
 constexpr int64_t kMinStallTimeout = 5;
 constexpr int64_t kMaxJitter = 25;
+// A process that has just started resolves names, opens connections and faults its memory in.
+constexpr uint64_t kWarmUpHeartbeatCount = 100;
+// A longer path has more queues, and so more jitter.
+constexpr int64_t kRoundTripsPerTimeout = 8;
 
 // More consecutive losses are an outage, which must not outlast its end as a finding.
 constexpr uint64_t kMaxLossBurstLength = 3;
@@ -24,6 +28,8 @@ int64_t ComputeTimeoutUs(int64_t min_timeout_us, int64_t jitter_us) {
 }
 
 }  // namespace
+
+bool Observer::Link::IsEstablished() const { return echo_count >= kWarmUpHeartbeatCount; }
 
 bool Observer::Link::IsLossy() const { return loss_history.count() >= kMinLossCount; }
 
@@ -68,14 +74,14 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   // The time of arrival comes from the wall clock, which may jump.
   received_at_us = std::max({received_at_us, link.received_at_us, ticked_at_us_ - interval_us_});
   link.interval_us = std::max(interval_us_, heartbeat.interval_us());
-  if (link.is_established) {
+  if (link.IsEstablished()) {
     const uint64_t lost_count = heartbeat.tick_count() - link.tick_count - 1;
     link.loss_history <<= 1;
     link.loss_history[0] = lost_count > 0 && lost_count <= kMaxLossBurstLength && !link.is_silent;
     RecordNetworkDelay(link, heartbeat, received_at_us);
     RecordStall(link, heartbeat.stall_us());
   }
-  link.is_established = heartbeat.echoed_time_us() != 0;
+  link.echo_count = heartbeat.echoed_time_us() != 0 ? link.echo_count + 1 : 0;
   link.is_silent = false;
   link.sent_at_us = datagram.sent_at_us();
   link.received_at_us = received_at_us;
@@ -91,11 +97,11 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
   UpdateMean(link.mean_round_trip_us, round_trip_us);
   int64_t reference_us = link.mean_round_trip_us;
   for (const auto& [node_id, other] : links_) {
-    if (other.is_established && !other.is_silent) {
+    if (other.IsEstablished() && !other.is_silent) {
       reference_us = std::min(reference_us, other.mean_round_trip_us);
     }
   }
-  reference_us = std::max(reference_us, link.min_round_trip_us);
+  link.reference_round_trip_us = reference_us = std::max(reference_us, link.min_round_trip_us);
   // By how much this node's heartbeat is overdue at the peer.
   const int64_t outbound_lateness_us =
       std::min(heartbeat.hold_us(), received_at_us - resumed_at_us_ - reference_us) -
@@ -141,7 +147,7 @@ Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
 
 Symptom Observer::GetSymptom(NodeId node_id) const {
   const Link& link = links_.at(node_id);
-  if (!link.is_established) return HEALTHY;
+  if (!link.IsEstablished()) return HEALTHY;
   if (link.is_silent) return SILENCE;
   if (link.network.is_faulty()) return NETWORK_DELAY;
   if (link.IsLossy() || link.reports_loss) return PACKET_LOSS;
@@ -151,7 +157,7 @@ Symptom Observer::GetSymptom(NodeId node_id) const {
 int64_t Observer::GetMaxSilenceTimeoutUs() const {
   int64_t timeout_us = 0;
   for (const auto& [node_id, link] : links_) {
-    if (!link.is_established) continue;
+    if (!link.IsEstablished()) continue;
     timeout_us = std::max(timeout_us, link.interval_us + GetNetworkTimeoutUs(link));
   }
   return timeout_us;
@@ -162,7 +168,9 @@ int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
 }
 
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
-  return ComputeTimeoutUs(kMinNetworkTimeout * link.interval_us, GetJitterUs(link, &Link::network));
+  return ComputeTimeoutUs(
+      kMinNetworkTimeout * link.interval_us + kRoundTripsPerTimeout * link.reference_round_trip_us,
+      GetJitterUs(link, &Link::network));
 }
 
 int64_t Observer::GetJitterUs(const Link& link, DelaySignal Link::*signal) const {

@@ -44,11 +44,12 @@ class Observer {
 
  private:
   struct Link {
+    bool IsEstablished() const;
     bool IsLossy() const;
 
     Endpoint peer;
     int64_t interval_us = 0;  // The longer of the two nodes'.
-    bool is_established = false;
+    uint64_t echo_count = 0;  // Consecutive heartbeats that echoed one of this node's.
     bool is_silent = false;
     // Of the latest heartbeat.
     int64_t sent_at_us = 0;
@@ -60,6 +61,7 @@ class Observer {
     int64_t mean_round_trip_us = 0;
     // A distant peer is not slow: only an increase over this counts.
     int64_t min_round_trip_us = INT64_MAX;
+    int64_t reference_round_trip_us = 0;  // What is expected of this link.
     int64_t mean_stall_us = 0;
     DelaySignal network;
     DelaySignal stall;

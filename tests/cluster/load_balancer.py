@@ -16,9 +16,10 @@ def run_haproxy(nodes: list[dict[str, Any]], port: int) -> Iterator[str]:
     """Yields the URL at which it will listen. `nodes` are the entries of cluster.json."""
     config = CONFIG_FILE.read_text().replace(":5432", f":{port}")
     for node in (node for node in nodes if "url" in node):
-        sql_address = f"127.0.0.1:{urlsplit(node['url']).port}"
+        sql_address = urlsplit(node["url"]).netloc.rpartition("@")[2]
+        metrics = urlsplit(node["metrics_url"])
         config = config.replace(f"{node['name']}:5440 port 9440",
-                                f"{sql_address} port {urlsplit(node['metrics_url']).port}")
+                                f"{sql_address} addr {metrics.hostname} port {metrics.port}")
         url = node["url"].replace(sql_address, f"127.0.0.1:{port}")
     with tempfile.NamedTemporaryFile("w", buffering=1) as config_file:
         config_file.write(config)

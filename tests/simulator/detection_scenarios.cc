@@ -70,10 +70,11 @@ void Simulation::DetectSilentRack(const Cast& cast) {
 
 void Simulation::DetectSlowWorker(const Cast& cast) {
   RunFor(kSettlingTimeUs);
-  SlowDownMachine(cast.leader);
+  SlowDownMachine(cast.follower);
+  WriteThrough(cast.primary, kSecondUs);  // Only a log sync shows a slow disk.
   RunFor(kSecondUs);
   for (int check_count = 0; check_count < 10; ++check_count) {
-    RequireDetection(!HasActivePlacement(cast.leader, cast.primary),
+    RequireDetection(!HasActivePlacement(cast.follower, cast.primary),
                      "a slow worker has an active placement");
     RunFor(400 * kMillisecondUs);
   }

@@ -123,8 +123,9 @@ void SimulatedEventLoop::RunCallbacks(std::vector<Callback>& callbacks) {
 void SimulatedEventLoop::RunInBackground(Lane lane, Callback work, Callback done) {
   Random& random = process_->random_;
   const int64_t max_duration_us = lane == Lane::kLogSync ? 2000 : 20000;
-  const int64_t duration_us =
-      random.DrawLogarithmic(100, max_duration_us) * process_->disk_slowdown_;
+  // Short statements never wait for the disk.
+  const int64_t slowdown = lane == Lane::kStatements ? 1 : process_->disk_slowdown_;
+  const int64_t duration_us = random.DrawLogarithmic(100, max_duration_us) * slowdown;
   // The job takes effect at one instant of its duration.
   const int64_t start_delay_us = random.DrawBetween(0, duration_us);
   jobs_[++last_id_] = {std::move(work), std::move(done)};

@@ -48,12 +48,12 @@ class ObserverTest : public testing::Test {
     datagram.set_recipient_id(to);
     datagram.set_sent_at_us(now_us_);
     *datagram.mutable_heartbeat() = nodes_.at(from).MakeHeartbeat(to);
-    in_flight_.emplace(now_us_ + 1000 + (from == kSubjectId ? delay_us_ : 0), datagram);
+    in_flight_.emplace(now_us_ + 100 + (from == kSubjectId ? delay_us_ : 0), datagram);
   }
 
   // Returns the symptom at the end of the silence.
   Symptom RunSilence(int64_t duration_ms) {
-    RunFor(1000);
+    RunFor(2000);
     output_loss_period_ = 1;
     RunFor(duration_ms);
     output_loss_period_ = 0;
@@ -92,7 +92,7 @@ TEST_F(ObserverTest, NeverReportsAPeerWhoseHeartbeatsWereAlwaysBlocked) {
 }
 
 TEST_F(ObserverTest, DiscountsItsOwnPause) {
-  RunFor(1000);
+  RunFor(2000);
   now_us_ += 500'000;
   for (int tick_count = 0; tick_count < 10; ++tick_count) {
     RunFor(10);
@@ -101,7 +101,7 @@ TEST_F(ObserverTest, DiscountsItsOwnPause) {
 }
 
 TEST_F(ObserverTest, ReportsAnAddedDelayForAsLongAsItLasts) {
-  RunFor(1000);
+  RunFor(2000);
   delay_us_ = 150'000;
   RunFor(40);
   for (int tick_count = 0; tick_count < 6000; ++tick_count) {
@@ -120,7 +120,7 @@ TEST_F(ObserverTest, AcceptsAPeerThatWasAlwaysDistant) {
 }
 
 TEST_F(ObserverTest, FindsAPeerThatReceivesNothing) {
-  RunFor(1000);
+  RunFor(2000);
   input_loss_period_ = 1;
   RunFor(50);
   EXPECT_EQ(GetSymptom(), NETWORK_DELAY);
@@ -138,12 +138,12 @@ TEST_F(ObserverTest, FindsLossInEitherDirection) {
 }
 
 TEST_F(ObserverTest, ReportsAStallUnlessItStallsToo) {
-  RunFor(1000);
+  RunFor(2000);
   stalls_us_[kSubjectId] = stalls_us_[kObserverId] = 200'000;
-  RunFor(1000);
+  RunFor(2000);
   EXPECT_EQ(GetSymptom(), HEALTHY);
   stalls_us_[kObserverId] = 0;
-  RunFor(1000);
+  RunFor(2000);
   EXPECT_EQ(GetSymptom(), STALL);
 }
 
