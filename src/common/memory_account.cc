@@ -126,6 +126,10 @@ bool ThrowingAllocationScope::IsActive() {
   return thread_state.throw_threshold_bytes != kOutsideScope;
 }
 
+bool ThrowingAllocationScope::MayThrow() {
+  return thread_state.throw_threshold_bytes < kNeverThrow && std::uncaught_exceptions() == 0;
+}
+
 void CheckAllocation(size_t size_bytes) {
   const ThreadState& state = thread_state;
   if (state.throw_threshold_bytes >= kNeverThrow) return;

@@ -84,6 +84,7 @@ class ThrowingAllocationScope {
 
   // Whether the calling thread is in any scope, even one that never throws.
   static bool IsActive();
+  static bool MayThrow();
 
  private:
   int64_t outer_threshold_bytes_;

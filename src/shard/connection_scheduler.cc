@@ -79,6 +79,7 @@ bool ConnectionScheduler::Admit(storage::Database& database,
                                 const std::shared_ptr<Transaction>& transaction) {
   if (!CheckStatus(database.PushSavepoint())) return false;
   resident_ = transaction;
+  transaction->time_slice_end_us = 0;
   is_resident_stale_ = has_skipped_undo_ = false;
   if (transaction->writes.size() == 0) return true;
 

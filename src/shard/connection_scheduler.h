@@ -28,6 +28,7 @@ class ConnectionScheduler {
   bool IsResident(const Transaction& transaction) const {
     return resident_.get() == &transaction && !is_resident_stale_;
   }
+  const Transaction* resident() const { return resident_.get(); }
   bool has_resident() const { return resident_ != nullptr; }
   // Whether a read outside a transaction should leave the connection alone.
   bool IsOccupied() const { return store_.is_busy() || (resident_ && resident_->is_long); }

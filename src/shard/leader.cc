@@ -4,14 +4,16 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "common/work_meter.h"
 
 namespace kintsugi::shard {
 namespace {
 
 const ShrinkableLimit<size_t> kMaxRequestCount("leader.max_request_count", 32768, 3);
 constexpr size_t kMaxWaitingCountForReads = 1 << 18;
-// Bounds the time for which one shard holds the event loop.
+// These bound the time for which one shard holds the event loop.
 const ShrinkableLimit<int> kRequestsPerPoll("leader.requests_per_poll", 64, 1);
+constexpr int64_t kWorkPerPoll = 100'000;
 const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_bytes", 32 << 20,
                                                      4 << 10);
 
@@ -228,8 +230,11 @@ bool Leader::PrepareState() {
 }
 
 void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const) {
+  if (queue.empty()) return;
+  const int64_t work_limit = GetThreadWork() + kWorkPerPoll;
   for (int count = 0; !queue.empty() && (this->*may_run)(); ++count) {
-    if (count == kRequestsPerPoll || (queues_.batch() && !CanJoinBatch(*queue.front()))) {
+    if (count == kRequestsPerPoll || GetThreadWork() >= work_limit ||
+        (queues_.batch() && !CanJoinBatch(*queue.front()))) {
       return host_.SchedulePoll(store_.shard_id());
     }
     const Step step = Run(queue.front());

@@ -31,6 +31,12 @@ struct PendingRequest {
     return request.first_sequence() != 0 ? request.first_sequence() : request.sequence();
   }
 
+  // The same for all requests of one client statement, for EventLoop::RunLongJob().
+  uint64_t GetJobGroupId() const {
+    constexpr int kOriginShift = 44;
+    return uint64_t{origin} << kOriginShift ^
+           request.statement().context().statement_timestamp_us();
+  }
   // A fence is a WRITE that does nothing but wait for the transactions that are open.
   bool IsFence() const {
     return !request.has_transaction() && request.key_hashes().empty() &&

@@ -8,6 +8,9 @@ namespace {
 
 // For results that cannot stream: those of writes, and of reads that see a transaction's writes.
 constexpr uint64_t kMaxResultBytes = 256 << 20;
+// A transaction of many writes keeps the connection for a few times what repeating them costs.
+constexpr int64_t kTimeSlicePerWriteUs = 20;
+constexpr int64_t kMaxTimeSliceUs = 15 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -53,6 +56,12 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
   return Execute(request, transaction);
 }
 
+bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
+  const Transaction* resident = scheduler_.resident();
+  return resident != nullptr && resident != transaction && resident->is_long &&
+         !resident->has_ended && host_.loop().GetMonotonicTimeUs() < resident->time_slice_end_us;
+}
+
 Step ShardExecutor::Execute(const RequestPointer& request,
                             const std::shared_ptr<Transaction>& transaction) {
   const bool is_write = request->request.operation() == rpc::WRITE;
@@ -60,8 +69,17 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   const bool may_undo_long_transaction = is_write && transaction && transaction->is_long &&
                                          !request->request.statement().is_replay_safe();
   const bool is_long = request->is_long |= request->HasLargeInput() || may_undo_long_transaction;
+  if (is_long && !is_write && !transaction->is_long) {
+    return reader_.RunOnReplayedLog(request, transaction.get());
+  }
+  if (MustYieldToResident(transaction.get())) return Step::kBlocked;
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
+  if (transaction && transaction->is_long && transaction->time_slice_end_us == 0) {
+    transaction->time_slice_end_us =
+        host_.loop().GetMonotonicTimeUs() +
+        std::min(std::ssize(transaction->write_ends) * kTimeSlicePerWriteUs, kMaxTimeSliceUs);
+  }
   storage::ExecuteOptions options = {
       .reference_snapshot = request->GetReferences(host_.cluster()).get(),
       .latest_reference_snapshot = host_.cluster().references.get(),

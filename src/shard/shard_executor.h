@@ -23,6 +23,7 @@ class ShardExecutor {
                             storage::ExecuteResult result);
 
  private:
+  bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);

@@ -14,11 +14,6 @@ const ShrinkableLimit<size_t> kMaxSnapshotReadCount("reader.max_snapshot_read_co
 // Replaying this many entries costs about as much as opening a connection.
 constexpr Lsn kCheapReplayEntryCount = 32;
 
-bool NeedsBackground(const storage::ExecuteResult& result) {
-  return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
-         result.outcome == storage::ExecuteOutcome::kResultTooLarge;
-}
-
 }  // namespace
 
 ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader,
@@ -158,7 +153,7 @@ Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
   if (store_.has_uncommitted_rows()) {
     if (writer_.is_busy() || scheduler_.holds_writes()) return Step::kStalled;
     // With an entry in flight, a commit would hold the writes until it is durable.
-    if (replicator_.commit_lsn() < store_.applied_lsn()) return RunOnReplayedLog(request);
+    if (replicator_.commit_lsn() < store_.applied_lsn()) return RunOnReplayedLog(request, nullptr);
     if (!scheduler_.CommitFile()) return Step::kStalled;
   }
   auto snapshot = store_.CreateSnapshot();
@@ -167,13 +162,16 @@ Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
   return Step::kDone;
 }
 
-Step ShardReader::RunOnReplayedLog(const RequestPointer& request) {
+Step ShardReader::RunOnReplayedLog(const RequestPointer& request, const Transaction* transaction) {
+  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
   const PinnedCommitPointer commit = store_.PinLastCommit();
   if (!commit) return Step::kStalled;
-  return StartView(
-      request,
-      {.image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = store_.applied_lsn()},
-      commit);
+  PrivateView::Definition view = {
+      .image = commit->image, .file_lsn = commit->file_lsn, .last_lsn = store_.applied_lsn()};
+  if (transaction != nullptr) {
+    view.own_writes = transaction->writes.CopyPrefix(transaction->writes.size());
+  }
+  return StartView(request, std::move(view), commit);
 }
 
 void ShardReader::CloseUnusedSnapshot() {

@@ -24,6 +24,8 @@ class ShardReader {
   // shard's latest rows give the right answer now. Otherwise it waits, or runs on a private view.
   std::optional<Step> RunUnlessLatest(const RequestPointer& request,
                                       const Transaction* transaction);
+  // Runs a READ in the background on the latest rows, and the writes of `transaction` if not null.
+  Step RunOnReplayedLog(const RequestPointer& request, const Transaction* transaction);
   // Handles the `result` of a short read, which may reflect the entries up to `visible_lsn`.
   Step FinishRead(const RequestPointer& request, storage::ExecuteResult result, Lsn visible_lsn);
   void CloseUnusedSnapshot();
@@ -33,7 +35,6 @@ class ShardReader {
   storage::Database* FindEmptyShard(const PendingRequest& request);
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
   Step RunSnapshotRead(const RequestPointer& request);
-  Step RunOnReplayedLog(const RequestPointer& request);
   Step StartView(const RequestPointer& request, PrivateView::Definition view,
                  PinnedCommitPointer commit);
 

@@ -2,8 +2,10 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "common/work_meter.h"
 #include "replication/responses.h"
 #include "shard/snapshot_errors.h"
+#include "shard/statement_results.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -23,16 +25,29 @@ struct SnapshotReads::Read {
   }
   // Blocking. Advances the view by `records`, and fetches a part once it is complete.
   void RunStep(const Result<std::vector<storage::LogRecord>>& records, ShardId shard_id) {
-    if (!cursor) {
-      view_status = records.ok() ? view->Advance(*records) : records.status();
+    WorkMeter meter(/*budget=*/0, &request->is_cancelled);
+    meter.Attach();
+    if (!view->is_complete()) {
+      view_status = records.ok() ? AdmitWork(0) : records.status();
+      if (view_status.ok()) view_status = view->Advance(*records);
       if (!view->is_complete()) return;
-      cursor = view->database().OpenCursor(request->request.statement(),
-                                           {.reference_snapshot = references.get(),
-                                            .is_read_only = true,
-                                            .is_cancelled = &request->is_cancelled,
-                                            .random_salt = shard_id});
     }
-    part = cursor->Fetch(kPartSizeBytes);
+    const rpc::Statement& statement = request->request.statement();
+    storage::ExecuteOptions options = {.reference_snapshot = references.get(),
+                                       .is_read_only = true,
+                                       .is_cancelled = &request->is_cancelled,
+                                       .random_salt = shard_id};
+    if (is_long) {
+      if (!cursor) cursor = view->database().OpenCursor(statement, options);
+      part = cursor->Fetch(kPartSizeBytes);
+    } else {
+      options.work_budget = kReadWorkBudget;
+      options.max_result_bytes = kPartSizeBytes;
+      part = view->database().Execute(statement, options);
+      is_long = NeedsBackground(part);
+      if (is_long) return;
+    }
+    has_part = true;
   }
 
   RequestPointer request;
@@ -46,6 +61,8 @@ struct SnapshotReads::Read {
   std::shared_ptr<const storage::ReferenceSnapshot> references;
   std::optional<PrivateView> view;
   Status view_status;
+  bool is_long = false;  // Otherwise it runs with a budget, ahead of long work.
+  bool has_part = false;
   std::unique_ptr<storage::Cursor> cursor;
   storage::ExecuteResult part;
 };
@@ -67,6 +84,7 @@ void SnapshotReads::Start(RequestPointer request, PrivateView::Definition view,
   read->request = std::move(request);
   read->commit = std::move(commit);
   read->has_open_snapshot = host_.snapshots().Contains(read->request->GetSnapshotKey());
+  read->is_long = read->request->is_long || view.own_writes.is_long();
   read->view.emplace(store_.shard_id(), std::move(view));
   read->references = read->request->GetReferences(host_.cluster());
   if (const auto earlier_attempt = std::exchange(reads_[read->key()], read))
@@ -131,14 +149,19 @@ void SnapshotReads::Fetch(const std::shared_ptr<Read>& read) {
   auto work = [read, read_records = std::move(read_records), shard_id = store_.shard_id()] {
     read->RunStep(read_records(), shard_id);
   };
-  host_.loop().RunInBackground(Lane::kGeneral, std::move(work), lifetime_.Guard([this, read] {
+  auto done = lifetime_.Guard([this, read] {
     read->is_fetching = false;
     const auto found = reads_.find(read->key());
     if (found == reads_.end() || found->second != read) return;
-    if (!read->cursor && read->view_status.ok() && !read->expiry_response) return Fetch(read);
+    if (!read->has_part && read->view_status.ok() && !read->expiry_response) return Fetch(read);
     read->commit = nullptr;
     SendPart(*read);
-  }));
+  });
+  if (read->is_long) {
+    host_.loop().RunInBackground(Lane::kBulk, std::move(work), std::move(done));
+  } else {
+    host_.loop().RunInBackground(Lane::kGeneral, std::move(work), std::move(done));
+  }
 }
 
 void SnapshotReads::SendPart(Read& read) {
@@ -155,8 +178,14 @@ void SnapshotReads::SendPart(Read& read) {
     // This is no proof of damage: a later schema change may not apply to the snapshot's rows.
     KINTSUGI_PROBE("snapshot.view_replay_failed");
     response = MakeSnapshotLostResponse(key.second, store_.shard_id(), part.status.ToString());
-    if (!read.request->request.has_snapshot())
-      response = MakeErrorResponse(key.second, part.status);
+    if (!read.request->request.has_snapshot()) {
+      response = MakeErrorResponse(key.second,
+                                   read.request->request.has_transaction()
+                                       ? MakeError(sqlstate::kSerializationFailure,
+                                                   "could not repeat the transaction's writes: {}",
+                                                   part.status.error().message)
+                                       : part.status);
+    }
   } else if (part.ok()) {
     response = MakeResultResponse(key.second, {std::move(part.rows), part.row_count});
     response.set_is_partial(part.has_more_rows);

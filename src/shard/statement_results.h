@@ -13,6 +13,11 @@ namespace kintsugi::shard {
 inline const ShrinkableLimit<uint64_t> kReadWorkBudget("leader.read_work_budget", 50'000, 100);
 inline const ShrinkableLimit<uint64_t> kWriteWorkBudget("leader.write_work_budget", 150'000, 300);
 
+inline bool NeedsBackground(const storage::ExecuteResult& result) {
+  return result.outcome == storage::ExecuteOutcome::kBudgetExceeded ||
+         result.outcome == storage::ExecuteOutcome::kResultTooLarge;
+}
+
 inline bool NeedsPage(const storage::ExecuteResult& result) {
   return result.outcome == storage::ExecuteOutcome::kPageNotInMemory;
 }

@@ -10,9 +10,9 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr uint64_t kMaxTransactionBytes = 900 << 20;
-// Repeating more writes than this after each eviction would take quadratic time.
+// Repeating more writes than this after each eviction would hold other writers too long.
 const ShrinkableLimit<size_t> kLockEscalationWriteCount("transaction.lock_escalation_write_count",
-                                                        512, 3);
+                                                        5000, 3);
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;

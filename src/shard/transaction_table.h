@@ -39,6 +39,8 @@ struct Transaction {
   std::vector<uint64_t> key_hashes;
   bool locks_shard = false;
   int64_t last_active_time_us = 0;
+  // Until then, no other statement evicts it. Zero until its first long use of the connection.
+  int64_t time_slice_end_us = 0;
 
   // Once it is prepared: a lower bound of its decision's timestamp, and the state of GET_DECISION.
   LogicalTime min_commit_timestamp;

@@ -76,6 +76,14 @@ enum class Route {
   kRoutine,
 };
 
+// Lets a step of kAllShards lock only the keys of the rows that it finds.
+struct KeySearch {
+  // A read with the step's parameters and inputs, which returns the key of each of those rows.
+  std::string sql;
+  // Replaces the step's `sql`, and touches only the keys in one more input.
+  std::string restricted_sql;
+};
+
 // A step's result is the rows that its SQL returns, concatenated over its shards in any order. A
 // step of kCoordinator or kPlainShard, or with one key, keeps the order of its rows.
 struct Step {
@@ -110,6 +118,7 @@ struct Step {
   // A write or locking read that touches only rows of its listed keys, so that workers lock those
   // keys and not the shard.
   bool touches_only_keys = false;
+  std::optional<KeySearch> key_search;
   // A write that has the same outcome if it runs once for each of several parts of inputs[0].
   bool is_splittable = false;
   // A write that may be logged as written: see planner/replay_safety.h.

@@ -53,8 +53,7 @@ struct ExecuteOptions {
 
   // Fails with 25006, before it starts, a statement that could write.
   bool is_read_only = false;
-  // Limit on SQLite instructions (roughly 50 per microsecond), checked every 1,000. Each row that
-  // is changed or returned also counts as 50. Zero means no limit. A cursor gets it for each Fetch.
+  // See WorkMeter. Zero means no limit. A cursor gets it for each Fetch.
   uint64_t work_budget = 0;
   // Limit on the size of ExecuteResult::rows. Ignored by cursors.
   uint64_t max_result_bytes = std::numeric_limits<uint64_t>::max();
@@ -82,7 +81,7 @@ enum class ExecuteOutcome : uint8_t {
   // with SQLite's message in Error::detail. A second line there has the last arguments of
   // kintsugi_note_key(), if any, as hexadecimal row codec.
   kUserError,
-  kBudgetExceeded,  // 54000: work_budget.
+  kBudgetExceeded,  // kWorkBudgetExceededCode.
   kResultTooLarge,  // 54000: max_result_bytes.
   kCancelled,       // 57014.
   // 55000: avoids_disk_reads. Repeat the statement after ShardFile::PrefetchPage.
@@ -99,7 +98,8 @@ struct ExecuteResult {
   ExecuteOutcome outcome = ExecuteOutcome::kOk;
   Status status;
   // The failure also undid everything since the last commit, savepoints included. This happens when
-  // a write is cancelled, exceeds its budget or meets a storage fault.
+  // a write is cancelled, meets a storage fault, or runs far beyond its budget without calling a
+  // function.
   bool is_transaction_rolled_back = false;
   // With kPageNotInMemory.
   uint32_t missing_page_number = 0;

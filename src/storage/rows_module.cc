@@ -43,6 +43,7 @@ struct RowsCursor : sqlite3_vtab_cursor {
   }
 
   int Advance() {
+    if (static_cast<RowsTable*>(pVtab)->connection->current_run()->MustStop()) return SQLITE_ERROR;
     if (!batched_scan) {
       scan.Advance();
     } else if (Status status = batched_scan->Advance(); !status.ok()) {

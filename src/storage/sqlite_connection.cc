@@ -51,6 +51,15 @@ void NoteKey(sqlite3_context* call, int argument_count, sqlite3_value** argument
   sqlite3_result_int(call, 1);
 }
 
+// Implements kintsugi_check_work(), which is true unless it fails the statement.
+void CheckStatementWork(sqlite3_context* call, int /*argument_count*/,
+                        sqlite3_value** /*arguments*/) {
+  if (GetConnection(sqlite3_user_data(call)).current_run()->MustStop()) {
+    return sqlite3_result_error(call, "the statement must stop", -1);
+  }
+  sqlite3_result_int(call, 1);
+}
+
 // Compiles the triggers of a replayed statement to nothing. Disabling them instead would make
 // SQLite prepare all statements again, each time that a leader repeats an evicted transaction.
 int AuthorizeAction(void* connection, int /*action*/, const char* /*first_name*/,
@@ -194,6 +203,9 @@ int SqliteConnection::InstallCallbacks() {
   code = sqlite3_create_function(handle(), "kintsugi_note_key", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  this, NoteKey, nullptr, nullptr);
   if (code != SQLITE_OK) return code;
+  code = sqlite3_create_function(handle(), "kintsugi_check_work", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                 this, CheckStatementWork, nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  nullptr, ExecuteNestedQuery, nullptr, nullptr);
   if (code == SQLITE_OK) code = InstallDistinctCount(this);
@@ -253,8 +265,10 @@ TableLayouts& SqliteConnection::table_layouts() {
 }
 
 void SqliteConnection::AllowOptimizations(unsigned optimizations) {
-  if (std::exchange(allowed_optimizations_, optimizations) == optimizations) return;
+  const unsigned changed = std::exchange(allowed_optimizations_, optimizations) ^ optimizations;
+  if (changed == 0) return;
   sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, handle(), ~optimizations);
+  if (changed == sqlite_optimization::kFactorOutConstants) return;
   // Plans never depend on parameter values. Changing this option also expires the cached plans.
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 0, nullptr);
   sqlite3_db_config(handle(), SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);

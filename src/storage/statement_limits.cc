@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "common/probe.h"
+#include "common/work_meter.h"
 #include "storage/sqlite_connection.h"
 
 namespace kintsugi::storage {
@@ -25,6 +26,8 @@ constinit sqlite3_mem_methods system_allocator{};
 bool AdmitAllocation(int size_bytes, void* old_block) {
   if (current_limits == nullptr) return true;
   if (size_bytes < kMinRefusedAllocationBytes && !current_limits->is_compiling()) return true;
+  // SQLite 3.40 calls no progress handler while it compiles.
+  if (current_limits->is_compiling() && !current_limits->CheckCompilation()) return false;
   const int old_size_bytes = old_block == nullptr ? 0 : system_allocator.xSize(old_block);
   return AdmitMemory(std::max(size_bytes - old_size_bytes, 0)).ok();
 }
@@ -77,6 +80,12 @@ void StatementLimits::BeginWrite() {
   is_writing_ = true;
   initial_added_bytes_ = pages.added_bytes();
   initial_changed_bytes_ = pages.changed_bytes();
+}
+
+bool StatementLimits::CheckCompilation() {
+  const Status status = AdmitWork(0);
+  if (!status.ok() && failure().ok()) failure_ = status;
+  return status.ok();
 }
 
 bool StatementLimits::CheckProgress() {
@@ -137,6 +146,8 @@ void StatementLimits::Fail(const Status& status) {
 }
 
 ExecuteOutcome StatementLimits::GetFailureOutcome() const {
+  if (failure_.HasCode(kWorkBudgetExceededCode)) return ExecuteOutcome::kBudgetExceeded;
+  if (failure_.HasCode(sqlstate::kQueryCanceled)) return ExecuteOutcome::kCancelled;
   return failure_.ok() && options_.work_budget != 0 ? ExecuteOutcome::kBudgetExceeded
                                                     : ExecuteOutcome::kUserError;
 }

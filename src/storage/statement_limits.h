@@ -37,6 +37,7 @@ class StatementLimits {
   void BeginWrite();
 
   // These return false past a limit.
+  bool CheckCompilation();
   bool CheckProgress();
   bool CheckCompletion();
   // Makes room in `rows` for a value of `size_bytes`.

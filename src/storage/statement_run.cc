@@ -16,6 +16,14 @@ namespace {
 // The work of these steps, in SQLite instructions.
 constexpr int64_t kWorkPerRow = 50;
 constexpr int64_t kWorkPerPageRead = 100;
+constexpr int64_t kWorkPerSqlByte = 5;
+// Shorter text is compiled whatever the budget is, so that its next execution finds it cached.
+constexpr size_t kMaxUnchargedSqlBytes = 64 << 10;
+// Factoring constants out of loops takes quadratic time in their number.
+constexpr size_t kMaxFactoredSqlBytes = 16 << 10;
+// An interrupt of a write rolls back the shard's whole SQLite transaction. A write therefore gets
+// this much beyond its budget to reach a callback that can fail it.
+constexpr int64_t kMaxExcessWriteWork = 300'000;
 
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
@@ -97,7 +105,7 @@ void StatementRun::FetchRows(uint64_t max_bytes, uint64_t max_row_count, Execute
 bool StatementRun::Activate(ExecuteResult* result) {
   result_ = result;
   // The first check may come after any number of instructions, because SQLite counts across runs.
-  work_ = -kInstructionsPerCheck;
+  meter_.Attach(kInstructionsPerCheck);
   was_in_transaction_ = sqlite3_get_autocommit(connection_.handle()) == 0;
   if (!CheckControlStatus(connection_.permanent_fault())) return false;
   const rpc::StatementContext& statement_context = statement_.context();
@@ -116,9 +124,11 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
   context.host_functions = options_.host_functions;
   context.error = {};
+  const unsigned skipped_optimizations =
+      statement_.sql().size() > kMaxFactoredSqlBytes ? sqlite_optimization::kFactorOutConstants : 0;
   connection_.AllowOptimizations(options_.is_replay && !ignores_triggers_
                                      ? sqlite_optimization::kAllowedInVersion03
-                                     : sqlite_optimization::kAllowed);
+                                     : sqlite_optimization::kAllowed & ~skipped_optimizations);
   connection_.set_current_run(this);
   return !ChargeWork(0) || FailWithStopReason();
 }
@@ -131,6 +141,7 @@ void StatementRun::Deactivate() {
   const PageNumber missing_page_number = connection_.vfs().TakeMissingPageNumber();
   if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
   limits_.Detach(result_->rows);
+  meter_.Detach();
   if (result_->ok()) {
     result_->effect_digest = effect_digest_;
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
@@ -178,6 +189,9 @@ bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
 bool StatementRun::AcquireStatement(std::string_view sql) {
   StatementCache& cache =
       ignores_triggers_ ? connection_.replay_statement_cache() : connection_.statement_cache();
+  if (sql.size() > kMaxUnchargedSqlBytes && !meter_.Admit(std::ssize(sql) * kWorkPerSqlByte)) {
+    return FailWithStopReason();
+  }
   limits_.Attach();
   limits_.set_is_compiling(true);
   int code = cache.Acquire(connection_.handle(), sql, &prepared_);
@@ -248,7 +262,7 @@ bool StatementRun::ReadRows(uint64_t max_bytes, uint64_t max_row_count) {
                   MakeError(sqlstate::kProgramLimitExceeded, "the result exceeds {} bytes",
                             options_.max_result_bytes));
     }
-    if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
+    if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
   } while (result_->rows.size() < max_bytes && result_->row_count < max_row_count);
   result_->has_more_rows = true;
   return true;
@@ -332,7 +346,7 @@ bool StatementRun::RunInsertChecks() {
 
 bool StatementRun::RunDeferredStatements() {
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
-    if (ChargeWork(kWorkPerRow)) return FailWithStopReason();
+    if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
     const DeferredStatement& deferred = deferred_statements_.front();
     if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
       if (!types::IsPostponedViolation(statement_.sql(), result_->status)) return false;
@@ -345,13 +359,10 @@ bool StatementRun::RunDeferredStatements() {
 }
 
 bool StatementRun::ChargeWork(int64_t instruction_count) {
-  work_ += instruction_count;
-  if (options_.is_cancelled != nullptr && options_.is_cancelled->load(std::memory_order_relaxed)) {
-    stop_reason_ = ExecuteOutcome::kCancelled;
-  } else if (options_.work_budget != 0 && std::cmp_greater(work_, options_.work_budget)) {
-    stop_reason_ = ExecuteOutcome::kBudgetExceeded;
-  }
-  return stop_reason_ != ExecuteOutcome::kOk || !limits_.failure().ok();
+  if (!row_hook_status_.ok() || !limits_.failure().ok()) return true;
+  if (meter_.Charge(instruction_count)) return false;
+  return !is_writing_ || meter_.state() == WorkMeter::State::kCancelled ||
+         meter_.GetExcessWork() > kMaxExcessWriteWork;
 }
 
 bool StatementRun::HandleProgress() {
@@ -376,9 +387,6 @@ void StatementRun::HandleRowChange(RowChange& change) {
   is_in_row_hook_ = KINTSUGI_SAFETY_RULE("row_hook_reads_disk");
   row_hook_status_ = RecordRowChange(change);
   is_in_row_hook_ = false;
-  if (!row_hook_status_.ok() && stop_reason_ == ExecuteOutcome::kOk) {
-    stop_reason_ = ExecuteOutcome::kUserError;
-  }
 }
 
 Status StatementRun::RecordRowChange(RowChange& change) {
@@ -398,7 +406,7 @@ Status StatementRun::RecordRowChange(RowChange& change) {
   effect_digest_ += change.digest;
   ++change_count_;
   has_only_inserted_ &= change.operation == SQLITE_INSERT;
-  work_ += kWorkPerRow;
+  meter_.Charge(kWorkPerRow);
   if (!resolves_changes_) return {};
   if (!change_resolver_) change_resolver_ = std::make_unique<ChangeResolver>(connection_);
   return change_resolver_->AddChange(change);
@@ -417,7 +425,7 @@ bool StatementRun::Fail(ExecuteOutcome outcome, Status status) {
 bool StatementRun::FailWithCode(int code) {
   ExecuteOutcome outcome{};
   Status status = connection_.TranslateError(code, &outcome);
-  if (outcome == ExecuteOutcome::kUserError && stop_reason_ != ExecuteOutcome::kOk) {
+  if (outcome == ExecuteOutcome::kUserError && (MustStop() || !row_hook_status_.ok())) {
     return FailWithStopReason();
   }
   if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty()) {
@@ -431,14 +439,10 @@ bool StatementRun::FailWithCode(int code) {
 bool StatementRun::FailWithStopReason() {
   if (!CheckControlStatus(connection_.permanent_fault())) return false;
   if (!limits_.failure().ok()) return Fail(limits_.GetFailureOutcome(), limits_.failure());
-  if (stop_reason_ == ExecuteOutcome::kUserError) return Fail(stop_reason_, row_hook_status_);
-  if (stop_reason_ == ExecuteOutcome::kCancelled) {
-    return Fail(stop_reason_,
-                MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
-  }
-  return Fail(stop_reason_, MakeError(sqlstate::kProgramLimitExceeded,
-                                      "the statement exceeds its budget of {} instructions",
-                                      options_.work_budget));
+  if (!row_hook_status_.ok()) return Fail(ExecuteOutcome::kUserError, row_hook_status_);
+  return Fail(meter_.state() == WorkMeter::State::kCancelled ? ExecuteOutcome::kCancelled
+                                                             : ExecuteOutcome::kBudgetExceeded,
+              meter_.GetFailure());
 }
 
 }  // namespace kintsugi::storage

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/work_meter.h"
 #include "storage/change_resolver.h"
 #include "storage/execution.h"
 #include "storage/insert_checker.h"
@@ -39,6 +40,8 @@ class StatementRun {
   RowSources& row_sources() { return row_sources_; }
   // Returns true to interrupt the statement.
   bool HandleProgress();
+  // For callbacks that can fail the statement, which unlike an interrupt keeps the transaction.
+  bool MustStop() const { return meter_.state() != WorkMeter::State::kRunning; }
   ReadMode HandlePageRead();
   void HandleRowChange(RowChange& change);
   bool ignores_triggers() const { return ignores_triggers_; }
@@ -77,13 +80,14 @@ class StatementRun {
   void Deactivate();
   bool MaySkipTriggers() const;
   Status RecordRowChange(RowChange& change);
-  // Returns true if the statement must stop.
+  // Returns true if the statement must be interrupted.
   bool ChargeWork(int64_t instruction_count);
 
   SqliteConnection& connection_;
   const rpc::Statement& statement_;
   const ExecuteOptions& options_;
   StatementLimits limits_{connection_, statement_, options_};
+  WorkMeter meter_{options_.work_budget, options_.is_cancelled};
   RowSources row_sources_;
   std::unique_ptr<InsertChecker> insert_checker_;  // Replaces the triggers, if not null.
   StatementCache::Lease prepared_;
@@ -97,8 +101,6 @@ class StatementRun {
   bool was_in_transaction_ = false;
   bool is_writing_ = false;
   bool has_savepoint_ = false;
-  int64_t work_ = 0;
-  ExecuteOutcome stop_reason_ = ExecuteOutcome::kOk;
   // Why a row change could not be recorded. SQLite's hook cannot fail the statement by itself.
   Status row_hook_status_;
   bool is_in_row_hook_ = false;

@@ -57,6 +57,7 @@ int Collate(void* /*user_data*/, int left_size, const void* left, int right_size
   const std::string_view left_text(static_cast<const char*>(left), left_size);
   const std::string_view right_text(static_cast<const char*>(right), right_size);
   if constexpr (kType == oid::kNumeric) return CompareNumericText(left_text, right_text);
+  ChargeWork(EstimateWorkForBytes(left_text.size() + right_text.size()));
   return CompareValues(kType, ValueView::Text(left_text), ValueView::Text(right_text));
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "metadata/snapshot.h"
 #include "replication/responses.h"
 
 namespace kintsugi::worker {
@@ -81,7 +82,10 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
       OpenSnapshot(connection_id, request);
       continue;
     }
-    shard::Placement* placement = placements_.FindAndPoll(request.shard_id());
+    const bool is_scan = request.key_hashes().empty() && !request.statement().sql().empty() &&
+                         request.shard_id() != metadata::kPlainShardId;
+    shard::Placement* placement = is_scan ? placements_.FindAndPollForScan(request.shard_id())
+                                          : placements_.FindAndPoll(request.shard_id());
     if (placement == nullptr) {
       Respond(connection_id, replication::MakeResponse(request.sequence(), rpc::WRONG_LEADER));
       continue;

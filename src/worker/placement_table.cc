@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/shrinkable_limit.h"
+#include "common/work_meter.h"
 
 namespace kintsugi::worker {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // These bound the time for which one flush holds the event loop.
 const ShrinkableLimit<size_t> kMaxPollsPerFlush("placement_table.max_polls_per_flush", 256, 1);
 constexpr int64_t kMaxPollingTimeUs = 2 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxPollingWork = 200'000;
 constexpr size_t kMaxCloseAttemptCount = 16;
 
 }  // namespace
@@ -32,6 +34,14 @@ shard::Placement* PlacementTable::Find(ShardId shard_id) {
 shard::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
   SchedulePoll(shard_id);
   return Find(shard_id);
+}
+
+shard::Placement* PlacementTable::FindAndPollForScan(ShardId shard_id) {
+  Slot* slot = FindSlot(shard_id);
+  if (slot == nullptr) return nullptr;
+  if (!std::exchange(slot->is_scan_scheduled, true)) scan_queue_.push_back(shard_id);
+  scheduler_.RequestFlush();
+  return &slot->placement;
 }
 
 shard::Placement* PlacementTable::FindNext(ShardId shard_id) {
@@ -129,9 +139,11 @@ void PlacementTable::HandleStoredPosition(uint64_t position) {
 
 void PlacementTable::RunPolls() {
   PollSome(poll_queue_, &Slot::is_poll_scheduled);
+  PollSome(scan_queue_, &Slot::is_scan_scheduled);
   PollSome(tick_queue_, &Slot::is_tick_scheduled);
   PollSome(deferred_queue_, &Slot::is_deferred);
-  if (!poll_queue_.empty() || !tick_queue_.empty() || !deferred_queue_.empty()) {
+  if (!poll_queue_.empty() || !scan_queue_.empty() || !tick_queue_.empty() ||
+      !deferred_queue_.empty()) {
     scheduler_.RequestFlush();
   }
   CloseUnusedFiles();
@@ -158,6 +170,7 @@ bool PlacementTable::EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<Sh
 void PlacementTable::PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued) {
   if (queue.empty()) return;
   const int64_t deadline_us = host_.loop().GetMonotonicTimeUs() + kMaxPollingTimeUs;
+  const int64_t work_limit = GetThreadWork() + kMaxPollingWork;
   for (size_t count = std::min(queue.size(), kMaxPollsPerFlush.value()); count > 0; --count) {
     const ShardId shard_id = queue.front();
     queue.pop_front();
@@ -165,6 +178,7 @@ void PlacementTable::PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued)
     if (slot == nullptr) continue;
     slot->*is_queued = false;
     Poll(shard_id, *slot);
+    if (GetThreadWork() >= work_limit) return;
     if (count > 1 && host_.loop().GetMonotonicTimeUs() >= deadline_us) return;
   }
 }

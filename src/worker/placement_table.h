@@ -30,6 +30,9 @@ class PlacementTable {
   shard::Placement* Find(ShardId shard_id);
   // Returns the placement, if there is one, and schedules its poll.
   shard::Placement* FindAndPoll(ShardId shard_id);
+  // The same for a request without keys. Hundreds may arrive together and each use its whole work
+  // budget, so their polls have their own queue.
+  shard::Placement* FindAndPollForScan(ShardId shard_id);
   // Returns the placement with the lowest shard id above `shard_id`, or null.
   shard::Placement* FindNext(ShardId shard_id);
   size_t size() const { return slots_.size(); }
@@ -81,6 +84,7 @@ class PlacementTable {
     shard::Placement placement;
     std::unique_ptr<repair::Source> source;
     bool is_poll_scheduled = false;
+    bool is_scan_scheduled = false;
     bool is_tick_scheduled = false;
     bool is_deferred = false;
     bool is_listed_as_open = false;
@@ -114,6 +118,7 @@ class PlacementTable {
   std::set<ShardId> unclaimed_file_shard_ids_;
 
   std::deque<ShardId> poll_queue_;
+  std::deque<ShardId> scan_queue_;
   // Polls for a tick have their own queue, so that thousands of them delay no request.
   std::deque<ShardId> tick_queue_;
   std::vector<ShardId> tick_shard_ids_;  // For the next tick.

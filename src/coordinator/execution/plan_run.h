@@ -49,6 +49,8 @@ class PlanRun final : private SchemaGuard {
   bool has_called_routine() const { return has_called_routine_; }
 
  private:
+  using HashedKey = std::pair<uint64_t, types::ValueView>;
+
   struct StepResult {
     StepResult(LoopContext& context, TemporarySpacePtr account)
         : rows(context, std::move(account)) {}
@@ -82,7 +84,13 @@ class PlanRun final : private SchemaGuard {
   // plan_run_copy.cc.
   Task<Status> RepeatFailedWrite(RowBatchView rows);
 
+  // plan_run_key_search.cc.
+  bool SearchesKeys(const sql::Step& step) const;
+  // Narrows the targets of `statement` to the keys that `step` finds, unless they are too many.
+  Task<Status> SearchKeys(const sql::Step& step, ShardStatement& statement);
+
   // plan_run_snapshots.cc.
+  bool IsPlanRestartable() const;
   Task<Status> RunWithRestarts(RowSink* sink);
   bool CanRestart() const;
   Task<Status> PrepareRestart();
@@ -109,6 +117,9 @@ class PlanRun final : private SchemaGuard {
   // Whether the step is one request without inputs, whatever the parameters are.
   static bool IsSingleShardStep(const sql::Step& step);
   static std::vector<ShardTarget> ListAllTargets(const metadata::Group& group);
+  static std::vector<ShardTarget> GroupKeys(std::vector<HashedKey> keys,
+                                            const metadata::Group& group, bool locks_keys,
+                                            bool sends_keys);
   Task<Status> RunShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
@@ -137,6 +148,7 @@ class PlanRun final : private SchemaGuard {
   LockSet scan_locks_;
   RestartableSink output_{nullptr};
   int restart_count_ = 0;
+  bool needs_shard_locks_ = false;  // No step searches for its keys any more.
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;

@@ -111,6 +111,7 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   if (step.route != sql::Route::kPartitionedInput) {
     statement.targets = ListTargets(step, *group);
     statement.key_input_index = FindKeyInput(step);
+    if (SearchesKeys(step)) CO_RETURN_IF_ERROR(co_await SearchKeys(step, statement));
     co_return co_await RunFanOut(step, statement, sink);
   }
   RowPartitioner partitioner(session_.context, step, *group, temporary_space_);
@@ -133,6 +134,10 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   FillStatement(step, statement.statement);
   const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
   CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
+  if (step.key_search && statement.key_input_index) {
+    statement.statement.set_sql(step.key_search->restricted_sql);
+    statement.statement.add_inputs();
+  }
   statement.column_count = step.column_count;
   statement.lock_timeout_ms = GetLockTimeoutMs(step);
   statement.call_options = MakeCallOptions(step);
@@ -160,8 +165,6 @@ std::vector<ShardTarget> PlanRun::ListAllTargets(const metadata::Group& group) {
 std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
                                               const metadata::Group& group) const {
   if (step.route != sql::Route::kKeys) return ListAllTargets(group);
-  std::vector<ShardTarget> targets;
-  using HashedKey = std::pair<uint64_t, types::ValueView>;
   std::vector<HashedKey> keys;
   for (const sql::KeySource& key : step.keys) {
     const types::ValueView value = GetValue(key.value);
@@ -172,10 +175,16 @@ std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
       keys.emplace_back(types::HashValue(step.key_type.oid, element), element);
     }
   }
+  const bool locks_keys = step.touches_only_keys && keys.size() <= kMaxLockedKeyCount;
+  return GroupKeys(std::move(keys), group, locks_keys, FindKeyInput(step).has_value());
+}
+
+std::vector<ShardTarget> PlanRun::GroupKeys(std::vector<HashedKey> keys,
+                                            const metadata::Group& group, bool locks_keys,
+                                            bool sends_keys) {
   // Shard ids rise with the hash.
   std::ranges::sort(keys, {}, &HashedKey::first);
-  const bool locks_keys = step.touches_only_keys && keys.size() <= kMaxLockedKeyCount;
-  const bool sends_keys = FindKeyInput(step).has_value();
+  std::vector<ShardTarget> targets;
   for (const auto& [hash, value] : keys) {
     const ShardId shard_id = group.GetShardId(hash);
     if (targets.empty() || targets.back().shard_id != shard_id) targets.push_back({shard_id});

@@ -61,6 +61,10 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
   }
 }
 
+bool PlanRun::IsPlanRestartable() const {
+  return std::ranges::none_of(plan_.steps, HasIrreversibleEffects);
+}
+
 bool PlanRun::CanRestart() const {
   const int64_t elapsed_us =
       session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
@@ -146,6 +150,7 @@ Task<Status> PlanRun::PrepareSnapshot(const sql::Step& step, std::span<const Sha
   if (!has_later_changes || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
   if (restart_count_ >= kLockEscalationRestartCount) {
     KINTSUGI_PROBE("coordinator.locks_escalated");
+    needs_shard_locks_ = true;
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
     scan_locks_.AddTargets(ListAllTargets(*group));
   }
@@ -154,7 +159,7 @@ Task<Status> PlanRun::PrepareSnapshot(const sql::Step& step, std::span<const Sha
 
 Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
                                             std::span<const ShardTarget> first_targets) {
-  const bool can_restart = std::ranges::none_of(plan_.steps, HasIrreversibleEffects);
+  const bool can_restart = IsPlanRestartable();
   ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
                                        .cancellation = &session_.cancellation};
   std::set<ColocationId> whole_group_ids;
@@ -162,7 +167,8 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     if (!step.RunsOnShards() || !ReadsTables(step)) continue;
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
     const bool are_targets_known = &step == &first_step || AreTargetsKnown(step);
-    const bool locks_first = ScansLockedRows(step) && (are_targets_known || !can_restart);
+    const bool locks_first =
+        ScansLockedRows(step) && !SearchesKeys(step) && (are_targets_known || !can_restart);
     if (!locks_first && whole_group_ids.contains(group->id)) continue;
     std::vector<ShardTarget> listed_targets;
     if (&step != &first_step) {

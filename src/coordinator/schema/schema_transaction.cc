@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/execution/long_work.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/private_state.h"
 #include "coordinator/schema/reference_commit.h"
@@ -137,12 +138,18 @@ class SchemaTransaction::Implementation {
       state.references = state.base_references = service_.metadata().snapshot()->references;
     }
     std::shared_ptr<ReferenceWorkspace> workspace = service_.TakeWorkspace(workspace_id);
+    const auto shared_outcome =
+        std::make_shared<Result<ReferenceWorkspace::Outcome>>(ReferenceWorkspace::Outcome());
     auto work = [workspace, catalog, table_id, references = state.references,
-                 statement = std::move(statement)] {
-      return workspace->Execute(*catalog, table_id, references, statement);
+                 statement = std::move(statement), shared_outcome] {
+      *shared_outcome = workspace->Execute(*catalog, table_id, references, statement);
+      return Status();
     };
-    const auto future = RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
-    Result<ReferenceWorkspace::Outcome> outcome = co_await future;
+    Task<Status> execution =
+        interruption.Run(RunLongWork(service_.loop(), nullptr, std::move(work)));
+    // After an interruption the job may still use the workspace, so that is not returned.
+    CO_RETURN_IF_ERROR(co_await execution);
+    Result<ReferenceWorkspace::Outcome>& outcome = *shared_outcome;
     service_.ReturnWorkspace(workspace_id, std::move(workspace));
     if (!outcome.ok()) co_return sql::TranslateUniqueViolation(outcome.status(), *catalog);
     state.references = outcome->references;

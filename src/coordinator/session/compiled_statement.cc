@@ -1,6 +1,7 @@
 #include "coordinator/session/compiled_statement.h"
 
 #include "common/memory_account.h"
+#include "common/work_meter.h"
 #include "coordinator/system/system_catalog.h"
 #include "sql/compiler.h"
 
@@ -73,7 +74,7 @@ sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,
 Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
                                               bool is_whole_query,
                                               std::span<const types::Oid> parameter_types,
-                                              const catalog::Catalog& catalog,
+                                              const catalog::Catalog& catalog, uint64_t work_budget,
                                               const types::EvaluationContext* preparation_context) {
   for (const types::Oid type : parameter_types) {
     if (type != types::oid::kInvalid && types::FindType(type) == nullptr) {
@@ -85,13 +86,13 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
   Kind kind = parsed.node == nullptr ? Kind::kEmpty : Kind::kUtility;
   if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
     kind = Kind::kPlan;
-    ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
+    ASSIGN_OR_RETURN(body.plan, RunWithLimits(work_budget, [&] {
                        return sql::Compile(parsed, catalogs, parameter_types, preparation_context);
                      }));
   } else if (kind == Kind::kUtility && parsed.node->has_declare_cursor_stmt()) {
     kind = Kind::kCursor;
     const auto query = GetInnerStatement(parsed, parsed.node->declare_cursor_stmt().query());
-    ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
+    ASSIGN_OR_RETURN(body.plan, RunWithLimits(work_budget, [&] {
                        return sql::Compile(query, catalogs, parameter_types);
                      }));
   } else {
@@ -105,8 +106,9 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
 
 Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
                                                     const sql::LiteralScan& scan,
-                                                    const catalog::Catalog& catalog) {
-  ASSIGN_OR_RETURN(sql::StatementTemplate body, RunWithMemoryLimit([&] {
+                                                    const catalog::Catalog& catalog,
+                                                    uint64_t work_budget) {
+  ASSIGN_OR_RETURN(sql::StatementTemplate body, RunWithLimits(work_budget, [&] {
                      return sql::CompileTemplate(parsed, scan, {catalog, GetSystemCatalog()});
                    }));
   return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);

@@ -8,12 +8,17 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "common/shrinkable_limit.h"
 #include "common/status.h"
 #include "sql/parser.h"
 #include "sql/plan.h"
 #include "sql/statement_template.h"
 
 namespace kintsugi::coordinator {
+
+// The `work_budget` of a compilation on an event loop: about 5 ms.
+inline const ShrinkableLimit<uint64_t> kInlineCompilationBudget("session.compilation_budget",
+                                                                250'000, 500);
 
 // A statement that is ready to run. Sessions share it, even across event loops.
 struct CompiledStatement {
@@ -51,10 +56,11 @@ using CompiledStatementPtr = std::shared_ptr<const CompiledStatement>;
 Result<CompiledStatementPtr> CompileStatement(
     const sql::ParsedStatement& parsed, bool is_whole_query,
     std::span<const types::Oid> parameter_types, const catalog::Catalog& catalog,
-    const types::EvaluationContext* preparation_context = nullptr);
+    uint64_t work_budget, const types::EvaluationContext* preparation_context = nullptr);
 Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
                                                     const sql::LiteralScan& scan,
-                                                    const catalog::Catalog& catalog);
+                                                    const catalog::Catalog& catalog,
+                                                    uint64_t work_budget);
 // Returns the plan of a CopyStmt.
 Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
                                          const catalog::Catalog& catalog);

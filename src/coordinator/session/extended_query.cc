@@ -1,3 +1,4 @@
+#include "coordinator/session/compilation.h"
 #include "coordinator/session/session.h"
 #include "coordinator/session/statement_runner.h"
 
@@ -21,19 +22,20 @@ Task<Status> Session::HandleParse(std::string_view payload) {
       state_.plan_cache.Find(message.query, message.parameter_types, *state_.catalog);
   if (statement == nullptr) {
     CO_RETURN_IF_ERROR(types::ValidateUtf8(message.query));
-    CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(message.query));
+    CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(state_, message.query));
     if (statements.size() > 1) {
       co_return MakeError(sqlstate::kSyntaxError,
                           "cannot insert multiple commands into a prepared statement");
     }
-    CO_ASSIGN_OR_RETURN(statement,
-                        co_await CompileParsed(statements[0], true, message.parameter_types));
+    state_.PrepareForStatement();
+    CO_ASSIGN_OR_RETURN(statement, co_await CompileForSession(state_, statements[0], true,
+                                                              message.parameter_types));
   }
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(statement.get()));
   PreparedStatement prepared{.compiled = std::move(statement)};
   if (!message.statement_name.empty() && prepared.compiled->plan().has_unconverted_literals) {
-    CO_ASSIGN_OR_RETURN(prepared, PrepareInSessionContext(state_, prepared.compiled->parsed,
-                                                          message.parameter_types));
+    CO_ASSIGN_OR_RETURN(prepared, co_await PrepareInSessionContext(
+                                      state_, prepared.compiled->parsed, message.parameter_types));
   }
   CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
   pgwire::AppendSignal(pgwire::Signal::kParseComplete, state_.stream.output());
@@ -45,9 +47,9 @@ Status Session::HandleBind(std::string_view payload) {
   ASSIGN_OR_RETURN(auto statement, state_.prepared_statements.Find(bind_.statement_name));
   RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
   state_.PrepareForStatement();
-  // Without a lease the catalog may be stale, so Execute waits for one and tries again.
-  if (Status status = Revalidate(state_, *statement); !status.ok() && state_.context.is_serving()) {
-    return status;
+  if (!statement->compiled->IsCurrent(*state_.catalog) && stale_statement_ == nullptr) {
+    stale_statement_ = std::move(statement);
+    return {};
   }
   const sql::Plan& plan = statement->compiled->plan();
   if (bind_.parameters.size() != plan.parameter_types.size()) {
@@ -102,10 +104,25 @@ Status Session::HandleDescribe(std::string_view payload) {
   }
   ASSIGN_OR_RETURN(const auto statement, state_.prepared_statements.Find(object.name));
   state_.PrepareForStatement();
-  RETURN_IF_ERROR(Revalidate(state_, *statement));
+  if (!statement->compiled->IsCurrent(*state_.catalog) && stale_statement_ == nullptr) {
+    stale_statement_ = statement;
+    return {};
+  }
   pgwire::AppendParameterDescription(statement->compiled->plan().parameter_types,
                                      state_.stream.output());
   return DescribeResult(state_, *statement->compiled, {});
+}
+
+Task<Status> Session::RevalidateAndRepeat(pgwire::Frame frame) {
+  const std::string payload(frame.payload);
+  const bool is_bind = frame.type == 'B';
+  Status status = co_await Revalidate(state_, *stale_statement_);
+  // Without a lease the catalog may be stale, so Execute waits for one and tries again.
+  if (status.ok() || (is_bind && !state_.context.is_serving())) {
+    status = is_bind ? HandleBind(payload) : HandleDescribe(payload);
+  }
+  stale_statement_ = nullptr;
+  co_return status;
 }
 
 Status Session::HandleClose(std::string_view payload) {
@@ -148,10 +165,13 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   portal->state = Portal::State::kDone;
   for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {
     state_.PrepareForStatement();
-    if (Status status = Revalidate(state_, prepared); !status.ok()) {
-      if (state_.context.is_serving()) co_return status;
-      CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
-      continue;
+    if (!prepared.compiled->IsCurrent(*state_.catalog)) {
+      const Status status = co_await Revalidate(state_, prepared);
+      if (!status.ok()) {
+        if (state_.context.is_serving()) co_return status;
+        CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
+        continue;
+      }
     }
     const Result<CommandTag> tag =
         co_await RunStatement(state_, *prepared.compiled, portal->parameters, writer);

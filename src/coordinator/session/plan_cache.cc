@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/work_meter.h"
 #include "io/future.h"
 #include "pgwire/bytes.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kMaxQueryBytes = size_t{16} << 10;
 // Binding the literals of this much text takes a few milliseconds.
 constexpr size_t kMaxTemplateQueryBytes = size_t{256} << 10;
+// About 200 ms. Nothing cancels this work, so a slower statement gets no template.
+constexpr uint64_t kLongTemplateBudget = 10'000'000;
 // SQLite takes quadratic time in the number of parameters to prepare a statement.
 constexpr size_t kMaxStepParameterCount = 4096;
 constexpr size_t kMaxGenerationEntryCount = 1024;
@@ -26,10 +29,12 @@ bool IsWorthCaching(const CompiledStatement& statement) {
 
 // Returns null if `query`, which `scan` points into, is invalid.
 CompiledStatementPtr ParseAndCompileTemplate(std::string_view query, const sql::LiteralScan& scan,
-                                             const catalog::Catalog& catalog) {
+                                             const catalog::Catalog& catalog,
+                                             uint64_t work_budget) {
   const auto parsed = sql::ParseQuery(query);
   if (!parsed.ok() || parsed->size() != 1) return nullptr;
-  Result<CompiledStatementPtr> compiled = CompileLiteralTemplate(parsed->front(), scan, catalog);
+  Result<CompiledStatementPtr> compiled =
+      CompileLiteralTemplate(parsed->front(), scan, catalog, work_budget);
   return compiled.ok() ? *std::move(compiled) : nullptr;
 }
 
@@ -90,8 +95,9 @@ Result<CompiledStatementPtr> PlanCache::Compile(const sql::ParsedStatement& pars
     if (CompiledStatementPtr cached = Find(*parsed.query, parameter_types, catalog)) return cached;
   }
   compilation_count_.Add();
-  ASSIGN_OR_RETURN(CompiledStatementPtr statement,
-                   CompileStatement(parsed, is_whole_query, parameter_types, catalog));
+  ASSIGN_OR_RETURN(
+      CompiledStatementPtr statement,
+      CompileStatement(parsed, is_whole_query, parameter_types, catalog, kInlineCompilationBudget));
   if (has_key && IsWorthCaching(*statement)) AddEntry(key_, statement);
   return statement;
 }
@@ -104,14 +110,16 @@ CompiledStatementPtr PlanCache::FindTemplate(std::string_view query,
   CompiledStatementPtr statement = FindEntry(scan_.key, catalog);
   if (statement == nullptr) {
     if (IsLongTemplate(query)) return nullptr;
-    statement = ParseAndCompileTemplate(query, scan_, catalog);
+    statement = ParseAndCompileTemplate(query, scan_, catalog, kInlineCompilationBudget);
     if (statement == nullptr) return nullptr;
     compilation_count_.Add();
     AddEntry(scan_.key, statement);
   }
   if (HasTooManyParameters(statement->plan())) return nullptr;
-  if (!sql::BindLiterals(statement->body, scan_, context, &parameters)) return nullptr;
-  return statement;
+  const Result<bool> is_bound = RunWithLimits(kInlineCompilationBudget, [&]() -> Result<bool> {
+    return sql::BindLiterals(statement->body, scan_, context, &parameters);
+  });
+  return is_bound.ok() && *is_bound ? statement : nullptr;
 }
 
 bool PlanCache::IsLongTemplate(std::string_view query) {
@@ -124,7 +132,7 @@ Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::C
   auto compile = [query = std::move(query), catalog = std::move(catalog)] {
     sql::LiteralScan scan;
     sql::ScanLiterals(query, &scan);
-    return ParseAndCompileTemplate(query, scan, *catalog);
+    return ParseAndCompileTemplate(query, scan, *catalog, kLongTemplateBudget);
   };
   const auto result = RunInBackground(loop, Lane::kGeneral, std::move(compile));
   CompiledStatementPtr statement = co_await result;

@@ -1,5 +1,6 @@
 #include "coordinator/session/prepare_commands.h"
 
+#include "coordinator/session/compilation.h"
 #include "coordinator/session/statement_runner.h"
 #include "types/functions.h"
 #include "types/io.h"
@@ -27,8 +28,8 @@ Task<Result<types::Value>> EvaluateArgument(SessionContext& session,
   if (expression.a_const().has_sval()) {
     co_return types::ParseText(type, expression.a_const().sval().sval(), session.evaluation);
   }
-  CO_ASSIGN_OR_RETURN(const CompiledStatementPtr query,
-                      CompileForSession(session, MakeSelect(outer, expression), false, {}));
+  auto compilation = CompileForSession(session, MakeSelect(outer, expression), false, {});
+  CO_ASSIGN_OR_RETURN(const CompiledStatementPtr query, co_await compilation);
   CO_RETURN_IF_ERROR(CheckNoParameters(*query));
   CO_RETURN_IF_ERROR(AuthorizePlan(session, *query));
   const sql::Plan& plan = query->plan();
@@ -59,31 +60,32 @@ Task<Result<types::Value>> EvaluateArgument(SessionContext& session,
 
 }  // namespace
 
-Result<CommandTag> ExecutePrepare(SessionContext& session, const sql::ParsedStatement& parsed) {
+Task<Result<CommandTag>> ExecutePrepare(SessionContext& session,
+                                        const sql::ParsedStatement& parsed) {
   const pg_query::PrepareStmt& statement = parsed.node->prepare_stmt();
   std::vector<types::Oid> parameter_types;
   for (const pg_query::Node& node : statement.argtypes()) {
     const pg_query::TypeName& name = node.type_name();
-    ASSIGN_OR_RETURN(const types::Type type,
-                     types::ResolveTypeName(sql::GetNames(name.names()).back(), {},
-                                            name.array_bounds_size() > 0));
+    CO_ASSIGN_OR_RETURN(const types::Type type,
+                        types::ResolveTypeName(sql::GetNames(name.names()).back(), {},
+                                               name.array_bounds_size() > 0));
     parameter_types.push_back(type.oid);
   }
-  ASSIGN_OR_RETURN(PreparedStatement prepared,
-                   PrepareInSessionContext(session, GetInnerStatement(parsed, statement.query()),
-                                           parameter_types));
+  auto compilation = PrepareInSessionContext(session, GetInnerStatement(parsed, statement.query()),
+                                             parameter_types);
+  CO_ASSIGN_OR_RETURN(PreparedStatement prepared, co_await compilation);
   if (prepared.compiled->kind != CompiledStatement::Kind::kPlan) {
-    return sql::MakeUnsupportedError(sql::DescribeNode(statement.query()));
+    co_return sql::MakeUnsupportedError(sql::DescribeNode(statement.query()));
   }
-  RETURN_IF_ERROR(session.prepared_statements.Add(statement.name(), std::move(prepared)));
-  return CommandTag{"PREPARE"};
+  CO_RETURN_IF_ERROR(session.prepared_statements.Add(statement.name(), std::move(prepared)));
+  co_return CommandTag{"PREPARE"};
 }
 
 Task<Result<CommandTag>> ExecutePrepared(SessionContext& session,
                                          const sql::ParsedStatement& parsed, ResultWriter& writer) {
   const pg_query::ExecuteStmt& statement = parsed.node->execute_stmt();
   CO_ASSIGN_OR_RETURN(const auto prepared, session.prepared_statements.Find(statement.name()));
-  CO_RETURN_IF_ERROR(Revalidate(session, *prepared));
+  CO_RETURN_IF_ERROR(co_await Revalidate(session, *prepared));
   const CompiledStatementPtr compiled = prepared->compiled;
   if (compiled->kind != CompiledStatement::Kind::kPlan) {
     co_return sql::MakeUnsupportedError("EXECUTE of a utility statement");

@@ -7,7 +7,8 @@
 // PREPARE, EXECUTE and DEALLOCATE. They share their name space with the protocol's Parse.
 namespace kintsugi::coordinator {
 
-Result<CommandTag> ExecutePrepare(SessionContext& session, const sql::ParsedStatement& parsed);
+Task<Result<CommandTag>> ExecutePrepare(SessionContext& session,
+                                        const sql::ParsedStatement& parsed);
 Task<Result<CommandTag>> ExecutePrepared(SessionContext& session,
                                          const sql::ParsedStatement& parsed, ResultWriter& writer);
 Result<CommandTag> ExecuteDeallocate(SessionContext& session,

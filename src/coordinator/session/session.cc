@@ -4,6 +4,7 @@
 
 #include "coordinator/admin/functions.h"
 #include "coordinator/execution/shard_client.h"
+#include "coordinator/session/compilation.h"
 #include "coordinator/session/statement_runner.h"
 #include "sql/lexer.h"
 
@@ -14,8 +15,6 @@ namespace {
 constexpr int kMessagesPerYield = 128;
 // A session reuses its buffers, so their addresses rarely change.
 constexpr uint32_t kRequestsPerWorkingSetUpdate = 8;
-// Parsing and compiling this much text takes a few milliseconds.
-constexpr size_t kMaxInlineStatementBytes = size_t{16} << 10;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
 
 // The detail of a constraint violation quotes stored values, of both tables for a foreign key.
@@ -127,6 +126,7 @@ Task<Status> Session::Run() {
         co_return MakeError(sqlstate::kProtocolViolation, "invalid frontend message type {}",
                             static_cast<int>(frame.type));
     }
+    if (stale_statement_ != nullptr) status = co_await RevalidateAndRepeat(frame);
     if (!status.ok()) ReportError(status);
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;
@@ -231,34 +231,6 @@ void Session::SendCommandTag(const CommandTag& tag) {
   } else {
     pgwire::AppendCommandComplete(tag.name, output);
   }
-}
-
-Task<Result<std::vector<sql::ParsedStatement>>> Session::ParseStatements(std::string_view query) {
-  auto parse = [text = std::string(query)] {
-    Result<std::vector<sql::ParsedStatement>> statements = sql::ParseQuery(text);
-    if (statements.ok() && statements->empty()) statements->emplace_back();
-    return statements;
-  };
-  if (query.size() <= kMaxInlineStatementBytes) co_return parse();
-  const auto result = RunInBackground(state_.context.loop(), Lane::kGeneral, std::move(parse));
-  co_return co_await result;
-}
-
-Task<Result<CompiledStatementPtr>> Session::CompileParsed(const sql::ParsedStatement& parsed,
-                                                          bool is_whole_query,
-                                                          std::vector<types::Oid> parameter_types) {
-  state_.PrepareForStatement();
-  if (parsed.text.size() <= kMaxInlineStatementBytes) {
-    co_return CompileForSession(state_, parsed, is_whole_query, parameter_types);
-  }
-  if (!parsed.node->has_transaction_stmt()) {
-    CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
-  }
-  auto compile = [parsed, is_whole_query, parameter_types, catalog = state_.catalog] {
-    return CompileStatement(parsed, is_whole_query, parameter_types, *catalog);
-  };
-  const auto result = RunInBackground(state_.context.loop(), Lane::kGeneral, std::move(compile));
-  co_return co_await result;
 }
 
 // A client can always end its transaction, and an operator can always call the functions that

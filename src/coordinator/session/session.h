@@ -61,13 +61,6 @@ class Session {
   // Whether the catalog may be stale for `query`, so that the session must wait before compiling.
   bool MustWaitForLease(std::string_view query) const;
 
-  // These move the work for a long statement off the event loop. ParseStatements() returns one
-  // statement without a tree for an empty query.
-  Task<Result<std::vector<sql::ParsedStatement>>> ParseStatements(std::string_view query);
-  Task<Result<CompiledStatementPtr>> CompileParsed(const sql::ParsedStatement& parsed,
-                                                   bool is_whole_query,
-                                                   std::vector<types::Oid> parameter_types);
-
   // simple_query.cc
   Task<Status> HandleQuery(std::string_view payload);
   Task<Status> RunSimpleStatement(CompiledStatementPtr statement, bool is_last);
@@ -78,6 +71,7 @@ class Session {
   Status HandleBind(std::string_view payload);
   Status BindParameters(const sql::Plan& plan, Portal& portal);
   Status HandleDescribe(std::string_view payload);
+  Task<Status> RevalidateAndRepeat(pgwire::Frame frame);
   Status HandleClose(std::string_view payload);
   Task<Status> HandleExecute(std::string_view payload);
   Task<Status> ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_row_count);
@@ -94,6 +88,9 @@ class Session {
   // After an error in the extended protocol, messages are skipped until Sync.
   bool is_skipping_ = false;
   uint32_t request_count_ = 0;
+
+  // Set by a Bind or Describe that needs RevalidateAndRepeat(), and until that ends.
+  std::shared_ptr<PreparedStatement> stale_statement_;
 
   // Reused between messages.
   pgwire::BindMessage bind_;

@@ -44,20 +44,25 @@ void SessionContext::ApplySettings() {
   applied_settings_version = settings.version();
 }
 
-Task<Status> SessionContext::WaitUntilServing() {
-  lease_wait_cancellation.Reset();
+Timer SessionContext::StartPreparationTimeout() {
+  preparation_cancellation.Reset();
   Timer timer(context.loop());
   if (const int64_t timeout_ms = settings.effective().statement_timeout_ms; timeout_ms > 0) {
     timer.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
-      lease_wait_cancellation.Cancel(
+      preparation_cancellation.Cancel(
           MakeError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout"));
     });
   }
-  co_return co_await context.WaitUntilServing(&lease_wait_cancellation);
+  return timer;
+}
+
+Task<Status> SessionContext::WaitUntilServing() {
+  const Timer timeout = StartPreparationTimeout();
+  co_return co_await context.WaitUntilServing(&preparation_cancellation);
 }
 
 void SessionContext::Cancel(const Status& reason) {
-  lease_wait_cancellation.Cancel(reason);
+  preparation_cancellation.Cancel(reason);
   executor.Cancel(reason);
 }
 

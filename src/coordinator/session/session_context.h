@@ -43,6 +43,8 @@ struct SessionContext {
   // statement is compiled, bound or run, and never while one is running.
   void PrepareForStatement();
   void ApplySettings();
+  // Resets `preparation_cancellation`, and applies statement_timeout to it while the timer lives.
+  Timer StartPreparationTimeout();
   // Waits, cancellably, until the loop's catalog has every acknowledged change.
   Task<Status> WaitUntilServing();
   void Cancel(const Status& reason);
@@ -68,7 +70,8 @@ struct SessionContext {
   catalog::CatalogPtr catalog;
   // For the conversion of parameters and results.
   types::EvaluationContext evaluation;
-  Cancellation lease_wait_cancellation;
+  // For the waits before the executor has the statement.
+  Cancellation preparation_cancellation;
   PreparedStatementTable prepared_statements;
   PortalTable portals;
   SessionHost host;

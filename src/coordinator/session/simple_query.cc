@@ -1,3 +1,4 @@
+#include "coordinator/session/compilation.h"
 #include "coordinator/session/session.h"
 #include "coordinator/session/statement_runner.h"
 
@@ -39,15 +40,17 @@ Task<Status> Session::HandleQuery(std::string_view payload) {
 
 Task<Status> Session::RunParsedStatements(std::string_view query) {
   literals_.clear();
-  CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(query));
+  CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(state_, query));
   const std::vector<types::Oid> no_parameter_types;
   const bool is_single = statements.size() == 1;
   for (const sql::ParsedStatement& parsed : statements) {
     if (!is_single) state_.transaction.BeginImplicit();
     const bool is_last = &parsed == &statements.back();
     for (int attempt = 1;; ++attempt) {
-      CO_ASSIGN_OR_RETURN(CompiledStatementPtr statement,
-                          co_await CompileParsed(parsed, is_single, no_parameter_types));
+      state_.PrepareForStatement();
+      CO_ASSIGN_OR_RETURN(
+          CompiledStatementPtr statement,
+          co_await CompileForSession(state_, parsed, is_single, no_parameter_types));
       CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
       CO_RETURN_IF_ERROR(cancel_reason_);
       const Status status = co_await RunSimpleStatement(std::move(statement), is_last);

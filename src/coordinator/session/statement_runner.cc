@@ -88,7 +88,7 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
       co_return ExecuteDiscard(session, node.discard_stmt());
     }
     case pg_query::Node::kPrepareStmt: {
-      co_return ExecutePrepare(session, statement.parsed);
+      co_return co_await ExecutePrepare(session, statement.parsed);
     }
     case pg_query::Node::kExecuteStmt: {
       co_return co_await ExecutePrepared(session, statement.parsed, writer);
@@ -113,15 +113,6 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
   }
   if (sql::IsDdlStatement(node)) co_return co_await RunDdl(session, statement.parsed);
   co_return sql::MakeUnsupportedError(sql::DescribeNode(node));
-}
-
-bool HaveSameResult(const sql::Plan& left, const sql::Plan& right) {
-  return left.returns_rows == right.returns_rows &&
-         std::equal(left.result_columns.begin(), left.result_columns.end(),
-                    right.result_columns.begin(), right.result_columns.end(),
-                    [](const sql::ResultColumn& first, const sql::ResultColumn& second) {
-                      return first.name == second.name && first.type == second.type;
-                    });
 }
 
 Status AppendDescription(SessionContext& session, std::span<const sql::ResultColumn> columns,
@@ -162,51 +153,6 @@ Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement
   if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
   session.transaction.MarkQueryRun();
   return CheckPrivileges(statement, *session.catalog, session.role_id());
-}
-
-Status Revalidate(SessionContext& session, PreparedStatement& statement) {
-  const CompiledStatement& stale = *statement.compiled;
-  if (stale.IsCurrent(*session.catalog)) return {};
-  std::vector<types::Oid> parameter_types;
-  for (const types::Type type : stale.plan().parameter_types) parameter_types.push_back(type.oid);
-  ASSIGN_OR_RETURN(
-      CompiledStatementPtr fresh,
-      statement.preparation_context != nullptr
-          ? CompileStatement(stale.parsed, false, parameter_types, *session.catalog,
-                             statement.preparation_context.get())
-          : CompileForSession(session, stale.parsed, stale.is_whole_query, parameter_types));
-  if (stale.kind == Kind::kPlan && !HaveSameResult(stale.plan(), fresh->plan())) {
-    // PostgreSQL holds table locks from Parse on, so a client of the unnamed statement does not
-    // expect 0A000 here.
-    return MakeError(
-        statement.is_named ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure, "{}",
-        kResultTypeChangedMessage);
-  }
-  statement.compiled = std::move(fresh);
-  return {};
-}
-
-Result<CompiledStatementPtr> CompileForSession(SessionContext& session,
-                                               const sql::ParsedStatement& parsed,
-                                               bool is_whole_query,
-                                               std::span<const types::Oid> parameter_types) {
-  if (parsed.node != nullptr && !parsed.node->has_transaction_stmt()) {
-    RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
-  }
-  return session.plan_cache.Compile(parsed, is_whole_query, parameter_types, *session.catalog);
-}
-
-Result<PreparedStatement> PrepareInSessionContext(SessionContext& session,
-                                                  const sql::ParsedStatement& parsed,
-                                                  std::span<const types::Oid> parameter_types) {
-  auto context = std::make_shared<types::EvaluationContext>();
-  context->transaction_timestamp = session.evaluation.transaction_timestamp;
-  context->time_zone = session.evaluation.time_zone;
-  ASSIGN_OR_RETURN(
-      CompiledStatementPtr compiled,
-      CompileStatement(parsed, false, parameter_types, *session.catalog, context.get()));
-  return PreparedStatement{.compiled = std::move(compiled),
-                           .preparation_context = std::move(context)};
 }
 
 Status CheckNoParameters(const CompiledStatement& statement) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/work_meter.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
 #include "types/index_functions.h"
@@ -420,6 +421,8 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
 }
 
 std::string SqlGenerator::Render(const ExpressionPtr& expression, Usage usage) {
+  constexpr uint64_t kWorkPerNode = 10;
+  CheckWork(kWorkPerNode);
   if (!status_.ok()) return "NULL";
   if (expression->kind == Kind::kVariable) return GetTexts({expression->id})[0];
   if (expression->kind != Kind::kConstant) {

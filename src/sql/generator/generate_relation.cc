@@ -183,7 +183,16 @@ SqlGenerator::Block SqlGenerator::BuildScan(const Relation& scan) {
     bindings_[scan.variables[i]] = {fmt::format("{}.{}", alias, GetPhysicalName(table, i)),
                                     !IsNullable(table, i), &scan};
   }
-  return {.from = fmt::format("{} AS {}", name, alias), .table_count = 1, .scan = &scan};
+  Block block{.from = fmt::format("{} AS {}", name, alias), .table_count = 1, .scan = &scan};
+  if (checks_work_ && table.kind() != catalog::TABLE_REFERENCE) {
+    block.conditions.emplace_back("kintsugi_check_work()");
+  }
+  if (scan.used_variables.contains(restricted_key_)) {
+    block.conditions.push_back(fmt::format("{} IN (SELECT c1 FROM {})",
+                                           bindings_[restricted_key_].sql,
+                                           RenderRowSet(fmt::format("-{}", key_input_number_), 1)));
+  }
+  return block;
 }
 
 SqlGenerator::Block SqlGenerator::BuildInput(const Relation& relation) {

@@ -45,6 +45,13 @@ class SqlGenerator {
       : context_(context), environment_(environment) {}
 
   void set_is_index_definition(bool value) { is_index_definition_ = value; }
+  // Makes each scan call kintsugi_check_work(), so that a write can stop without an interrupt.
+  void set_checks_work(bool value) { checks_work_ = value; }
+  // Limits the scan that defines `key` to the values in the input `input_number`.
+  void RestrictScan(VariableId key, size_t input_number) {
+    restricted_key_ = key;
+    key_input_number_ = input_number;
+  }
 
   // A query for no columns returns one column.
   Result<std::string> GenerateQuery(const Relation& relation,
@@ -180,6 +187,9 @@ class SqlGenerator {
   bool is_in_condition_ = false;
   bool inlines_literals_ = false;
   bool is_index_definition_ = false;
+  bool checks_work_ = false;
+  VariableId restricted_key_ = 0;
+  size_t key_input_number_ = 0;
 };
 
 // Appends the COLLATE that comparisons of `type` need.

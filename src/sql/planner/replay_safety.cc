@@ -130,9 +130,13 @@ bool HasOnlySuppliedRows(const Relation& source, const catalog::Table& table) {
 }  // namespace
 
 bool IsReplaySafe(const Relation& write, std::string_view sql) {
-  const WriteAction& action = *write.write;
   // SQLite's authorizer, which removes the triggers from a replay, takes a named query for one.
-  if (action.conflict || sql.starts_with("WITH")) return false;
+  return !sql.starts_with("WITH") && MayBeReplaySafe(write);
+}
+
+bool MayBeReplaySafe(const Relation& write) {
+  const WriteAction& action = *write.write;
+  if (action.conflict) return false;
   const Relation* source = write.children[0].get();
   for (; source->kind == Relation::Kind::kCompute; source = source->children[0].get()) {
     if (!std::ranges::all_of(source->definitions, IsExactExpression, &Definition::expression)) {

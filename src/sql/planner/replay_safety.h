@@ -14,5 +14,7 @@ namespace kintsugi::sql {
 // of one row that its primary key names, with exact operations only. Constraints and cascades need
 // no proof, because replay runs no trigger: see storage/logged_write.h.
 bool IsReplaySafe(const Relation& write, std::string_view sql);
+// The part of that proof that needs no text.
+bool MayBeReplaySafe(const Relation& write);
 
 }  // namespace kintsugi::sql

@@ -5,6 +5,7 @@
 #include "catalog/catalog.h"
 #include "sql/deferred_error.h"
 #include "sql/planner/key_restriction.h"
+#include "sql/planner/key_search.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/replay_safety.h"
 #include "sql/planner/row_key.h"
@@ -250,6 +251,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   Environment environment(this, &step, relation.location);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
   RETURN_IF_ERROR(SetRoute(relation, &step));
+  if (step.locks_rows) RETURN_IF_ERROR(AddKeySearch(relation, columns, &environment, &step));
   step.defers_error = is_conditional_ && !step.locks_rows;
   if (columns.empty()) columns.push_back(0);
   return AppendStep(std::move(step), std::move(columns));
@@ -271,7 +273,9 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
         std::find(input.columns.begin(), input.columns.end(), action.partition_variable) -
         input.columns.begin();
   }
-  ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateWrite(write, columns));
+  SqlGenerator generator(context_, &environment);
+  generator.set_checks_work(!MayBeReplaySafe(write));
+  ASSIGN_OR_RETURN(step.sql, generator.GenerateWrite(write, columns));
   step.is_replay_safe = IsReplaySafe(write, step.sql);
   RETURN_IF_ERROR(SetRoute(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
@@ -279,8 +283,28 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
     step.route = Route::kPartitionedInput;
     step.touches_only_keys = true;
   }
+  RETURN_IF_ERROR(AddKeySearch(write, columns, &environment, &step));
   if (action.is_counted) plan_->counted_step = plan_->steps.size();
   return AppendStep(std::move(step), std::move(columns));
+}
+
+Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<VariableId>& columns,
+                                 Environment* environment, Step* step) {
+  const std::optional<SearchedRows> searched = FindSearchedRows(relation);
+  if (!searched || step->is_replay_safe) return {};
+  KeySearch& search = step->key_search.emplace();
+  ASSIGN_OR_RETURN(
+      search.sql,
+      SqlGenerator(context_, environment).GenerateQuery(*searched->rows, {searched->key}));
+  const size_t input_count = step->inputs.size();
+  SqlGenerator generator(context_, environment);
+  generator.set_checks_work(step->IsWrite());
+  generator.RestrictScan(searched->key, input_count + 1);
+  ASSIGN_OR_RETURN(search.restricted_sql, step->IsWrite()
+                                              ? generator.GenerateWrite(relation, columns)
+                                              : generator.GenerateQuery(relation, columns));
+  KINTSUGI_CHECK(step->inputs.size() == input_count);
+  return {};
 }
 
 Result<StepBuilder::Rows> StepBuilder::AddCall(const Relation& call) {

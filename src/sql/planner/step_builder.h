@@ -43,6 +43,8 @@ class StepBuilder {
   Result<Rows> AddRows(const Relation& relation);
   Result<Rows> AddQuery(const Relation& relation, std::vector<VariableId> columns);
   Result<Rows> AddWriteStep(const Relation& write, std::vector<VariableId> columns);
+  Status AddKeySearch(const Relation& relation, const std::vector<VariableId>& columns,
+                      Environment* environment, Step* step);
   Result<Rows> AddCall(const Relation& call);
   Rows AppendStep(Step step, std::vector<VariableId> columns);
   Status SetRoute(const Relation& relation, Step* step);

@@ -1,3 +1,4 @@
+#include "sql/planner/key_search.h"
 #include "sql/planner/normalize.h"
 #include "sql/tree/table_layout.h"
 
@@ -32,6 +33,7 @@ void MarkUsedVariables(Relation* relation, const VariableSet& variables) {
   for (const VariableId variable : GetOutputVariables(*relation)) {
     if (variables.contains(variable)) relation->used_variables.insert(variable);
   }
+  if (const VariableId key = FindLockedKey(*relation)) relation->used_variables.insert(key);
   if (relation->is_pruned && relation->used_variables.size() == previous_count) return;
   relation->is_pruned = true;
 

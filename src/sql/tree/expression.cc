@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/work_meter.h"
 #include "sql/tree/relation.h"
 
 namespace kintsugi::sql {
@@ -43,6 +44,9 @@ bool IsObjectNumber(types::Oid type) {
 }  // namespace
 
 ExpressionPtr MakeExpression(Expression expression) {
+  // Includes the passes that visit the node later.
+  constexpr uint64_t kWorkPerNode = 50;
+  CheckWork(kWorkPerNode);
   uint64_t weight = expression.relation == nullptr ? 1 : 1 + GetWeight(*expression.relation);
   for (const ExpressionPtr& argument : expression.arguments) weight += argument->weight;
   expression.weight = std::min(weight, kMaxWeight);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/work_meter.h"
+
 namespace kintsugi::sql {
 namespace {
 
@@ -116,6 +118,9 @@ std::vector<const Expression*> GetSubqueries(const Relation& relation) {
 }
 
 std::vector<Relation*> GetOperands(const Relation& relation) {
+  // Every pass of the planner calls this for each operator.
+  constexpr uint64_t kWorkPerVisit = 10;
+  CheckWork(kWorkPerVisit);
   std::vector<Relation*> operands;
   for (const RelationPtr& child : relation.children) operands.push_back(child.get());
   if (relation.common_table != nullptr) operands.push_back(relation.common_table->body.get());

@@ -75,6 +75,7 @@ bool ContainsNested(const Json& outer, const Json& inner) {
   if (outer.kind != inner.kind) return false;
   if (inner.is_scalar()) return CompareJsonb(outer, inner) == 0;
   return std::all_of(inner.children.begin(), inner.children.end(), [&](const Json& needle) {
+    CheckWork(outer.children.size());
     return std::any_of(outer.children.begin(), outer.children.end(), [&](const Json& candidate) {
       return candidate.key == needle.key && ContainsNested(candidate, needle);
     });
@@ -104,6 +105,7 @@ bool IsNamed(const Json& parent, const Json& child, string_view key) {
 }
 
 bool HasKey(const Json& json, string_view key) {
+  CheckWork(json.children.size());
   return IsString(json, key) ||
          std::any_of(json.children.begin(), json.children.end(),
                      [&](const Json& child) { return IsNamed(json, child, key); });
@@ -140,6 +142,7 @@ std::string DeleteKeys(string_view text, Path keys) {
   Json json = ParseEditable(text);
   for (ValueView key : keys) {
     if (key.is_null()) continue;
+    CheckWork(json.children.size());
     std::erase_if(json.children,
                   [&](const Json& child) { return IsNamed(json, child, key.bytes()); });
   }

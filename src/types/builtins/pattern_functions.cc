@@ -10,6 +10,8 @@ namespace {
 using namespace oid;
 using std::string_view;
 
+constexpr size_t kMaxUnchargedRetryBytes = 8;
+
 // Only the latest % is ever retried, so the time is at most the product of the lengths.
 bool MatchLike(string_view text, string_view pattern, bool is_text) {
   const auto skip_character = [is_text](string_view* rest) {
@@ -35,6 +37,8 @@ bool MatchLike(string_view text, string_view pattern, bool is_text) {
       pattern.remove_prefix(literal + 1);
       text.remove_prefix(1);
     } else if (retry_pattern) {
+      const size_t repeated_bytes = retry_text.size() - text.size();
+      if (repeated_bytes > kMaxUnchargedRetryBytes) CheckWork(EstimateWorkForBytes(repeated_bytes));
       skip_character(&retry_text);
       pattern = *retry_pattern;
       text = retry_text;

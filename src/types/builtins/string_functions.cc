@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 #include "types/builtins/builtins.h"
 #include "types/io.h"
@@ -46,8 +47,19 @@ std::string Overlay(const Call& call, ValueView string, ValueView replacement, i
                      replacement.bytes(), string.bytes().substr(FindOffset(string, end - 1)));
 }
 
+// Unlike string_view::find, this takes linear time for any needle.
+size_t FindBytes(string_view text, string_view needle) {
+  constexpr size_t kMaxUnchargedSearchBytes = 64;
+  if (needle.empty() || text.size() <= kMaxUnchargedSearchBytes) return text.find(needle);
+  const auto* match =
+      static_cast<const char*>(memmem(text.data(), text.size(), needle.data(), needle.size()));
+  const size_t offset = match == nullptr ? kNotFound : match - text.data();
+  CheckWork(std::min(offset, text.size()) / kMaxUnchargedSearchBytes);
+  return offset;
+}
+
 size_t FindPosition(ValueView string, string_view needle) {
-  const size_t offset = string.bytes().find(needle);
+  const size_t offset = FindBytes(string.bytes(), needle);
   if (offset == kNotFound) return 0;
   const bool is_text = string.storage_class() == StorageClass::kText;
   return 1 + (is_text ? CountCharacters(string.bytes().substr(0, offset)) : offset);
@@ -81,13 +93,13 @@ string_view Trim(const Call& call, string_view string) {
   const bool is_text = call[0].storage_class() == StorageClass::kText;
   while (kTrimsLeft && !string.empty()) {
     const size_t size = is_text ? FindCharacterOffset(string, 1) : 1;
-    if (set.find(string.substr(0, size)) == kNotFound) break;
+    if (FindBytes(set, string.substr(0, size)) == kNotFound) break;
     string.remove_prefix(size);
   }
   while (kTrimsRight && !string.empty()) {
     size_t start = string.size() - 1;
     while (is_text && start > 0 && IsContinuationByte(string[start])) --start;
-    if (set.find(string.substr(start)) == kNotFound) break;
+    if (FindBytes(set, string.substr(start)) == kNotFound) break;
     string = string.substr(0, start);
   }
   return string;
@@ -97,8 +109,11 @@ std::string Repeat(string_view text, int64_t count) {
   std::string repeated;
   if (text.empty() || count <= 0) return repeated;
   CheckValueSize(text.size() * count);
-  repeated.reserve(text.size() * count);
-  for (; count > 0; --count) repeated += text;
+  const size_t size_bytes = text.size() * count;
+  CheckWork(EstimateWorkForBytes(size_bytes));
+  repeated.reserve(size_bytes);
+  repeated = text;
+  while (repeated.size() < size_bytes) repeated.append(repeated, 0, size_bytes - repeated.size());
   return repeated;
 }
 
@@ -116,7 +131,7 @@ std::string Pad(const Call& call, string_view text, int64_t length) {
 
 std::vector<string_view> Split(string_view text, string_view delimiter) {
   std::vector<string_view> parts;
-  for (size_t end = 0; !delimiter.empty() && (end = text.find(delimiter)) != kNotFound;) {
+  for (size_t end = 0; !delimiter.empty() && (end = FindBytes(text, delimiter)) != kNotFound;) {
     parts.push_back(text.substr(0, end));
     text.remove_prefix(end + delimiter.size());
   }
@@ -159,7 +174,7 @@ std::string Translate(string_view text, string_view from, string_view to) {
   std::string result;
   while (!text.empty()) {
     const string_view character = TakeCharacter(&text);
-    const size_t offset = from.find(character);
+    const size_t offset = FindBytes(from, character);
     if (offset == kNotFound) {
       result += character;
       continue;

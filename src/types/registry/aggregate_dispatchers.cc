@@ -61,6 +61,7 @@ class Aggregation {
     if (left.is_null() || right.is_null()) {
       return (int{left.is_null()} - int{right.is_null()}) * (key.are_nulls_first ? -1 : 1);
     }
+    CheckWork(1 + EstimateWorkForBytes(left.bytes().size()));
     return key.is_descending ? CompareValues(key.type, right, left)
                              : CompareValues(key.type, left, right);
   }
@@ -91,6 +92,7 @@ class Aggregation {
   void Accumulate(std::span<const ValueView> arguments, EvaluationContext* context) {
     const Call call{arguments, {descriptor_.types.data(), descriptor_.types.size()}, context};
     if (descriptor_.function->is_strict && call.HasNullArgument()) return;
+    CheckArgumentWork(arguments);
     if (!accumulator_) accumulator_ = descriptor_.function->implementation->create_accumulator();
     accumulator_->Add(call);
   }

@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 
 #include "common/memory_account.h"
+#include "common/work_meter.h"
 #include "types/context.h"
 #include "types/values/failure.h"
 
@@ -13,13 +14,15 @@ namespace kintsugi::types {
 using ArgumentList = absl::InlinedVector<ValueView, 8>;
 ArgumentList GetValues(int count, sqlite3_value** values);
 
-// Runs `body` for SQLite, and returns its Failure or the exhaustion of the statement's memory.
+// Runs `body` for SQLite, and returns its Failure or the limit that the statement has met.
 template <typename Body>
 Status CatchCallbackFailure(Body&& body) {
   try {
     const ThrowingAllocationScope scope;
     return CatchFailure(body);
   } catch (const MemoryLimitError& error) {
+    return error.status;
+  } catch (const WorkLimitError& error) {
     return error.status;
   }
 }

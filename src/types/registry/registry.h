@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/work_meter.h"
 #include "types/array.h"
 #include "types/functions.h"
 #include "types/values/character_classes.h"
@@ -216,10 +217,24 @@ class Registry {
 
 bool IsPolymorphic(Oid type);
 
+inline constexpr size_t kMaxUnchargedResultBytes = 256;
+
+// Covers a function whose time is linear in its arguments. Others call CheckWork() as they go.
+inline void CheckArgumentWork(std::span<const ValueView> arguments) {
+  size_t size_bytes = 0;
+  for (const ValueView argument : arguments) size_bytes += argument.bytes().size();
+  CheckWork(EstimateWorkForBytes(size_bytes));
+}
+
 // Evaluates a scalar function, applying its strictness.
 inline Value EvaluateScalar(const Function& function, const Call& call) {
   if (function.is_strict && call.HasNullArgument()) return {};
-  return function.implementation->evaluate(call);
+  CheckArgumentWork(call.arguments);
+  Value result = function.implementation->evaluate(call);
+  if (result.bytes().size() > kMaxUnchargedResultBytes) {
+    ChargeWork(EstimateWorkForBytes(result.bytes().size()));
+  }
+  return result;
 }
 
 // EvaluateCast for use inside the library; it throws.

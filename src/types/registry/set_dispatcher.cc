@@ -81,6 +81,7 @@ int Advance(sqlite3_vtab_cursor* base) {
   auto* cursor = static_cast<Cursor*>(base);
   ++cursor->row_number;
   return ReportStatus(base->pVtab, CatchCallbackFailure([&] {
+                        CheckWork(0);
                         cursor->has_row = cursor->generator && cursor->generator(&cursor->row);
                       }));
 }
@@ -92,6 +93,7 @@ RowGenerator CreateGenerator(const ArgumentList& inputs, EvaluationContext* cont
                   {descriptor.types.data(), descriptor.types.size()},
                   context};
   if (descriptor.function->is_strict && call.HasNullArgument()) return nullptr;
+  CheckArgumentWork(call.arguments);
   return descriptor.function->implementation->create_generator(call);
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/work_meter.h"
 #include "types/values/numeric.h"
 #include "types/values/numeric_text.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr double kLog10OfE = 0.434294481903252;
 constexpr int kGuardDigits = 40;
+constexpr int kDigitProductsPerWorkUnit = 200;
 constexpr int kMaxDisplayScale = 1000;
 constexpr int kMaxExponentArgument = 6000;
 
@@ -22,7 +24,9 @@ class BigFloat {
   // Holds the finite `value` with its own digits and `extra_digits` more.
   BigFloat(const Numeric& value, int extra_digits) {
     const auto own_digits = static_cast<int>(mpz_sizeinbase(value.coefficient().get_mpz_t(), 10));
-    mpfr_init2(value_, (own_digits + std::max(extra_digits, 0) + kGuardDigits) * 10L / 3);
+    const int64_t digit_count = own_digits + std::max(extra_digits, 0) + kGuardDigits;
+    CheckWork(digit_count * digit_count / kDigitProductsPerWorkUnit);
+    mpfr_init2(value_, digit_count * 10 / 3);
     mpfr_set_z(value_, value.coefficient().get_mpz_t(), MPFR_RNDN);
     mpfr_div_z(value_, value_, GetPowerOfTen(value.scale()).get_mpz_t(), MPFR_RNDN);
   }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/memory_account.h"
+#include "common/work_meter.h"
 #include "types/values/failure.h"
 #include "types/values/text.h"
 
@@ -17,6 +18,14 @@ constexpr int kMaxRepetitions = 255;
 // RE2's syntax tree takes about this much for a pattern of Unicode classes.
 constexpr size_t kMemoryPerPatternByte = 256;
 
+// RE2 refuses a pattern whose nested repetitions multiply to more.
+constexpr uint64_t kMaxRepetitionProduct = 1000;
+// The work of compiling a pattern.
+constexpr uint64_t kWorkPerPatternByte = 3;
+constexpr uint64_t kWorkPerUnicodeClass = 20'000;
+constexpr uint64_t kWorkPerInstruction = 10;
+// A cheaper pattern is compiled whatever the budget is, so that the next statement finds it cached.
+constexpr uint64_t kMaxUncheckedCompilationWork = 500'000;
 constexpr int64_t kMaxFoldedCharacterCount = 2'000'000;
 
 // The classes by general category, as the contents of an RE2 bracket expression.
@@ -51,6 +60,7 @@ class Translator {
     Accept("(?i)");
     if (ignores_case_ && !FoldsCase()) output_ = "(?i)";
     while (!rest_.empty()) {
+      CheckWork(kWorkPerPatternByte);
       if (TranslateQuantifier()) continue;
       const size_t start = output_.size();
       TranslateAtom();
@@ -61,6 +71,12 @@ class Translator {
       }
     }
     return std::move(output_);
+  }
+
+  // An upper estimate, for a translation of `size_bytes`.
+  uint64_t EstimateCompilationWork(size_t size_bytes) const {
+    return (size_bytes * kWorkPerPatternByte + unicode_class_count_ * kWorkPerUnicodeClass) *
+           repetition_product_;
   }
 
  private:
@@ -77,6 +93,7 @@ class Translator {
   bool IsLiteralAt(size_t offset) const { return output_.compare(offset, 3, "\\x{") == 0; }
 
   void AppendCaseVariants(int64_t first, int64_t last) {
+    CheckWork(std::max<int64_t>(last - first, 0));
     for (int64_t code_point = first; code_point <= last; ++code_point) {
       if (++folded_character_count_ > kMaxFoldedCharacterCount) {
         FailConstruct("ignoring the case of this many characters");
@@ -99,6 +116,7 @@ class Translator {
       count = count * 10 + (rest_[0] - '0');
       if (count > kMaxRepetitions) FailInvalid("invalid repetition count(s)");
     }
+    repetition_product_ = std::min(repetition_product_ * std::max(count, 1), kMaxRepetitionProduct);
     return count;
   }
 
@@ -163,6 +181,7 @@ class Translator {
     if (ignores_case_ && (name == "upper" || name == "lower")) name = "alpha";
     for (const auto& [class_name, members] : kClasses) {
       if (class_name != name) continue;
+      if (members.starts_with("\\p")) ++unicode_class_count_;
       output_ +=
           rules_ == CharacterRules::kLocale ? FindLocaleClass(name).value_or(members) : members;
       return;
@@ -267,6 +286,8 @@ class Translator {
   Operand operand_ = Operand::kNone;  // What a quantifier at this position would apply to.
   char32_t last_literal_ = 0;
   int64_t folded_character_count_ = 0;
+  uint64_t unicode_class_count_ = 0;
+  uint64_t repetition_product_ = 1;
   std::string output_;
 };
 
@@ -291,7 +312,10 @@ std::shared_ptr<const Regex> Regex::Compile(std::string_view pattern, bool ignor
 }
 
 Regex::Regex(std::string_view pattern, bool ignores_case, CharacterRules rules) {
-  const std::string translated = Translator(pattern, ignores_case, rules, &features_).Translate();
+  Translator translator(pattern, ignores_case, rules, &features_);
+  const std::string translated = translator.Translate();
+  const uint64_t estimated_work = translator.EstimateCompilationWork(translated.size());
+  if (estimated_work > kMaxUncheckedCompilationWork) CheckWork(estimated_work);
   ThrowIfError(AdmitMemory(translated.size() * kMemoryPerPatternByte));
   // RE2 is not exception-safe.
   const ThrowingAllocationScope scope(/*may_throw=*/false);
@@ -301,6 +325,7 @@ Regex::Regex(std::string_view pattern, bool ignores_case, CharacterRules rules) 
   compiled_ = std::make_unique<RE2>(translated, options);
   if (compiled_->error_code() == RE2::ErrorPatternTooLarge) FailConstruct("this much repetition");
   if (!compiled_->ok()) FailInvalid(compiled_->error().substr(0, compiled_->error().find(':')));
+  ChargeWork(compiled_->ProgramSize() * kWorkPerInstruction);
 }
 
 void Regex::CheckSubject(std::string_view text) const {
@@ -333,6 +358,7 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
   size_t offset = 0;
   while ((finds_all || matches.empty()) && offset <= text.size() &&
          FindMatch(*compiled_, text, offset, groups)) {
+    CheckWork(groups.size());
     CheckValueSize(matches.size() * groups.size() * sizeof(Match));
     Match& match = matches.emplace_back(groups.size());
     for (size_t i = 0; i < groups.size(); ++i) {

@@ -225,6 +225,16 @@ TEST_F(ShardFileTest, WriteOverBudgetReportsTheLostTransaction) {
   EXPECT_TRUE(HoldsRound(*Unwrap(shard_.CreateSnapshot()->OpenReader()), 1));
 }
 
+TEST_F(ShardFileTest, WriteThatChecksItsWorkUndoesOnlyItself) {
+  Query(shard_.database(), "CREATE TABLE u AS SELECT i FROM " + GenerateSeries(100000));
+  const ExecuteResult result = shard_.database().Execute(
+      MakeStatement("DELETE FROM u WHERE kintsugi_check_work() AND i % 100 = 1"),
+      {.work_budget = 20000});
+  EXPECT_EQ(result.outcome, ExecuteOutcome::kBudgetExceeded);
+  EXPECT_FALSE(result.is_transaction_rolled_back);
+  EXPECT_EQ(Query(shard_.database(), "SELECT count(*) FROM u"), "100000");
+}
+
 TEST_F(ShardFileTest, BudgetStopsACountOfManyPages) {
   Query(shard_.database(), "CREATE TABLE u AS SELECT zeroblob(2000) FROM " + GenerateSeries(2000));
   const ExecuteResult result =

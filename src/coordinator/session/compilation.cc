@@ -1,0 +1,110 @@
+#include "coordinator/session/compilation.h"
+
+#include <algorithm>
+
+#include "common/probe.h"
+#include "coordinator/execution/long_work.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Parsing and compiling this much text takes a few milliseconds.
+constexpr size_t kMaxInlineStatementBytes = size_t{16} << 10;
+
+bool HaveSameResult(const sql::Plan& left, const sql::Plan& right) {
+  return left.returns_rows == right.returns_rows &&
+         std::equal(left.result_columns.begin(), left.result_columns.end(),
+                    right.result_columns.begin(), right.result_columns.end(),
+                    [](const sql::ResultColumn& first, const sql::ResultColumn& second) {
+                      return first.name == second.name && first.type == second.type;
+                    });
+}
+
+template <typename Work>
+Task<std::invoke_result_t<Work&>> RunBeforeExecution(SessionContext& session, Work work) {
+  const Timer timeout = session.StartPreparationTimeout();
+  auto task =
+      RunLongWork(session.context.loop(), &session.preparation_cancellation, std::move(work));
+  co_return co_await task;
+}
+
+// `preparation_context` is null for a statement that sessions may share.
+Task<Result<CompiledStatementPtr>> CompileParsed(
+    SessionContext& session, sql::ParsedStatement parsed, bool is_whole_query,
+    std::vector<types::Oid> parameter_types,
+    std::shared_ptr<const types::EvaluationContext> preparation_context) {
+  if (parsed.node != nullptr && !parsed.node->has_transaction_stmt()) {
+    CO_RETURN_IF_ERROR(session.CheckTransactionUsable(nullptr));
+  }
+  if (parsed.text.size() <= kMaxInlineStatementBytes) {
+    Result<CompiledStatementPtr> compiled =
+        preparation_context == nullptr
+            ? session.plan_cache.Compile(parsed, is_whole_query, parameter_types, *session.catalog)
+            : CompileStatement(parsed, is_whole_query, parameter_types, *session.catalog,
+                               kInlineCompilationBudget, preparation_context.get());
+    if (!compiled.status().HasCode(kWorkBudgetExceededCode)) co_return compiled;
+  }
+  KINTSUGI_PROBE("coordinator.compiled_in_background");
+  auto compile = [=, catalog = session.catalog] {
+    return CompileStatement(parsed, is_whole_query, parameter_types, *catalog, /*work_budget=*/0,
+                            preparation_context.get());
+  };
+  auto task = RunBeforeExecution(session, std::move(compile));
+  co_return co_await task;
+}
+
+}  // namespace
+
+Task<Result<std::vector<sql::ParsedStatement>>> ParseStatements(SessionContext& session,
+                                                                std::string_view query) {
+  auto parse = [text = std::string(query)] {
+    Result<std::vector<sql::ParsedStatement>> statements = sql::ParseQuery(text);
+    if (statements.ok() && statements->empty()) statements->emplace_back();
+    return statements;
+  };
+  if (query.size() <= kMaxInlineStatementBytes) co_return parse();
+  auto task = RunBeforeExecution(session, std::move(parse));
+  co_return co_await task;
+}
+
+Task<Result<CompiledStatementPtr>> CompileForSession(SessionContext& session,
+                                                     sql::ParsedStatement parsed,
+                                                     bool is_whole_query,
+                                                     std::vector<types::Oid> parameter_types) {
+  return CompileParsed(session, std::move(parsed), is_whole_query, std::move(parameter_types),
+                       nullptr);
+}
+
+Task<Result<PreparedStatement>> PrepareInSessionContext(SessionContext& session,
+                                                        sql::ParsedStatement parsed,
+                                                        std::vector<types::Oid> parameter_types) {
+  auto context = std::make_shared<types::EvaluationContext>();
+  context->transaction_timestamp = session.evaluation.transaction_timestamp;
+  context->time_zone = session.evaluation.time_zone;
+  auto task = CompileParsed(session, std::move(parsed), false, std::move(parameter_types), context);
+  CO_ASSIGN_OR_RETURN(CompiledStatementPtr compiled, co_await task);
+  co_return PreparedStatement{.compiled = std::move(compiled),
+                              .preparation_context = std::move(context)};
+}
+
+Task<Status> Revalidate(SessionContext& session, PreparedStatement& statement) {
+  const CompiledStatementPtr stale = statement.compiled;
+  if (stale->IsCurrent(*session.catalog)) co_return Status();
+  std::vector<types::Oid> parameter_types;
+  for (const types::Type type : stale->plan().parameter_types) parameter_types.push_back(type.oid);
+  auto task = CompileParsed(session, stale->parsed, stale->is_whole_query,
+                            std::move(parameter_types), statement.preparation_context);
+  CO_ASSIGN_OR_RETURN(CompiledStatementPtr fresh, co_await task);
+  if (stale->kind == CompiledStatement::Kind::kPlan &&
+      !HaveSameResult(stale->plan(), fresh->plan())) {
+    // PostgreSQL holds table locks from Parse on, so a client of the unnamed statement does not
+    // expect 0A000 here.
+    co_return MakeError(
+        statement.is_named ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure, "{}",
+        kResultTypeChangedMessage);
+  }
+  statement.compiled = std::move(fresh);
+  co_return Status();
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,116 @@
+#include "io/long_job_pool.h"
+
+#include <utility>
+
+#include "common/check.h"
+#include "common/work_meter.h"
+
+namespace kintsugi {
+namespace {
+
+// Bounds the memory of preempted jobs. Further jobs start when one ends.
+constexpr size_t kMaxPreemptedCount = 128;
+
+}  // namespace
+
+thread_local LongJobPool::Thread* LongJobPool::current_thread = nullptr;
+
+LongJobPool::~LongJobPool() {
+  std::unique_lock lock(mutex_);
+  is_drained_.wait(lock, [this] { return running_count_ == 0; });
+  KINTSUGI_CHECK(waiting_groups_.empty());
+  is_stopping_ = true;
+  lock.unlock();
+  for (Thread& thread : threads_) {
+    thread.is_woken.notify_one();
+    thread.handle.join();
+  }
+}
+
+void LongJobPool::Submit(uint64_t group_id, Callback job) {
+  const std::lock_guard lock(mutex_);
+  GetWaitingGroup(group_id).new_jobs.push_back(std::move(job));
+  DispatchJobs();
+}
+
+void LongJobPool::RunJobs(Thread& thread) {
+  initialize_thread_();
+  current_thread = &thread;
+  SetYieldHandler(YieldCurrentThread);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    thread.is_woken.wait(lock, [&] { return thread.is_running || is_stopping_; });
+    if (!thread.is_running) return;
+    lock.unlock();
+    std::exchange(thread.job, nullptr)();
+    lock.lock();
+    thread.is_running = false;
+    --running_count_;
+    idle_threads_.push_back(&thread);
+    DispatchJobs();
+    if (running_count_ == 0) is_drained_.notify_one();
+  }
+}
+
+void LongJobPool::YieldCurrentThread() {
+  Thread& thread = *current_thread;
+  LongJobPool& pool = *thread.pool;
+  std::unique_lock lock(pool.mutex_);
+  if (pool.waiting_groups_.size() == pool.waiting_groups_.count(thread.group_id)) return;
+  thread.is_running = false;
+  --pool.running_count_;
+  pool.GetWaitingGroup(thread.group_id).preempted_threads.push_back(&thread);
+  pool.DispatchJobs();
+  thread.is_woken.wait(lock, [&] { return thread.is_running; });
+}
+
+LongJobPool::Group& LongJobPool::GetWaitingGroup(uint64_t group_id) {
+  const auto [entry, is_new] = waiting_groups_.try_emplace(group_id);
+  if (is_new) waiting_group_ids_.push_back(group_id);
+  return entry->second;
+}
+
+LongJobPool::Thread* LongJobPool::TakeNextJob(uint64_t group_id, Group& group) {
+  Thread* thread = nullptr;
+  if (!group.preempted_threads.empty()) {
+    thread = group.preempted_threads.front();
+    group.preempted_threads.pop_front();
+    return thread;
+  }
+  if (!idle_threads_.empty()) {
+    thread = idle_threads_.back();
+    idle_threads_.pop_back();
+  } else if (threads_.size() < max_running_count_ + kMaxPreemptedCount) {
+    thread = &threads_.emplace_back();
+    thread->pool = this;
+    thread->handle = std::thread([this, thread] { RunJobs(*thread); });
+  } else {
+    return nullptr;
+  }
+  thread->group_id = group_id;
+  thread->job = std::move(group.new_jobs.front());
+  group.new_jobs.pop_front();
+  return thread;
+}
+
+void LongJobPool::DispatchJobs() {
+  size_t skipped_count = 0;
+  while (running_count_ < max_running_count_ && skipped_count < waiting_group_ids_.size()) {
+    const uint64_t group_id = waiting_group_ids_.front();
+    waiting_group_ids_.pop_front();
+    Group& group = waiting_groups_.at(group_id);
+    Thread* thread = TakeNextJob(group_id, group);
+    if (group.preempted_threads.empty() && group.new_jobs.empty()) {
+      waiting_groups_.erase(group_id);
+    } else {
+      waiting_group_ids_.push_back(group_id);
+    }
+    skipped_count = thread == nullptr ? skipped_count + 1 : 0;
+    if (thread == nullptr) continue;
+    thread->is_running = true;
+    ++running_count_;
+    thread->is_woken.notify_one();
+  }
+}
+
+}  // namespace kintsugi
