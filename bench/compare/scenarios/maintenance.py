@@ -104,14 +104,15 @@ def suspect_each_worker(system: Kintsugi) -> Figures:
 def measure_under_load(run: Run, name: str, operate: Callable[[Kintsugi], Figures],
                        ignored_seconds: int = 0) -> Figures:
     """Runs `operate` as the fault of `kintsugi bench`, and counts the requests of all but its first
-    `ignored_seconds`."""
+    `ignored_seconds`. A healthy run of the same length follows, for comparison."""
     system = run.system
     if not isinstance(system, Kintsugi):
         return {}
     marker = system.directory / "fault"
     command = f"touch {marker}; while [ -e {marker} ]; do sleep 0.1; done"
     with ThreadPoolExecutor(1) as executor:
-        load = executor.submit(run.run_open_loop, name, "--fault-command", command)
+        load = executor.submit(run.run_open_loop, name, "--fault-command", command,
+                               f"--restore-timeout={ignored_seconds + 2 * TIMEOUT_SECONDS}")
         while not marker.exists() and not load.done():
             time.sleep(0.01)
         try:
@@ -121,10 +122,13 @@ def measure_under_load(run: Run, name: str, operate: Callable[[Kintsugi], Figure
     report = load.result()
     first_second = int(report["fault_time_seconds"]) + ignored_seconds
     seconds = [second["all"] for second in report["seconds"][first_second:]]
+    healthy = run.run_bench(f"{name}-healthy", f"--rate={report['offered_rate']}",
+                            f"--duration={len(seconds)}")["windows"]["whole_run"]["all"]
     figures |= {"offered operations/s": report["offered_rate"],
                 "failed requests": report["windows"]["whole_run"]["all"]["failed_count"],
                 "requests over 100 ms": sum(second["slow_count"] for second in seconds),
-                "slowest request before, ms": report["windows"]["before_fault"]["all"]["max_ms"],
+                "healthy requests over 100 ms": healthy["slow_count"],
+                "slowest healthy request, ms": healthy["max_ms"],
                 "slowest request, ms": max(second["max_ms"] for second in seconds),
                 "copied, MB": report["repairs"]["bytes_copied"] / 1e6}
     return {f"{name}, {label}": value for label, value in figures.items()}

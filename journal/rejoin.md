@@ -1,0 +1,68 @@
+# Resumed copies, rejoins and handovers
+
+All figures are from one 32-core VM that also ran builds and other tests, at a load average of 25 to 95. Durations that
+differ tenfold are meaningful there. Counts of slow requests are not: healthy windows had some too.
+
+## A copy keeps its progress
+
+In 0.3 a change of primary or any error on the copy's connection abandoned the repair, and a connection that stalled was
+given up only after 30 s. At full size that loses up to 12 minutes. `test_resumed_copies.py` fails on 0.3 in all four cases.
+
+**Change of primary.** A repair's locks were already a function of its stage in Raft, so the successor only rebuilds its
+scheduler from the state. Changing what the existing takeover command does looked simplest, and would be wrong: a log of
+0.3 replays with the new code, the repair that followed an abandoned one would be refused, and so would its activation.
+The command therefore has a flag that old entries lack.
+
+**Broken connection.** Three designs were considered; only the last was built.
+
+| design | objection |
+|---|---|
+| Send `OPEN` again, and answer with the offset | A delayed `OPEN` of an old connection would truncate a log that the source already counts as durable. |
+| Park the partial file, for a new receiver | A write or the installation may be running, and the answer to `INSTALL` may be the lost message. |
+| The receiver outlives its channel, and `RESUME` attaches a new one | Chosen. `OPEN` and `INSTALL` run once, and a stale `RESUME` can only cost a reconnection. |
+
+`RESUME` names the repair and a random transfer id, which stands for the sender's snapshot. The catch-up needed the same
+care, because abandoning it deletes the installed image. The first version restarted its stream after any failure, which
+would have kept a faulty target for 30 s; now only a lost connection does.
+
+## Suspected is not lost
+
+A rejoin needs five Raft commits, and in 0.3 it spent its time between them:
+
+| wait in 0.3 | now |
+|---|---|
+| The worker's heartbeat, every 450 ms, and the planner's poll, every 100 ms | The worker answers its removal, and the planner acts on that message. |
+| Four repairs at a time for each worker | No limit after an absence of under 2 s. One that needs a copy after all takes a slot or is queued again. |
+| A checkpoint, and a new SQLite connection | The log is truncated in place. A deposed leader still reopens its connection to revert. |
+| 100 ms before reconnecting to a lost peer | Only after a failed attempt. |
+| Replay every 50 ms, and its report every 20 ms | At once, if the leader waits for it. |
+| The primary's 25 ms tick, and the coordinators' 20 ms ping tick | Each report is acted on, and answers are looked for after 0.5, 1.5, 3.5 ms and so on. |
+
+`compare.py rejoin`: the time from a paused worker's resumption until its last placement is active, median of six workers.
+
+| build | load | ms |
+|---|---|---|
+| 0.3 | 8 placements, 5,000 operations/s | 256 |
+| all but the ping tick | the same | 30 |
+| all | 8 placements, 10,000 operations/s | 22 |
+| all | 320 placements, 10,000 operations/s | 91 |
+| 0.3, three runs alternating with the next row | 8 placements, 10,000 operations/s, five times the data, a busier machine | 456 / 474 / 634 |
+| all | the same | 36 / 34 / 87 |
+
+The other changes were not measured one by one. A rejoin that the leader decides alone would need one Raft commit, but
+would activate a placement without the cutover lock, so it was not built.
+
+## Handover
+
+0.3 held new transactions for 40 ms and tried again a second later, so overlapping 200 ms transactions blocked it for ever.
+
+- Doubling that timeout finishes, but behind one idle transaction it stalls the shard again and again, for nothing.
+- Moving open transactions to the new leader would delay nobody, but needs their writes and locks in the log.
+- Chosen: watch how long the open transactions take to end, without holding any, and then hold for up to twice that.
+
+Two shards that hold at once can wait for each other's transactions. So for the first half of the timeout a shard admits
+those that started before its hold: a cycle would need each hold to be earlier than the other.
+
+`compare.py drain`, with 200 clients and 200 ms transactions on 24 small shards: 0.76 / 0.97 / 0.92 s. 0.3 still had
+3 / 4 / 4 placements left after 24 s. No transaction failed. The price is that, under such transactions, each moved
+leadership delays its shard's new transactions once, by about one transaction's length.
