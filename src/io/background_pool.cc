@@ -1,23 +1,42 @@
 #include "io/background_pool.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 #include "io/thread_stacks.h"
 
 namespace kintsugi {
 namespace {
 
-constexpr std::array<const char*, 5> kThreadNames = {"log-sync", "statements", "background", "bulk",
-                                                     "archive"};
+constexpr std::array<const char*, 6> kThreadNames = {"log-sync", "statements", "background",
+                                                     "bulk",     "archive",    "page-reads"};
 constexpr int kBulkNiceIncrement = 10;
+constexpr size_t kPageReadThreadFactor = 4;
+
+size_t CountUsableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+void InitializeLongJobThread() {
+  pthread_setname_np(pthread_self(), "long");
+  InstallSignalStack();
+  LowerThreadPriority();
+}
 
 }  // namespace
 
 void LowerThreadPriority() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBulkNiceIncrement);
 }
+
+BackgroundPool::BackgroundPool(size_t thread_count)
+    : max_thread_count_(thread_count),
+      long_jobs_(std::min(thread_count, CountUsableCores()), InitializeLongJobThread) {}
 
 BackgroundPool::~BackgroundPool() {
   for (Queue& queue : queues_) {
@@ -31,11 +50,14 @@ BackgroundPool::~BackgroundPool() {
 }
 
 void BackgroundPool::Submit(Lane lane, Callback job) {
+  if (lane == Lane::kLong) return SubmitLongJob(++last_group_id_, std::move(job));
+  const size_t max_thread_count =
+      max_thread_count_ * (lane == Lane::kPageReads ? kPageReadThreadFactor : 1);
   Queue& queue = queues_[static_cast<size_t>(lane)];
   {
     std::lock_guard lock(queue.mutex);
     queue.jobs.push_back(std::move(job));
-    if (queue.jobs.size() > queue.idle_thread_count && queue.threads.size() < max_thread_count_) {
+    if (queue.jobs.size() > queue.idle_thread_count && queue.threads.size() < max_thread_count) {
       queue.threads.emplace_back([&queue, lane] { RunJobs(queue, lane); });
       return;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "io/long_job_pool.h"
 
 namespace kintsugi {
 
@@ -17,12 +19,16 @@ void LowerThreadPriority();
 // The threads behind EventLoop::RunInBackground(), started on demand. Thread-safe.
 class BackgroundPool {
  public:
-  // `thread_count` bounds each lane separately.
-  explicit BackgroundPool(size_t thread_count) : max_thread_count_(thread_count) {}
+  // `thread_count` bounds the running jobs of each lane separately. Lane::kPageReads gets four
+  // times as many, and Lane::kLong no more than the process has cores.
+  explicit BackgroundPool(size_t thread_count);
   // Finishes the queued jobs.
   ~BackgroundPool();
 
   void Submit(Lane lane, Callback job);
+  void SubmitLongJob(uint64_t group_id, Callback job) {
+    long_jobs_.Submit(group_id, std::move(job));
+  }
 
  private:
   struct Queue {
@@ -37,7 +43,9 @@ class BackgroundPool {
   static void RunJobs(Queue& queue, Lane lane);
 
   const size_t max_thread_count_;
-  std::array<Queue, 5> queues_;
+  std::array<Queue, static_cast<size_t>(Lane::kLong)> queues_;
+  std::atomic<uint64_t> last_group_id_ = 0;
+  LongJobPool long_jobs_;
 };
 
 }  // namespace kintsugi

@@ -23,9 +23,11 @@ constexpr int64_t kMicrosecondsPerSecond = 1000 * 1000;
 enum class Lane {
   kLogSync,     // Log writes and syncs on the commit path, and nothing else.
   kStatements,  // Batches of short statements, which must not queue behind long ones.
-  kGeneral,     // Work that a client waits for: queries, index builds, checkpoints.
+  kGeneral,     // Bounded work that a client waits for: replay, commits, spill files.
   kBulk,        // Repair copies, scrubbing and deletion, at a lower CPU priority.
   kArchive,     // Access to the backup directory, which may hang. At that priority too.
+  kPageReads,   // Reads of pages and log records that short statements wait for.
+  kLong,        // Unbounded statements, in time slices at the lower priority: see LongJobPool.
 };
 
 // Accepts connections until it is destroyed.
@@ -65,6 +67,10 @@ class EventLoop {
   // Runs `work` on a thread of `lane`, and then `done` on this loop. Both are destroyed on this
   // loop. `work` cannot be cancelled, so it must own, or share ownership of, all that it touches.
   virtual void RunInBackground(Lane lane, Callback work, Callback done) = 0;
+  // The same on Lane::kLong, where all jobs with one `group_id` get the share of one job.
+  virtual void RunLongJob(uint64_t /*group_id*/, Callback work, Callback done) {
+    RunInBackground(Lane::kLong, std::move(work), std::move(done));
+  }
   // RunInBackground() for a write and sync of the loop's one log, which sync_gauge() then shows.
   void RunLogSync(uint64_t size_bytes, Callback work, Callback done) {
     sync_gauge_.BeginSync(GetMonotonicTimeUs(), size_bytes);

@@ -120,15 +120,11 @@ class LinuxEventLoop final : public SystemEventLoop {
   void Defer(Callback callback) override { deferred_.push_back(std::move(callback)); }
 
   void RunInBackground(Lane lane, Callback work, Callback done) override {
-    ++running_job_count_;
-    pool_->Submit(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
-      work();
-      Post([work = std::move(work), done = std::move(done)]() mutable {
-        work = nullptr;
-        if (done) done();
-      });
-      --running_job_count_;
-    });
+    pool_->Submit(lane, MakeJob(std::move(work), std::move(done)));
+  }
+
+  void RunLongJob(uint64_t group_id, Callback work, Callback done) override {
+    pool_->SubmitLongJob(group_id, MakeJob(std::move(work), std::move(done)));
   }
 
   void SuggestBatchInterval(int64_t interval_us) override {
@@ -240,6 +236,18 @@ class LinuxEventLoop final : public SystemEventLoop {
   static constexpr int64_t kMinSlackPercent = 3;
   static constexpr double kMaxUtilizationWithSlack = 0.6;
   static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
+
+  Callback MakeJob(Callback work, Callback done) {
+    ++running_job_count_;
+    return [this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      Post([work = std::move(work), done = std::move(done)]() mutable {
+        work = nullptr;
+        if (done) done();
+      });
+      --running_job_count_;
+    };
+  }
 
   std::unique_ptr<Connection> AdoptSocket(StreamSocket::Transport transport,
                                           std::string peer_address) {

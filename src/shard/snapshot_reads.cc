@@ -158,7 +158,7 @@ void SnapshotReads::Fetch(const std::shared_ptr<Read>& read) {
     SendPart(*read);
   });
   if (read->is_long) {
-    host_.loop().RunInBackground(Lane::kBulk, std::move(work), std::move(done));
+    host_.loop().RunLongJob(read->request->GetJobGroupId(), std::move(work), std::move(done));
   } else {
     host_.loop().RunInBackground(Lane::kGeneral, std::move(work), std::move(done));
   }

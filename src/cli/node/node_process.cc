@@ -19,6 +19,7 @@
 #include "cli/polling.h"
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/work_meter.h"
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
 #include "io/file_system.h"
@@ -184,6 +185,7 @@ Status RunNode(NodeConfig config) {
   StartLogThread();
   const absl::Cleanup flush_log = [] { FlushLog(); };
   EnforceMemoryLimits(config);
+  EnableWorkClock();
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);
   RETURN_IF_ERROR(ArmFaultFromEnvironment());

@@ -126,7 +126,7 @@ Task<Status> LocalEngine::RunInBackground(LocalStatement statement, RowSink* sin
     const auto result = std::make_shared<storage::ExecuteResult>();
     const Promise<> fetched(loop_);
     loop_.RunInBackground(
-        Lane::kGeneral, [run, result] { *result = run->Fetch(); }, [fetched] { fetched.Set(); });
+        Lane::kLong, [run, result] { *result = run->Fetch(); }, [fetched] { fetched.Set(); });
     CO_RETURN_IF_ERROR(co_await WaitForSignal(fetched, cancellation));
     CO_RETURN_IF_ERROR(DeliverRows(*result, sink));
     if (!result->has_more_rows) break;

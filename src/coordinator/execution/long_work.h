@@ -31,7 +31,7 @@ Task<Outcome> RunLongWork(EventLoop& loop, Cancellation* cancellation, Work work
     meter.Attach();
     state->outcome.emplace(work());
   };
-  loop.RunInBackground(Lane::kGeneral, std::move(job), [finished] { finished.Set(); });
+  loop.RunInBackground(Lane::kLong, std::move(job), [finished] { finished.Set(); });
   CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, cancellation));
   co_return *std::move(state->outcome);
 }

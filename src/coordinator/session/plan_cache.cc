@@ -134,7 +134,7 @@ Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::C
     sql::ScanLiterals(query, &scan);
     return ParseAndCompileTemplate(query, scan, *catalog, kLongTemplateBudget);
   };
-  const auto result = RunInBackground(loop, Lane::kGeneral, std::move(compile));
+  const auto result = RunInBackground(loop, Lane::kLong, std::move(compile));
   CompiledStatementPtr statement = co_await result;
   if (statement == nullptr) co_return;
   compilation_count_.Add();
