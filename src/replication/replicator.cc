@@ -268,8 +268,33 @@ rpc::Append& Replicator::StartAppend(Replica& replica) {
   return append;
 }
 
+Result<std::vector<storage::LogRecord>> Replicator::ReadEntries(Replica& replica) {
+  const Lsn first_lsn = replica.sent_lsn + 1;
+  if (replica.log_read && replica.log_read->is_finished) {
+    const std::shared_ptr<LogRead> read = std::exchange(replica.log_read, nullptr);
+    if (read->first_lsn == first_lsn) return std::move(read->records);
+  }
+  if (!replica.log_read) {
+    auto records = host_.log().ReadIfCached(store_.shard_id(), first_lsn, kMaxAppendBytes);
+    if (records.ok()) return records;
+    KINTSUGI_PROBE("replicator.background_log_read");
+    const auto read = replica.log_read = std::make_shared<LogRead>(LogRead{first_lsn});
+    host_.loop().RunInBackground(
+        Lane::kGeneral,
+        [read,
+         read_records = host_.log().PrepareRead(store_.shard_id(), first_lsn, kMaxAppendBytes)] {
+          read->records = read_records();
+        },
+        lifetime_.Guard([this, read] {
+          read->is_finished = true;
+          host_.SchedulePoll(store_.shard_id());
+        }));
+  }
+  return std::vector<storage::LogRecord>();
+}
+
 void Replicator::SendEntries(Replica& replica) {
-  auto records = host_.log().Read(store_.shard_id(), replica.sent_lsn + 1, kMaxAppendBytes);
+  auto records = ReadEntries(replica);
   if (!records.ok()) {
     replica.failure = records.status().ToString();
     const bool is_trimmed = records.status().HasCode(sqlstate::kObjectNotInPrerequisiteState);
@@ -279,6 +304,7 @@ void Replicator::SendEntries(Replica& replica) {
     }
     return;
   }
+  if (records->empty()) return;
   rpc::Append& append = StartAppend(replica);
   uint64_t size_bytes = 0;
   for (storage::LogRecord& record : *records) {

@@ -9,6 +9,13 @@
 
 namespace kintsugi::replication {
 
+// Entries that a background thread reads for a replica.
+struct LogRead {
+  Lsn first_lsn = 0;
+  bool is_finished = false;
+  Result<std::vector<storage::LogRecord>> records = std::vector<storage::LogRecord>();
+};
+
 // A leader's view of a placement that receives its entries.
 struct Replica {
   NodeId node_id = 0;
@@ -29,6 +36,7 @@ struct Replica {
   uint64_t stream_id = 0;
   bool is_stream_open = false;
   Lsn sent_lsn = 0;
+  std::shared_ptr<LogRead> log_read;
   Lsn sent_commit_lsn = 0;
   Lsn requested_replay_lsn = 0;  // The last `sent_commit_lsn` with is_replay_awaited.
   std::vector<std::pair<Lsn, uint64_t>> unacknowledged_sizes;  // (last LSN, bytes) of each Append.
@@ -104,6 +112,8 @@ class Replicator {
   bool HasLease() const;
   void RestartStream(Replica& replica);
   rpc::Append& StartAppend(Replica& replica);
+  // Returns the entries after sent_lsn, or none while a background thread reads them.
+  Result<std::vector<storage::LogRecord>> ReadEntries(Replica& replica);
   void SendEntries(Replica& replica);
   NextPoll FlushReplica(Replica& replica);
   void CheckProgress(Replica& replica, int64_t now_us);
@@ -126,6 +136,7 @@ class Replicator {
   Round released_round_ = 0;
   int64_t disk_test_time_us_ = 0;
   storage::SyncSequence disk_test_sequence_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::replication

@@ -53,6 +53,7 @@ class ShardState {
                             const std::shared_ptr<storage::PagePool>& pool);
   // Updates the tables of replication/prepared_tables.h, for the commit that follows.
   Status WritePreparedTables(storage::Database& database);
+  bool has_obsolete_tables() const { return !obsolete_table_ids_.empty(); }
   // Requires !has_fragments().
   Result<std::string> Serialize() const;
 

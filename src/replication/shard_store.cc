@@ -8,6 +8,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
+#include "storage/non_blocking_scope.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -150,15 +151,23 @@ storage::Database* ShardStore::GetDatabase() {
     return nullptr;
   }
   was_used_ = true;
-  if (!is_open_) {
-    if (const Status status = core_->file.Open(); !status.ok()) {
-      ReportFault(status);
-      return nullptr;
-    }
-    is_open_ = true;
-    host_.NoteFileOpened(shard_id_);
+  if (is_open_) return &core_->file.database();
+  // The caller's poll may rely on the connection's owner to stay the same.
+  if (!std::exchange(is_open_requested_, true)) {
+    host_.loop().Defer(lifetime_.Guard([this] { StartOpen(); }));
   }
-  return &core_->file.database();
+  return nullptr;
+}
+
+void ShardStore::StartOpen() {
+  is_open_requested_ = false;
+  if (is_busy() || needs_revert_) return;
+  RunJob([](Core& core) { return core.file.Open(); },
+         [this](const Status& status) {
+           if (!status.ok()) return ReportFault(status);
+           is_open_ = true;
+           host_.NoteFileOpened(shard_id_);
+         });
 }
 
 std::atomic<int64_t>& ShardStore::GetRowIdCounter() {
@@ -268,12 +277,16 @@ void ShardStore::Commit() {
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  if (core_->file.GetUncommittedBytes() > kMaxForegroundCommitBytes ||
-      HasLongPreparedTransaction(core_->state)) {
-    RunJob(work, finish);
-  } else {
-    finish(work(*core_));
+  if (core_->file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
+      !HasLongPreparedTransaction(core_->state) && !core_->state.has_obsolete_tables() &&
+      pool()->HasFreeMemory(/*is_bulk=*/false)) {
+    const Status status = [&] {
+      const storage::NonBlockingScope scope;
+      return work(*core_);
+    }();
+    if (!status.HasCode(kNotCachedCode)) return finish(status);
   }
+  RunJob(work, finish);
 }
 
 std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {

@@ -86,7 +86,7 @@ class ShardStore {
            applied_lsn_ == last_lsn_;
   }
   const ShardState& state() const { return core_->state; }
-  // Opens the connection if needed. Returns null while is_busy(), and after a fault.
+  // Returns null while is_busy(), after a fault, and until a job that it requests has opened it.
   storage::Database* GetDatabase();
   // For ExecuteOptions::last_row_id. It is ahead of the state's by the row ids of open
   // transactions, and so survives a revert. It lives as long as any background job. Requires
@@ -204,6 +204,7 @@ class ShardStore {
   void TruncateLog(Lsn lsn);
   // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
   void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
+  void StartOpen();
   void StartRevert();
   void StartCommitInterval();
   // Pins it for the snapshots that were opened since the last call. Call it before any commit.
@@ -227,6 +228,7 @@ class ShardStore {
   bool is_loaded_ = false;
   ConnectionOwner connection_owner_ = ConnectionOwner::kEventLoop;
   bool is_open_ = false;
+  bool is_open_requested_ = false;
   bool was_used_ = false;
   bool needs_revert_ = false;
   bool is_checkpointing_ = false;

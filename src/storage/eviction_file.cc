@@ -29,9 +29,8 @@ EvictionFile::EvictionFile(PagePool& pool, std::string path, std::unique_ptr<Fil
   ++pool_.eviction_file_count_;
 }
 
-// ShardDirectory::Open removes the file if this fails.
 EvictionFile::~EvictionFile() {
-  std::ignore = pool_.file_system_->Remove(path_);
+  pool_.DiscardFile(path_, std::move(file_));
   --pool_.eviction_file_count_;
 }
 

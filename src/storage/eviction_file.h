@@ -35,7 +35,7 @@ class EvictionFile : public std::enable_shared_from_this<EvictionFile> {
  private:
   PagePool& pool_;
   const std::string path_;
-  const std::unique_ptr<File> file_;
+  std::unique_ptr<File> file_;
   std::atomic<uint64_t> slot_count_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "io/file_system.h"
 #include "storage/checksum.h"
 #include "storage/eviction_file.h"
+#include "storage/non_blocking_scope.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -66,7 +67,7 @@ PagePool::PagePool(FileSystem* file_system, std::string spill_path, uint64_t mem
       memory_page_limit_(memory_limit_bytes / kPageSize),
       disk_budget_(file_system, spill_path_.substr(0, spill_path_.rfind('/') + 1), disk_limits) {}
 
-PagePool::~PagePool() = default;
+PagePool::~PagePool() { RemoveUnusedFiles(); }
 
 Result<PageHandle> PagePool::Store(const char* bytes, bool is_bulk) {
   PageBlock copy = AllocatePageBlock();
@@ -82,7 +83,9 @@ Result<PageHandle> PagePool::StoreTemporary(const char* bytes) {
 }
 
 Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
-  if (HasFreeMemory(is_bulk)) return std::make_shared<const PooledPage>(this, std::move(bytes));
+  if (HasFreeMemory(is_bulk) || NonBlockingScope::is_active()) {
+    return std::make_shared<const PooledPage>(this, std::move(bytes));
+  }
   KINTSUGI_PROBE("storage.page_spilled");
   ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
   auto page = std::make_shared<const PooledPage>(this, slot,
@@ -128,10 +131,34 @@ Result<uint64_t> PagePool::AllocateSlot() {
 }
 
 void PagePool::FreeSlot(uint64_t slot) {
-  std::unique_ptr<File> unused_file;  // Closed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   free_slots_.push_back(slot);
-  if (free_slots_.size() < slot_count_) return;
+  lock.unlock();
+  if (!defers_file_removal_) RemoveUnusedFiles();
+}
+
+void PagePool::DiscardFile(std::string path, std::unique_ptr<File> file) {
+  std::unique_lock lock(mutex_);
+  discarded_files_.emplace_back(std::move(path), std::move(file));
+  lock.unlock();
+  if (!defers_file_removal_) RemoveUnusedFiles();
+}
+
+bool PagePool::HasUnusedFiles() {
+  const std::lock_guard lock(mutex_);
+  return !discarded_files_.empty() || (spill_file_ && free_slots_.size() == slot_count_);
+}
+
+// ShardDirectory::Open removes a file if this fails.
+void PagePool::RemoveUnusedFiles() {
+  std::unique_ptr<File> unused_file;  // Closed after the lock is released.
+  std::unique_lock lock(mutex_);
+  auto files = std::exchange(discarded_files_, {});
+  lock.unlock();
+  for (const auto& [path, file] : files) std::ignore = file_system_->Remove(path);
+  files.clear();
+  lock.lock();
+  if (!spill_file_ || free_slots_.size() < slot_count_) return;
   // If it were unlinked earlier, a crashed process would free its blocks before closing its
   // sockets.
   std::ignore = file_system_->Remove(spill_path_);

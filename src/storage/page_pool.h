@@ -72,9 +72,16 @@ class PagePool {
   // How many pages clean_pages() may hold now.
   uint64_t GetCleanPageLimit() const;
 
+  // Leaves unused files to RemoveUnusedFiles(), so that freeing a page never waits for the disk.
+  void DeferFileRemoval() { defers_file_removal_ = true; }
+  bool HasUnusedFiles();
+  // Blocking.
+  void RemoveUnusedFiles();
+
   // Of the volume that holds the spill file.
   DiskBudget& disk_budget() { return disk_budget_; }
 
+  bool HasFreeMemory(bool is_bulk) const;
   uint64_t GetMemoryBytes() const { return memory_page_count_ * kPageSize; }
   uint64_t GetMemoryLimitBytes() const { return memory_page_limit_ * kPageSize; }
   // In memory and in the spill file, with the handles of evicted pages.
@@ -84,11 +91,11 @@ class PagePool {
   friend class EvictionFile;
   friend class PooledPage;
 
-  bool HasFreeMemory(bool is_bulk) const;
   uint64_t CountUsedMemoryPages() const;
   bool HasFreeSlot();
   Result<uint64_t> AllocateSlot();
   void FreeSlot(uint64_t slot);
+  void DiscardFile(std::string path, std::unique_ptr<File> file);
 
   CleanPageCache clean_pages_;
   FileSystem* const file_system_;
@@ -101,8 +108,10 @@ class PagePool {
   std::atomic<uint64_t> evicted_page_count_ = 0;
   std::atomic<uint64_t> eviction_file_count_ = 0;
   std::atomic<uint64_t> last_eviction_file_number_ = 0;
+  bool defers_file_removal_ = false;
 
   std::mutex mutex_;
+  std::vector<std::pair<std::string, std::unique_ptr<File>>> discarded_files_;
   // Open while any slot is allocated.
   std::unique_ptr<File> spill_file_;
   uint64_t slot_count_ = 0;

@@ -8,6 +8,7 @@
 #include "common/probe.h"
 #include "storage/btree_page.h"
 #include "storage/eviction_file.h"
+#include "storage/non_blocking_scope.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -374,7 +375,7 @@ PageNumber PageWriter::GetCommittedPageCount() const {
 
 Status PageWriter::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
   if (const auto entry = pages_.find(page_number); entry != pages_.end()) {
-    return entry->second->Read(output);
+    return entry->second->Read(output, mode);
   }
   if (page_number <= GetCommittedPageCount()) return ReadCommittedPage(page_number, output, mode);
   std::memset(output, 0, kPageSize);
@@ -405,6 +406,14 @@ Status PageWriter::Commit(bool needs_checkpoint) {
   for (PageNumber page_number = committed_page_count + 1; page_number <= page_count_;
        ++page_number) {
     if (!pages_.contains(page_number)) RETURN_IF_ERROR(WritePage(page_number, kZeroPage));
+  }
+  // A NonBlockingScope may have stored pages beyond the pool's limit.
+  for (auto& [page_number, page] : pages_) {
+    if (NonBlockingScope::is_active() || store_->pool().HasFreeMemory(/*is_bulk=*/false)) break;
+    if (!page->is_in_memory()) continue;
+    char bytes[kPageSize];
+    RETURN_IF_ERROR(page->Read(bytes));
+    ASSIGN_OR_RETURN(page, store_->pool().Store(bytes, /*is_bulk=*/false));
   }
   store_->Commit(std::exchange(pages_, {}), page_count_, needs_checkpoint);
   return {};

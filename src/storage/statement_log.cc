@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "io/event_loop.h"
 #include "storage/log_recovery.h"
+#include "storage/read_mode.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -17,6 +18,8 @@ constexpr uint64_t kLargeBatchBytes = 128 << 10;
 constexpr uint64_t kMaxGrowthFactor = 2;
 // Each segment holds a descriptor.
 constexpr size_t kMaxRetainedSegmentCount = 128;
+// Reading this many cached records takes about as long as a hand-off to another thread.
+constexpr int kMaxQuickReadCount = 32;
 constexpr int kIncarnationShift = 40;
 
 // One sync's work. While it runs, the loop reads only the records in `bytes`.
@@ -44,12 +47,18 @@ struct RecordReads {
     uint32_t payload_size_bytes;
   };
 
-  Result<std::vector<LogRecord>> Run() {
+  Result<std::vector<LogRecord>> Run(ReadMode mode) {
+    const auto is_in_file = [](const Location& location) { return location.file != nullptr; };
+    if (mode == ReadMode::kOnlyCached &&
+        std::ranges::count_if(locations, is_in_file) > kMaxQuickReadCount) {
+      return MakeError(kNotCachedCode, "over {} records are only in files", kMaxQuickReadCount);
+    }
     for (size_t i = 0; i < records.size(); ++i) {
       if (!locations[i].file) continue;
       std::string& bytes = records[i].payload;
       bytes.resize(sizeof(RecordHeader) + locations[i].payload_size_bytes);
-      RETURN_IF_ERROR(locations[i].file->Read(locations[i].file_offset, bytes).status());
+      RETURN_IF_ERROR(
+          ReadWithMode(*locations[i].file, locations[i].file_offset, bytes, mode).status());
       const std::optional<RecordHeader> header = ParseRecord(bytes);
       if (!header || header->shard_id != shard_id || header->lsn != records[i].lsn) {
         return MakeError(sqlstate::kDataCorrupted, "log record {} of shard {} is damaged",
@@ -116,6 +125,11 @@ class SegmentedLog : public StatementLog {
                                       uint64_t max_bytes) const override {
     return PrepareRead(shard_id, from_lsn, max_bytes)();
   }
+  Result<std::vector<LogRecord>> ReadIfCached(ShardId shard_id, Lsn from_lsn,
+                                              uint64_t max_bytes) const override {
+    ASSIGN_OR_RETURN(RecordReads reads, SelectRecords(shard_id, from_lsn, max_bytes));
+    return reads.Run(ReadMode::kOnlyCached);
+  }
   std::function<Result<std::vector<LogRecord>>()> PrepareRead(ShardId shard_id, Lsn from_lsn,
                                                               uint64_t max_bytes) const override;
 
@@ -127,6 +141,7 @@ class SegmentedLog : public StatementLog {
   Result<RecoveredLog> RecoverOrReplaceDirectory(uint64_t new_disk_id);
   SyncSequence AddRecord(RecordType type, ShardId shard_id, Lsn lsn, Epoch epoch,
                          std::string_view payload);
+  Result<RecordReads> SelectRecords(ShardId shard_id, Lsn from_lsn, uint64_t max_bytes) const;
   void ScheduleWrite();
   std::shared_ptr<BatchWrite> TakeOpenBatch();
   void StartWrite();
@@ -320,11 +335,18 @@ const LogSegment& SegmentedLog::FindSegment(LogOffset offset) const {
 
 std::function<Result<std::vector<LogRecord>>()> SegmentedLog::PrepareRead(
     ShardId shard_id, Lsn from_lsn, uint64_t max_bytes) const {
+  return [reads = SelectRecords(shard_id, from_lsn, max_bytes)]() mutable {
+    return reads.ok() ? reads->Run(ReadMode::kCached) : reads.status();
+  };
+}
+
+Result<RecordReads> SegmentedLog::SelectRecords(ShardId shard_id, Lsn from_lsn,
+                                                uint64_t max_bytes) const {
   const LogRange range = GetRange(shard_id).value_or(LogRange());
   if (from_lsn < range.first_lsn) {
-    return [error = MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                              "the log of shard {} starts at LSN {}, after {}", shard_id,
-                              range.first_lsn, from_lsn)] { return error; };
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "the log of shard {} starts at LSN {}, after {}", shard_id, range.first_lsn,
+                     from_lsn);
   }
   RecordReads reads{.shard_id = shard_id};
   uint64_t size_bytes = 0;
@@ -346,7 +368,7 @@ std::function<Result<std::vector<LogRecord>>()> SegmentedLog::PrepareRead(
       location = {segment.file, entry.offset - segment.start_offset, entry.payload_size_bytes};
     }
   }
-  return [reads = std::move(reads)]() mutable { return reads.Run(); };
+  return reads;
 }
 
 bool SegmentedLog::ExceedsRetention() const {

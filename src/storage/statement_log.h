@@ -102,6 +102,9 @@ class StatementLog {
   // storage fault if a record is unreadable. Read blocks for about 1 us per cached record.
   virtual Result<std::vector<LogRecord>> Read(ShardId shard_id, Lsn from_lsn,
                                               uint64_t max_bytes) const = 0;
+  // Like Read, but fails instead of waiting for the disk or reading many records from files.
+  virtual Result<std::vector<LogRecord>> ReadIfCached(ShardId shard_id, Lsn from_lsn,
+                                                      uint64_t max_bytes) const = 0;
   // Selects the records now and returns a blocking function that reads them on any thread.
   virtual std::function<Result<std::vector<LogRecord>>()> PrepareRead(ShardId shard_id,
                                                                       Lsn from_lsn,

@@ -40,10 +40,19 @@ Status Worker::Start() {
   options.disk_limits = storage::DiskLimits::FromConfig(config_);
   ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
                                        &file_system_, config_.data_directory + "/shards", options));
+  directory->pool()->DeferFileRemoval();
+  PollUnusedFiles(directory->pool());
   node_ = std::make_unique<WorkerNode>(config_, loop_, copy_loop_, probe_loop_, file_system_,
                                        std::move(credentials), std::move(directory),
                                        std::move(fatal_handler_));
   return node_->Start();
+}
+
+void Worker::PollUnusedFiles(const std::shared_ptr<storage::PagePool>& pool) {
+  if (pool->HasUnusedFiles()) {
+    loop_.RunInBackground(Lane::kBulk, [pool] { pool->RemoveUnusedFiles(); }, {});
+  }
+  unused_file_timer_.Start(kMicrosecondsPerSecond, [this, pool] { PollUnusedFiles(pool); });
 }
 
 void Worker::Shutdown(Callback done) { node_->Shutdown(std::move(done)); }

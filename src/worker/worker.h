@@ -8,6 +8,10 @@
 #include "io/event_loop.h"
 #include "io/file_system.h"
 
+namespace kintsugi::storage {
+class PagePool;
+}  // namespace kintsugi::storage
+
 namespace kintsugi::worker {
 
 class WorkerNode;
@@ -30,6 +34,8 @@ class Worker {
   void Shutdown(Callback done);
 
  private:
+  void PollUnusedFiles(const std::shared_ptr<storage::PagePool>& pool);
+
   const NodeConfig config_;
   EventLoop& loop_;
   EventLoop& copy_loop_;
@@ -37,6 +43,7 @@ class Worker {
   FileSystem& file_system_;
   Function<void(Status)> fatal_handler_;
   std::unique_ptr<WorkerNode> node_;
+  Timer unused_file_timer_{loop_};
 };
 
 }  // namespace kintsugi::worker
