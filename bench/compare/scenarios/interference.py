@@ -93,8 +93,9 @@ def restart_nodes(system: Kintsugi, name: str) -> None:
     for node in nodes:
         os.kill(node["pid"], signal.SIGKILL)
     time.sleep(1)
-    run_command(system.binary, "cluster", "start-node", "--dir", system.directory,
-                *[node["name"] for node in nodes], cores=system.cores)
+    for node in nodes:
+        run_command(system.binary, "cluster", "start-node", "--dir", system.directory,
+                    node["name"], cores=system.cores)
     system.pids = [int(node["pid"]) for node in system.read_nodes()]
 
 
