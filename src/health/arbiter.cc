@@ -20,13 +20,17 @@ constexpr int64_t kStablePeriodUs = 5 * kMicrosecondsPerSecond;
 constexpr int kFirstExtendedSuspicion = 3;
 constexpr int64_t kFirstExtensionUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int kMaxExtensionDoublings = 7;
-
-int64_t ComputeExtensionUs(int suspicion_count) {
-  const int doublings = suspicion_count - kFirstExtendedSuspicion;
-  return doublings < 0 ? 0 : kFirstExtensionUs << std::min(doublings, kMaxExtensionDoublings);
-}
+// After this time its shards are being rebuilt elsewhere, so an early return would gain little.
+constexpr int64_t kChronicSlowTimeUs = 2 * kMicrosecondsPerSecond;
 
 }  // namespace
+
+int64_t Arbiter::Member::ComputeExtensionUs() const {
+  const int doublings = slow_time_us >= kChronicSlowTimeUs && suspicion_count > 1
+                            ? kMaxExtensionDoublings
+                            : suspicion_count - kFirstExtendedSuspicion;
+  return doublings < 0 ? 0 : kFirstExtensionUs << std::min(doublings, kMaxExtensionDoublings);
+}
 
 Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation) {
   for (const Finding& finding : datagram.report().findings()) {
@@ -61,6 +65,7 @@ std::vector<NodeId> Arbiter::GetObserverIds(NodeId node_id) const {
 }
 
 void Arbiter::Update(const Reports& reports, int64_t now_us) {
+  const int64_t elapsed_us = now_us - std::exchange(updated_at_us_, now_us);
   std::map<NodeId, Symptom> agreed;
   for (const auto& [observer_id, datagram] : reports) {
     for (const Finding& finding : datagram.report().findings()) {
@@ -81,10 +86,15 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
     if (!suspects_.contains(node_id)) {
       if (!admits_suspects) continue;
       suspects_[node_id] = symptom;
-      if (now_us - member.suspected_until_us > kStablePeriodUs) member.suspicion_count = 0;
+      if (now_us - member.suspected_until_us > kStablePeriodUs) {
+        member.suspicion_count = 0;
+        member.slow_time_us = 0;
+      }
       ++member.suspicion_count;
+    } else if (symptom != SILENCE) {
+      member.slow_time_us += elapsed_us;
     }
-    member.suspected_until_us = now_us + ComputeExtensionUs(member.suspicion_count);
+    member.suspected_until_us = now_us + member.ComputeExtensionUs();
   }
 }
 

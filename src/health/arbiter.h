@@ -41,9 +41,14 @@ class Arbiter {
 
  private:
   struct Member {
+    int64_t ComputeExtensionUs() const;
+
     Worker worker;
     std::vector<NodeId> observer_ids;
-    int suspicion_count = 0;  // In close succession.
+    // Of the suspicions in close succession: their number, and their time with a symptom other
+    // than silence.
+    int suspicion_count = 0;
+    int64_t slow_time_us = 0;
     int64_t suspected_until_us = 0;
   };
 
@@ -52,6 +57,7 @@ class Arbiter {
 
   std::map<NodeId, Member> members_;
   std::map<NodeId, Symptom> suspects_;
+  int64_t updated_at_us_ = 0;
 };
 
 }  // namespace kintsugi::health

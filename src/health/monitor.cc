@@ -15,6 +15,8 @@ constexpr int kTransmissionCount = 3;
 // In intervals.
 constexpr int64_t kReportPeriod = 10;
 constexpr int64_t kReportLifetime = 35;
+// An election waits for the slower of two observers, and a needless one exposes no data.
+constexpr int64_t kMaxCoordinatorJitter = 4;
 
 constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
@@ -44,7 +46,9 @@ Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& pro
       finding_count_(owner_loop.metrics().AddCounter(
           "kintsugi_heartbeat_findings_total", "Times that this node found a peer unhealthy.")),
       stall_meter_(owner_loop),
-      observer_(interval_us_),
+      observer_(interval_us_, config.role == NodeRole::kCoordinator
+                                  ? kMaxCoordinatorJitter * interval_us_
+                                  : INT64_MAX),
       tick_timer_(probe_loop) {}
 
 void Monitor::Start() {

@@ -170,7 +170,7 @@ int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
   return ComputeTimeoutUs(
       kMinNetworkTimeout * link.interval_us + kRoundTripsPerTimeout * link.reference_round_trip_us,
-      GetJitterUs(link, &Link::network));
+      std::min(GetJitterUs(link, &Link::network), max_network_jitter_us_));
 }
 
 int64_t Observer::GetJitterUs(const Link& link, DelaySignal Link::*signal) const {

@@ -26,7 +26,9 @@ struct Endpoint {
 // them causes no finding.
 class Observer {
  public:
-  explicit Observer(int64_t interval_us) : interval_us_(interval_us) {}
+  // Timeouts adapt to a network jitter of at most `max_network_jitter_us`.
+  explicit Observer(int64_t interval_us, int64_t max_network_jitter_us = INT64_MAX)
+      : interval_us_(interval_us), max_network_jitter_us_(max_network_jitter_us) {}
 
   void SetPeers(const std::vector<Endpoint>& peers);
   // Call it before the other methods whenever time has passed. The time for which this node did not
@@ -76,6 +78,7 @@ class Observer {
   int64_t GetJitterUs(const Link& link, DelaySignal Link::*signal) const;
 
   const int64_t interval_us_;
+  const int64_t max_network_jitter_us_;
   std::map<NodeId, Link> links_;
   uint64_t tick_count_ = 0;
   int64_t now_us_ = 0;

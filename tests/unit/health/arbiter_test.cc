@@ -72,6 +72,17 @@ TEST_F(ArbiterTest, ExtendsTheThirdSuspicionInCloseSuccession) {
   EXPECT_THAT(UpdateAfter(1000), IsEmpty());
 }
 
+TEST_F(ArbiterTest, KeepsSuspectingAWorkerThatRelapsesAfterLongSlowness) {
+  for (const size_t expected_count : {0, 1}) {
+    FailLinks(1);
+    UpdateAfter(1);
+    UpdateAfter(1500);
+    reports_.clear();
+    EXPECT_EQ(UpdateAfter(4000).size(), expected_count);
+  }
+  EXPECT_THAT(UpdateAfter(30'000), IsEmpty());
+}
+
 TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
   FailLinks(1);
   UpdateAfter(1);
