@@ -86,10 +86,7 @@ ShardIncrement ShardChain::MakeIncrement(replication::Host& host, shard::Placeme
   }
   shard::Leader* leader = placement.leader();
   const replication::ShardStore& store = placement.store();
-  Lsn last_lsn = leader == nullptr ? 0 : leader->replicator().commit_lsn();
-  if (leader != nullptr && !KINTSUGI_SAFETY_RULE("backup_awaits_commit")) {
-    last_lsn = store.last_lsn();
-  }
+  const Lsn last_lsn = leader == nullptr ? 0 : leader->replicator().commit_lsn();
   ShardIncrement increment = SelectEntries(host, last_lsn, kIncrementSizeBytes);
   if (!closure_) return increment;
   if (!closure_->prepared_keys.empty() && IsStateSettled(placement)) {

@@ -51,8 +51,13 @@ void DrawShrunkLimits(Random& random) {
 
 }  // namespace
 
-Machine::Machine(Scheduler* scheduler, Network* network, Verdict* verdict, NodeConfig config)
-    : scheduler_(scheduler), network_(network), verdict_(verdict), config_(std::move(config)) {
+Machine::Machine(Scheduler* scheduler, Network* network, Verdict* verdict, Disk* shared_disk,
+                 NodeConfig config)
+    : scheduler_(scheduler),
+      network_(network),
+      verdict_(verdict),
+      shared_disk_(shared_disk),
+      config_(std::move(config)) {
   ScheduleStart(scheduler_->random().DrawLogarithmic(1, 50'000));
 }
 
@@ -128,6 +133,7 @@ void Machine::Start() {
   disk_.CreateDirectories(config_.data_directory);
   is_shutting_down_ = has_had_disk_fault_ = false;
   file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
+  file_system_->set_shared_disk(shared_disk_);
   const int loop_count = is_coordinator() ? 2 + config_.sql_thread_count : 3;
   process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
   ApplyConditions();
@@ -190,7 +196,7 @@ void Cluster::AddMachine(NodeConfig config, NodeRole role, std::string name, int
     FailCheck(status.ToString(), __FILE__, __LINE__);
   }
   owned_machines_.push_back(
-      std::make_unique<Machine>(scheduler_, &network_, verdict_, std::move(config)));
+      std::make_unique<Machine>(scheduler_, &network_, verdict_, &shared_disk_, std::move(config)));
   machines_.push_back(owned_machines_.back().get());
   (role == NodeRole::kCoordinator ? coordinators_ : workers_).push_back(machines_.back());
 }

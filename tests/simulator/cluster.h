@@ -23,7 +23,8 @@ namespace kintsugi::simulator {
 // One node's machine, with a supervisor that restarts the node whenever it is not held down.
 class Machine {
  public:
-  Machine(Scheduler* scheduler, Network* network, Verdict* verdict, NodeConfig config);
+  Machine(Scheduler* scheduler, Network* network, Verdict* verdict, Disk* shared_disk,
+          NodeConfig config);
   ~Machine();
 
   const std::string& name() const { return config_.name; }
@@ -74,6 +75,7 @@ class Machine {
   Scheduler* scheduler_;
   Network* network_;
   Verdict* verdict_;
+  Disk* shared_disk_;
   const NodeConfig config_;
   Disk disk_;
   std::optional<Disk> replacement_disk_;
@@ -97,6 +99,7 @@ class Cluster {
 
   Scheduler& scheduler() { return *scheduler_; }
   Network& network() { return network_; }
+  Disk& shared_disk() { return shared_disk_; }
   EventLoop& client_loop() { return client_process_.loop(); }
 
   const std::vector<Machine*>& machines() const { return machines_; }
@@ -113,6 +116,7 @@ class Cluster {
   Scheduler* scheduler_;
   Verdict* verdict_;
   Network network_;
+  Disk shared_disk_;
   Process client_process_;
   std::vector<std::unique_ptr<Machine>> owned_machines_;
   std::vector<Machine*> machines_;

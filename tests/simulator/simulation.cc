@@ -48,6 +48,9 @@ SimulationReport Simulation::Run() {
     if (!is_ended()) RequireAudit();
     if (!is_ended()) RequireEndOfReads();
     if (!is_ended()) AuditWorkerFiles();
+    for (const auto& module : workload_.modules()) {
+      if (!is_ended()) module->RunDestructiveChecks(counters_.contains("fault/clock_jump"));
+    }
   }
   for (const auto& [name, probe] : GetProbes()) {
     counters_[fmt::format("probe/{}", name)] += probe->hit_count();

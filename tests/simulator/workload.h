@@ -42,6 +42,7 @@ class Workload {
   // Reads everything, and checks it against the history. Returns false if a query failed.
   bool AuditData(Session& session);
   const History& history() const { return history_; }
+  const std::vector<std::unique_ptr<WorkloadModule>>& modules() const { return modules_; }
 
   // Returns null if this run lacks the module.
   template <typename Module>

@@ -37,6 +37,8 @@ class WorkloadModule {
   virtual std::vector<WorkloadOperation> ListOperations() = 0;
   // Checks the final data. Returns false if a query failed, and is then called again.
   virtual bool AuditData(Session& session) = 0;
+  // Runs last, and may replace the machines' disks.
+  virtual void RunDestructiveChecks(bool /*has_clock_jumps*/) {}
 };
 
 // Creates the modules that the seed chooses for this run, and those that the scenario needs.

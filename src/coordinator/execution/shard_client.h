@@ -61,6 +61,8 @@ class ShardClient {
   // See rpc::Timestamp. Every later write through this client is stamped with at least this time.
   LogicalTime clock() const { return clock_; }
   void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
+  int64_t commit_time_us() const { return commit_time_us_; }
+  void AdvanceCommitTime(int64_t time_us) { commit_time_us_ = std::max(commit_time_us_, time_us); }
   void SendPing(NodeId node_id);
 
   // Returns null unless there is a channel to the worker.

@@ -149,7 +149,7 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
     AdvanceClock(LogicalTime::FromMessage(response_batch_.clock()));
   }
   if (KINTSUGI_SAFETY_RULE("coordinator_merges_commit_times")) {
-    commit_time_us_ = std::max(commit_time_us_, response_batch_.clock().commit_time_us());
+    AdvanceCommitTime(response_batch_.clock().commit_time_us());
   }
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());

@@ -152,7 +152,8 @@ bool Session::CanMigrate() const {
 
 PortableSessionState Session::ExportState() {
   return {std::move(state_.settings), std::move(state_.prepared_statements),
-          state_.executor.sequence_values(), state_.context.shard_client().clock()};
+          state_.executor.sequence_values(), state_.context.shard_client().clock(),
+          state_.context.shard_client().commit_time_us()};
 }
 
 void Session::Cancel() {

@@ -20,6 +20,7 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
   catalog = executor.GetCatalog();
   executor.ImportSequenceValues(std::move(state.sequences));
   context.shard_client().AdvanceClock(state.clock);
+  context.shard_client().AdvanceCommitTime(state.commit_time_us);
 }
 
 void SessionContext::PrepareForStatement() {

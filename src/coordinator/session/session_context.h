@@ -30,7 +30,8 @@ struct PortableSessionState {
   Settings settings;
   PreparedStatementTable prepared_statements;
   SequenceValues sequences;
-  LogicalTime clock;  // Keeps the session's writes in order.
+  LogicalTime clock;           // Keeps the session's writes in order.
+  int64_t commit_time_us = 0;  // Likewise, for restores to a time.
 };
 
 // What the statements of one authenticated session act on.

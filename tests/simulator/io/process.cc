@@ -5,7 +5,6 @@
 namespace kintsugi::simulator {
 namespace {
 
-constexpr int64_t kStartWallTimeUs = int64_t{1'800'000'000} * kMicrosecondsPerSecond;
 constexpr int64_t kMaxWakeUpDelayUs = 60;
 
 }  // namespace
@@ -17,7 +16,7 @@ Process::Process(Scheduler* scheduler, Network* network, std::string host, int l
       random_(scheduler->random().DrawBits()),
       monotonic_clock_offset_us_(random_.DrawLogarithmic(1, 1'000'000 * kMicrosecondsPerSecond) -
                                  scheduler->now_us()),
-      wall_clock_offset_us_(kStartWallTimeUs + random_.DrawBetween(0, kMicrosecondsPerSecond)) {
+      wall_clock_offset_us_(kStartWallTimeUs + random_.DrawBetween(0, kMaxWallClockSkewUs)) {
   for (int i = 0; i < loop_count; ++i) loops_.push_back(std::make_unique<SimulatedEventLoop>(this));
   network_->PowerOn(host_);
 }

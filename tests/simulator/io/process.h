@@ -12,6 +12,10 @@
 
 namespace kintsugi::simulator {
 
+// Until it jumps, a wall clock is ahead of the scheduler by the first, plus at most the second.
+inline constexpr int64_t kStartWallTimeUs = int64_t{1'800'000'000} * kMicrosecondsPerSecond;
+inline constexpr int64_t kMaxWallClockSkewUs = kMicrosecondsPerSecond;
+
 class Network;
 class Process;
 

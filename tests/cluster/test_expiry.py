@@ -1,0 +1,95 @@
+"""Expiry of old rows by the table options expire_column and expire_after."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+OLD = "now() - interval '3 days'"
+
+
+def wait_for_rows(cluster, sql, expected_rows, coordinator=0):
+    wait_until(lambda: cluster.query(sql, coordinator=coordinator) == expected_rows,
+               description=sql)
+
+
+@pytest.mark.parametrize("name, column_type, key, is_distributed", [
+    ("keyed", "timestamptz", ", PRIMARY KEY (sequence, id)", True),
+    ("unkeyed", "timestamp", "", True),
+    ("dated", "date", ", PRIMARY KEY (at, id)", True),
+    ("plain", "timestamptz", "", False)])
+def test_only_old_rows_are_deleted(module_cluster, name, column_type, key, is_distributed):
+    cluster = module_cluster
+    cluster.query(f"CREATE TABLE {name} (id numeric, sequence text, at {column_type} {key})")
+    if is_distributed:
+        cluster.query(f"SELECT create_distributed_table('{name}', 'id')")
+    never = "'infinity'" if "at" in key else "NULL"
+    cluster.query(f"INSERT INTO {name} SELECT i, i % 7, CASE i % 3 WHEN 0 THEN now() WHEN 1 "
+                  f"THEN {OLD} ELSE {never} END FROM generate_series(1, 3600) i")
+    cluster.query(f"ALTER TABLE {name} SET (expire_column = at, expire_after = '1 minute')")
+    wait_for_rows(cluster, f"SELECT id % 3, count(*) FROM {name} GROUP BY 1 ORDER BY 1",
+                  [(0, 1200), (2, 1200)])
+    cluster.assert_placements_match()
+
+
+def test_expiry_honours_foreign_keys_and_open_transactions(module_cluster):
+    cluster = module_cluster
+    cluster.query("""
+        CREATE TABLE orders (id int PRIMARY KEY, at timestamptz)
+            WITH (expire_column = 'at', expire_after = '1 minute', fillfactor = 90);
+        CREATE TABLE items (id int REFERENCES orders ON DELETE CASCADE);
+        CREATE TABLE claims (id int REFERENCES orders);
+        SELECT create_distributed_table('orders', 'id', shard_count => 1);
+        SELECT create_distributed_table('items', 'id', colocate_with => 'orders');
+        SELECT create_distributed_table('claims', 'id', colocate_with => 'orders')""")
+    cluster.query(f"INSERT INTO orders SELECT i, {OLD} FROM generate_series(1, 400) i; "
+                  "INSERT INTO items SELECT id FROM orders; "
+                  "INSERT INTO claims SELECT id FROM orders")
+    query = "SELECT count(*), max(id) FROM items"
+    with cluster.connect(autocommit=False) as writer:
+        writer.execute("UPDATE orders SET at = now() WHERE id = 350")
+        writer.execute("DELETE FROM claims WHERE id = 350")
+        cluster.query("DELETE FROM claims WHERE id = ANY (%s::int[])",
+                      [[order_id for order_id in range(301, 401) if order_id != 350]])
+        wait_for_rows(cluster, query, [(301, 350)])
+    cluster.query("DELETE FROM claims")
+    wait_for_rows(cluster, query, [(1, 350)])
+    assert cluster.query("SELECT id FROM orders") == [(350,)]
+
+
+def test_expiry_continues_after_failures_and_stops_at_reset(start_cluster):
+    cluster = start_cluster(workers=3)
+    for name in ["kept", "expired"]:
+        cluster.query(f"CREATE TABLE {name} (id int PRIMARY KEY, at timestamptz) "
+                      "WITH (expire_column = at, expire_after = '1 minute'); "
+                      f"SELECT create_distributed_table('{name}', 'id')")
+    assert cluster.query_value("SELECT reloptions FROM pg_class WHERE relname = 'kept'") == [
+        "expire_column=at", "expire_after=00:01:00"]
+    cluster.query("ALTER TABLE kept RESET (expire_after); DROP INDEX kept_at_idx")
+    cluster.query(f"INSERT INTO kept SELECT i, {OLD} FROM generate_series(1, 500) i")
+    cluster.kill("coordinator-3", "worker-1")
+    cluster.wait_for_redundancy("worker-1")
+    for _ in range(2):
+        cluster.query("INSERT INTO expired SELECT * FROM kept")
+        wait_for_rows(cluster, "SELECT count(*) FROM expired", [(0,)])
+    assert cluster.query_value("SELECT count(*) FROM kept") == 500
+
+
+@pytest.mark.parametrize("sql, sqlstate, message", [
+    ("CREATE TABLE u (at date) WITH (expire_column = at)", "22023", "must be set together"),
+    ("CREATE TABLE u (at date) WITH (expire_after = '1 day')", "22023", "must be set together"),
+    ("ALTER TABLE t SET (expire_column = missing)", "42703", '"missing"'),
+    ("ALTER TABLE t SET (expire_column = id)", "42804", "must be a timestamp or a date"),
+    ("ALTER TABLE t SET (expire_after = 'soon')", "22007", "type interval"),
+    ("ALTER TABLE t SET (expire_after = '-1 day')", "22023", "must be between"),
+    ("ALTER TABLE t SET (expire_after = 90)", "22023", "requires a string"),
+    ("ALTER TABLE t DROP COLUMN at", "2BP01", "cannot drop the column"),
+    ("DROP INDEX t_at_idx", "2BP01", "cannot drop the index"),
+    ("SELECT create_reference_table('t')", "0A000", "expiry of a reference table")])
+def test_invalid_expiry_is_refused(module_cluster, sql, sqlstate, message):
+    with module_cluster.connect(autocommit=False) as connection:
+        connection.execute("CREATE TABLE t (id int, at date) "
+                           "WITH (expire_column = at, expire_after = '1 day')")
+        with pytest.raises(psycopg.Error, match=message) as error:
+            connection.execute(sql)
+        assert error.value.sqlstate == sqlstate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulator/workload_module.h"
+
+namespace kintsugi::simulator {
+
+// Runs backups and expiry throughout a run. At its end, it restores every shard into the running
+// cluster, and then new clusters to the latest point and to earlier times.
+class BackupWorkload : public WorkloadModule {
+ public:
+  explicit BackupWorkload(const WorkloadContext& context);
+
+  std::vector<std::string> ListSetupStatements() const override;
+  std::vector<WorkloadOperation> ListOperations() override;
+  bool AuditData(Session& session) override;
+  void RunDestructiveChecks(bool has_clock_jumps) override;
+
+ private:
+  // Times are the scheduler's.
+  struct Write {
+    int64_t start_time_us = 0;
+    int64_t end_time_us = 0;
+    WriteState state = WriteState::kUndecided;
+    int64_t predecessor_id = -1;  // The acknowledged write before it on the same connection.
+  };
+  using Rows = std::vector<std::vector<std::string>>;
+  using Tables = std::map<std::string, Rows>;
+
+  Task<> WriteSequence(Session& session);
+  std::string DrawWriteStatement(int64_t write_id);
+  void CheckRestoredWrites(const Tables& tables, int64_t min_time_us, int64_t max_time_us);
+
+  // In backup_restores.cc.
+  // Repeats `sql` until it succeeds, and has no rows if `expects_no_rows`.
+  Rows RequireSuccess(const std::string& sql, bool expects_no_rows = false);
+  Tables DumpTables();
+  void RequireTables(const Tables& expected, std::string_view description);
+  void ReplaceMachines(const std::vector<Machine*>& machines);
+  void ScheduleCrash();
+  void RestoreShards();
+  void RestoreCluster(const std::string& target_time);
+  void RestoreToRandomTime(bool has_clock_jumps, bool has_gaps);
+
+  const WorkloadContext context_;
+  Random& random_;
+  Scheduler& scheduler_;
+  Session operator_session_;
+  const std::string start_statement_;
+  std::vector<Write> writes_;
+  uint64_t initial_gap_count_ = 0;
+};
+
+}  // namespace kintsugi::simulator
