@@ -214,7 +214,14 @@ def test_reads_restart_after_a_failover(start_cluster):
     load.assert_consistent()
 
 
-def test_a_single_shard_statement_sends_one_request(bank):
+def test_a_single_shard_statement_sends_one_request(start_cluster):
+    # A shared cluster would still be sending the deferred requests of earlier two-phase commits.
+    bank = start_cluster(coordinators=1, workers=2)
+    for table in ["accounts", "ledger"]:
+        bank.query(f"CREATE TABLE {table} (id bigint PRIMARY KEY, balance bigint)")
+        bank.query(f"SELECT create_distributed_table('{table}', 'id')")
+        bank.query(f"INSERT INTO {table} VALUES (1, 0)")
+
     def count_requests():
         return sum(value for name, value in bank.get_metrics("coordinator-1").items()
                    if name.startswith("kintsugi_shard_requests_total"))
