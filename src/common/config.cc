@@ -220,8 +220,10 @@ const std::vector<Setting>& GetSettings() {
                     "The most temporary file space for all statements of a node. 0 means what "
                     "min_free_disk_bytes allows."),
       DefineInteger("failure_timeout_ms", &C::failure_timeout_ms, 10, kDayMs,
-                    "How long a worker may be silent before failover starts. A machine with over 3 "
-                    "runnable threads per core extends it, up to tenfold."),
+                    "How long a worker may be silent before one peer alone starts a failover. "
+                    "A machine with over 3 "
+                    "runnable threads per core extends it, up to tenfold. Heartbeats are 30 times "
+                    "as frequent."),
       DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease", "parallel_confirmation"},
                    "What proves that a leader may answer reads: confirmation, lease or "
                    "parallel_confirmation."),
