@@ -11,7 +11,8 @@ namespace kintsugi {
 enum class WorkClass {
   kRepair,       // Copies and catch-up of shards that have one placement.
   kLong,         // Scans, reports and mass writes.
-  kMaintenance,  // Checkpoints, moves, index builds, scrub, backup and cache warming.
+  kMaintenance,  // Moves, index builds, scrub, backup and cache warming.
+  kCheckpoint,   // Spread evenly over time. Its share rises with its urgency.
 };
 
 // What reaches the disk. Pages that a cache holds cost nothing.

@@ -3,11 +3,6 @@
 #include <lz4.h>
 
 namespace kintsugi::repair {
-namespace {
-
-constexpr uint64_t kMaxChunkSizeBytes = 16 << 20;
-
-}  // namespace
 
 std::string CompressChunk(std::string_view chunk) {
   const auto size = static_cast<int>(chunk.size());
@@ -17,16 +12,13 @@ std::string CompressChunk(std::string_view chunk) {
   return compressed;
 }
 
-Result<std::string> DecompressChunk(std::string_view compressed, uint64_t size_bytes) {
-  if (size_bytes <= kMaxChunkSizeBytes) {
-    std::string chunk(size_bytes, '\0');
-    const auto size = static_cast<int>(size_bytes);
-    if (LZ4_decompress_safe(compressed.data(), chunk.data(), static_cast<int>(compressed.size()),
-                            size) == size) {
-      return chunk;
-    }
+Status DecompressChunk(std::string_view compressed, std::span<char> chunk) {
+  const auto size = static_cast<int>(chunk.size());
+  if (LZ4_decompress_safe(compressed.data(), chunk.data(), static_cast<int>(compressed.size()),
+                          size) == size) {
+    return {};
   }
-  return MakeError(sqlstate::kDataCorrupted, "a chunk does not decompress to {} bytes", size_bytes);
+  return MakeError(sqlstate::kDataCorrupted, "a chunk does not decompress to {} bytes", size);
 }
 
 }  // namespace kintsugi::repair

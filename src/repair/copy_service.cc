@@ -2,7 +2,7 @@
 
 namespace kintsugi::repair {
 
-CopyService::CopyService(replication::Host& host, EventLoop& copy_loop,
+CopyService::CopyService(replication::Host& host, EventLoop& copy_loop, ResourceBudget& budget,
                          const rpc::Credentials& credentials,
                          std::shared_ptr<storage::ShardDirectory> directory,
                          Target::PlacementFinder find_placement)
@@ -12,9 +12,9 @@ CopyService::CopyService(replication::Host& host, EventLoop& copy_loop,
       directory_(std::move(directory)),
       sent_bytes_(copy_loop.metrics().AddCounter("kintsugi_repair_sent_bytes_total",
                                                  "Bytes of shard files sent to repair targets.")),
-      rate_controller_(host.config().repair_yields_to_traffic),
       find_placement_(std::move(find_placement)),
-      pacer_(copy_loop, rate_controller_) {}
+      pacer_(copy_loop),
+      resources_(copy_loop, budget) {}
 
 LoopBound<ImageSender> CopyService::CreateSender(const rpc::NodeState& target,
                                                  ImageSender::Options options) {
@@ -23,8 +23,8 @@ LoopBound<ImageSender> CopyService::CreateSender(const rpc::NodeState& target,
                                  rpc::Service::kCopy, std::move(handlers));
   };
   return {copy_loop_, [this, connect, options = std::move(options)]() mutable {
-            return std::make_unique<ImageSender>(copy_loop_, pacer_, sent_bytes_, connect,
-                                                 std::move(options));
+            return std::make_unique<ImageSender>(copy_loop_, pacer_, resources_, sent_bytes_,
+                                                 connect, std::move(options));
           }};
 }
 
@@ -39,7 +39,7 @@ void CopyService::Accept(std::unique_ptr<rpc::Channel> channel) {
   ImageReceiver::Handlers handlers = {.on_request = BindToLoop(main_loop, handle),
                                       .on_finish = BindToLoop(main_loop, finish)};
   LoopBound<ImageReceiver> receiver(
-      copy_loop_, std::make_unique<ImageReceiver>(copy_loop_, pacer_, directory_, receivers_,
+      copy_loop_, std::make_unique<ImageReceiver>(pacer_, resources_, directory_, receivers_,
                                                   std::move(channel), std::move(handlers)));
   main_loop.Post([this, id, finish, receiver = std::move(receiver)]() mutable {
     targets_.try_emplace(id, host_, find_placement_, std::move(receiver), finish);

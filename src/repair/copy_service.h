@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "io/slice_queue.h"
 #include "repair/image_sender.h"
 #include "repair/target.h"
 
@@ -13,12 +14,13 @@ namespace kintsugi::repair {
 // Methods are called on the main loop unless they say otherwise.
 class CopyService {
  public:
-  CopyService(replication::Host& host, EventLoop& copy_loop, const rpc::Credentials& credentials,
+  CopyService(replication::Host& host, EventLoop& copy_loop, ResourceBudget& budget,
+              const rpc::Credentials& credentials,
               std::shared_ptr<storage::ShardDirectory> directory,
               Target::PlacementFinder find_placement);
 
   EventLoop& copy_loop() { return copy_loop_; }
-  RateController& rate_controller() { return rate_controller_; }
+  void SetRateLimit(uint64_t bytes_per_second) { pacer_.SetLimit(bytes_per_second); }
 
   LoopBound<ImageSender> CreateSender(const rpc::NodeState& target, ImageSender::Options options);
   // Call it on the copy loop.
@@ -30,7 +32,6 @@ class CopyService {
   const rpc::Credentials& credentials_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   Metric& sent_bytes_;
-  RateController rate_controller_;
 
   // Used on the main loop.
   Target::PlacementFinder find_placement_;
@@ -38,6 +39,7 @@ class CopyService {
 
   // Used on the copy loop.
   Pacer pacer_;
+  SliceQueue resources_;
   const std::shared_ptr<ImageReceiver::Registry> receivers_ =
       std::make_shared<ImageReceiver::Registry>();
   uint64_t accept_count_ = 0;

@@ -6,7 +6,7 @@
 namespace kintsugi::repair {
 namespace {
 
-constexpr uint64_t kWriteSizeBytes = 1 << 20;
+constexpr uint64_t kWriteSizeBytes = kChunksPerBlock * kMaxChunkSizeBytes;
 
 ImageReceiver::TransferKey GetTransferKey(const rpc::CopyRequest& request) {
   return {request.shard_id(), request.repair_id(), request.transfer_id()};
@@ -20,12 +20,12 @@ std::strong_ordering ImageReceiver::TransferKey::operator<=>(const TransferKey& 
          std::tie(other.shard_id, other.repair_id, other.transfer_id);
 }
 
-ImageReceiver::ImageReceiver(EventLoop& loop, Pacer& pacer,
+ImageReceiver::ImageReceiver(Pacer& pacer, ResourceScheduler& resources,
                              std::shared_ptr<storage::ShardDirectory> directory,
                              std::shared_ptr<Registry> registry,
                              std::unique_ptr<rpc::Channel> channel, Handlers handlers)
-    : loop_(loop),
-      pacer_(pacer),
+    : pacer_(pacer),
+      resources_(resources),
       directory_(std::move(directory)),
       registry_(std::move(registry)),
       link_(std::make_unique<Link>(Link{std::move(channel), this})),
@@ -123,21 +123,24 @@ void ImageReceiver::AdoptLink(std::unique_ptr<Link> link) {
 }
 
 Status ImageReceiver::BufferChunk(std::string_view payload) {
-  std::string decompressed;
-  if (request_.is_compressed()) {
-    ASSIGN_OR_RETURN(decompressed, DecompressChunk(payload, request_.size_bytes()));
-    payload = decompressed;
-  }
-  if (request_.offset() != received_bytes_ || payload.size() % sizeof(AlignedBlock) != 0) {
-    return MakeError(sqlstate::kProtocolViolation,
-                     "a chunk has {} bytes at offset {}, expected whole pages at offset {}",
-                     payload.size(), request_.offset(), received_bytes_);
+  const uint64_t size_bytes = request_.is_compressed() ? request_.size_bytes() : payload.size();
+  if (request_.offset() != received_bytes_ || size_bytes % sizeof(AlignedBlock) != 0 ||
+      size_bytes > kMaxChunkSizeBytes) {
+    return MakeError(
+        sqlstate::kProtocolViolation,
+        "a chunk has {} bytes at offset {}, expected whole pages of at most {} bytes at offset {}",
+        size_bytes, request_.offset(), kMaxChunkSizeBytes, received_bytes_);
   }
   Buffer& buffer = *filling_buffer_;
-  buffer.resize(std::max(buffer.size(), (buffered_bytes_ + payload.size()) / sizeof(AlignedBlock)));
-  payload.copy(reinterpret_cast<char*>(buffer.data()) + buffered_bytes_, payload.size());
-  buffered_bytes_ += payload.size();
-  received_bytes_ += payload.size();
+  buffer.resize(std::max(buffer.size(), (buffered_bytes_ + size_bytes) / sizeof(AlignedBlock)));
+  const std::span<char> chunk = GetBytes(buffer).subspan(buffered_bytes_, size_bytes);
+  if (request_.is_compressed()) {
+    RETURN_IF_ERROR(DecompressChunk(payload, chunk));
+  } else {
+    payload.copy(chunk.data(), size_bytes);
+  }
+  buffered_bytes_ += size_bytes;
+  received_bytes_ += size_bytes;
   should_cache_ = request_.should_cache();
   return {};
 }
@@ -157,6 +160,7 @@ void ImageReceiver::Advance() {
 void ImageReceiver::StartWrite() {
   is_writing_ = true;
   filling_buffer_.swap(writing_buffer_);
+  const DiskCost cost = {1, static_cast<int64_t>(buffered_bytes_)};
   auto write = [directory = directory_, image = image_, buffer = writing_buffer_,
                 size_bytes = std::exchange(buffered_bytes_, 0),
                 should_cache = should_cache_]() -> Status {
@@ -167,8 +171,8 @@ void ImageReceiver::StartWrite() {
                             should_cache);
   };
   auto status = std::make_shared<Status>();
-  loop_.RunInBackground(
-      Lane::kBulk, [write, status] { *status = write(); }, lifetime_.Guard([this, status] {
+  resources_.RunSlice(
+      work_class_, cost, [write, status] { *status = write(); }, lifetime_.Guard([this, status] {
         is_writing_ = false;
         status->ok() ? Advance() : Reply(*status);
       }));

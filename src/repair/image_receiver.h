@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/file_system.h"
+#include "io/resource_scheduler.h"
 #include "repair/pacer.h"
 #include "rpc/channel.h"
 #include "rpc/peer.pb.h"
@@ -39,12 +40,14 @@ class ImageReceiver {
     Callback on_finish;
   };
 
-  ImageReceiver(EventLoop& loop, Pacer& pacer, std::shared_ptr<storage::ShardDirectory> directory,
+  ImageReceiver(Pacer& pacer, ResourceScheduler& resources,
+                std::shared_ptr<storage::ShardDirectory> directory,
                 std::shared_ptr<Registry> registry, std::unique_ptr<rpc::Channel> channel,
                 Handlers handlers);
   ~ImageReceiver() { Unregister(); }
 
   void Reply(const Status& status, rpc::CopyReply reply = {});
+  void set_work_class(WorkClass work_class) { work_class_ = work_class; }
 
  private:
   // Shared with the background job that writes it.
@@ -69,8 +72,9 @@ class ImageReceiver {
   void Finish();
   void Unregister();
 
-  EventLoop& loop_;
   Pacer& pacer_;
+  ResourceScheduler& resources_;
+  WorkClass work_class_ = WorkClass::kRepair;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   const std::shared_ptr<Registry> registry_;
   std::unique_ptr<Link> link_;  // Paused while `request_` is unanswered. Null between connections.

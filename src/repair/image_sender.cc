@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "repair/chunk_codec.h"
 
 namespace kintsugi::repair {
 namespace {
@@ -15,10 +14,11 @@ constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, Metric& sent_bytes, Connector connect,
-                         Options options)
+ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, ResourceScheduler& resources,
+                         Metric& sent_bytes, Connector connect, Options options)
     : loop_(loop),
       pacer_(pacer),
+      resources_(resources),
       sent_bytes_(sent_bytes),
       options_(std::move(options)),
       progress_(*options_.progress),
@@ -58,7 +58,8 @@ void ImageSender::HandleConnectionLoss(const std::string& reason) {
   lifetime_.Reset();
   window_ = {};
   unanswered_count_ = 0;
-  is_streaming_ = is_chunk_scheduled_ = false;
+  reader_.reset();
+  is_chunk_scheduled_ = false;
   progress_.awaits_target = true;
   timer_.Start(kReconnectDelayUs, [this] {
     Connect();
@@ -69,7 +70,8 @@ void ImageSender::HandleConnectionLoss(const std::string& reason) {
 void ImageSender::HandleReply(std::string_view message) {
   rpc::CopyReply reply;
   if (!rpc::ParseMessage(message, reply) || unanswered_count_ == 0 ||
-      reply.received_bytes() > image_size_bytes_) {
+      reply.received_bytes() > image_size_bytes_ ||
+      reply.received_bytes() % storage::kPageSize != 0) {
     return options_.on_failure("the target's reply is malformed");
   }
   if (!reply.error().empty()) return options_.on_failure("the target failed: " + reply.error());
@@ -87,8 +89,13 @@ void ImageSender::HandleReply(std::string_view message) {
 
 void ImageSender::ResumeAt(uint64_t offset) {
   progress_.sent_bytes = offset;
-  is_streaming_ = true;
-  offset < image_size_bytes_ ? ScheduleChunk() : SendInstall();
+  if (offset == image_size_bytes_) return SendInstall();
+  auto on_block = [this](const Status& status) {
+    status.ok() ? ScheduleChunk() : options_.on_damage(status);
+  };
+  reader_ = std::make_unique<ImageReader>(
+      pacer_, resources_,
+      ImageReader::Options{image_, offset, options_.compresses, options_.work_class, on_block});
 }
 
 void ImageSender::RestartStallTimer() {
@@ -98,29 +105,27 @@ void ImageSender::RestartStallTimer() {
 }
 
 void ImageSender::ScheduleChunk() {
-  if (!is_streaming_ || is_chunk_scheduled_ || channel_->GetPendingOutputSize() != 0 ||
-      window_.IsFull()) {
+  if (!reader_ || reader_->PeekChunk() == nullptr || is_chunk_scheduled_ ||
+      channel_->GetPendingOutputSize() != 0 || window_.IsFull()) {
     return;
   }
   is_chunk_scheduled_ = true;
-  const uint64_t size_bytes =
-      std::min({image_size_bytes_ - progress_.sent_bytes, pacer_.GetChunkSizeBytes(),
-                window_.GetMaxChunkSizeBytes()});
   // The oldest copy goes first, so that copies finish in turn and their catch-ups do not coincide.
-  pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, size_bytes,
-                 lifetime_.Guard([this, size_bytes] { SendChunk(size_bytes); }));
+  pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, reader_->PeekChunk()->size_bytes,
+                 lifetime_.Guard([this] { SendChunk(); }));
 }
 
-void ImageSender::SendChunk(uint64_t size_bytes) {
-  Result<std::string> chunk = image_->ReadImage(progress_.sent_bytes, size_bytes);
-  if (!chunk.ok()) return options_.on_damage(chunk.status());
-  if (options_.compresses) chunk = CompressChunk(*chunk);
+void ImageSender::SendChunk() {
+  const auto [payload, size_bytes, was_cached] = *reader_->PeekChunk();
   rpc::CopyRequest request;
   request.set_offset(progress_.sent_bytes);
   request.set_size_bytes(size_bytes);
   request.set_is_compressed(options_.compresses);
-  request.set_should_cache(progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);
-  Send(rpc::CopyRequest::CHUNK, std::move(request), *chunk);
+  // If the source has no memory for the image, it would displace the target's hot pages too.
+  request.set_should_cache(was_cached &&
+                           progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);
+  Send(rpc::CopyRequest::CHUNK, std::move(request), payload);
+  reader_->PopChunk();
   window_.RecordSend(loop_.GetMonotonicTimeUs(), size_bytes);
   is_chunk_scheduled_ = false;
   progress_.sent_bytes += size_bytes;
@@ -129,7 +134,7 @@ void ImageSender::SendChunk(uint64_t size_bytes) {
 }
 
 void ImageSender::SendInstall() {
-  is_streaming_ = false;
+  reader_.reset();
   rpc::CopyRequest request;
   request.set_size_bytes(progress_.sent_bytes);
   Send(rpc::CopyRequest::INSTALL, std::move(request));

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "common/ids.h"
-#include "repair/pacer.h"
+#include "repair/image_reader.h"
 #include "repair/send_window.h"
 #include "replication/shard_state.h"
 #include "rpc/channel.h"
@@ -30,14 +30,15 @@ class ImageSender {
     RepairId repair_id = 0;
     ShardId shard_id = 0;
     bool compresses = false;
+    WorkClass work_class = WorkClass::kRepair;
     std::shared_ptr<Progress> progress;
     Function<void(rpc::CopyReply)> on_reply;  // To OPEN and INSTALL.
     Function<void(std::string reason)> on_failure;
     Function<void(Status)> on_damage;  // The image could not be read.
   };
 
-  ImageSender(EventLoop& loop, Pacer& pacer, Metric& sent_bytes, Connector connect,
-              Options options);
+  ImageSender(EventLoop& loop, Pacer& pacer, ResourceScheduler& resources, Metric& sent_bytes,
+              Connector connect, Options options);
 
   void SendOpen(const replication::EpochHistory& history);
   // Streams `image`, which is null for an empty shard, and then sends INSTALL.
@@ -50,12 +51,13 @@ class ImageSender {
   void ResumeAt(uint64_t offset);
   void RestartStallTimer();
   void ScheduleChunk();
-  void SendChunk(uint64_t size_bytes);
+  void SendChunk();
   void SendInstall();
   void Send(rpc::CopyRequest::Kind kind, rpc::CopyRequest request, std::string_view payload = {});
 
   EventLoop& loop_;
   Pacer& pacer_;
+  ResourceScheduler& resources_;
   Metric& sent_bytes_;
   Options options_;
   Progress& progress_;
@@ -71,7 +73,7 @@ class ImageSender {
   std::unique_ptr<rpc::Channel> channel_;
   SendWindow window_;
   uint64_t unanswered_count_ = 0;
-  bool is_streaming_ = false;
+  std::unique_ptr<ImageReader> reader_;  // While chunks remain.
   bool is_chunk_scheduled_ = false;
   Lifetime lifetime_;
 };

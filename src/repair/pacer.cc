@@ -7,7 +7,6 @@
 namespace kintsugi::repair {
 namespace {
 
-constexpr uint64_t kMaxChunkSizeBytes = 256 << 10;
 constexpr uint64_t kMinChunksPerSecond = 20;
 constexpr int64_t kMaxLatenessUs = 5 * kMicrosecondsPerMillisecond;
 // An operator's new limit takes effect within this time.
@@ -16,7 +15,7 @@ constexpr int64_t kMaxSleepUs = 100 * kMicrosecondsPerMillisecond;
 }  // namespace
 
 uint64_t Pacer::GetChunkSizeBytes() const {
-  const auto rate = static_cast<uint64_t>(controller_.GetRate(loop_.GetMonotonicTimeUs()));
+  const uint64_t rate = bytes_per_second_;
   if (rate == 0) return kMaxChunkSizeBytes;
   const uint64_t page_count = rate / kMinChunksPerSecond / storage::kPageSize;
   return std::clamp<uint64_t>(page_count * storage::kPageSize, storage::kPageSize,
@@ -31,7 +30,7 @@ void Pacer::Acquire(Direction direction, uint64_t rank, uint64_t size_bytes, Cal
 
 void Pacer::Release(Queue& queue) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
-  const double rate = controller_.GetRate(now_us);
+  const auto rate = static_cast<double>(bytes_per_second_);
   // A waiter that is added meanwhile has started the timer, so sockets are served in between.
   for (size_t count = queue.waiters.size(); count > 0; --count) {
     const int64_t due_us =
@@ -45,7 +44,6 @@ void Pacer::Release(Queue& queue) {
     // A late timer must not lower the rate, but an idle period earns no burst.
     queue.last_time_us = std::max(due_us, now_us - kMaxLatenessUs);
     queue.last_size_bytes = size_bytes;
-    controller_.RecordTransfer(queue.direction, size_bytes);
     proceed();
   }
 }

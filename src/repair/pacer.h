@@ -1,24 +1,29 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 
 #include "common/function.h"
 #include "io/event_loop.h"
-#include "repair/rate_controller.h"
 
 namespace kintsugi::repair {
 
-// Spaces the chunks of all copies of a worker evenly, at the rate of a RateController.
+enum class Direction { kSend, kReceive };
+
+// An image is read and written in blocks of this many chunks, which fit one request of a disk that
+// takes 254 segments.
+inline constexpr uint64_t kChunksPerBlock = 4;
+inline constexpr uint64_t kMaxChunkSizeBytes = 252 << 10;
+
+// Spaces the chunks of all copies of a worker evenly, at the operator's repair_bytes_per_second.
 class Pacer {
  public:
-  Pacer(EventLoop& loop, RateController& controller)
-      : loop_(loop),
-        controller_(controller),
-        send_(loop, Direction::kSend),
-        receive_(loop, Direction::kReceive) {}
+  explicit Pacer(EventLoop& loop) : loop_(loop), send_(loop), receive_(loop) {}
 
-  // Returns a chunk size at which the current rate is smooth: a multiple of the page size.
+  // For each direction. Zero means no limit. Thread-safe.
+  void SetLimit(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // Returns a chunk size at which the limit is smooth: a multiple of the page size.
   uint64_t GetChunkSizeBytes() const;
   // Calls `proceed` in a later callback, when `size_bytes` may be moved. The lowest `rank` goes
   // first, and equal ranks in the order of the calls.
@@ -26,9 +31,8 @@ class Pacer {
 
  private:
   struct Queue {
-    Queue(EventLoop& loop, Direction direction) : direction(direction), timer(loop) {}
+    explicit Queue(EventLoop& loop) : timer(loop) {}
 
-    const Direction direction;
     std::multimap<uint64_t, std::pair<uint64_t, Callback>> waiters;  // By rank.
     uint64_t last_size_bytes = 0;
     int64_t last_time_us = 0;
@@ -38,7 +42,7 @@ class Pacer {
   void Release(Queue& queue);
 
   EventLoop& loop_;
-  RateController& controller_;
+  std::atomic<uint64_t> bytes_per_second_ = 0;
   Queue send_;
   Queue receive_;
 };

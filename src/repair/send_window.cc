@@ -8,7 +8,6 @@ namespace kintsugi::repair {
 namespace {
 
 constexpr uint64_t kMaxSizeBytes = 6 << 20;
-constexpr uint64_t kChunkUnitBytes = SendWindow::kMinSizeBytes / 2;
 constexpr size_t kMaxChunkCount = 24;
 constexpr int64_t kToleratedQueueDelayUs = 10 * kMicrosecondsPerMillisecond;
 // The window doubles in each round trip until it sees a queue, and then changes by 1/8.
@@ -18,10 +17,6 @@ constexpr uint64_t kStepDivisor = 8;
 
 bool SendWindow::IsFull() const {
   return unacknowledged_bytes_ >= size_bytes_ || chunks_.size() >= kMaxChunkCount;
-}
-
-uint64_t SendWindow::GetMaxChunkSizeBytes() const {
-  return size_bytes_ / 2 / kChunkUnitBytes * kChunkUnitBytes;
 }
 
 void SendWindow::RecordSend(int64_t now_us, uint64_t size_bytes) {

@@ -10,11 +10,9 @@ namespace kintsugi::repair {
 // longer than the shortest one seen, and grows otherwise. See journal/separate-machines.md.
 class SendWindow {
  public:
-  static constexpr uint64_t kMinSizeBytes = 256 << 10;
+  static constexpr uint64_t kMinSizeBytes = 500 << 10;
 
   bool IsFull() const;
-  // A multiple of the page size, of which the window holds at least two.
-  uint64_t GetMaxChunkSizeBytes() const;
   void RecordSend(int64_t now_us, uint64_t size_bytes);
   // For the oldest unacknowledged chunk.
   void RecordAcknowledgment(int64_t now_us);

@@ -38,6 +38,7 @@ Source::Source(replication::Host& host, shard::Placement& placement, CopyService
                                 {.repair_id = repair_id(),
                                  .shard_id = store_.shard_id(),
                                  .compresses = ShouldCompressCopy(host.config(), target.address()),
+                                 .work_class = ClassifyCopy(placement.config()),
                                  .progress = progress_,
                                  .on_reply = BindToLoop(host.loop(), lifetime_.Guard(on_reply)),
                                  .on_failure = BindToLoop(host.loop(), lifetime_.Guard(on_failure)),

@@ -12,6 +12,10 @@ constexpr int64_t kOrderCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
+WorkClass ClassifyCopy(const rpc::ShardConfig& config) {
+  return config.follower_node_id() == 0 ? WorkClass::kRepair : WorkClass::kMaintenance;
+}
+
 Target::Target(replication::Host& host, PlacementFinder& find_placement,
                LoopBound<ImageReceiver> receiver, Callback on_finish)
     : host_(host),
@@ -30,6 +34,9 @@ void Target::HandleRequest(rpc::CopyRequest request, std::unique_ptr<storage::Im
 void Target::RunRequest() {
   shard::Placement* placement = FindOrderedPlacement();
   if (placement != nullptr) {
+    receiver_.Post([work_class = ClassifyCopy(placement->config())](ImageReceiver& receiver) {
+      receiver.set_work_class(work_class);
+    });
     placement->StopFollowing();
     if (!placement->store().is_busy()) return ReplaceFile(*placement);
   }

@@ -8,6 +8,9 @@
 
 namespace kintsugi::repair {
 
+// A copy is urgent only while its shard has one active placement.
+WorkClass ClassifyCopy(const rpc::ShardConfig& config);
+
 // Serves the OPEN and INSTALL requests of one transfer, on the main loop: prepares an
 // inactive placement for its repair, and installs the source's image in it. Each request must name
 // the placement's current repair order.

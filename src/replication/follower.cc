@@ -13,6 +13,12 @@ const ShrinkableLimit<uint64_t> kReplayEntryCount("follower.replay_entry_count",
 constexpr int64_t kReplayIntervalUs = 50 * kMicrosecondsPerMillisecond;
 // A follower replays its whole log before it leads, so this bounds the failover time.
 const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entry_count", 4096, 4);
+// A slice of a catch-up doubles or halves until it takes about this long.
+constexpr int64_t kSliceDurationUs = 10 * kMicrosecondsPerMillisecond;
+const ShrinkableLimit<uint64_t> kMinSliceEntryCount("follower.min_slice_entry_count", 16, 4);
+constexpr uint64_t kMaxSliceEntryCount = 4096;
+// The device's counters correct this estimate.
+constexpr DiskCost kSliceCost = {16, 64 << 10};
 
 }  // namespace
 
@@ -28,7 +34,8 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   if (connection_id < connection_id_) return;
   if (connection_id != connection_id_ || append.stream_id() != stream_id_) needs_result_ = true;
   if (append.entries().empty()) needs_result_ = true;
-  may_defer_replay_ = !append.entries().empty() && append.repair_id() == 0;
+  is_repair_target_ = append.repair_id() != 0;
+  may_defer_replay_ = !append.entries().empty() && !is_repair_target_;
   connection_id_ = connection_id;
   stream_id_ = append.stream_id();
   if (append.first_lsn() > store_.last_lsn() + 1) {
@@ -66,15 +73,43 @@ NextPoll Follower::Poll() {
     }
     if (store_.applied_lsn() < replay_lsn_) {
       last_replay_time_us_ = now_us;
-      store_.Replay(safe_lsn, safe_lsn, lifetime_.Guard([this](Lsn lsn, auto snapshot) {
-        ComputeDigest(lsn, std::move(snapshot));
-      }));
+      const bool is_catching_up =
+          is_repair_target_ && safe_lsn > store_.applied_lsn() + kMinSliceEntryCount;
+      is_catching_up ? ContinueCatchUp(safe_lsn) : StartReplay(safe_lsn, safe_lsn);
     }
   }
   // The end of a background job schedules a poll by itself.
   if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
     return NextPoll::kOnTick;
   return store_.file_lsn() < safe_lsn ? NextPoll::kOnHeartbeat : NextPoll::kNever;
+}
+
+void Follower::StartReplay(Lsn lsn, Lsn safe_lsn) {
+  store_.Replay(lsn, safe_lsn, lifetime_.Guard([this](Lsn verified_lsn, auto snapshot) {
+    ComputeDigest(verified_lsn, std::move(snapshot));
+  }));
+}
+
+void Follower::ContinueCatchUp(Lsn safe_lsn) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  if (admission_ == Admission::kNone) {
+    const bool was_short = now_us - slice_start_time_us_ < kSliceDurationUs;
+    slice_entry_count_ = std::clamp(was_short ? slice_entry_count_ * 2 : slice_entry_count_ / 2,
+                                    kMinSliceEntryCount.value(), kMaxSliceEntryCount);
+    admission_ = Admission::kRequested;
+    host_.resources().Admit(WorkClass::kRepair, kSliceCost, lifetime_.Guard([this] {
+      admission_ = Admission::kGranted;
+      host_.SchedulePoll(store_.shard_id());
+    }));
+  } else if (admission_ == Admission::kGranted) {
+    admission_ = Admission::kNone;
+    slice_start_time_us_ = now_us;
+    // The entries that the leader committed since the last slice come on top, so every slice gains.
+    const uint64_t new_entry_count = slice_commit_lsn_ == 0 ? 0 : commit_lsn_ - slice_commit_lsn_;
+    slice_commit_lsn_ = commit_lsn_;
+    StartReplay(std::min(safe_lsn, store_.applied_lsn() + slice_entry_count_ + new_entry_count),
+                safe_lsn);
+  }
 }
 
 void Follower::SendResult(rpc::AppendResult::Status status) {

@@ -20,6 +20,8 @@ class Follower {
   void Seal();
 
  private:
+  void StartReplay(Lsn lsn, Lsn safe_lsn);
+  void ContinueCatchUp(Lsn safe_lsn);
   void SendResult(rpc::AppendResult::Status status);
   void ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot);
   bool IsBacklogged() const;
@@ -34,6 +36,14 @@ class Follower {
   Lsn replay_lsn_ = 0;   // The replay in progress continues up to here.
   Lsn awaited_lsn_ = 0;  // The leader waits to hear that entries up to here are replayed.
   int64_t last_replay_time_us_ = 0;
+
+  // A repair target replays in slices of the repair class, because none of its pages are cached.
+  enum class Admission { kNone, kRequested, kGranted };
+  bool is_repair_target_ = false;
+  Admission admission_ = Admission::kNone;
+  uint64_t slice_entry_count_ = 1;
+  Lsn slice_commit_lsn_ = 0;
+  int64_t slice_start_time_us_ = 0;
 
   // More entries are likely to follow, and no repair waits for these.
   bool may_defer_replay_ = false;

@@ -28,6 +28,9 @@ const ShrinkableLimit<uint64_t> kMinQuietSizeBytes("checkpoint.min_quiet_size_by
 constexpr double kLowPoolShare = 0.55;
 constexpr double kHighPoolShare = 0.6;
 constexpr double kOverduePoolShare = 0.8;
+// The same for one shard's eviction file, whose current pages its checkpoint loads into the pool.
+constexpr double kDueEvictionFileShare = 0.25;
+constexpr double kOverdueEvictionFileShare = 0.6;
 // On a nearly full disk, the log gives way to data.
 constexpr int64_t kMinLogRetentionBytes = 1 << 20;
 constexpr int64_t kAvailableBytesPerLogByte = 4;
@@ -36,9 +39,8 @@ constexpr int64_t kAvailableBytesPerLogByte = 4;
 
 void CheckpointScheduler::NoteCommit(ShardId shard_id) {
   dirty_shard_ids_.insert(shard_id);
-  if (running_step_count_ != 0 || pause_timer_.is_pending()) return;
-  QueueLargestShards();
-  StartSteps();
+  if (unevictable_shard_ids_.empty() || running_step_count_ == 0) RelievePool();
+  RequestSteps();
 }
 
 void CheckpointScheduler::Poll() {
@@ -47,30 +49,34 @@ void CheckpointScheduler::Poll() {
   host_.log().SetRetentionBytes(retention_bytes);
   const std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
-  QueueLargestShards();
-  backlog_pace_ = {};
-  if (needs_disk_space) backlog_pace_.SetFullSpeed();
+  RelievePool();
+  backlog_urgency_ = {};
+  if (needs_disk_space) backlog_urgency_.SetMaximum();
   if (!pinning_shard_ids.empty()) {
-    backlog_pace_.RaiseUrgency(static_cast<double>(host_.log().GetSizeBytes()) / retention_bytes, 1,
-                               kOverdueLogFactor);
+    backlog_urgency_.Raise(static_cast<double>(host_.log().GetSizeBytes()) / retention_bytes, 1,
+                           kOverdueLogFactor);
   }
   const int64_t now_us = host_.GetRunningTimeUs();
   std::vector<std::pair<int64_t, ShardId>> aged_shards;
+  std::pair<uint64_t, ShardId> largest_eviction_file;
   int64_t descriptor_quota = host_.config().max_open_shard_count;
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
     const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
     if (backlog.IsEmpty()) return backlog.file_excess == storage::FileExcess::kNone;
+    largest_eviction_file =
+        std::max(largest_eviction_file, {backlog.eviction.file_bytes, shard_id});
     const bool frees_space =
         needs_disk_space || backlog.file_excess == storage::FileExcess::kReleasable;
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
-                          now_us - backlog.last_commit_time_us >= kQuietDurationUs;
+                          now_us - backlog.last_commit_time_us >= kQuietDurationUs &&
+                          (backlog.eviction.file_bytes == 0 || IsIdle());
     const bool exceeds_descriptors = backlog.holds_descriptor && --descriptor_quota < 0;
     const auto age_us = static_cast<double>(now_us - backlog.first_commit_time_us);
-    backlog_pace_.RaiseUrgency(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs),
-                               1, kOverdueFactor);
-    if (exceeds_descriptors) backlog_pace_.SetFullSpeed();
+    backlog_urgency_.Raise(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs), 1,
+                           kOverdueFactor);
+    if (exceeds_descriptors) backlog_urgency_.SetMaximum();
     if (is_quiet || frees_space || exceeds_descriptors || backlog.entry_count >= kDueEntryCount) {
       due_shard_ids_.push_back(shard_id);
     } else if (age_us >= kDueAgeUs) {
@@ -78,10 +84,14 @@ void CheckpointScheduler::Poll() {
     }
     return false;
   });
+  const double file_share =
+      static_cast<double>(largest_eviction_file.first) / directory_->GetPoolLimitBytes();
+  backlog_urgency_.Raise(file_share, kDueEvictionFileShare, kOverdueEvictionFileShare);
+  if (file_share >= kDueEvictionFileShare) due_shard_ids_.push_back(largest_eviction_file.second);
   std::sort(aged_shards.begin(), aged_shards.end());
   aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shard_ids_.size() / kAgedShardDivisor));
   for (const auto& [time_us, shard_id] : aged_shards) due_shard_ids_.push_back(shard_id);
-  StartSteps();
+  RequestSteps();
 }
 
 int64_t CheckpointScheduler::ChooseLogRetentionBytes() {
@@ -91,61 +101,106 @@ int64_t CheckpointScheduler::ChooseLogRetentionBytes() {
                   std::max(room_bytes / kAvailableBytesPerLogByte, kMinLogRetentionBytes));
 }
 
-void CheckpointScheduler::QueueLargestShards() {
+void CheckpointScheduler::RelievePool() {
   const auto limit_bytes = static_cast<double>(directory_->GetPoolLimitBytes());
   if (directory_->GetPoolUsedBytes() < kHighPoolShare * limit_bytes) return;
   std::vector<std::pair<uint64_t, ShardId>> sizes;
   for (const ShardId shard_id : dirty_shard_ids_) {
     const replication::ShardStore* store = find_store_(shard_id);
-    if (store != nullptr) sizes.emplace_back(store->GetCheckpointBacklog().size_bytes, shard_id);
+    if (store == nullptr) continue;
+    const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
+    sizes.emplace_back(
+        backlog.eviction.file_bytes == 0 ? backlog.size_bytes : backlog.eviction.evictable_bytes,
+        shard_id);
   }
   std::sort(sizes.rbegin(), sizes.rend());
+  const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
   double excess_bytes = directory_->GetPoolUsedBytes() - kLowPoolShare * limit_bytes;
   for (auto size = sizes.begin(); size != sizes.end() && excess_bytes > 0; ++size) {
-    due_shard_ids_.push_back(size->second);
+    const ShardId shard_id = size->second;
+    if (checkpointing_shard_ids_.contains(shard_id)) continue;
     excess_bytes -= static_cast<double>(size->first);
-  }
-}
-
-CheckpointPace CheckpointScheduler::ChoosePace() {
-  CheckpointPace pace = backlog_pace_;
-  pace.RaiseUrgency(
-      static_cast<double>(directory_->GetPoolUsedBytes()) / directory_->GetPoolLimitBytes(),
-      kHighPoolShare, kOverduePoolShare);
-  const int64_t now_us = host_.GetRunningTimeUs();
-  const uint64_t count = host_.log().GetLastSequence() + get_request_count_();
-  if (std::exchange(activity_count_, count) != count) last_activity_time_us_ = now_us;
-  if (now_us - last_activity_time_us_ >= kQuietDurationUs) pace.SetFullSpeed();
-  return pace;
-}
-
-void CheckpointScheduler::StartSteps() {
-  const CheckpointPace pace = ChoosePace();
-  while (running_step_count_ < pace.GetConcurrency() && !pause_timer_.is_pending()) {
-    auto& shard_ids = unfinished_shard_ids_.empty() ? due_shard_ids_ : unfinished_shard_ids_;
-    if (shard_ids.empty()) return;
-    replication::ShardStore* store = find_store_(shard_ids.front());
-    shard_ids.pop_front();
-    if (store != nullptr && !store->is_checkpointing() &&
-        !store->GetCheckpointBacklog().IsEmpty()) {
-      StartStep(*store, pace.GetStepSizeBytes());
+    if (needs_disk_space || unevictable_shard_ids_.contains(shard_id)) {
+      if (std::ranges::count(due_shard_ids_, shard_id) == 0) due_shard_ids_.push_back(shard_id);
+    } else if (!is_evicting_) {
+      StartEviction(*find_store_(shard_id));
     }
   }
 }
 
-void CheckpointScheduler::StartStep(replication::ShardStore& store, int64_t size_bytes) {
-  ++running_step_count_;
-  const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
-  store.RunCheckpointStep(
-      size_bytes,
-      lifetime_.Guard([this, start_time_us, shard_id = store.shard_id()](bool is_finished) {
-        --running_step_count_;
-        if (!is_finished) unfinished_shard_ids_.push_front(shard_id);
-        const int64_t pause_us =
-            ChoosePace().GetPauseUs(host_.loop().GetMonotonicTimeUs() - start_time_us);
-        if (pause_us == 0) return StartSteps();
-        pause_timer_.Start(pause_us, [this] { StartSteps(); });
-      }));
+// It waits for no admission: commits need its memory, and would otherwise spill page by page.
+void CheckpointScheduler::StartEviction(replication::ShardStore& store) {
+  is_evicting_ = true;
+  store.EvictPages(lifetime_.Guard([this, shard_id = store.shard_id()](uint64_t size_bytes) {
+    is_evicting_ = false;
+    if (size_bytes == 0) unevictable_shard_ids_.insert(shard_id);
+    RelievePool();
+    RequestSteps();
+  }));
+}
+
+bool CheckpointScheduler::IsIdle() {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  const uint64_t count = host_.log().GetLastSequence() + get_request_count_();
+  if (std::exchange(activity_count_, count) != count) last_activity_time_us_ = now_us;
+  return now_us - last_activity_time_us_ >= kQuietDurationUs;
+}
+
+CheckpointUrgency CheckpointScheduler::UpdateUrgency() {
+  CheckpointUrgency urgency = backlog_urgency_;
+  urgency.Raise(
+      static_cast<double>(directory_->GetPoolUsedBytes()) / directory_->GetPoolLimitBytes(),
+      kHighPoolShare, kOverduePoolShare);
+  if (IsIdle()) urgency.SetMaximum();
+  budget_.SetCheckpointUrgency(urgency.value());
+  return urgency;
+}
+
+void CheckpointScheduler::RequestSteps() {
+  if (unfinished_shard_ids_.empty() && due_shard_ids_.empty()) return;
+  const CheckpointUrgency urgency = UpdateUrgency();
+  const int64_t size_bytes = urgency.GetStepSizeBytes();
+  for (; running_step_count_ < urgency.GetConcurrency(); ++running_step_count_) {
+    // Half of the steps are sequential. The device's counters correct the estimate.
+    const DiskCost cost = {size_bytes / storage::kMinCheckpointWriteCostBytes / 2, size_bytes / 2};
+    host_.resources().Admit(WorkClass::kCheckpoint, cost,
+                            lifetime_.Guard([this, size_bytes] { StartStep(size_bytes); }));
+  }
+}
+
+void CheckpointScheduler::StartStep(int64_t size_bytes) {
+  while (!unfinished_shard_ids_.empty() || !due_shard_ids_.empty()) {
+    auto& shard_ids = unfinished_shard_ids_.empty() ? due_shard_ids_ : unfinished_shard_ids_;
+    const ShardId shard_id = shard_ids.front();
+    shard_ids.pop_front();
+    replication::ShardStore* store = find_store_(shard_id);
+    if (store != nullptr && store->is_checkpointing()) continue;
+    checkpointing_shard_ids_.erase(shard_id);
+    if (store == nullptr || store->GetCheckpointBacklog().IsEmpty()) {
+      unevictable_shard_ids_.erase(shard_id);
+      continue;
+    }
+    checkpointing_shard_ids_.insert(shard_id);
+    const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
+    return store->RunCheckpointStep(
+        size_bytes, lifetime_.Guard([this, shard_id, start_time_us](bool is_finished) {
+          const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+          budget_.Charge(now_us, WorkClass::kCheckpoint, {}, now_us - start_time_us);
+          FinishStep(shard_id, is_finished);
+        }));
+  }
+  --running_step_count_;
+}
+
+void CheckpointScheduler::FinishStep(ShardId shard_id, bool is_finished) {
+  --running_step_count_;
+  if (is_finished) {
+    checkpointing_shard_ids_.erase(shard_id);
+    unevictable_shard_ids_.erase(shard_id);
+  } else {
+    unfinished_shard_ids_.push_front(shard_id);
+  }
+  RequestSteps();
 }
 
 }  // namespace kintsugi::worker

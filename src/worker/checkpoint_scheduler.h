@@ -3,26 +3,29 @@
 #include <deque>
 #include <set>
 
+#include "io/resource_budget.h"
 #include "replication/shard_store.h"
-#include "worker/checkpoint_pace.h"
+#include "worker/checkpoint_urgency.h"
 
 namespace kintsugi::worker {
 
 // Decides when each shard's commits are written to its file. A checkpoint costs the same for a page
 // that changed once and one that changed a thousand times, so it is put off for as long as memory,
 // the log's size and the replay after a crash allow, and then written
-// as slowly as they allow. See journal/checkpoints.md.
+// as slowly as they allow. Scattered pages that exceed the memory are evicted meanwhile. See
+// journal/checkpoints.md.
 class CheckpointScheduler {
  public:
   using StoreFinder = Function<replication::ShardStore*(ShardId)>;
 
-  CheckpointScheduler(replication::Host& host, std::shared_ptr<storage::ShardDirectory> directory,
-                      StoreFinder find_store, Function<int64_t()> get_request_count)
+  CheckpointScheduler(replication::Host& host, ResourceBudget& budget,
+                      std::shared_ptr<storage::ShardDirectory> directory, StoreFinder find_store,
+                      Function<int64_t()> get_request_count)
       : host_(host),
+        budget_(budget),
         directory_(std::move(directory)),
         find_store_(std::move(find_store)),
-        get_request_count_(std::move(get_request_count)),
-        pause_timer_(host.loop()) {}
+        get_request_count_(std::move(get_request_count)) {}
 
   void NoteCommit(ShardId shard_id);
   // Trims the log, and queues the checkpoints that are due. Call it periodically.
@@ -30,26 +33,33 @@ class CheckpointScheduler {
 
  private:
   int64_t ChooseLogRetentionBytes();
-  void QueueLargestShards();
-  CheckpointPace ChoosePace();
-  void StartSteps();
-  void StartStep(replication::ShardStore& store, int64_t size_bytes);
+  void RelievePool();
+  void StartEviction(replication::ShardStore& store);
+  bool IsIdle();
+  CheckpointUrgency UpdateUrgency();
+  void RequestSteps();
+  void StartStep(int64_t size_bytes);
+  void FinishStep(ShardId shard_id, bool is_finished);
 
   replication::Host& host_;
+  ResourceBudget& budget_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   StoreFinder find_store_;
   Function<int64_t()> get_request_count_;
   std::set<ShardId> dirty_shard_ids_;
   std::deque<ShardId> due_shard_ids_;
-  // The checkpoints that are between two steps.
+  std::set<ShardId> checkpointing_shard_ids_;
+  // Those of them that are between two steps.
   std::deque<ShardId> unfinished_shard_ids_;
-  int running_step_count_ = 0;
+  int running_step_count_ = 0;  // With those that wait for admission.
+  bool is_evicting_ = false;
+  // These free their memory by their next checkpoint.
+  std::set<ShardId> unevictable_shard_ids_;
   // What the log's size and the shards' backlogs required at the last poll.
-  CheckpointPace backlog_pace_;
+  CheckpointUrgency backlog_urgency_;
   // Requests and log syncs so far. A worker that has neither checkpoints at full speed.
   uint64_t activity_count_ = 0;
   int64_t last_activity_time_us_ = 0;
-  Timer pause_timer_;
   Lifetime lifetime_;
 };
 

@@ -49,8 +49,8 @@ void Scrubber::ScrubNextChunk() {
   if (offset_ >= size_bytes) return StartNextShard(0);
 
   auto status = std::make_shared<Status>();
-  host_.loop().RunInBackground(
-      Lane::kBulk,
+  host_.resources().RunSlice(
+      WorkClass::kMaintenance, {1, kChunkSizeBytes},
       [snapshot = std::move(snapshot), offset = offset_, status] {
         *status = snapshot->Scrub(offset, kChunkSizeBytes);
       },

@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kHeartbeatIntervalUs = 450 * kMicrosecondsPerMillisecond;
 constexpr int64_t kDeferredMigrationIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
+// A write and a flush.
+constexpr DiskCost kLogSyncCost = {2, 4096};
 
 }  // namespace
 
@@ -38,7 +40,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                               const bool peers_wait = peers_.Tick();
                               return placements_.Tick() || peers_wait;
                             }}),
-      copies_(*this, copy_loop, credentials_, directory_,
+      copies_(*this, copy_loop, budget_, credentials_, directory_,
               [this](ShardId shard_id) { return placements_.Find(shard_id); }),
       placements_(*this, scheduler_, directory_,
                   {.create_source = [this](auto& placement) { return CreateSource(placement); },
@@ -47,7 +49,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                          *control_.GetMessage().add_repair_reports() = report;
                        }}),
       checkpoints_(
-          *this, directory_,
+          *this, budget_, directory_,
           [this](ShardId shard_id) {
             shard::Placement* placement = placements_.Find(shard_id);
             return placement == nullptr ? nullptr : &placement->store();
@@ -116,7 +118,7 @@ Status WorkerNode::OpenLog() {
       std::clamp<uint64_t>(options.retention_bytes / 4, 16 << 10, options.segment_bytes);
   options.on_durable = [this](storage::SyncSequence sequence) {
     const int64_t wait_us = placements_.HandleSync(sequence);
-    if (wait_us != 0) copies_.rate_controller().RecordLatency(loop_.GetMonotonicTimeUs(), wait_us);
+    if (wait_us != 0) resources_.RecordForegroundIo(kLogSyncCost, wait_us);
   };
   options.on_failure = [this](const Status& status) { Fail(status); };
   ASSIGN_OR_RETURN(log_, storage::StatementLog::Open(&loop_, &file_system_, std::move(options)));
@@ -134,6 +136,7 @@ void WorkerNode::Flush() {
   peers_.Flush();
   clients_.Flush();
   control_.Flush();
+  load_monitor_.NoteActivity(log_->GetLastSequence() + clients_.GetRequestCount());
 }
 
 void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
@@ -154,7 +157,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   cluster_.ApplyUpdate(update);
   archiver_.HandleUpdate(update);
   placements_.HandleStoredPosition(cluster_.stored_position);
-  copies_.rate_controller().SetLimit(update.repair_bytes_per_second());
+  copies_.SetRateLimit(update.repair_bytes_per_second());
   for (const rpc::NodeState& node : update.nodes()) ApplyNodeState(node);
   std::set<ShardId> shard_ids;
   for (const rpc::ShardConfig& config : update.shards()) {

@@ -13,6 +13,7 @@
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
 #include "worker/data_service.h"
+#include "worker/load_monitor.h"
 #include "worker/offload_policy.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
@@ -92,7 +93,9 @@ class WorkerNode : public replication::Host {
   Metric& log_size_bytes_;
   Metric& free_disk_bytes_;
 
-  SliceQueue resources_{loop_};
+  ResourceBudget budget_{config_.repair_yields_to_traffic};
+  SliceQueue resources_{loop_, budget_};
+  LoadMonitor load_monitor_{loop_, file_system_, config_.data_directory, budget_};
   std::unique_ptr<storage::StatementLog> log_;
   replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
   ClusterMetadata cluster_{snapshots_};

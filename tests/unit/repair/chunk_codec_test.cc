@@ -9,9 +9,11 @@ TEST(ChunkCodecTest, RestoresAChunkOnlyAtItsOwnSize) {
   const std::string chunk = std::string(4000, 'a') + "end";
   const std::string compressed = CompressChunk(chunk);
   EXPECT_LT(compressed.size(), chunk.size());
-  EXPECT_EQ(*DecompressChunk(compressed, chunk.size()), chunk);
-  EXPECT_FALSE(DecompressChunk(compressed, chunk.size() + 1).ok());
-  EXPECT_FALSE(DecompressChunk(compressed, uint64_t{1} << 40).ok());
+  std::string output(chunk.size(), 0);
+  EXPECT_TRUE(DecompressChunk(compressed, output).ok());
+  EXPECT_EQ(output, chunk);
+  output += 'x';
+  EXPECT_FALSE(DecompressChunk(compressed, output).ok());
 }
 
 }  // namespace

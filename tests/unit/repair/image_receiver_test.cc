@@ -5,6 +5,7 @@
 #include <list>
 
 #include "common/probe.h"
+#include "io/slice_queue.h"
 #include "io/system_event_loop.h"
 
 namespace kintsugi::repair {
@@ -21,7 +22,7 @@ class ImageReceiverTest : public testing::Test {
   void SetUp() override {
     server_.SetHandler(rpc::Service::kCopy, [this](std::unique_ptr<rpc::Channel> channel) {
       receivers_.emplace_back(
-          *loop_, pacer_, nullptr, registry_, std::move(channel),
+          pacer_, resources_, nullptr, registry_, std::move(channel),
           ImageReceiver::Handlers{.on_request = [this](const auto&, auto) { ++request_count_; },
                                   .on_finish = [] {}});
     });
@@ -66,8 +67,9 @@ class ImageReceiverTest : public testing::Test {
   }
 
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
-  RateController controller_{/*yields_to_traffic=*/false};
-  Pacer pacer_{*loop_, controller_};
+  Pacer pacer_{*loop_};
+  ResourceBudget budget_{/*repair_yields=*/true};
+  SliceQueue resources_{*loop_, budget_};
   rpc::ChannelServer server_{*loop_, {"target", "secret"}};
   std::shared_ptr<ImageReceiver::Registry> registry_ = std::make_shared<ImageReceiver::Registry>();
   std::list<ImageReceiver> receivers_;
@@ -113,6 +115,12 @@ TEST_F(ImageReceiverTest, RefusesToResumeAnAbandonedTransfer) {
   receivers_.clear();
   Connect();
   EXPECT_THAT(Exchange(CopyRequest::RESUME).error(), HasSubstr("no transfer"));
+}
+
+TEST_F(ImageReceiverTest, RefusesAnOversizedChunk) {
+  request_.set_is_compressed(true);
+  request_.set_size_bytes(uint64_t{1} << 40);
+  EXPECT_THAT(Exchange(CopyRequest::CHUNK).error(), HasSubstr("at most"));
 }
 
 TEST_F(ImageReceiverTest, RefusesToInstallAnIncompleteImage) {

@@ -9,9 +9,8 @@ namespace {
 
 TEST(PacerTest, ReleasesByRankAndThenInCallOrder) {
   const auto loop = SystemEventLoop::Create();
-  RateController controller(/*yields_to_traffic=*/false);
-  controller.SetLimit(1 << 20);
-  Pacer pacer(*loop, controller);
+  Pacer pacer(*loop);
+  pacer.SetLimit(1 << 20);
   std::string order;
   for (const auto& [rank, name] : {std::pair(7, 'a'), {3, 'b'}, {7, 'c'}, {3, 'd'}}) {
     pacer.Acquire(Direction::kSend, rank, 1024, [&order, name = name] { order += name; });

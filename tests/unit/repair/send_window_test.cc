@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "repair/pacer.h"
+
 namespace kintsugi::repair {
 namespace {
 
@@ -16,7 +18,7 @@ TEST(SendWindowTest, FillsALinkWithoutALongQueue) {
     int64_t link_free_time_us = 0, sent_bytes = 0, max_queue_delay_us = 0;
     for (int64_t now_us = 0; now_us < kDurationUs; acknowledgment_times_us.pop_front()) {
       while (!window.IsFull()) {
-        const int64_t size_bytes = std::min<int64_t>(window.GetMaxChunkSizeBytes(), 256 << 10);
+        const int64_t size_bytes = kMaxChunkSizeBytes;
         window.RecordSend(now_us, size_bytes);
         sent_bytes += size_bytes;
         max_queue_delay_us = std::max(max_queue_delay_us, link_free_time_us - now_us);

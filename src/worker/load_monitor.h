@@ -1,0 +1,39 @@
+#pragma once
+
+#include "io/event_loop.h"
+#include "io/file_system.h"
+#include "io/resource_budget.h"
+
+namespace kintsugi::worker {
+
+// Gives the ResourceBudget the main loop's queueing delay and the disk's counters, while the worker
+// has foreground work. An idle worker takes no samples.
+class LoadMonitor {
+ public:
+  LoadMonitor(EventLoop& loop, FileSystem& file_system, std::string data_directory,
+              ResourceBudget& budget);
+
+  // `activity_count` is the number of requests and log syncs so far.
+  void NoteActivity(uint64_t activity_count);
+
+ private:
+  void ScheduleSample();
+  void TakeSample(int64_t due_time_us);
+
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const std::string data_directory_;
+  ResourceBudget& budget_;
+  Metric& loop_delay_us_;
+  Metric& operation_limit_;
+  Metric& byte_limit_;
+  Metric& thread_limit_percent_;
+
+  uint64_t activity_count_ = 0;
+  int64_t activity_time_us_ = 0;
+  bool is_sampling_ = false;
+  DiskCounters disk_counters_;
+  Timer timer_;
+};
+
+}  // namespace kintsugi::worker

@@ -1,0 +1,128 @@
+#include "io/resource_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <vector>
+
+namespace kintsugi {
+namespace {
+
+constexpr int64_t kStepUs = 1000;
+constexpr int64_t kStallUs = 100'000;
+constexpr DiskCost kBlockCost = {1, 1 << 20};
+
+// A worker with one foreground read in each step. Its disk serves nothing for kStallUs once it has
+// exceeded its quota by that time's worth.
+class ResourceBudgetTest : public testing::Test {
+ protected:
+  // Each of `work_classes` asks for one slice in each step. Returns their slices per second.
+  std::map<WorkClass, double> RunLoad(int seconds, const std::vector<WorkClass>& work_classes) {
+    std::map<WorkClass, double> rates;
+    stall_count_ = 0;
+    for (const int64_t end_us = now_us_ + seconds * int64_t{1'000'000}; now_us_ < end_us;
+         now_us_ += kStepUs) {
+      if (has_foreground_) RunForeground();
+      recent_thread_count_ *= 0.99;
+      for (const WorkClass work_class : work_classes) {
+        if (budget_.TryAdmit(now_us_, work_class, kBlockCost) != 0) continue;
+        budget_.Charge(now_us_, work_class, {}, slice_duration_us_);
+        recent_thread_count_ += 0.01 * slice_duration_us_ / kStepUs;
+        rates[work_class] += 1.0 / seconds;
+        UseDisk(1);
+      }
+    }
+    return rates;
+  }
+  void UseDisk(double size_mib) {
+    excess_mib_ += size_mib;
+    unsampled_bytes_ += static_cast<int64_t>(size_mib * (1 << 20));
+  }
+  void RunForeground() {
+    UseDisk(unreported_mib_per_second_ * kStepUs / 1e6);
+    excess_mib_ = std::max(excess_mib_ - quota_mib_per_second_ * kStepUs / 1e6, 0.0);
+    const bool has_stalled = excess_mib_ > quota_mib_per_second_ * kStallUs / 1e6;
+    if (has_stalled) {
+      ++stall_count_;
+      now_us_ += kStallUs;
+      excess_mib_ = 0;
+    }
+    budget_.RecordForegroundIo(now_us_, {1, 0}, has_stalled ? kStallUs : 200);
+    if (now_us_ % (10 * kStepUs) != 0) return;
+    const double delay_us = 500 + recent_thread_count_ * loop_delay_per_thread_us_;
+    budget_.RecordSample(now_us_, static_cast<int64_t>(delay_us),
+                         {0, std::exchange(unsampled_bytes_, 0)});
+  }
+
+  ResourceBudget budget_{/*repair_yields=*/true};
+  bool has_foreground_ = true;
+  double quota_mib_per_second_ = 1e6;
+  double unreported_mib_per_second_ = 0;
+  double loop_delay_per_thread_us_ = 0;
+  int64_t slice_duration_us_ = 1000;
+
+  int64_t now_us_ = 1'000'000;
+  double excess_mib_ = 0;
+  int64_t unsampled_bytes_ = 0;
+  double recent_thread_count_ = 0;
+  int stall_count_ = 0;
+};
+
+using enum WorkClass;
+
+TEST_F(ResourceBudgetTest, LimitsNothingWithoutForegroundWork) {
+  has_foreground_ = false;
+  EXPECT_NEAR(RunLoad(1, {kCheckpoint})[kCheckpoint], 1000, 1);
+}
+
+TEST_F(ResourceBudgetTest, ReachesTheSpeedOfAFastDiskWithinTwoSeconds) {
+  RunLoad(2, {kRepair});
+  EXPECT_GT(RunLoad(1, {kRepair})[kRepair], 950);
+}
+
+TEST_F(ResourceBudgetTest, UsesWhatOthersLeaveOfAQuotaAndRarelyExceedsIt) {
+  quota_mib_per_second_ = 400;
+  unreported_mib_per_second_ = 150;
+  RunLoad(5, {kRepair});
+  EXPECT_GT(RunLoad(120, {kRepair})[kRepair], 180);
+  EXPECT_LE(stall_count_, 8);
+}
+
+TEST_F(ResourceBudgetTest, PrefersRepairButStarvesNoClass) {
+  quota_mib_per_second_ = 250;
+  auto rates = RunLoad(60, {kCheckpoint, kMaintenance, kLong, kRepair});
+  EXPECT_GT(rates[kRepair], 5 * rates[kLong]);
+  EXPECT_GT(rates[kLong], rates[kMaintenance]);
+  EXPECT_GT(rates[kMaintenance], 8);
+  EXPECT_GT(rates[kCheckpoint], 2);
+}
+
+TEST_F(ResourceBudgetTest, KeepsTheLoopDelayNearItsBaseline) {
+  slice_duration_us_ = 5000;
+  loop_delay_per_thread_us_ = 600;
+  RunLoad(10, {});
+  RunLoad(20, {kRepair});
+  EXPECT_GT(recent_thread_count_, 1.5);
+  EXPECT_LT(recent_thread_count_, 3);
+}
+
+TEST_F(ResourceBudgetTest, RepairContinuesUnderLastingOverload) {
+  slice_duration_us_ = 5000;
+  loop_delay_per_thread_us_ = 1e6;
+  RunLoad(10, {kRepair});
+  EXPECT_NEAR(RunLoad(10, {kRepair})[kRepair], 50, 5);
+}
+
+TEST_F(ResourceBudgetTest, CheckpointsAccelerateWithTheirUrgency) {
+  RunLoad(1, {});
+  double previous_rate = RunLoad(5, {kCheckpoint})[kCheckpoint];
+  EXPECT_NEAR(previous_rate, 50, 5);
+  for (const double urgency : {0.3, 0.6, 1.0}) {
+    budget_.SetCheckpointUrgency(urgency);
+    const double rate = RunLoad(5, {kCheckpoint})[kCheckpoint];
+    EXPECT_GT(rate, 2 * std::exchange(previous_rate, rate));
+  }
+}
+
+}  // namespace
+}  // namespace kintsugi
