@@ -29,6 +29,7 @@ ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, ResourceScheduler& resou
 }
 
 void ImageSender::SendOpen(const replication::EpochHistory& history) {
+  if (!channel_) return;  // The owner has yet to handle on_failure.
   rpc::CopyRequest request;
   *request.mutable_history() = history;
   Send(rpc::CopyRequest::OPEN, std::move(request));
