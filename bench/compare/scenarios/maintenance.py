@@ -122,7 +122,7 @@ def measure_under_load(run: Run, name: str, operate: Callable[[Kintsugi], Figure
     report = load.result()
     first_second = int(report["fault_time_seconds"]) + ignored_seconds
     seconds = [second["all"] for second in report["seconds"][first_second:]]
-    healthy = run.run_bench(f"{name}-healthy", f"--rate={report['offered_rate']}",
+    healthy = run.run_bench(f"{name}-healthy", f"--rate={report['offered_rate']:.0f}",
                             f"--duration={len(seconds)}")["windows"]["whole_run"]["all"]
     figures |= {"offered operations/s": report["offered_rate"],
                 "failed requests": report["windows"]["whole_run"]["all"]["failed_count"],
