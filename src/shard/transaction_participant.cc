@@ -41,7 +41,7 @@ TransactionParticipant::TransactionParticipant(LeaderContext& context)
       queues_(context.queues),
       responder_(context.responder),
       lock_waits_(host_, transactions_),
-      resolver_(host_, store_, transactions_,
+      resolver_(host_, store_, context.replicator, transactions_,
                 [this](rpc::Request message) { SubmitOwnRequest(std::move(message)); }),
       wake_timer_(host_.loop()) {}
 

@@ -54,9 +54,12 @@ bool TransactionResolver::Poll() {
   for (const auto& [key, decision] : state.decisions()) {
     const auto [found, is_new] = deliveries_.try_emplace(key);
     Delivery& delivery = found->second;
+    if (is_new) delivery.lsn = store_.last_lsn();
     if (now_us < delivery.next_attempt_time_us) continue;
     delivery.next_attempt_time_us = now_us + kDeliveryIntervalUs;
-    if (!is_new) DeliverDecision(decision, delivery);
+    const bool is_committed = delivery.lsn <= replicator_.commit_lsn() ||
+                              !KINTSUGI_SAFETY_RULE("deliver_committed_decisions");
+    if (!is_new && is_committed) DeliverDecision(decision, delivery);
   }
   return has_work;
 }

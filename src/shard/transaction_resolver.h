@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "replication/replicator.h"
 #include "replication/shard_store.h"
 #include "shard/transaction_table.h"
 
@@ -19,15 +20,21 @@ rpc::Request MakeCommitPreparedRequest(ShardId shard_id, const rpc::TransactionI
 class TransactionResolver {
  public:
   // `submit` queues a request on this shard's own leader.
-  TransactionResolver(Host& host, const ShardStore& store, const TransactionTable& transactions,
-                      Function<void(rpc::Request)> submit)
-      : host_(host), store_(store), transactions_(transactions), submit_(std::move(submit)) {}
+  TransactionResolver(Host& host, const ShardStore& store, const Replicator& replicator,
+                      const TransactionTable& transactions, Function<void(rpc::Request)> submit)
+      : host_(host),
+        store_(store),
+        replicator_(replicator),
+        transactions_(transactions),
+        submit_(std::move(submit)) {}
 
   // Requires store.is_state_current(). Returns whether anything is unresolved.
   bool Poll();
 
  private:
   struct Delivery {
+    Lsn lsn =
+        0;  // At or after the decision's entry. Until it is committed, a failover may lose that.
     int64_t next_attempt_time_us = 0;
     rpc::Timestamp timestamp;
     std::set<ShardId> committed_shard_ids;
@@ -40,6 +47,7 @@ class TransactionResolver {
 
   Host& host_;
   const ShardStore& store_;
+  const Replicator& replicator_;
   const TransactionTable& transactions_;
   Function<void(rpc::Request)> submit_;
   int64_t next_poll_time_us_ = 0;
