@@ -67,4 +67,5 @@ with a forced commit before each long read.
 
 Runs of one build differ by up to 7% even without the first, so they cannot resolve a cost of 2%. The mix
 gains beside scans, which no longer hold writes for a commit, and the scans pay with a replay. Two runs with
-24 readers failed. Their error output was lost, and the failure has not been reproduced.
+24 readers failed. Their error output was lost, and the cause is unknown: 60 more runs passed, but none
+exceeded 183,000 operations per second.
