@@ -280,7 +280,7 @@ Result<std::vector<storage::LogRecord>> Replicator::ReadEntries(Replica& replica
     KINTSUGI_PROBE("replicator.background_log_read");
     const auto read = replica.log_read = std::make_shared<LogRead>(LogRead{first_lsn});
     host_.loop().RunInBackground(
-        Lane::kGeneral,
+        Lane::kPageReads,
         [read,
          read_records = host_.log().PrepareRead(store_.shard_id(), first_lsn, kMaxAppendBytes)] {
           read->records = read_records();

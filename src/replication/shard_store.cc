@@ -8,6 +8,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
+#include "replication/replay_prefetcher.h"
 #include "storage/non_blocking_scope.h"
 
 namespace kintsugi::replication {
@@ -224,8 +225,11 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
                commit_lsn, is_skipped, progress](Core& core) -> Status {
     ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
     rpc::LogEntry::Kind kind = rpc::LogEntry::NO_OPERATION;
-    for (const storage::LogRecord& record : records) {
+    ReplayPrefetcher prefetcher(core.file);
+    for (std::span remaining(records); !remaining.empty(); remaining = remaining.subspan(1)) {
+      const storage::LogRecord& record = remaining.front();
       if (record.lsn > lsn || kind == rpc::LogEntry::VERIFY) break;
+      RETURN_IF_ERROR(prefetcher.PrepareNextRecord(remaining));
       ASSIGN_OR_RETURN(kind,
                        ReplayEntry(core.file, core.state, record.lsn, record.payload, is_skipped));
     }
@@ -310,9 +314,9 @@ void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> sna
 void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
   auto reads = std::make_shared<ForegroundReads>();
   host_.loop().RunInBackground(
-      Lane::kStatements,
+      Lane::kPageReads,
       [core = core_, &loop = host_.loop(), reads, page_number] {
-        reads->Measure(loop, [&] { core->file.PrefetchPage(page_number); });
+        reads->Measure(loop, [&] { core->file.PrefetchPages({&page_number, 1}); });
       },
       lifetime_.Guard([this, reads, done = std::move(done)]() mutable {
         reads->Report(host_.resources());

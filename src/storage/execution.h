@@ -84,7 +84,7 @@ enum class ExecuteOutcome : uint8_t {
   kBudgetExceeded,  // kWorkBudgetExceededCode.
   kResultTooLarge,  // 54000: max_result_bytes.
   kCancelled,       // 57014.
-  // 55000: avoids_disk_reads. Repeat the statement after ShardFile::PrefetchPage.
+  // 55000: avoids_disk_reads. Repeat the statement after ShardFile::PrefetchPages.
   kPageNotInMemory,
   // An I/O error (58030), a full disk (53100), a bad checksum (XX001) or memory exhaustion (53200).
   // A ShardFile's connection must not be used again until ShardFile::Close.

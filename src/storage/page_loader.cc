@@ -35,11 +35,17 @@ void AdvisePages(File& file, PageNumber missed_page_number, PageMask pages, Cach
 
 DiskCost TakeThreadDiskReads() { return std::exchange(thread_disk_reads, {}); }
 
+DiskCost GetThreadDiskReads() { return thread_disk_reads; }
+
 Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState& state,
                                     PageNumber page_number, char* output, ReadMode mode) {
   const uint64_t offset = GetPageOffset(page_number);
   const PageKey key = state.MakeKey(page_number);
-  const int64_t distance = mode == ReadMode::kPrefetch ? INT32_MAX : state.NoteRead(page_number);
+  if (mode == ReadMode::kPrefetch) {
+    StartRead(*file, key, {.file = file, .page_number = page_number}, /*is_read_next=*/true);
+    return file->Read(offset, {output, kPageSize});
+  }
+  const int64_t distance = state.NoteRead(page_number);
   // A failed ReadIfCached starts to read its page alone, which rules out one read of several.
   const bool probes = state.has_recent_miss();
   if (!probes || file->FindUncachedBlocks(offset, 1) == 0) {
@@ -60,15 +66,22 @@ Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState
     pending_contexts_[key % pending_contexts_.size()] = {key, context};
     return MakeError(kNotCachedCode, "not cached");
   }
-  StartRead(file, key,
-            {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan});
+  StartRead(*file, key,
+            {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan},
+            /*is_read_next=*/true);
   return file->Read(offset, {output, kPageSize});
 }
 
-void PageLoader::StartRead(const std::shared_ptr<File>& file, PageKey key, Window window) {
+void PageLoader::StartPrefetch(const std::shared_ptr<File>& file, FileState& state,
+                               PageNumber page_number) {
+  StartRead(*file, state.MakeKey(page_number), {.file = file, .page_number = page_number},
+            /*is_read_next=*/false);
+}
+
+void PageLoader::StartRead(File& file, PageKey key, Window window, bool is_read_next) {
   const PageNumber page_number = window.page_number;
   // The kernel would split the read at a cached page.
-  window.readable_pages = SelectRunAroundMiss(FindUncachedPages(*file, page_number));
+  window.readable_pages = SelectRunAroundMiss(FindUncachedPages(file, page_number));
   std::unique_lock lock(mutex_);
   if (MarkNeeded(key, /*is_miss=*/true)) return;
   window.context = TakeContext(key, window.context);
@@ -76,7 +89,9 @@ void PageLoader::StartRead(const std::shared_ptr<File>& file, PageKey key, Windo
   window.read_pages = pages;
   const Window closed_window = OpenWindow(key, std::move(window));
   lock.unlock();
-  if (pages != kMissedPageMask) AdvisePages(*file, page_number, pages, CacheAdvice::kWillNeed);
+  if (pages != kMissedPageMask || !is_read_next) {
+    AdvisePages(file, page_number, pages, CacheAdvice::kWillNeed);
+  }
   thread_disk_reads.operation_count += 1;
   thread_disk_reads.size_bytes += std::popcount(pages) * int64_t{kPageSize};
   ReleasePages(closed_window);

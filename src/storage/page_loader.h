@@ -17,6 +17,8 @@ namespace kintsugi::storage {
 
 // Returns what PageLoader has read from the disk on this thread since the last call.
 DiskCost TakeThreadDiskReads();
+// The same, but it resets nothing.
+DiskCost GetThreadDiskReads();
 
 // Reads single pages of a worker's shard files through the operating system's cache, in place of
 // that system's read-ahead. Thread-safe.
@@ -49,6 +51,8 @@ class PageLoader {
   // Returns the number of bytes read. Requires that `mode` is not kUncached.
   Result<size_t> ReadPage(const std::shared_ptr<File>& file, FileState& state, uint32_t page_number,
                           char* output, ReadMode mode);
+  // Starts to read a page that kOnlyCached has missed, and does not wait for it.
+  void StartPrefetch(const std::shared_ptr<File>& file, FileState& state, uint32_t page_number);
 
  private:
   static constexpr size_t kWindowCount = 256;
@@ -70,8 +74,9 @@ class PageLoader {
   // Returns the window that it closes.
   Window OpenWindow(PageKey key, Window window);
 
-  // Starts to read the missed page and its predicted neighbours.
-  void StartRead(const std::shared_ptr<File>& file, PageKey key, Window window);
+  // Starts to read the missed page and its predicted neighbours. If it has none and `is_read_next`,
+  // the caller's read starts it.
+  void StartRead(File& file, PageKey key, Window window, bool is_read_next);
   static void ReleasePages(const Window& window);
 
   std::atomic<uint64_t> last_file_id_ = 0;

@@ -250,16 +250,30 @@ bool PageStore::IsCached(uint64_t offset, uint64_t size_bytes) const {
   return file == nullptr || file->IsCached(offset, size_bytes);
 }
 
-void PageStore::PrefetchPage(PageNumber page_number) const {
-  std::unique_lock lock(mutex_);
-  const PageHandle page = FindPage(page_number);
-  // A snapshot may need the file's version of a page that has changed since.
-  const bool reads_file = page_number <= file_page_count_ && (!page || !snapshots_.empty());
-  lock.unlock();
+void PageStore::PrefetchPages(std::span<const PageNumber> page_numbers) const {
   char bytes[kPageSize];
-  if (page) std::ignore = page->Read(bytes);
-  // Beside a checkpoint, the read may see a torn page.
-  if (reads_file) std::ignore = ReadFilePage(page_number, bytes, ReadMode::kPrefetch);
+  absl::InlinedVector<PageNumber, 1> file_page_numbers;
+  for (const PageNumber page_number : page_numbers) {
+    std::unique_lock lock(mutex_);
+    const PageHandle page = FindPage(page_number);
+    // A snapshot may need the file's version of a page that has changed since.
+    const bool reads_file = page_number <= file_page_count_ &&
+                            (!page || !std::ranges::all_of(snapshots_, [](const auto& snapshot) {
+                              return snapshot.expired();
+                            }));
+    lock.unlock();
+    // The miss has already started this read.
+    if (page) std::ignore = page->Read(bytes);
+    if (!reads_file) continue;
+    file_page_numbers.push_back(page_number);
+    if (page_numbers.size() > 1) {
+      pool_->loader().StartPrefetch(GetFile()->file(), read_state_, page_number);
+    }
+  }
+  // Beside a checkpoint, a read may see a torn page.
+  for (const PageNumber page_number : file_page_numbers) {
+    std::ignore = ReadFilePage(page_number, bytes, ReadMode::kPrefetch);
+  }
 }
 
 PageNumber PageStore::GetPageCount() const {
@@ -386,8 +400,8 @@ Status PageWriter::WritePage(PageNumber page_number, const char* page) {
   PageBlock bytes = AllocatePageBlock();
   std::memcpy(bytes.get(), page, kPageSize);
   SetPageChecksum(page_number, bytes.get());
-  ASSIGN_OR_RETURN(PageHandle stored,
-                   store_->pool().Store(std::move(bytes), pages_.size() > kBulkPageCount));
+  PagePool& pool = store_ ? store_->pool() : snapshot_->store().pool();
+  ASSIGN_OR_RETURN(PageHandle stored, pool.Store(std::move(bytes), pages_.size() > kBulkPageCount));
   pages_[page_number] = std::move(stored);
   page_count_ = std::max(page_count_, page_number);
   return {};

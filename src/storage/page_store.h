@@ -53,8 +53,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   uint64_t EvictPages();
   EvictionSizes GetEvictionSizes() const;
   bool IsCached(uint64_t offset, uint64_t size_bytes) const;
-  // Loads the page for which a read with kOnlyCached has failed. Errors are left to its next read.
-  void PrefetchPage(PageNumber page_number) const;
+  // Loads the pages that reads with kOnlyCached have missed. Errors are left to their next reads.
+  void PrefetchPages(std::span<const PageNumber> page_numbers) const;
 
   PageNumber GetPageCount() const;
   uint64_t GetUncheckpointedPageCount() const;

@@ -281,8 +281,8 @@ uint64_t ShardFile::GetSizeBytes() const {
   return closed_size_bytes_;
 }
 
-void ShardFile::PrefetchPage(uint32_t page_number) const {
-  if (const std::shared_ptr<PageStore> store = GetStore()) store->PrefetchPage(page_number);
+void ShardFile::PrefetchPages(std::span<const uint32_t> page_numbers) const {
+  if (const std::shared_ptr<PageStore> store = GetStore()) store->PrefetchPages(page_numbers);
 }
 
 Status ShardFile::Checkpoint() {

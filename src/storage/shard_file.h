@@ -122,8 +122,8 @@ class ShardFile {
   // The size as of the last commit. Asks the file system if the shard was never opened.
   uint64_t GetSizeBytes() const;
 
-  // Blocking. Reads a page into the operating system's cache. Errors are left to its next read.
-  void PrefetchPage(uint32_t page_number) const;
+  // Blocking. Reads pages into the caches, all at once. Errors are left to their next reads.
+  void PrefetchPages(std::span<const uint32_t> page_numbers) const;
 
   // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
   // After a failure the commits stay in memory, and it may be called again. It fails
