@@ -13,6 +13,9 @@ constexpr int64_t kMaxRetryDelayUs = 20'000;
 // By WorkClass.
 constexpr std::array<int64_t, kWorkClassCount> kToleratedDebtUs = {15'000, 5'000, 0, 0};
 constexpr std::array<double, kWorkClassCount> kMinShares = {0.25, 0.1, 0.05, 0.02};
+// However long slices take, the classes' shares of the CPU are shares of at least this.
+constexpr double kMinSlicesPerSecond = 100;
+constexpr int64_t kSmoothedSliceCount = 8;
 
 constexpr double kMinCheckpointDutyCycle = 0.05;
 constexpr double kMaxCheckpointPauseUs = 200'000;
@@ -39,8 +42,8 @@ constexpr double kDiskStartFactor = 1.3;
 constexpr double kDiskIncreaseFactor = 1.03;
 constexpr double kDiskHoldFactor = 1.0002;
 
-constexpr double kToleratedLoopDelayFactor = 1.5;
-constexpr double kToleratedLoopDelayUs = 1000;
+// A target relative to the delay without background work would load the busiest machines most.
+constexpr double kTargetLoopDelayUs = 2500;
 constexpr double kThreadGain = 0.1;
 // A limit that is far above the achieved rate would allow a burst when the bottleneck goes away.
 constexpr double kMaxHeadroomFactor = 2;
@@ -48,10 +51,6 @@ constexpr double kMaxHeadroomFactor = 2;
 // The weights of one window in a baseline, without and with background work.
 constexpr double kBaselineWeight = 0.02;
 constexpr double kLoadedBaselineWeight = 0.0001;
-
-void UpdateBaseline(double sample_us, double weight, double& baseline_us) {
-  if (sample_us != 0) baseline_us += (sample_us - baseline_us) * weight;
-}
 
 }  // namespace
 
@@ -75,7 +74,7 @@ int64_t ResourceBudget::TryAdmit(int64_t now_us, WorkClass work_class, DiskCost 
     if (work_class == WorkClass::kCheckpoint) {
       const double factor = std::pow(kMinCheckpointDutyCycle, checkpoint_urgency_ - 1) - 1;
       delay_us = checkpoint_end_time_us_ - now_us +
-                 std::llround(std::min(factor * checkpoint_duration_us_, kMaxCheckpointPauseUs));
+                 std::llround(std::min(factor * slice_durations_us_[index], kMaxCheckpointPauseUs));
       if (delay_us > 0) return std::min(delay_us, kMaxRetryDelayUs);
     }
     const auto wait_for = [&](RateLimit& limit) {
@@ -89,18 +88,20 @@ int64_t ResourceBudget::TryAdmit(int64_t now_us, WorkClass work_class, DiskCost 
     delay_us = std::min({delay_us, guaranteed_times_us_[index] - now_us, kMaxRetryDelayUs});
   }
   if (delay_us > 0) return delay_us;
-  Consume(now_us, work_class, cost, /*thread_time_us=*/0);
+  Consume(now_us, work_class, cost, slice_durations_us_[index]);
   return 0;
 }
 
-void ResourceBudget::Charge(int64_t now_us, WorkClass work_class, DiskCost cost,
-                            int64_t thread_time_us) {
+void ResourceBudget::Charge(int64_t now_us, WorkClass work_class, DiskCost cost) {
   const std::lock_guard lock(mutex_);
-  Consume(now_us, work_class, cost, thread_time_us);
-  if (work_class == WorkClass::kCheckpoint && thread_time_us != 0) {
-    checkpoint_end_time_us_ = now_us;
-    checkpoint_duration_us_ = thread_time_us;
-  }
+  Consume(now_us, work_class, cost, /*thread_time_us=*/0);
+}
+
+void ResourceBudget::RecordSlice(int64_t now_us, WorkClass work_class, int64_t duration_us) {
+  const std::lock_guard lock(mutex_);
+  int64_t& mean_us = slice_durations_us_[static_cast<size_t>(work_class)];
+  mean_us += (std::min(duration_us, kWindowUs) - mean_us) / kSmoothedSliceCount;
+  if (work_class == WorkClass::kCheckpoint) checkpoint_end_time_us_ = now_us;
 }
 
 void ResourceBudget::SetCheckpointUrgency(double urgency) {
@@ -120,17 +121,19 @@ void ResourceBudget::Consume(int64_t now_us, WorkClass work_class, DiskCost cost
   if (now_us >= idle_time_us_) return;
   const double thread_seconds = static_cast<double>(thread_time_us) / 1e6;
   ConsumeDisk(now_us, cost);
-  thread_seconds_.Consume(now_us - thread_time_us, thread_seconds);
+  thread_seconds_.Consume(now_us, thread_seconds);
   window_.has_background_io |= cost.operation_count != 0;
-  const double duration_us =
-      std::max({operations_.GetDurationUs(static_cast<double>(cost.operation_count)),
-                bytes_.GetDurationUs(static_cast<double>(cost.size_bytes)),
-                thread_seconds_.GetDurationUs(thread_seconds)});
+  const double share = GetMinShare(work_class);
+  const double interval_us =
+      std::max(
+          {operations_.GetDurationUs(static_cast<double>(cost.operation_count)),
+           bytes_.GetDurationUs(static_cast<double>(cost.size_bytes)),
+           std::min(thread_seconds_.GetDurationUs(thread_seconds), 1e6 / kMinSlicesPerSecond)}) /
+      share;
   int64_t& time_us = guaranteed_times_us_[static_cast<size_t>(work_class)];
   // What a class gets beyond its minimum share is not held against it for long.
-  time_us = std::min<int64_t>(
-      std::max(time_us, now_us) + std::llround(duration_us / GetMinShare(work_class)),
-      now_us + kIdleTimeoutUs);
+  time_us = std::min<int64_t>(std::max(time_us, now_us) + std::llround(interval_us),
+                              now_us + kIdleTimeoutUs);
 }
 
 void ResourceBudget::ConsumeDisk(int64_t now_us, DiskCost cost) {
@@ -169,8 +172,8 @@ void ResourceBudget::RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCos
   AdjustThreadLimit(now_us, window);
   const double weight =
       thread_seconds_.rate() < kMinThreadCount / 2 ? kBaselineWeight : kLoadedBaselineWeight;
-  UpdateBaseline(window.io_latency.GetMeanUs(), weight, baseline_io_latency_us_);
-  UpdateBaseline(window.loop_delay.GetMeanUs(), weight, baseline_loop_delay_us_);
+  if (window.io_latency.count == 0) return;
+  baseline_io_latency_us_ += (window.io_latency.GetMeanUs() - baseline_io_latency_us_) * weight;
 }
 
 void ResourceBudget::AdjustDiskLimits(int64_t now_us, const Window& window) {
@@ -198,19 +201,20 @@ void ResourceBudget::AdjustDiskLimits(int64_t now_us, const Window& window) {
   const int64_t hold_us =
       is_at_quota ? std::min(stall_us * kHoldTimePerStallTime, kMaxHoldUs) : kMinHoldUs;
   busiest.hold_end_time_us = std::max(busiest.hold_end_time_us, now_us + hold_us);
-  busiest.SetLimit(kDiskDecreaseFactor * std::max(busiest.limit(), busiest.rate()));
+  busiest.SetLimit(kDiskDecreaseFactor *
+                   std::max(is_at_quota ? 0 : busiest.limit(), busiest.rate()));
 }
 
 void ResourceBudget::AdjustThreadLimit(int64_t now_us, const Window& window) {
   const bool is_limiting = thread_seconds_.EndWindow(now_us - window.start_time_us);
   const double limit = thread_seconds_.limit();
-  if (limit > kMaxHeadroomFactor * thread_seconds_.rate()) {
-    return thread_seconds_.SetLimit(limit + (kInitialThreadCount - limit) * kBaselineWeight);
+  const double error = std::max(1 - window.loop_delay.GetMeanUs() / kTargetLoopDelayUs, -2.0);
+  if (error > 0 && !is_limiting && limit >= kInitialThreadCount) {
+    const double max_limit =
+        std::max(kInitialThreadCount, kMaxHeadroomFactor * thread_seconds_.rate());
+    return thread_seconds_.SetLimit(std::min(limit, max_limit));
   }
-  const double target_us =
-      baseline_loop_delay_us_ * kToleratedLoopDelayFactor + kToleratedLoopDelayUs;
-  const double error = std::max(1 - window.loop_delay.GetMeanUs() / target_us, -2.0);
-  if (error < 0 || is_limiting) thread_seconds_.SetLimit(limit * (1 + kThreadGain * error));
+  thread_seconds_.SetLimit(limit * (1 + kThreadGain * error));
 }
 
 ResourceBudget::Limits ResourceBudget::GetLimits() const {

@@ -31,7 +31,9 @@ class ResourceBudget {
 
   // Returns 0 and charges `cost` if the slice may start, and else the time until the next attempt.
   int64_t TryAdmit(int64_t now_us, WorkClass work_class, DiskCost cost);
-  void Charge(int64_t now_us, WorkClass work_class, DiskCost cost, int64_t thread_time_us);
+  void Charge(int64_t now_us, WorkClass work_class, DiskCost cost);
+  // Reports a finished slice. Each admission is charged the recent mean duration of its class.
+  void RecordSlice(int64_t now_us, WorkClass work_class, int64_t duration_us);
   // From 0, at which checkpoints run a twentieth of the time, to 1, at which they never wait.
   void SetCheckpointUrgency(double urgency);
 
@@ -81,14 +83,13 @@ class ResourceBudget {
   std::array<int64_t, kWorkClassCount> guaranteed_times_us_ = {};
   double checkpoint_urgency_ = 0;
   int64_t checkpoint_end_time_us_ = 0;
-  int64_t checkpoint_duration_us_ = 0;
+  std::array<int64_t, kWorkClassCount> slice_durations_us_ = {};
 
   // What was charged, and has not appeared in the device's counters yet.
   DiskCost unmatched_cost_;
   int64_t idle_time_us_ = 0;  // From then on, the foreground counts as idle.
   Window window_;
   double baseline_io_latency_us_ = 0;
-  double baseline_loop_delay_us_ = 0;
 };
 
 }  // namespace kintsugi

@@ -22,7 +22,7 @@ void SliceQueue::RunSlice(WorkClass work_class, DiskCost cost, Callback work, Ca
     *duration_us = loop.GetMonotonicTimeUs() - start_time_us;
   };
   auto finish = lifetime_.Guard([this, work_class, duration_us, done = std::move(done)]() mutable {
-    budget_.Charge(loop_.GetMonotonicTimeUs(), work_class, {}, *duration_us);
+    budget_.RecordSlice(loop_.GetMonotonicTimeUs(), work_class, *duration_us);
     done();
   });
   Admit(work_class, cost,
@@ -32,7 +32,7 @@ void SliceQueue::RunSlice(WorkClass work_class, DiskCost cost, Callback work, Ca
 }
 
 void SliceQueue::Charge(WorkClass work_class, DiskCost cost) {
-  budget_.Charge(loop_.GetMonotonicTimeUs(), work_class, cost, /*thread_time_us=*/0);
+  budget_.Charge(loop_.GetMonotonicTimeUs(), work_class, cost);
 }
 
 void SliceQueue::RecordForegroundIo(DiskCost cost, int64_t latency_us) {

@@ -185,7 +185,7 @@ void CheckpointScheduler::StartStep(int64_t size_bytes) {
     return store->RunCheckpointStep(
         size_bytes, lifetime_.Guard([this, shard_id, start_time_us](bool is_finished) {
           const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-          budget_.Charge(now_us, WorkClass::kCheckpoint, {}, now_us - start_time_us);
+          budget_.RecordSlice(now_us, WorkClass::kCheckpoint, now_us - start_time_us);
           FinishStep(shard_id, is_finished);
         }));
   }

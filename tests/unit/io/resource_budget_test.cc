@@ -26,7 +26,7 @@ class ResourceBudgetTest : public testing::Test {
       recent_thread_count_ *= 0.99;
       for (const WorkClass work_class : work_classes) {
         if (budget_.TryAdmit(now_us_, work_class, kBlockCost) != 0) continue;
-        budget_.Charge(now_us_, work_class, {}, slice_duration_us_);
+        budget_.RecordSlice(now_us_, work_class, slice_duration_us_);
         recent_thread_count_ += 0.01 * slice_duration_us_ / kStepUs;
         rates[work_class] += 1.0 / seconds;
         UseDisk(1);
@@ -97,9 +97,9 @@ TEST_F(ResourceBudgetTest, PrefersRepairButStarvesNoClass) {
   EXPECT_GT(rates[kCheckpoint], 2);
 }
 
-TEST_F(ResourceBudgetTest, KeepsTheLoopDelayNearItsBaseline) {
+TEST_F(ResourceBudgetTest, KeepsTheLoopDelayNearItsTarget) {
   slice_duration_us_ = 5000;
-  loop_delay_per_thread_us_ = 600;
+  loop_delay_per_thread_us_ = 1000;
   RunLoad(10, {});
   RunLoad(20, {kRepair});
   EXPECT_GT(recent_thread_count_, 1.5);
