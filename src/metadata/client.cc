@@ -15,9 +15,11 @@
 namespace kintsugi::metadata {
 namespace {
 
-// How long an exclusive lock may stop new statements while it waits for running ones.
-constexpr int64_t kFirstDrainTimeoutUs = 100 * kMicrosecondsPerMillisecond;
+// How long an exclusive lock may stop new statements while it waits for running ones. The timeout
+// doubles after kShortAttemptCount attempts, because overlapping long statements would starve it.
+constexpr int64_t kFirstDrainTimeoutUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
+constexpr int kShortAttemptCount = 8;
 constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
 constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;
 
@@ -85,7 +87,7 @@ void Client::Refresh() {
 void Client::ReportApplied() {
   std::vector<LockId> drained_ids;
   std::vector<LockId> undrained_ids;
-  for (const auto& lock : snapshot_->exclusive_locks) {
+  for (const auto& lock : snapshot_->draining_locks) {
     (absl::c_linear_search(acknowledged_lock_ids_, lock->id) ? drained_ids : undrained_ids)
         .push_back(lock->id);
   }
@@ -236,17 +238,29 @@ Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us)
   }
 }
 
+Task<Status> Client::WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us) {
+  CO_ASSIGN_OR_RETURN(const LockHandle handle,
+                      co_await RequestLocks(LOCK_DRAIN, table_ids, deadline_us));
+  CO_ASSIGN_OR_RETURN(const bool is_drained, co_await WaitUntilDrained(handle.id(), deadline_us));
+  co_return is_drained ? Status() : MakeLockTimeoutError();
+}
+
 Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
                                               int64_t timeout_us) {
   const int64_t deadline_us =
       timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us;
-  for (int64_t drain_timeout_us = kFirstDrainTimeoutUs;;
-       drain_timeout_us = std::min(2 * drain_timeout_us, kMaxDrainTimeoutUs)) {
+  if (mode == LOCK_SCHEMA) {
     CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
-    if (mode == LOCK_SCHEMA) {
-      KINTSUGI_PROBE("metadata.schema_lock_granted");
-      co_return std::move(handle);
+    KINTSUGI_PROBE("metadata.schema_lock_granted");
+    co_return std::move(handle);
+  }
+  int64_t drain_timeout_us = kFirstDrainTimeoutUs;
+  for (int attempt = 0;; ++attempt) {
+    if (attempt >= kShortAttemptCount) {
+      drain_timeout_us = std::min(2 * drain_timeout_us, kMaxDrainTimeoutUs);
     }
+    CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us));
+    CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
     KINTSUGI_PROBE("metadata.exclusive_lock_granted");
     const int64_t drain_deadline_us =
         std::min(deadline_us, loop_.GetMonotonicTimeUs() + drain_timeout_us);

@@ -97,14 +97,14 @@ class Client {
 
   // Takes all the locks or none, first come first served; snapshot() then includes everything
   // before the grant. LOCK_EXCLUSIVE also waits until every SQL loop of every live coordinator has
-  // acknowledged it. While that takes long, it releases and requests the lock again, with growing
-  // deadlines, so that traffic does not queue behind a slow transaction. Fails with 55P03 after
-  // `timeout_us`, unless that is 0, and with 40001 if the session ends. To cancel, destroy the
-  // task.
+  // acknowledged it. So that traffic does not queue behind a slow transaction, it waits for those
+  // under LOCK_DRAIN first, and starts again if another one delays the acknowledgement. Fails with
+  // 55P03 after `timeout_us`, unless that is 0, and with 40001 if the session ends. To cancel,
+  // destroy the task.
   Task<Result<LockHandle>> AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t timeout_us);
-  // Says that no statement of this loop uses the tables of an element of
-  // snapshot()->exclusive_locks any more. Idempotent.
+  // Says that this loop has ended the statements that an element of
+  // snapshot()->draining_locks waits for. Idempotent.
   void AcknowledgeLock(LockId lock_id);
 
   // Reserves up to `value_count` values. Fails with 2200H at the sequence's limit, and with 42P01
@@ -137,6 +137,7 @@ class Client {
   void PostReport();
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us);
+  Task<Status> WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us);
   // Returns false if `deadline_us` passes first.
   Task<Result<bool>> WaitUntilDrained(LockId lock_id, int64_t deadline_us);
 

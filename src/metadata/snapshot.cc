@@ -170,9 +170,12 @@ std::vector<LockDescription> Snapshot::DescribeLocks() const {
   std::vector<LockDescription> rows;
   for (const auto& lock : locks) {
     for (TableId table_id : lock->table_ids) {
-      rows.push_back(
-          {GetTableResource(*catalog, table_id), lock->mode == LOCK_SCHEMA ? "schema" : "exclusive",
-           FindSession(lock->session_id)->node_id, lock->grant_index != 0, lock->acquired_at_us});
+      rows.push_back({GetTableResource(*catalog, table_id),
+                      lock->mode == LOCK_SCHEMA  ? "schema"
+                      : lock->mode == LOCK_DRAIN ? "drain"
+                                                 : "exclusive",
+                      FindSession(lock->session_id)->node_id, lock->grant_index != 0,
+                      lock->acquired_at_us});
     }
   }
   repairs.Visit([&](const Repair& repair) { DescribeRepairLocks(*this, repair, rows); });

@@ -146,6 +146,7 @@ struct Lock {
   LogIndex request_index = 0;
   LogIndex grant_index = 0;  // 0 while it waits.
   int64_t acquired_at_us = 0;
+  std::optional<IndexBuildProgress> index_build;
 };
 
 struct Session {
@@ -258,9 +259,9 @@ struct Snapshot {
   IdTable<SequenceCounter> sequences;
   std::vector<Session> sessions;
   std::vector<std::shared_ptr<const Lock>> locks;  // Granted and waiting, in request order.
-  // The granted locks of mode LOCK_EXCLUSIVE; usually empty. No new statement may start on their
-  // tables, and each SQL loop calls Client::AcknowledgeLock once its running ones have ended.
-  std::vector<std::shared_ptr<const Lock>> exclusive_locks;
+  // The granted locks of the modes LOCK_DRAIN and LOCK_EXCLUSIVE; usually empty. Each SQL loop
+  // calls Client::AcknowledgeLock once the statements that were running on their tables have ended.
+  std::vector<std::shared_ptr<const Lock>> draining_locks;
   std::vector<TableId> write_blocked_table_ids;  // Sorted.
   RepairSettings repair_settings;
   bool is_rebalancing = false;

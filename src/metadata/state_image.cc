@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/image.pb.h"
+#include "metadata/legacy_schema.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -178,8 +179,10 @@ void EncodeGroup(const State& state, const Group& group, image::Group& output) {
 
 void DecodeGroup(const image::Group& input, State& state) {
   auto history = std::make_shared<std::vector<std::shared_ptr<const rpc::SchemaChange>>>();
-  for (const rpc::SchemaChange& change : input.schema_history()) {
-    history->push_back(std::make_shared<const rpc::SchemaChange>(change));
+  for (rpc::SchemaChange change : input.schema_history()) {
+    ConvertLegacyStatements(change.statements(), *change.mutable_steps());
+    change.clear_statements();
+    history->push_back(std::make_shared<const rpc::SchemaChange>(std::move(change)));
   }
   state.groups.Edit(input.id()) = {.id = input.id(),
                                    .first_shard_id = input.first_shard_id(),

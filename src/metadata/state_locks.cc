@@ -46,6 +46,15 @@ void StateMachine::ReleaseLock(LockId id) {
   }
 }
 
+void StateMachine::RecordIndexBuildProgress(const IndexBuildProgress& progress) {
+  for (auto& lock : state_.locks) {
+    if (lock->id != progress.lock_id()) continue;
+    auto updated = std::make_shared<Lock>(*lock);
+    updated->index_build = progress;
+    lock = std::move(updated);
+  }
+}
+
 std::vector<TableId> StateMachine::ListRepairTables(ColocationId id) const {
   std::span<const TableId> referenced_ids = state_.catalog->GetReferencedReferenceTables(id);
   std::vector<TableId> ids(referenced_ids.begin(), referenced_ids.end());
@@ -126,10 +135,10 @@ void StateMachine::GrantRepairLocks() {
 }
 
 void StateMachine::IndexLocks() {
-  state_.exclusive_locks.clear();
+  state_.draining_locks.clear();
   for (const auto& lock : state_.locks) {
-    if (lock->mode == LOCK_EXCLUSIVE && lock->grant_index != 0) {
-      state_.exclusive_locks.push_back(lock);
+    if (lock->mode != LOCK_SCHEMA && lock->grant_index != 0) {
+      state_.draining_locks.push_back(lock);
     }
   }
   // A write to a referencing table needs a shared lock on the referenced one.

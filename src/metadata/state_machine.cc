@@ -68,6 +68,9 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kReleasedLockId:
       ReleaseLock(command.released_lock_id());
       return {};
+    case Command::kIndexBuildProgress:
+      RecordIndexBuildProgress(command.index_build_progress());
+      return {};
     case Command::kSequenceReservation:
       return ReserveSequenceValues(command.sequence_reservation(), result);
     case Command::kSequenceReset:

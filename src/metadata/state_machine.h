@@ -97,6 +97,7 @@ class StateMachine {
   // state_locks.cc
   Status RequestLock(SessionId session_id, const LockRequest& request);
   void ReleaseLock(LockId id);
+  void RecordIndexBuildProgress(const IndexBuildProgress& progress);
   void GrantLocks();
   void GrantTableLocks();
   void GrantRepairLocks();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/client.h"
+#include "metadata/legacy_schema.h"
 #include "metadata/schema_history.h"
 #include "metadata/state_machine.h"
 
@@ -71,13 +72,14 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
   for (const GroupChange& group_change : change.group_changes()) {
     if (state_.FindGroup(group_change.colocation_id()) == nullptr) continue;
     Group& group = state_.groups.Edit(group_change.colocation_id());
-    rpc::SchemaChange step;
-    step.set_colocation_id(group.id);
-    step.set_version(++group.schema_version);
-    *step.mutable_statements() = group_change.statements();
-    if (group_change.has_deferrable()) *step.mutable_deferrable() = group_change.deferrable();
+    rpc::SchemaChange migration;
+    migration.set_colocation_id(group.id);
+    migration.set_version(++group.schema_version);
+    *migration.mutable_steps() = group_change.steps();
+    ConvertLegacyStatements(group_change.statements(), *migration.mutable_steps());
+    if (group_change.has_deferrable()) *migration.mutable_deferrable() = group_change.deferrable();
     auto history = std::make_shared<SchemaHistory>(*group.schema_history);
-    AppendToHistory(std::move(step), *history);
+    AppendToHistory(std::move(migration), *history);
     group.schema_history = std::move(history);
     changes_.group_ids.push_back(group.id);
   }

@@ -1,6 +1,7 @@
 #include "replication/empty_shard_cache.h"
 
 #include "replication/migration_script.h"
+#include "storage/schema_steps.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -9,10 +10,12 @@ constexpr size_t kMaxEntryCount = 64;
 // About 10 ms of work.
 constexpr size_t kMaxScriptBytes = 256 << 10;
 
-std::unique_ptr<storage::Database> CreateDatabase(const std::string& script) {
-  if (script.size() > kMaxScriptBytes) return nullptr;
+std::unique_ptr<storage::Database> CreateDatabase(const rpc::SchemaSteps& steps) {
+  size_t size_bytes = 0;
+  for (const rpc::SchemaStep& step : steps) size_bytes += step.sql().size();
+  if (size_bytes > kMaxScriptBytes) return nullptr;
   auto database = storage::Database::OpenLocal();
-  if (!database.ok() || !(*database)->ExecuteScript(script).ok()) return nullptr;
+  if (!database.ok() || !storage::ApplySchemaSteps(**database, steps).ok()) return nullptr;
   return *std::move(database);
 }
 
@@ -27,7 +30,7 @@ storage::Database* EmptyShardCache::GetDatabase(ColocationId colocation_id,
   if (entry.schema_version < schema_version) {
     const std::optional<MigrationScript> script =
         BuildMigrationScript(cluster_, colocation_id, 0, schema_version);
-    if (script) entry = {script->final_version, CreateDatabase(script->sql)};
+    if (script) entry = {script->final_version, CreateDatabase(script->steps)};
   }
   return entry.schema_version == schema_version ? entry.database.get() : nullptr;
 }

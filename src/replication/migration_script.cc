@@ -7,61 +7,65 @@ namespace kintsugi::replication {
 namespace {
 
 constexpr uint64_t kMaxDeferredVersionCount = 16;
-// A rebuild renames the table to this, copies its rows and drops it.
-constexpr std::string_view kRebuiltTableSuffix = "_old";
 
 }  // namespace
 
-std::string_view ParseObjectName(std::string_view statement, std::string_view prefix) {
-  if (!statement.starts_with(prefix)) return {};
-  statement.remove_prefix(prefix.size());
-  return statement.substr(0, statement.find_first_of(" ("));
-}
+using rpc::SchemaStep;
 
-std::string JoinMigrations(std::vector<std::string_view> statements) {
-  std::map<std::string_view, std::string_view*> creations_by_name;
-  for (std::string_view& statement : statements) {
-    if (const auto name = ParseObjectName(statement, "CREATE TRIGGER "); !name.empty()) {
-      creations_by_name[name] = &statement;
-    } else if (const auto creation =
-                   creations_by_name.extract(ParseObjectName(statement, "DROP TRIGGER "))) {
-      *creation.mapped() = statement = {};
+rpc::SchemaSteps JoinMigrations(std::vector<const SchemaStep*> steps) {
+  std::map<std::string_view, const SchemaStep**> creations_by_name;
+  for (const SchemaStep*& step : steps) {
+    if (step->kind() == SchemaStep::CREATE_TRIGGER) creations_by_name[step->name()] = &step;
+    if (step->kind() != SchemaStep::DROP_TRIGGER) continue;
+    if (const auto creation = creations_by_name.extract(step->name())) {
+      *creation.mapped() = step = nullptr;
     }
   }
-  std::string script;
-  for (const std::string_view statement : statements) {
-    if (!statement.empty()) script.append(statement).append(";");
+  rpc::SchemaSteps joined_steps;
+  for (const SchemaStep* step : steps) {
+    if (step != nullptr) *joined_steps.Add() = *step;
   }
-  return script;
+  return joined_steps;
 }
 
 std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version) {
-  std::vector<std::string_view> statements;
+  std::vector<const SchemaStep*> steps;
   for (uint64_t version = old_version + 1; version <= new_version; ++version) {
     const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
     if (change == nullptr) return std::nullopt;
-    statements.insert(statements.end(), change->statements().begin(), change->statements().end());
+    for (const SchemaStep& step : change->steps()) steps.push_back(&step);
     new_version = std::max(new_version, change->min_final_version());
   }
-  MigrationScript script{JoinMigrations(statements), new_version};
-  for (const std::string_view statement : statements) {
-    std::string_view name = ParseObjectName(statement, "DROP TABLE IF EXISTS ");
-    if (name.empty()) name = ParseObjectName(statement, "DROP TABLE ");
-    if (name.ends_with(kRebuiltTableSuffix)) {
-      name.remove_suffix(kRebuiltTableSuffix.size());
-      script.rebuilt_table_names.emplace_back(name);
-    } else if (!name.empty()) {
-      script.dropped_table_names.emplace_back(name);
+  MigrationScript script{JoinMigrations(std::move(steps)), new_version};
+  for (const SchemaStep& step : script.steps) {
+    if (step.kind() == SchemaStep::DROP_TABLE) script.dropped_table_names.push_back(step.name());
+    if (step.kind() == SchemaStep::DROP_REBUILT_TABLE) {
+      script.rebuilt_table_names.push_back(step.name());
     }
   }
   return script;
 }
 
-bool DropsTable(const rpc::SchemaChange& change) {
-  return std::any_of(change.statements().begin(), change.statements().end(),
-                     [](const std::string& sql) { return sql.starts_with("DROP TABLE "); });
+bool MayFreePages(const rpc::SchemaChange& change) {
+  return std::any_of(change.steps().begin(), change.steps().end(), [](const SchemaStep& step) {
+    return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_REBUILT_TABLE ||
+           step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
+  });
+}
+
+const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,
+                                        uint64_t version, std::string_view name) {
+  for (; version > 0; --version) {
+    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
+    if (change == nullptr) break;
+    for (const SchemaStep& step : change->steps()) {
+      if (step.name() != name) continue;
+      return step.kind() == SchemaStep::DECLARE_HIDDEN_INDEX ? &step.hidden_index() : nullptr;
+    }
+  }
+  return nullptr;
 }
 
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,

@@ -6,18 +6,16 @@
 #include <vector>
 
 #include "replication/host.h"
+#include "rpc/schema_steps.h"
 
 namespace kintsugi::replication {
 
-// Returns the word after `prefix`, or an empty string if `statement` starts differently.
-std::string_view ParseObjectName(std::string_view statement, std::string_view prefix);
-
-// Joins the statements of consecutive schema versions into one script. It leaves out each trigger
-// that they both create and drop, which is most of a long schema history.
-std::string JoinMigrations(std::vector<std::string_view> statements);
+// Joins the steps of consecutive schema versions. It leaves out each trigger that they both create
+// and drop, which is most of a long schema history.
+rpc::SchemaSteps JoinMigrations(std::vector<const rpc::SchemaStep*> steps);
 
 struct MigrationScript {
-  std::string sql;
+  rpc::SchemaSteps steps;
   uint64_t final_version = 0;
   std::vector<std::string> dropped_table_names;  // Truncated tables too.
   std::vector<std::string> rebuilt_table_names;  // Their primary key changes.
@@ -29,8 +27,12 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version);
 
-// Whether `change` drops, truncates or rebuilds a table.
-bool DropsTable(const rpc::SchemaChange& change);
+// Whether `change` drops, truncates or rebuilds a table, or drops a hidden index.
+bool MayFreePages(const rpc::SchemaChange& change);
+
+// Returns the hidden index `name` if it is declared at `version`, which must have arrived.
+const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,
+                                        uint64_t version, std::string_view name);
 
 // Whether `sql`, compiled for `new_version`, may run on a shard at `old_version`. If it then fails,
 // it must run again after the migration.

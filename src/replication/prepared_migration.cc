@@ -5,15 +5,15 @@
 #include <algorithm>
 #include <charconv>
 
-#include "replication/migration_script.h"
-
 namespace kintsugi::replication {
 namespace {
 
 // `sql` is a replay-safe or a resolved statement, so it changes one table.
 bool ChangesAnyTable(std::string_view sql, const auto& table_names) {
   for (const std::string_view prefix : {"INSERT INTO ", "UPDATE ", "DELETE FROM "}) {
-    if (absl::c_linear_search(table_names, ParseObjectName(sql, prefix))) return true;
+    if (!sql.starts_with(prefix)) continue;
+    sql.remove_prefix(prefix.size());
+    return absl::c_linear_search(table_names, sql.substr(0, sql.find_first_of(" (")));
   }
   return false;
 }

@@ -2,6 +2,7 @@
 
 #include "replication/entry_fragments.h"
 #include "replication/prepared_migration.h"
+#include "storage/schema_steps.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -74,6 +75,7 @@ Status ReplayPrepared(storage::Database& database, ShardId shard_id,
 }
 
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged) {
+  if (!logged.has_statement()) return storage::ApplySchemaSteps(database, logged.schema_steps());
   return database.ExecuteScript(logged.statement().sql(), {.is_replay = true}).status;
 }
 

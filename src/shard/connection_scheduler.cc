@@ -9,6 +9,7 @@ storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transactio
                                                 bool is_long) {
   storage::Database* database = store_.GetDatabase();
   if (database == nullptr) return nullptr;
+  database->SetChangedRowFilter(changed_row_filter_);
   if (transaction && transaction->is_long) is_long = true;
   if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
   if (resident_ && (resident_ != transaction || is_resident_stale_) && !Evict()) return nullptr;

@@ -25,6 +25,11 @@ class ConnectionScheduler {
   // ended, because its writes had another effect when they were repeated.
   storage::Database* Acquire(const std::shared_ptr<Transaction>& transaction, bool is_long);
 
+  // Acquire() gives `filter` the changes of all later writes. Null ends that.
+  void set_changed_row_filter(std::shared_ptr<storage::ChangedRowFilter> filter) {
+    changed_row_filter_ = std::move(filter);
+  }
+
   bool IsResident(const Transaction& transaction) const {
     return resident_.get() == &transaction && !is_resident_stale_;
   }
@@ -61,6 +66,7 @@ class ConnectionScheduler {
   const Replicator& replicator_;
   TransactionTable& transactions_;
   std::shared_ptr<Transaction> resident_;
+  std::shared_ptr<storage::ChangedRowFilter> changed_row_filter_;
   bool is_resident_stale_ = false;
   bool has_skipped_undo_ = false;
   bool holds_writes_ = false;

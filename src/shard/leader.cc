@@ -38,6 +38,7 @@ void Leader::Resign() {
     refuse(request);
   }
   if (verifier_) verifier_->Refuse();
+  index_builder_.StopBuild();
   reader_.snapshot_reads().RefuseAll();
   replicator_.RefuseHeldResponses();
   if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
@@ -55,6 +56,7 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   }
   writer_.set_epoch(context_.epoch);
   replicator_.Configure(config);
+  index_builder_.set_under_repair(config.has_repair());
   is_blocked_by_repair_ = config.repair().blocks_writes();
   queues_.RequestWake();
 }
@@ -160,6 +162,8 @@ NextPoll Leader::Poll() {
       if (has_cancellations_) AnswerCancelledRequests();
       scheduler_.Poll();
     }
+    // Before the writes, which would never leave the file current for its snapshot.
+    if (index_builder_.is_building()) index_builder_.Poll(MayRunWrites());
     if (queues_.needs_wake()) WakeBlockedRequests();
     if (ShouldCollectBatch()) queues_.batch() = std::make_shared<StatementBatch>();
     RunQueue(queues_.reads(), &Leader::MayRunReads);
@@ -177,7 +181,7 @@ NextPoll Leader::Poll() {
   if (queues_.batch() && !store_.is_busy()) StartBatch();
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
-                handover_.holds_transactions();
+                handover_.holds_transactions() || index_builder_.is_building();
   if (needs_tick) return NextPoll::kOnTick;
   const bool has_deferred_work = is_resolving || may_have_pending_drop ||
                                  !context_.transactions.transactions().empty() ||
@@ -270,6 +274,8 @@ Step Leader::Run(const RequestPointer& request) {
       return participant_.RunForget(*request);
     case rpc::ROLLBACK_TO:
       return participant_.RunRollbackTo(*request);
+    case rpc::BUILD_INDEX:
+      return index_builder_.RunRequest(*request);
     case rpc::VERIFY:
       return RunVerify(request);
     default:

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "shard/handover.h"
+#include "shard/index_builder.h"
 #include "shard/leader_context.h"
 #include "shard/schema_upgrader.h"
 #include "shard/shard_executor.h"
@@ -90,6 +91,7 @@ class Leader {
   SnapshotResolver snapshot_resolver_{context_, participant_};
   ShardReader reader_{context_, schema_upgrader_, snapshot_resolver_};
   ShardExecutor executor_{context_, schema_upgrader_, participant_, snapshot_resolver_, reader_};
+  IndexBuilder index_builder_{context_, schema_upgrader_};
   std::unique_ptr<Verifier> verifier_;
 
   bool has_loaded_transactions_ = false;

@@ -45,7 +45,7 @@ bool SchemaUpgrader::ApplyPendingDrops() {
   while (const rpc::SchemaChange* change =
              host_.cluster().FindSchemaChange(context_.colocation_id, inspected_version_ + 1)) {
     ++inspected_version_;
-    if (replication::DropsTable(*change)) last_dropping_version_ = inspected_version_;
+    if (replication::MayFreePages(*change)) last_dropping_version_ = inspected_version_;
   }
   if (last_dropping_version_ <= version || store_.GetSizeBytes() < kMinEagerDropShardBytes) {
     return false;
@@ -103,7 +103,7 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
     for (const std::string& name : script->dropped_table_names)
       entry->add_dropped_table_names(name);
   }
-  entry->add_statements()->mutable_statement()->set_sql(std::move(script->sql));
+  entry->add_statements()->mutable_schema_steps()->Swap(&script->steps);
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) {

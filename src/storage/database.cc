@@ -93,6 +93,10 @@ ExecuteResult Database::ExecuteScript(std::string_view sql, const ExecuteOptions
   return result;
 }
 
+void Database::SetChangedRowFilter(const std::shared_ptr<ChangedRowFilter>& filter) {
+  connection_->changed_row_filter = filter;
+}
+
 Status Database::PushSavepoint() {
   const SqliteConnection::Use use(*connection_);
   // A rollback of the savepoint must not make them pending again.

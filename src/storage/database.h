@@ -15,6 +15,7 @@ class LoggedStatement;
 
 namespace kintsugi::storage {
 
+class ChangedRowFilter;
 class SqliteConnection;
 class PagePool;
 class StatementRun;
@@ -65,7 +66,6 @@ class Database {
   std::unique_ptr<Cursor> OpenCursor(rpc::Statement statement, const ExecuteOptions& options = {});
 
   // Runs statements without parameters, separated by semicolons, all or none of them, uncached.
-  // This is the way to change the schema.
   ExecuteResult ExecuteScript(std::string_view sql, const ExecuteOptions& options = {});
 
   // Savepoints form a stack, and these act on its top. Any error is a storage fault.
@@ -74,6 +74,9 @@ class Database {
   Status RollBackSavepoint();
   // Keeps the changes since the savepoint, and pops it.
   Status ReleaseSavepoint();
+
+  // Adds each later change of a shard's rows to `filter`, unless that is null.
+  void SetChangedRowFilter(const std::shared_ptr<ChangedRowFilter>& filter);
 
   SqliteConnection& connection() { return *connection_; }
 

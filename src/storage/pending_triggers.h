@@ -21,10 +21,7 @@ inline constexpr int kShardFormatVersionWithPendingTriggers = 2;
 
 bool HasPendingTriggers(sqlite3* connection);
 int CreatePendingTriggers(sqlite3* connection);
-
-// Applies the leading CREATE TRIGGER statements of `*script`, and those that drop a pending
-// trigger, to the table, and removes them from `*script`. Creates the pending triggers if the next
-// statement may fire, rewrite or drop them.
-int DeferLeadingTriggers(sqlite3* connection, std::string_view* script);
+int AddPendingTrigger(sqlite3* connection, std::string_view name, std::string_view sql);
+int RemovePendingTrigger(sqlite3* connection, std::string_view name, bool* was_pending);
 
 }  // namespace kintsugi::storage

@@ -1,7 +1,9 @@
 #include "storage/sqlite_connection.h"
 
+#include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "storage/distinct_counter.h"
+#include "storage/hidden_index.h"
 #include "storage/page_cache.h"
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
@@ -209,6 +211,7 @@ int SqliteConnection::InstallCallbacks() {
   code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  nullptr, ExecuteNestedQuery, nullptr, nullptr);
   if (code == SQLITE_OK) code = InstallDistinctCount(this);
+  if (code == SQLITE_OK) code = InstallHideFunction(handle());
   if (code == SQLITE_OK) code = InstallRowIdentityFunctions(this);
   return code == SQLITE_OK ? InstallRowsModules(this) : code;
 }
@@ -243,19 +246,35 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
   return status;
 }
 
-Status SqliteConnection::CreatePendingTriggers() {
-  if (!std::exchange(may_have_pending_triggers_, false) || !permanent_fault_.ok())
-    return permanent_fault_;
+Status SqliteConnection::RunInternally(absl::FunctionRef<int(sqlite3*)> work) {
+  RETURN_IF_ERROR(permanent_fault_);
   StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
-  const int code = storage::CreatePendingTriggers(handle());
+  const int code = work(handle());
   current_run_ = suspended_run;
   ExecuteOutcome outcome{};
-  if (code != SQLITE_OK) permanent_fault_ = TranslateError(code, &outcome);
+  permanent_fault_ = code != SQLITE_OK ? TranslateError(code, &outcome) : vfs_.TakeFault();
   return permanent_fault_;
 }
 
+Status SqliteConnection::CreatePendingTriggers() {
+  if (!std::exchange(may_have_pending_triggers_, false)) return permanent_fault_;
+  return RunInternally(storage::CreatePendingTriggers);
+}
+
+// With a writable schema SQLite accepts a missing index entry, but also a failure to load the
+// schema. So each statement loads it here first, where only a reported fault can fail it.
+Status SqliteConnection::ConfigureForHiddenIndexes() {
+  return RunInternally([this](sqlite3* connection) {
+    may_have_hidden_indexes_ = HasHiddenIndexes(connection);
+    const bool is_writable =
+        may_have_hidden_indexes_ && KINTSUGI_SAFETY_RULE("hidden_index_may_lack_entries");
+    return sqlite3_db_config(connection, SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable ? 1 : 0,
+                             nullptr);
+  });
+}
+
 void SqliteConnection::NoteSchemaChange() {
-  may_have_pending_triggers_ = vfs_.writer() != nullptr;
+  may_have_pending_triggers_ = may_have_hidden_indexes_ = vfs_.writer() != nullptr;
   are_table_layouts_stale_ = true;
 }
 

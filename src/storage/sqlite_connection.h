@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sqlite3.h>
 
 #include <atomic>
@@ -8,6 +9,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "storage/changed_row_filter.h"
 #include "storage/execution.h"
 #include "storage/statement_cache.h"
 #include "storage/table_layouts.h"
@@ -50,8 +52,15 @@ class SqliteConnection {
   void ChooseTriggerMode(bool needs_triggers, bool is_large_write);
   // Plans later statements with these bits of sqlite_optimizations.h.
   void AllowOptimizations(unsigned optimizations);
-  // Creates a shard's pending triggers, without interruption. Any error is a permanent fault.
+  // Runs `work`, which returns SQLite's result code, without limits, interruption or the row hook.
+  // Any error is a permanent fault, as in the next two.
+  Status RunInternally(absl::FunctionRef<int(sqlite3*)> work);
   Status CreatePendingTriggers();
+  // Must precede each statement. While a shard has a hidden index, it lets a write remove a row
+  // whose entry is missing.
+  Status PrepareHiddenIndexes() {
+    return may_have_hidden_indexes_ ? ConfigureForHiddenIndexes() : permanent_fault_;
+  }
   // Notes that the schema has changed, or that a change of it was undone.
   void NoteSchemaChange();
   // Translates the failure of the last SQLite call. A storage fault of a shard becomes permanent.
@@ -75,6 +84,7 @@ class SqliteConnection {
   int open_cursor_count = 0;
   // The size of the rows that were written since the last commit.
   uint64_t written_row_bytes = 0;
+  std::shared_ptr<ChangedRowFilter> changed_row_filter;
 
  private:
   struct Closer {
@@ -83,6 +93,7 @@ class SqliteConnection {
 
   Status Configure();
   int InstallCallbacks();
+  Status ConfigureForHiddenIndexes();
   void ApplyCacheLimit();
 
   types::EvaluationContext context_;
@@ -99,6 +110,7 @@ class SqliteConnection {
   int writes_until_triggers_disabled_ = 1;
   unsigned allowed_optimizations_ = 0;
   bool may_have_pending_triggers_ = false;
+  bool may_have_hidden_indexes_ = false;
   std::mutex use_mutex_;
   std::atomic<uint64_t> pending_cache_limit_bytes_ = 0;
 };

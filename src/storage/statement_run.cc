@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 
 #include "common/probe.h"
-#include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
 #include "storage/sqlite_optimizations.h"
 #include "types/postponed_checks.h"
@@ -74,13 +73,10 @@ void StatementRun::ExecuteResolved(const rpc::ResolvedStatements& resolved, bool
 }
 
 void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
-  bool is_ok = Activate(result) && BeginWrite(/*is_large=*/false);
+  bool is_ok = Activate(result) && PrepareConstraints(/*uses_insert_checks=*/false) &&
+               BeginWrite(/*is_large=*/false);
   while (is_ok && !sql.empty()) {
-    int code = connection_.vfs().writer() != nullptr
-                   ? DeferLeadingTriggers(connection_.handle(), &sql)
-                   : SQLITE_OK;
-    if (code == SQLITE_OK)
-      code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
+    const int code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
     is_ok = code == SQLITE_OK ? StepToEnd() && RunDeferredStatements() : FailWithCode(code);
   }
   if (is_ok) EndWrite();
@@ -107,7 +103,7 @@ bool StatementRun::Activate(ExecuteResult* result) {
   // The first check may come after any number of instructions, because SQLite counts across runs.
   meter_.Attach(kInstructionsPerCheck);
   was_in_transaction_ = sqlite3_get_autocommit(connection_.handle()) == 0;
-  if (!CheckControlStatus(connection_.permanent_fault())) return false;
+  if (!CheckControlStatus(connection_.PrepareHiddenIndexes())) return false;
   const rpc::StatementContext& statement_context = statement_.context();
   if (!std::exchange(is_started_, true) && !statement_context.time_zone().empty()) {
     Result<types::TimeZone> time_zone = types::FindTimeZone(statement_context.time_zone());
@@ -402,6 +398,7 @@ Status StatementRun::RecordRowChange(RowChange& change) {
     std::ranges::copy(change.new_values, insert_checker_->row().begin());
     insert_checker_->AddRow();
   }
+  if (connection_.changed_row_filter) connection_.changed_row_filter->AddChange(change);
   connection_.written_row_bytes += change.size_bytes;
   effect_digest_ += change.digest;
   ++change_count_;

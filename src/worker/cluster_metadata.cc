@@ -10,7 +10,7 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
     own_incarnation = update.incarnation();
   }
   for (const rpc::SchemaChange& change : update.schema_changes()) {
-    table_drop_count += replication::DropsTable(change) ? 1 : 0;
+    table_drop_count += replication::MayFreePages(change) ? 1 : 0;
     schema_changes_.try_emplace({change.colocation_id(), change.version()}, change);
   }
   snapshots_.NoteMetadataIndex(update.metadata_index());

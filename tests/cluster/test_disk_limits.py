@@ -90,6 +90,20 @@ def test_short_reads_do_not_make_a_checkpoint_overwrite_pages(start_cluster, res
     assert count_intact_rows(cluster) == 14000
 
 
+@pytest.mark.parametrize("small_worker", WORKERS)
+def test_an_index_that_does_not_fit_fails_alone(start_cluster, restart_on_volume, small_worker):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=24 * MIB, cache_size_bytes=8 * MIB)
+    restart_on_volume(cluster, [small_worker])
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 10000)
+    with assert_no_failover(cluster):
+        with pytest.raises((errors.DiskFull, errors.ConfigurationLimitExceeded)):
+            cluster.query("CREATE INDEX ON items (repeat(content, 20))")
+        insert_rows(cluster, 10001, 100)
+        assert count_intact_rows(cluster) == 10100
+        wait_until(lambda: measure_shard_files(cluster) < 20 * MIB, description="smaller files")
+
+
 @pytest.mark.parametrize("small_workers", [WORKERS, WORKERS[:1], WORKERS[1:]], ids="+".join)
 def test_a_nearly_full_disk_refuses_growth_and_recovers(start_cluster, restart_on_volume,
                                                         small_workers):

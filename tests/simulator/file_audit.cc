@@ -11,7 +11,10 @@ Status AuditShardFiles(Disk& disk, const std::string& directory_path) {
   ASSIGN_OR_RETURN(const auto directory,
                    storage::ShardDirectory::Open(&file_system, directory_path, {}));
   rpc::Statement check;
-  check.set_sql("PRAGMA integrity_check");
+  // An index that is being built lacks entries.
+  check.set_sql(
+      "SELECT ifnull(min(integrity_check), 'ok') FROM pragma_integrity_check "
+      "WHERE integrity_check NOT GLOB '* index hidden*'");
   for (const ShardId shard_id : directory->initial_shard_ids()) {
     storage::ShardFile file(directory, shard_id);
     RETURN_IF_ERROR(file.Open());

@@ -15,6 +15,7 @@ namespace {
 // Raft and of the redo file have such checks in their unit tests.
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
+      {"backfill_rereads_rows", "interrupt_index_builds"},
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
       {"cascade_needs_snapshot", "delay_snapshot_reads"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
@@ -31,6 +32,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"epoch_compare_and_swap", "isolate_leader"},
       {"final_write_answers", "queue_writes_during_restart"},
       {"limit_suspects", "detect_general_slowness"},
+      {"hidden_index_may_lack_entries", "interrupt_index_builds"},
+      {"index_expressions_validated_first", "interrupt_index_builds"},
       {"log_sync", "restart_all_with_old_disk"},
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"observers_agree", "detect_no_failure"},
@@ -58,6 +61,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"statement_snapshot", "delay_snapshot_reads"},
       {"store_sole_position", "restart_all_with_old_sole_placement"},
       {"target_fences_reads", "hide_activation"},
+      {"unique_build_guards_writes", "interrupt_index_builds"},
+      {"unique_build_waits_for_transactions", "interrupt_index_builds"},
       {"void_proposals_by_incarnation", "delay_proposal_past_restart"},
       {"write_follows_sender_clock", "delay_snapshot_reads"}};
   return scenarios;

@@ -57,6 +57,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_no_failure", &Simulation::DetectNoFailure},
       {"detect_short_pauses", &Simulation::DetectShortPauses},
       {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
+      {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

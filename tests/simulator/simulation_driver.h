@@ -89,6 +89,9 @@ class Simulation {
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
 
+  // In index_scenarios.cc.
+  void InterruptIndexBuilds(const Cast& cast);
+
   // In repair_scenarios.cc.
   void InterruptCopy(const Cast& cast);
   void SuspectBriefly(const Cast& cast);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/generated_workload.h"
+#include "simulator/index_workload.h"
 #include "simulator/snapshot_workload.h"
 
 namespace kintsugi::simulator {
@@ -28,6 +29,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        {"delay_snapshot_reads", "delay_metadata", "fail_over_during_snapshots",
         "hide_reference_write", "hide_cascade_commit", "forget_decision_during_read",
         "commit_on_deposed_leader"}},
+      {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
   };
   return definitions;

@@ -91,6 +91,16 @@ class LoopShardRunner final : public ShardRunner {
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
     return FetchRows(MakeRequest(rpc::WRITE, shard_id, std::move(statement)));
   }
+  Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
+                                                 std::string index_name) override {
+    rpc::Request request;
+    request.set_operation(rpc::BUILD_INDEX);
+    request.set_shard_id(shard_id);
+    request.set_index_name(std::move(index_name));
+    CO_ASSIGN_OR_RETURN(const rpc::Response response,
+                        co_await CallShard(context_, std::move(request)));
+    co_return response.index_build_status();
+  }
   std::unique_ptr<Transaction> BeginTransaction() override {
     return std::make_unique<RunnerTransaction>(context_);
   }

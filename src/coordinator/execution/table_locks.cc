@@ -13,14 +13,14 @@ bool Includes(const metadata::Lock& lock, TableId table_id) {
 
 bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder) {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
-  if (!snapshot.exclusive_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
+  if (!snapshot.draining_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
     for (const sql::TableAccess& access : tables) {
       if (IsBlocked(access, holder)) return false;
     }
   }
   for (const sql::TableAccess& access : tables) {
-    if (std::find(holder.begin(), holder.end(), access.table_id) != holder.end()) continue;
-    holder.push_back(access.table_id);
+    if (std::ranges::find(holder, access.table_id, &HeldTable::table_id) != holder.end()) continue;
+    holder.push_back({access.table_id, generation_});
     ++counts_[access.table_id];
   }
   return true;
@@ -30,10 +30,11 @@ bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder)
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   const bool is_write = access.needs_insert || access.needs_update || access.needs_delete;
   if (is_write && snapshot.AreWritesBlocked(access.table_id)) return true;
-  for (const auto& lock : snapshot.exclusive_locks) {
+  for (const auto& lock : snapshot.draining_locks) {
+    if (lock->mode != metadata::LOCK_EXCLUSIVE) continue;
     // A lock that waits for this holder has not been acknowledged, so the holder may go first.
-    const auto is_included = [&lock](TableId table_id) { return Includes(*lock, table_id); };
-    if (is_included(access.table_id) && std::none_of(holder.begin(), holder.end(), is_included)) {
+    const auto is_included = [&lock](HeldTable held) { return Includes(*lock, held.table_id); };
+    if (Includes(*lock, access.table_id) && std::ranges::none_of(holder, is_included)) {
       return true;
     }
   }
@@ -42,21 +43,39 @@ bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder)
 
 void TableLocks::Release(Holder& holder, size_t retained_count) {
   if (holder.size() <= retained_count) return;
-  for (size_t i = retained_count; i < holder.size(); ++i) --counts_[holder[i]];
+  const auto& locks = metadata_.snapshot()->draining_locks;
+  for (const HeldTable held : std::span(holder).subspan(retained_count)) {
+    --counts_[held.table_id];
+    for (const auto& lock : locks) {
+      const auto drain = drains_.find(lock->id);
+      if (drain != drains_.end() && held.generation < drain->second.generation &&
+          Includes(*lock, held.table_id)) {
+        --drain->second.remaining_count;
+      }
+    }
+  }
   holder.resize(retained_count);
-  if (!metadata_.snapshot()->exclusive_locks.empty()) AcknowledgeExclusiveLocks();
+  if (!locks.empty()) AcknowledgeExclusiveLocks();
 }
 
 void TableLocks::AcknowledgeExclusiveLocks() {
-  const auto& locks = metadata_.snapshot()->exclusive_locks;
-  if (locks.empty()) return;
+  const metadata::Snapshot& snapshot = *metadata_.snapshot();
+  absl::erase_if(drains_, [&](const auto& entry) { return !snapshot.FindLock(entry.first); });
+  if (snapshot.draining_locks.empty()) return;
   // Dropping a table takes an exclusive lock, so this bounds the map.
   absl::erase_if(counts_, [](const auto& entry) { return entry.second == 0; });
-  const auto is_held = [this](TableId table_id) { return counts_.contains(table_id); };
-  for (const auto& lock : locks) {
-    if (std::none_of(lock->table_ids.begin(), lock->table_ids.end(), is_held)) {
-      metadata_.AcknowledgeLock(lock->id);
+  for (const auto& lock : snapshot.draining_locks) {
+    uint32_t held_count = 0;
+    for (const TableId table_id : lock->table_ids) {
+      if (const auto count = counts_.find(table_id); count != counts_.end()) {
+        held_count += count->second;
+      }
     }
+    if (lock->mode == metadata::LOCK_DRAIN) {
+      if (!drains_.contains(lock->id)) drains_[lock->id] = {++generation_, held_count};
+      held_count = drains_[lock->id].remaining_count;
+    }
+    if (held_count == 0) metadata_.AcknowledgeLock(lock->id);
   }
 }
 

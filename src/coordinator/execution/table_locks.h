@@ -13,11 +13,16 @@
 namespace kintsugi::coordinator {
 
 // One event loop's shared counts on tables. An exclusive lock in the metadata keeps new statements
-// off its tables, and is acknowledged once their counts are zero.
+// off its tables, and is acknowledged once their counts are zero. A drain lock is acknowledged once
+// the counts that were taken before it are released.
 class TableLocks {
  public:
+  struct HeldTable {
+    TableId table_id;
+    uint32_t generation;  // The number of metadata locks that the loop had seen.
+  };
   // The tables that one transaction holds, in the order of acquisition.
-  using Holder = absl::InlinedVector<TableId, 4>;
+  using Holder = absl::InlinedVector<HeldTable, 4>;
 
   explicit TableLocks(metadata::Client& metadata) : metadata_(metadata) {}
 
@@ -30,10 +35,17 @@ class TableLocks {
   void AcknowledgeExclusiveLocks();
 
  private:
+  struct Drain {
+    uint32_t generation;  // It waits for the HeldTables of lower generations.
+    uint32_t remaining_count;
+  };
+
   bool IsBlocked(const sql::TableAccess& access, const Holder& holder) const;
 
   metadata::Client& metadata_;
   absl::flat_hash_map<TableId, uint32_t> counts_;
+  absl::flat_hash_map<metadata::LockId, Drain> drains_;
+  uint32_t generation_ = 0;
 };
 
 }  // namespace kintsugi::coordinator

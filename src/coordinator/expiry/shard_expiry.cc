@@ -85,7 +85,7 @@ class ShardExpiry final : private SchemaGuard {
         catalog_->data().pending_operations(),
         [](const auto& operation) { return !operation.blocked_table_ids().empty(); });
     if (context_.is_serving() && snapshot.catalog->version() == catalog_->version() &&
-        !has_blocked_tables && snapshot.exclusive_locks.empty()) {
+        !has_blocked_tables && snapshot.draining_locks.empty()) {
       return {};
     }
     return MakeError(sqlstate::kSerializationFailure, "a schema change has interrupted the expiry");

@@ -9,6 +9,7 @@
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/reference/workspace.h"
+#include "coordinator/schema/index_build.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"
@@ -86,7 +87,8 @@ class SchemaCommit {
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
       co_return co_await DryRun();
     }
-    const bool has_work = !plan_.moves.empty() || !plan_.validations.empty();
+    const bool has_work =
+        !plan_.moves.empty() || !plan_.validations.empty() || !plan_.index_builds.empty();
     if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : has_work) {
       if (finished_plan_.has_value()) co_return co_await RollBack();
       co_return co_await StageAndValidate();
@@ -187,6 +189,8 @@ class SchemaCommit {
 
   Task<Status> MoveAndValidate() {
     for (ColocationId group_id : plan_.operation.colocation_ids()) {
+      // An open transaction maintains a hidden index by itself, when its writes are repeated.
+      if (plan_.moves.empty() && plan_.validations.empty()) break;
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
     }
     for (const ddl::TableMove& move : plan_.moves) {
@@ -195,6 +199,9 @@ class SchemaCommit {
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : plan_.validations) {
       CO_RETURN_IF_ERROR(co_await Validate(validation, references));
+    }
+    for (const ddl::IndexBuild& build : plan_.index_builds) {
+      CO_RETURN_IF_ERROR(co_await BuildIndex(service_, locks_, build));
     }
     co_return Status();
   }
@@ -259,6 +266,9 @@ class SchemaCommit {
     for (const ddl::TableMove& move : plan_.moves) {
       if (move.colocation_id != 0)
         options.staged_table_names[move.table_id] = move.staged_table_name;
+    }
+    for (const ddl::IndexBuild& build : plan_.index_builds) {
+      options.hidden_index_names[catalog::GetPhysicalIndexName(build.index_id)] = build.hidden_name;
     }
     return options;
   }

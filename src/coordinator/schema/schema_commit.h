@@ -26,7 +26,8 @@ struct SchemaCommitRequest {
 // 1. It takes the schema locks of the tables that the result changes or depends on, and tries
 //    the migration on empty tables.
 // 2. If rows on shards must be validated or moved, a pending operation installs guard triggers. It
-//    fences the shards, and then moves and validates. Recovery rolls such an operation back.
+//    fences the shards, and then moves, validates and builds indexes. Recovery rolls such an
+//    operation back.
 // 3. It takes the exclusive locks, and swaps the catalog.
 //
 // Any concurrent catalog change causes another replay, which repeats step 2 only if the work

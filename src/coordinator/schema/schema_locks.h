@@ -26,6 +26,8 @@ class SchemaLocks {
   void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
 
   const std::set<TableId>& table_ids() const { return table_ids_; }
+  // Requires that a schema lock is held.
+  metadata::LockId GetSchemaLockId() const { return handles_.at(0).id(); }
   bool Covers(const std::set<TableId>& table_ids) const;
   bool CoversExclusively(const std::set<TableId>& table_ids) const;
   // Whether another transaction waits for one of the schema locks.

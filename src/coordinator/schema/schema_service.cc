@@ -255,10 +255,10 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
   change.set_expected_catalog_version(old_catalog.version());
   *change.mutable_catalog() = new_catalog.data();
   const auto added_columns = sql::ddl::FindDeferrableColumns(old_catalog, new_catalog, options);
-  for (auto& [group_id, statements] : migrations) {
+  for (auto& [group_id, steps] : migrations) {
     metadata::GroupChange* group_change = change.add_group_changes();
     group_change->set_colocation_id(group_id);
-    for (std::string& statement : statements) group_change->add_statements(std::move(statement));
+    group_change->mutable_steps()->Swap(&steps);
     if (!added_columns) continue;
     group_change->mutable_deferrable()->mutable_added_column_names()->Add(added_columns->begin(),
                                                                           added_columns->end());

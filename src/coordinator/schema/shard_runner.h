@@ -36,6 +36,9 @@ class ShardRunner {
   // A WRITE with no transaction and no key hashes, which runs after every open transaction of the
   // shard has ended.
   virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+  // A BUILD_INDEX.
+  virtual Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
+                                                         std::string index_name) = 0;
   virtual std::unique_ptr<Transaction> BeginTransaction() = 0;
 };
 

@@ -74,6 +74,17 @@ void ReadLocks(const Snapshot& snapshot, RowBuilder& rows) {
   }
 }
 
+void ReadIndexBuilds(const Snapshot& snapshot, RowBuilder& rows) {
+  for (const auto& lock : snapshot.locks) {
+    if (!lock->index_build) continue;
+    const metadata::IndexBuildProgress& build = *lock->index_build;
+    rows.Add({build.table_name(), build.index_name(), build.phase(), build.complete_shard_count(),
+              build.shard_count(), build.entry_count(),
+              snapshot.GetNodeName(snapshot.FindSession(lock->session_id)->node_id),
+              MakeTimestamp(lock->acquired_at_us)});
+  }
+}
+
 void ReadTables(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Table& table : context.catalog.data().tables()) {
     const catalog::Column* column = catalog::FindColumn(table, table.distribution_column_id());
@@ -112,6 +123,10 @@ constexpr RelationDefinition kRelations[] = {
     {13105, "tables",
      "table_name text, kind text, distribution_column text, colocation_id int4, shard_count int4",
      ReadTables},
+    {13140, "index_builds",
+     "table_name text, index_name text, phase text, shards_done int4, shards_total int4, "
+     "rows_done int8, coordinator_name text, started_at timestamptz",
+     nullptr, ReadIndexBuilds},
 };
 
 }  // namespace

@@ -6,7 +6,9 @@
 #include <map>
 #include <utility>
 
+#include "common/probe.h"
 #include "sql/ddl/foreign_key.h"
+#include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
 
@@ -123,30 +125,42 @@ class ChangePlanner {
     if (table.colocation_id() != 0) group_ids_.insert(table.colocation_id());
   }
 
-  // `violation` is over "r", which is the trigger's `row`. Without one, every row is refused.
-  void AddGuard(const catalog::Table& table, std::string_view event, const std::string& violation,
-                std::string_view row = "NEW.") {
-    const catalog::Table& old_table = GetOldTable(table);
+  // The trigger's `row`, with the table's new columns.
+  std::string RenderTriggerRow(const catalog::Table& table, std::string_view row = "NEW.") const {
+    return fmt::format("(SELECT {})",
+                       RenderProjection(table, GetOldTable(table).last_column_id(), row));
+  }
+
+  // `violation` is over "r", which is `relation`. Without one, every row is refused.
+  SchemaObject MakeGuard(std::string name, const catalog::Table& table, std::string_view event,
+                         const std::string& relation, const std::string& violation) const {
     std::string sql =
         "SELECT " + RenderRaise({.sqlstate = std::string(sqlstate::kSerializationFailure),
                                  .message = fmt::format("could not serialize access due to a "
                                                         "concurrent schema change of table \"{}\"",
-                                                        old_table.name())});
-    if (!violation.empty()) {
-      sql += fmt::format(" FROM (SELECT {}) AS r WHERE {}",
-                         RenderProjection(table, old_table.last_column_id(), row), violation);
-    }
-    const SchemaObject trigger =
-        MakeTrigger(fmt::format("guard{}_{}", plan_.operation.id(), plan_.operation.objects_size()),
-                    table.id(), fmt::format("AFTER {}", event), {sql});
-    AddStagedObject(old_table.colocation_id(), trigger);
+                                                        GetOldTable(table).name())});
+    if (!violation.empty()) sql += fmt::format(" FROM {} AS r WHERE {}", relation, violation);
+    return MakeTrigger(std::move(name), table.id(), fmt::format("AFTER {}", event), {sql});
+  }
+
+  void AddGuard(const catalog::Table& table, std::string_view event, const std::string& violation,
+                std::string_view row = "NEW.") {
+    AddStagedObject(
+        GetOldTable(table).colocation_id(),
+        MakeGuard(MakeObjectName("guard"), table, event, RenderTriggerRow(table, row), violation));
+  }
+
+  std::string MakeObjectName(std::string_view prefix) const {
+    return fmt::format("{}{}_{}", prefix, plan_.operation.id(), plan_.operation.objects_size());
   }
 
   void AddStagedObject(ColocationId group_id, const SchemaObject& object) {
     catalog::StagedObject* staged = plan_.operation.add_objects();
     staged->set_colocation_id(group_id);
     staged->set_name(object.name);
-    staged->set_create_sql(object.create_sql);
+    *(object.kind == SchemaObject::Kind::kHiddenIndex ? staged->mutable_hidden_index()
+                                                      : staged->mutable_create_sql()) =
+        object.create_sql;
     staged->set_is_trigger(object.kind == SchemaObject::Kind::kTrigger);
     group_ids_.insert(group_id);
   }
@@ -245,8 +259,13 @@ class ChangePlanner {
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
       const std::string rules = DescribeIndexRules(index);
-      if (rules != (old_index != nullptr ? DescribeIndexRules(*old_index) : "")) {
-        PlanIndex(table, index);
+      if (old_index != nullptr && rules == DescribeIndexRules(*old_index)) continue;
+      // A new primary key rebuilds the table with all its indexes.
+      if (IsWritable(table) && !index.is_primary() &&
+          GetPrimaryKeyColumnIds(table) == GetPrimaryKeyColumnIds(old_table)) {
+        PlanIndexBuild(table, index);
+      } else if (!rules.empty()) {
+        PlanIndexValidation(table, index);
       }
     }
   }
@@ -259,46 +278,45 @@ class ChangePlanner {
             old_constraint->check().sql() != constraint.check().sql());
   }
 
-  // Uniqueness cannot be guarded cheaply without the index itself, so writes wait, as in
-  // PostgreSQL.
-  void PlanIndex(const catalog::Table& table, const catalog::Index& index) {
+  // For an index that the migration creates. Uniqueness cannot be guarded cheaply without the index
+  // itself, so writes wait.
+  void PlanIndexValidation(const catalog::Table& table, const catalog::Index& index) {
+    if (!index.is_unique()) return AddRowRule(table, RenderKeyEvaluation(index), "1");
     if (IsWritable(table)) BlockWrites(table);
-    std::vector<std::string> names;
-    std::vector<std::string> values;
-    std::vector<std::string> texts;
-    std::vector<std::string> groups;
-    Key aliases;
-    for (const catalog::IndexKey& key : index.keys()) {
-      const catalog::Column* column = catalog::FindColumn(table, key.column_id());
-      const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
-      std::string value =
-          column != nullptr ? catalog::GetPhysicalColumnName(column->id()) : key.expression().sql();
-      if (index.has_predicate()) {
-        value = fmt::format("CASE WHEN {} THEN {} END", index.predicate().sql(), value);
+    AddValidation(table,
+                  RenderUniquenessCheck(table, index, RenderIndexKeys(index, RenderRows(table))));
+  }
+
+  void PlanIndexBuild(const catalog::Table& table, const catalog::Index& index) {
+    // Replay maintains the hidden index, so no row may exist whose entry cannot be computed.
+    if (HasExpressions(index) && KINTSUGI_SAFETY_RULE("index_expressions_validated_first")) {
+      AddRowRule(table, RenderKeyEvaluation(index), "1");
+    }
+    rpc::HiddenIndex hidden = MakeHiddenIndex(table, index, GetOldTable(table).last_column_id(),
+                                              MakeObjectName("hidden"));
+    IndexBuild build{.colocation_id = table.colocation_id(),
+                     .hidden_name = hidden.name(),
+                     .index_id = index.id(),
+                     .table_name = table.name(),
+                     .index_name = index.name()};
+    if (index.is_unique()) {
+      for (const std::string_view event : {"insert", "update"}) {
+        const SchemaObject guard =
+            MakeGuard(fmt::format("{}_{}", hidden.name(), event), table, event,
+                      RenderIndexKeys(index, RenderTriggerRow(table)), RenderHasDuplicate(hidden));
+        AddSchemaStep(*hidden.mutable_completion_steps(), rpc::SchemaStep::CREATE_TRIGGER,
+                      guard.name, guard.create_sql);
       }
-      aliases.push_back(fmt::format("k{}", aliases.size()));
-      names.push_back(column != nullptr ? column->name() : key.expression().source());
-      values.push_back(fmt::format("{} AS {}", value, aliases.back()));
-      texts.push_back(RenderValueText(aliases.back(), type));
-      groups.push_back(aliases.back() + RenderCollation(type));
+      // To group by an expression, SQLite would look up the row of each index entry.
+      build.uniqueness_check_sql =
+          RenderUniquenessCheck(table, index,
+                                HasExpressions(index) ? RenderIndexKeys(index, RenderRows(table))
+                                                      : RenderHiddenIndexKeys(hidden));
     }
-    const std::string keys = fmt::format("(SELECT {} FROM {})", Join(values), RenderRows(table));
-    if (!index.is_unique()) {
-      // Evaluates every key, which fails where the index build would.
-      return AddValidation(
-          table, fmt::format("SELECT count({}) FROM {}", Join(aliases, "), count("), keys));
-    }
-    const std::string raise = RenderRaise(
-        {.sqlstate = std::string(sqlstate::kUniqueViolation),
-         .message = fmt::format("could not create unique index \"{}\"", index.name()),
-         .table_name = table.name(),
-         .constraint_name = index.name()},
-        fmt::format("{} || {} || ') is duplicated.'", RenderText("Key (" + Join(names) + ")=("),
-                    Join(texts, " || ', ' || ")));
-    // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
-    AddValidation(
-        table, fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise,
-                           keys, Join(groups), RenderAllNotNull(aliases)));
+    build.hidden_index = hidden.SerializeAsString();
+    AddStagedObject(table.colocation_id(),
+                    {SchemaObject::Kind::kHiddenIndex, hidden.name(), build.hidden_index});
+    plan_.index_builds.push_back(std::move(build));
   }
 
   bool HasOnlyNullKeys(const ForeignKey& foreign_key) const {
@@ -378,7 +396,8 @@ void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* 
 }  // namespace
 
 bool ChangePlan::IsSameWork(const ChangePlan& other) const {
-  return moves == other.moves && validations == other.validations;
+  return moves == other.moves && validations == other.validations &&
+         index_builds == other.index_builds;
 }
 
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,

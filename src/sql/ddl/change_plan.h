@@ -45,15 +45,31 @@ struct TableMove {
 
 inline constexpr size_t kMoveBatchRowCount = 4096;
 
+// A new index that every shard builds as a hidden index, beside writes.
+struct IndexBuild {
+  // A concurrent schema change may give the index another id or name, which is the same work.
+  bool operator==(const IndexBuild& other) const { return hidden_index == other.hidden_index; }
+
+  ColocationId colocation_id = 0;
+  std::string hidden_name;
+  std::string hidden_index;  // Serialized.
+  catalog::ObjectId index_id = 0;
+  std::string table_name;
+  std::string index_name;
+  // A validation query for the complete hidden index, or empty if the index is not unique.
+  std::string uniqueness_check_sql;
+};
+
 struct ChangePlan {
-  // Whether shards take part: `operation` must be published, and its groups fenced, first.
+  // Whether shards take part: `operation` must be published first.
   bool is_staged() const { return !operation.colocation_ids().empty(); }
   bool IsSameWork(const ChangePlan& other) const;
 
   // Its guard triggers refuse, with 40001, the writes that would invalidate the work below.
   catalog::PendingOperation operation;
   std::vector<TableMove> moves;
-  std::vector<Validation> validations;  // Run after the moves.
+  std::vector<Validation> validations;   // Run after the moves.
+  std::vector<IndexBuild> index_builds;  // Run after the validations.
 };
 
 // `changed_reference_table_ids` are the reference tables that the transaction has written.

@@ -11,6 +11,13 @@ namespace kintsugi::sql::ddl {
 namespace {
 
 using Kind = SchemaObject::Kind;
+using rpc::SchemaStep;
+
+rpc::HiddenIndex ParseHiddenIndex(const SchemaObject& object) {
+  rpc::HiddenIndex index;
+  KINTSUGI_CHECK(index.ParseFromString(object.create_sql));
+  return index;
+}
 
 std::string RenderColumnDefinition(const catalog::Column& column) {
   return fmt::format("{} {}", catalog::GetPhysicalColumnName(column.id()),
@@ -34,29 +41,50 @@ class GroupMigration {
         table_ids_(table_ids),
         group_id_(group_id) {}
 
-  std::vector<std::string> Generate() {
+  rpc::SchemaSteps Generate() {
     const std::vector<SchemaObject> old_objects = ListObjects(old_catalog_);
     const std::vector<SchemaObject> new_objects = ListObjects(new_catalog_);
     const std::vector<SchemaObject> dropped_objects = Subtract(old_objects, new_objects);
     for (const SchemaObject& object : dropped_objects) {
-      if (object.kind == Kind::kTable) continue;
-      Add("DROP {} {}", object.kind == Kind::kIndex ? "INDEX" : "TRIGGER", object.name);
+      if (object.kind == Kind::kIndex) {
+        Add(SchemaStep::DROP_INDEX, object.name, "DROP INDEX " + object.name);
+      }
+      if (object.kind == Kind::kTrigger) AddTriggerDrop(steps_, object.name);
+      if (object.kind != Kind::kHiddenIndex) continue;
+      const rpc::HiddenIndex index = ParseHiddenIndex(object);
+      for (const SchemaStep& step : index.completion_steps()) AddTriggerDrop(steps_, step.name());
     }
     for (TableId id : table_ids_) MigrateTable(id);
+    for (const SchemaObject& object : Subtract(new_objects, old_objects)) CreateObject(object);
+    // A staged table may have been renamed, and a hidden index published.
     for (const SchemaObject& object : dropped_objects) {
-      // A staged table may have been renamed.
-      if (object.kind == Kind::kTable) Add("DROP TABLE IF EXISTS {}", object.name);
+      if (object.kind == Kind::kTable) {
+        Add(SchemaStep::DROP_TABLE, object.name, "DROP TABLE IF EXISTS " + object.name);
+      }
+      if (object.kind == Kind::kHiddenIndex) Add(SchemaStep::DROP_HIDDEN_INDEX, object.name, "");
     }
-    for (SchemaObject& object : Subtract(new_objects, old_objects)) {
-      statements_.push_back(std::move(object.create_sql));
-    }
-    return std::move(statements_);
+    return std::move(steps_);
   }
 
  private:
-  template <typename... Arguments>
-  void Add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    statements_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  SchemaStep& Add(SchemaStep::Kind kind, std::string name, std::string sql) {
+    return AddSchemaStep(steps_, kind, std::move(name), std::move(sql));
+  }
+
+  void CreateObject(const SchemaObject& object) {
+    const auto hidden_name = options_.hidden_index_names.find(object.name);
+    if (object.kind == Kind::kHiddenIndex) {
+      *Add(SchemaStep::DECLARE_HIDDEN_INDEX, object.name, "").mutable_hidden_index() =
+          ParseHiddenIndex(object);
+    } else if (hidden_name != options_.hidden_index_names.end()) {
+      SchemaStep& step = Add(SchemaStep::PUBLISH_INDEX, object.name, object.create_sql);
+      step.mutable_hidden_index()->set_name(hidden_name->second);
+    } else {
+      Add(object.kind == Kind::kTable   ? SchemaStep::CREATE_TABLE
+          : object.kind == Kind::kIndex ? SchemaStep::CREATE_INDEX
+                                        : SchemaStep::CREATE_TRIGGER,
+          object.name, object.create_sql);
+    }
   }
 
   const catalog::Table* FindTable(const catalog::Catalog& catalog, TableId id) const {
@@ -70,6 +98,10 @@ class GroupMigration {
     for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
       for (const catalog::StagedObject& object : operation.objects()) {
         if (object.colocation_id() != group_id_) continue;
+        if (!object.hidden_index().empty()) {
+          objects.push_back({Kind::kHiddenIndex, object.name(), object.hidden_index()});
+          continue;
+        }
         objects.push_back({object.is_trigger() ? Kind::kTrigger : Kind::kTable, object.name(),
                            object.create_sql()});
       }
@@ -113,16 +145,18 @@ class GroupMigration {
     const catalog::Table* new_table = FindTable(new_catalog_, id);
     if (old_table != nullptr &&
         (new_table == nullptr || options_.truncated_table_ids.contains(id))) {
-      Add("DROP TABLE {}", name);
+      Add(SchemaStep::DROP_TABLE, name, "DROP TABLE " + name);
       old_table = nullptr;
     }
     if (new_table == nullptr) return;
     if (old_table != nullptr) return AlterTable(*old_table, *new_table);
     const auto staged_name = options_.staged_table_names.find(id);
     if (staged_name == options_.staged_table_names.end()) {
-      return statements_.push_back(RenderCreateTable(*new_table, name));
+      Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(*new_table, name));
+      return;
     }
-    Add("ALTER TABLE {} RENAME TO {}", staged_name->second, name);
+    Add(SchemaStep::RENAME_TABLE, staged_name->second,
+        fmt::format("ALTER TABLE {} RENAME TO {}", staged_name->second, name));
     AlterTable(MakeStagedTable(*old_catalog_.FindTable(id), *new_table), *new_table);
   }
 
@@ -131,17 +165,20 @@ class GroupMigration {
     const std::string name = catalog::GetPhysicalTableName(new_table.id());
     for (const catalog::Column& column : new_table.columns()) {
       if (column.id() <= old_table.last_column_id()) continue;
-      Add("ALTER TABLE {} ADD COLUMN {} DEFAULT {}", name, RenderColumnDefinition(column),
-          types::RenderColumnDefault(GetInitialValue(column)));
+      Add(SchemaStep::ADD_COLUMN, name,
+          fmt::format("ALTER TABLE {} ADD COLUMN {} DEFAULT {}", name,
+                      RenderColumnDefinition(column),
+                      types::RenderColumnDefault(GetInitialValue(column))));
     }
     const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
     if (key_ids == GetClusteringColumnIds(old_table)) return;
-    Add("ALTER TABLE {0} RENAME TO {0}_old", name);
-    statements_.push_back(RenderCreateTable(new_table, name));
-    Add("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
-        Join(RenderColumns(GetColumnIds(new_table))),
-        key_ids.empty() ? "" : " ORDER BY " + Join(RenderColumns(key_ids)));
-    Add("DROP TABLE {}_old", name);
+    Add(SchemaStep::RENAME_TABLE, name, fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
+    Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name));
+    Add(SchemaStep::COPY_ROWS, name,
+        fmt::format("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
+                    Join(RenderColumns(GetColumnIds(new_table))),
+                    key_ids.empty() ? "" : " ORDER BY " + Join(RenderColumns(key_ids))));
+    Add(SchemaStep::DROP_REBUILT_TABLE, name, fmt::format("DROP TABLE {}_old", name));
   }
 
   const catalog::Catalog& old_catalog_;
@@ -149,7 +186,7 @@ class GroupMigration {
   const MigrationOptions& options_;
   const std::set<TableId>& table_ids_;
   const ColocationId group_id_;
-  std::vector<std::string> statements_;
+  rpc::SchemaSteps steps_;
 };
 
 // The tables whose SQLite objects can differ between the catalogs.
@@ -189,6 +226,18 @@ std::string SerializeCommonDefinition(const catalog::Table& table, const catalog
   return common.SerializeAsString();
 }
 
+// Returns a script that has the effect of `steps` on empty tables, and builds the hidden indexes.
+std::string RenderDryRun(const rpc::SchemaSteps& steps) {
+  std::string script;
+  for (const SchemaStep& step : steps) {
+    script += step.sql() + ";";
+    if (step.kind() != SchemaStep::DECLARE_HIDDEN_INDEX) continue;
+    script += step.hidden_index().create_sql() + ";";
+    script += RenderDryRun(step.hidden_index().completion_steps());
+  }
+  return script;
+}
+
 // Statements that change no row, but make SQLite compile the table's triggers and indexes.
 std::vector<std::string> GenerateEmptyWrites(const catalog::Table& table) {
   const std::string name = catalog::GetPhysicalTableName(table.id());
@@ -212,16 +261,19 @@ std::string RenderCreateTable(const catalog::Table& table, const std::string& na
                      Join(RenderColumns(key_ids)));
 }
 
+std::string RenderIndexKey(const catalog::IndexKey& key) {
+  if (key.column_id() != 0) return catalog::GetPhysicalColumnName(key.column_id());
+  return fmt::format("({}){}", key.expression().sql(),
+                     RenderCollation(key.expression().type_oid()));
+}
+
 std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
   std::vector<SchemaObject> indexes;
   for (const catalog::Index& index : table.indexes()) {
     if (index.is_primary() && table.kind() != catalog::TABLE_REFERENCE) continue;
     std::vector<std::string> keys;
     for (const catalog::IndexKey& key : index.keys()) {
-      keys.push_back(key.column_id() != 0
-                         ? catalog::GetPhysicalColumnName(key.column_id())
-                         : fmt::format("({}){}", key.expression().sql(),
-                                       RenderCollation(key.expression().type_oid())));
+      keys.push_back(RenderIndexKey(key));
       if (key.is_descending()) keys.back() += " DESC";
     }
     const std::string name = catalog::GetPhysicalIndexName(index.id());
@@ -268,15 +320,15 @@ void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& tab
   }
 }
 
-std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
-    const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-    const MigrationOptions& options) {
+std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catalog& old_catalog,
+                                                            const catalog::Catalog& new_catalog,
+                                                            const MigrationOptions& options) {
   const std::set<TableId> table_ids = FindMigratedTables(old_catalog, new_catalog, options);
-  std::map<ColocationId, std::vector<std::string>> migrations;
+  std::map<ColocationId, rpc::SchemaSteps> migrations;
   for (const catalog::ColocationGroup& group : new_catalog.data().groups()) {
-    std::vector<std::string> statements =
+    rpc::SchemaSteps steps =
         GroupMigration(old_catalog, new_catalog, options, table_ids, group.id()).Generate();
-    if (!statements.empty()) migrations[group.id()] = std::move(statements);
+    if (!steps.empty()) migrations[group.id()] = std::move(steps);
   }
   return migrations;
 }
@@ -331,13 +383,12 @@ std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
   std::vector<std::string> scripts;
   for (ColocationId group_id : group_ids) {
     std::string& script = scripts.emplace_back();
-    const auto append = [&script](const std::vector<std::string>& statements) {
-      for (const std::string& statement : statements) script += statement + ";";
-    };
-    append(GroupMigration(empty_catalog, old_catalog, {}, table_ids, group_id).Generate());
-    append(GroupMigration(old_catalog, new_catalog, options, table_ids, group_id).Generate());
+    script += RenderDryRun(
+        GroupMigration(empty_catalog, old_catalog, {}, table_ids, group_id).Generate());
+    script += RenderDryRun(
+        GroupMigration(old_catalog, new_catalog, options, table_ids, group_id).Generate());
     for (const catalog::Table* table : new_catalog.GetGroupTables(group_id)) {
-      if (written_ids.contains(table->id())) append(GenerateEmptyWrites(*table));
+      if (written_ids.contains(table->id())) script += Join(GenerateEmptyWrites(*table), ";") + ";";
     }
   }
   return scripts;

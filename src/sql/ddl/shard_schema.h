@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "rpc/schema_steps.h"
 #include "sql/ddl/triggers.h"
 
 // A group's SQLite schema is a function of the catalog, pending operations included. A migration is
@@ -15,6 +16,8 @@ namespace kintsugi::sql::ddl {
 
 // A reference table always has a rowid, which is its row id.
 std::string RenderCreateTable(const catalog::Table& table, const std::string& name);
+// The column or the collated expression, without its direction.
+std::string RenderIndexKey(const catalog::IndexKey& key);
 std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table);
 
 // The definition of the table into which a moved table's rows are copied: the new columns, and the
@@ -32,12 +35,14 @@ struct MigrationOptions {
   std::set<TableId> truncated_table_ids;
   // The staged table that becomes each moved table. Without one, a moved table starts empty.
   std::map<TableId, std::string> staged_table_names;
+  // The hidden index that becomes each new index, by its physical name.
+  std::map<std::string, std::string> hidden_index_names;
 };
 
-// Returns the statements for each group of `new_catalog` that needs any.
-std::map<ColocationId, std::vector<std::string>> GenerateMigrations(
-    const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-    const MigrationOptions& options = {});
+// Returns the steps for each group of `new_catalog` that needs any.
+std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catalog& old_catalog,
+                                                            const catalog::Catalog& new_catalog,
+                                                            const MigrationOptions& options = {});
 
 // If the catalogs' tables differ only by added and dropped nullable columns, returns the physical
 // names of the added ones. A shard may put off such a migration: see rpc::DeferrableChange.

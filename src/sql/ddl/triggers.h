@@ -16,12 +16,12 @@ namespace kintsugi::sql::ddl {
 
 // A table, an index or a trigger in SQLite.
 struct SchemaObject {
-  enum class Kind { kTable, kIndex, kTrigger };
+  enum class Kind { kTable, kIndex, kTrigger, kHiddenIndex };
 
   Kind kind = Kind::kTable;
   std::string name;
-  std::string create_sql;
-  TableId table_id = 0;  // 0 for a staged object.
+  std::string create_sql;  // For kHiddenIndex: the serialized rpc::HiddenIndex.
+  TableId table_id = 0;    // 0 for a staged object.
 };
 
 // `event` is, for example, "AFTER UPDATE OF c2".

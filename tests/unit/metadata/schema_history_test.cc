@@ -2,28 +2,54 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/legacy_schema.h"
+
 namespace kintsugi::metadata {
 namespace {
 
 using testing::ElementsAre;
 
+rpc::SchemaChange ConvertStatements(const std::vector<std::string>& statements) {
+  rpc::SchemaChange change;
+  ConvertLegacyStatements({statements.begin(), statements.end()}, *change.mutable_steps());
+  return change;
+}
+
+std::vector<std::string> DescribeSteps(const rpc::SchemaChange& change) {
+  std::vector<std::string> descriptions;
+  for (const rpc::SchemaStep& step : change.steps()) {
+    descriptions.push_back(rpc::SchemaStep::Kind_Name(step.kind()) + " " + step.name());
+  }
+  return descriptions;
+}
+
+TEST(SchemaHistoryTest, ConvertsEveryStatementOfVersion03) {
+  EXPECT_THAT(
+      DescribeSteps(ConvertStatements(
+          {"DROP TRIGGER IF EXISTS a", "DROP TRIGGER b", "DROP INDEX i1",
+           "ALTER TABLE t1 ADD COLUMN c2 TEXT DEFAULT ' RENAME TO '",
+           "ALTER TABLE t1 RENAME TO t1_old", "CREATE TABLE t1 (c1)",
+           "INSERT INTO t1 SELECT c1 FROM t1_old", "DROP TABLE t1_old", "DROP TABLE t2",
+           "DROP TABLE IF EXISTS staged1_2", "CREATE UNIQUE INDEX i2 ON t1 (c1)"})),
+      ElementsAre("DROP_TRIGGER a", "DROP_TRIGGER b", "DROP_INDEX i1", "ADD_COLUMN t1",
+                  "RENAME_TABLE t1", "CREATE_TABLE t1", "COPY_ROWS t1", "DROP_REBUILT_TABLE t1",
+                  "DROP_TABLE t2", "DROP_TABLE staged1_2", "CREATE_INDEX i2"));
+}
+
 TEST(SchemaHistoryTest, RemovesTheDefinitionOfALongDroppedTrigger) {
   SchemaHistory history;
   const auto append = [&history](const std::vector<std::string>& statements) {
-    rpc::SchemaChange change;
-    for (const std::string& sql : statements) change.add_statements(sql);
-    AppendToHistory(std::move(change), history);
+    AppendToHistory(ConvertStatements(statements), history);
   };
   append({"CREATE TRIGGER ab v1", "CREATE TRIGGER a v1"});
   append({"DROP TRIGGER a", "CREATE TRIGGER a v2"});
   for (size_t count = 1; count < kUncompactedVersionCount; ++count) append({});
-  EXPECT_EQ(history[0]->statements_size(), 2);
+  EXPECT_EQ(history[0]->steps_size(), 2);
 
   append({"DROP TRIGGER a"});
-  EXPECT_THAT(history[0]->statements(), ElementsAre("CREATE TRIGGER ab v1"));
+  EXPECT_THAT(DescribeSteps(*history[0]), ElementsAre("CREATE_TRIGGER ab"));
   EXPECT_EQ(history[0]->min_final_version(), 2);
-  EXPECT_THAT(history[1]->statements(),
-              ElementsAre("DROP TRIGGER IF EXISTS a", "CREATE TRIGGER a v2"));
+  EXPECT_THAT(DescribeSteps(*history[1]), ElementsAre("DROP_TRIGGER a", "CREATE_TRIGGER a"));
   EXPECT_EQ(history[1]->min_final_version(), 0);
 }
 

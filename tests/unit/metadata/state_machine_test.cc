@@ -357,7 +357,7 @@ TEST_F(StateMachineTest, RestoredImageBehavesLikeOriginal) {
   batch.add_commands()->mutable_repair_end()->set_repair_id(locked);
   for (StateMachine* machine : {&machine_, &restored}) {
     machine->Apply(1000, batch);
-    EXPECT_EQ(machine->state().exclusive_locks.size(), 1);
+    EXPECT_EQ(machine->state().draining_locks.size(), 1);
     EXPECT_THAT(machine->state().ListInactiveNodeIds(*machine->state().FindShard(kShardId)),
                 ElementsAre(follower_id_));
   }

@@ -5,15 +5,38 @@
 namespace kintsugi::replication {
 namespace {
 
+using rpc::SchemaStep;
+
+SchemaStep MakeStep(SchemaStep::Kind kind, const std::string& name, const std::string& sql) {
+  rpc::SchemaSteps steps;
+  return AddSchemaStep(steps, kind, name, sql);
+}
+
+SchemaStep MakeCreation(const std::string& name, const std::string& sql) {
+  return MakeStep(SchemaStep::CREATE_TRIGGER, name, sql);
+}
+
+SchemaStep MakeDrop(const std::string& name) {
+  return MakeStep(SchemaStep::DROP_TRIGGER, name, "drop " + name);
+}
+
+std::string JoinSql(const std::vector<SchemaStep>& steps) {
+  std::vector<const SchemaStep*> pointers;
+  pointers.reserve(steps.size());
+  for (const SchemaStep& step : steps) pointers.push_back(&step);
+  std::string script;
+  for (const SchemaStep& step : JoinMigrations(pointers)) script += step.sql() + ";";
+  return script;
+}
+
 TEST(MigrationScriptTest, OmitsTriggerThatIsCreatedAndDropped) {
-  EXPECT_EQ(JoinMigrations({"CREATE TABLE t (c)", "CREATE TRIGGER a v1", "CREATE TRIGGER ab v1",
-                            "DROP TRIGGER a", "CREATE TRIGGER a v2"}),
-            "CREATE TABLE t (c);CREATE TRIGGER ab v1;CREATE TRIGGER a v2;");
+  EXPECT_EQ(JoinSql({MakeStep(SchemaStep::CREATE_TABLE, "t", "t"), MakeCreation("a", "a v1"),
+                     MakeCreation("ab", "ab v1"), MakeDrop("a"), MakeCreation("a", "a v2")}),
+            "t;ab v1;a v2;");
 }
 
 TEST(MigrationScriptTest, DropsTriggerOfEarlierVersion) {
-  EXPECT_EQ(JoinMigrations({"DROP TRIGGER a", "CREATE TRIGGER a v2", "DROP TRIGGER a"}),
-            "DROP TRIGGER a;");
+  EXPECT_EQ(JoinSql({MakeDrop("a"), MakeCreation("a", "a v2"), MakeDrop("a")}), "drop a;");
 }
 
 }  // namespace

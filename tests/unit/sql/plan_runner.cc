@@ -41,8 +41,8 @@ PlanRunner::PlanRunner(std::string_view schema,
   catalog_ = std::make_unique<catalog::Catalog>(draft.catalog);
   for (const auto& migration : ddl::GenerateMigrations(empty, *catalog_)) {
     for (size_t i = 0; i < kShardCount && migration.first != 0; ++i) {
-      for (const std::string& sql : migration.second) {
-        CheckStatus(GetShard(migration.first, i).ExecuteScript(sql).status);
+      for (const rpc::SchemaStep& step : migration.second) {
+        CheckStatus(GetShard(migration.first, i).ExecuteScript(step.sql()).status);
       }
     }
   }

@@ -8,6 +8,7 @@
 
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
+#include "storage/schema_steps.h"
 #include "storage/sqlite_connection.h"
 #include "types/hash.h"
 #include "unit/storage/test_support.h"
@@ -290,12 +291,12 @@ TEST_F(ShardFileTest, SnapshotSurvivesCheckpointsReopeningAndDeletion) {
 class PendingTriggerTest : public ShardFileTest {
  protected:
   void AddTrigger(std::string_view name, int forbidden_value) {
-    ASSERT_OK(
-        shard_.database()
-            .ExecuteScript(fmt::format("CREATE TRIGGER {} BEFORE INSERT ON t WHEN NEW.v = {} BEGIN "
-                                       "SELECT kintsugi_raise('23514', 'a; END; b'); END ;",
-                                       name, forbidden_value))
-            .status);
+    rpc::SchemaSteps steps;
+    AddSchemaStep(steps, rpc::SchemaStep::CREATE_TRIGGER, std::string(name),
+                  fmt::format("CREATE TRIGGER {} BEFORE INSERT ON t WHEN NEW.v = {} BEGIN "
+                              "SELECT kintsugi_raise('23514', 'a; END; b'); END",
+                              name, forbidden_value));
+    ASSERT_OK(ApplySchemaSteps(shard_.database(), steps));
   }
 
   bool IsRefused(int value) {
@@ -347,7 +348,9 @@ TEST_F(PendingTriggerTest, PendingAndCreatedTriggersAreDroppedAlike) {
   EXPECT_TRUE(IsRefused(1));
   AddTrigger("b", 2);
   AddTrigger("c", 3);
-  ASSERT_OK(shard_.database().ExecuteScript("DROP TRIGGER a; DROP TRIGGER IF EXISTS b;").status);
+  rpc::SchemaSteps drops;
+  for (const char* name : {"a", "b", "absent"}) AddTriggerDrop(drops, name);
+  ASSERT_OK(ApplySchemaSteps(shard_.database(), drops));
   EXPECT_FALSE(IsRefused(1));
   EXPECT_FALSE(IsRefused(2));
   EXPECT_TRUE(IsRefused(3));

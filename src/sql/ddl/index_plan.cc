@@ -1,0 +1,143 @@
+#include "sql/ddl/index_plan.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "sql/ddl/shard_schema.h"
+#include "sql/ddl/sqlite_text.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+using Replacements = std::map<std::string, std::string, std::less<>>;
+
+// Replaces whole identifiers of `sql` that are outside string literals.
+std::string ReplaceIdentifiers(std::string_view sql, const Replacements& replacements) {
+  const auto is_separator = [](char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; };
+  std::string output;
+  for (bool is_in_literal = false; !sql.empty();) {
+    const size_t word_size = std::ranges::find_if(sql, is_separator) - sql.begin();
+    const std::string_view token = sql.substr(0, std::max<size_t>(word_size, 1));
+    is_in_literal ^= token == "'";
+    const auto replacement = is_in_literal ? replacements.end() : replacements.find(token);
+    output += replacement != replacements.end() ? replacement->second : token;
+    sql.remove_prefix(token.size());
+  }
+  return output;
+}
+
+Key RenderKeyValues(const catalog::Index& index) {
+  Key values;
+  for (const catalog::IndexKey& key : index.keys()) {
+    values.push_back(key.column_id() != 0 ? catalog::GetPhysicalColumnName(key.column_id())
+                                          : key.expression().sql());
+    if (index.has_predicate()) {
+      values.back() =
+          fmt::format("CASE WHEN {} THEN {} END", index.predicate().sql(), values.back());
+    }
+  }
+  return values;
+}
+
+std::string RenderAliasedKeys(const auto& values) {
+  std::vector<std::string> columns;
+  for (const std::string& value : values) {
+    columns.push_back(fmt::format("{} AS k{}", value, columns.size()));
+  }
+  return Join(columns);
+}
+
+// The FROM and WHERE clauses that read a hidden index.
+std::string RenderScan(const rpc::HiddenIndex& index) {
+  return fmt::format("FROM {} INDEXED BY {} WHERE {}", index.table_name(), index.name(),
+                     index.predicate_sql());
+}
+
+}  // namespace
+
+bool HasExpressions(const catalog::Index& index) {
+  return index.has_predicate() ||
+         std::any_of(index.keys().begin(), index.keys().end(),
+                     [](const catalog::IndexKey& key) { return key.column_id() == 0; });
+}
+
+std::string RenderKeyEvaluation(const catalog::Index& index) {
+  return fmt::format("typeof({}) = ''", Join(RenderKeyValues(index), ") = '' OR typeof("));
+}
+
+std::string RenderIndexKeys(const catalog::Index& index, const std::string& rows) {
+  return fmt::format("(SELECT {} FROM {})", RenderAliasedKeys(RenderKeyValues(index)), rows);
+}
+
+std::string RenderUniquenessCheck(const catalog::Table& table, const catalog::Index& index,
+                                  const std::string& keys) {
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  std::vector<std::string> groups;
+  Key aliases;
+  for (const catalog::IndexKey& key : index.keys()) {
+    const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+    const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
+    aliases.push_back(fmt::format("k{}", aliases.size()));
+    names.push_back(column != nullptr ? column->name() : key.expression().source());
+    texts.push_back(RenderValueText(aliases.back(), type));
+    groups.push_back(aliases.back() + RenderCollation(type));
+  }
+  const std::string raise = RenderRaise(
+      {.sqlstate = std::string(sqlstate::kUniqueViolation),
+       .message = fmt::format("could not create unique index \"{}\"", index.name()),
+       .table_name = table.name(),
+       .constraint_name = index.name()},
+      fmt::format("{} || {} || ') is duplicated.'", RenderText("Key (" + Join(names) + ")=("),
+                  Join(texts, " || ', ' || ")));
+  // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
+  return fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise, keys,
+                     Join(groups), RenderAllNotNull(aliases));
+}
+
+rpc::HiddenIndex MakeHiddenIndex(const catalog::Table& table, const catalog::Index& index,
+                                 catalog::ColumnId last_column_id, std::string name) {
+  Replacements initial_values;
+  for (const catalog::Column& column : table.columns()) {
+    if (column.id() <= last_column_id) continue;
+    // SQLite would take a key that is only a string literal for a column's name.
+    initial_values[catalog::GetPhysicalColumnName(column.id())] =
+        fmt::format("(kintsugi_hide({}){})", types::RenderLiteral(GetInitialValue(column)),
+                    RenderCollation(column.type_oid()));
+  }
+  rpc::HiddenIndex hidden;
+  hidden.set_name(std::move(name));
+  hidden.set_table_name(catalog::GetPhysicalTableName(table.id()));
+  std::vector<std::string> keys;
+  for (const catalog::IndexKey& key : index.keys()) {
+    const std::string value = ReplaceIdentifiers(RenderIndexKey(key), initial_values);
+    hidden.add_key_sql(value);
+    keys.push_back(key.is_descending() ? value + " DESC" : value);
+  }
+  // Only in a condition does AND skip its second operand, as in the published predicate.
+  hidden.set_predicate_sql(
+      index.has_predicate()
+          ? fmt::format("kintsugi_hide(CASE WHEN {} THEN 1 END)",
+                        ReplaceIdentifiers(index.predicate().sql(), initial_values))
+          : "kintsugi_hide(1)");
+  hidden.set_create_sql(fmt::format("CREATE INDEX {} ON {} ({}) WHERE {}", hidden.name(),
+                                    hidden.table_name(), Join(keys), hidden.predicate_sql()));
+  return hidden;
+}
+
+std::string RenderHiddenIndexKeys(const rpc::HiddenIndex& index) {
+  return fmt::format("(SELECT {} {})", RenderAliasedKeys(index.key_sql()), RenderScan(index));
+}
+
+std::string RenderHasDuplicate(const rpc::HiddenIndex& index) {
+  std::string conditions;
+  for (int key_index = 0; key_index < index.key_sql_size(); ++key_index) {
+    conditions += fmt::format(" AND {} = r.k{}", index.key_sql(key_index), key_index);
+  }
+  return fmt::format("EXISTS (SELECT 1 {}{} LIMIT 1 OFFSET 1)", RenderScan(index), conditions);
+}
+
+}  // namespace kintsugi::sql::ddl

@@ -1,0 +1,171 @@
+#include "storage/index_backfill.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+#include "storage/row_change.h"
+#include "storage/row_identity.h"
+#include "types/row.h"
+
+namespace kintsugi::storage {
+namespace {
+
+const ShrinkableLimit<uint64_t> kFetchBytes("index_build.fetch_bytes", 256 << 10, 64);
+const ShrinkableLimit<int64_t> kStepEntryCount("index_build.step_entry_count", 2048, 2);
+constexpr size_t kStepBytes = 64 << 10;
+// Reading a row again may wait for the disk, so it counts as this many entries.
+constexpr int64_t kLookupCost = 64;
+constexpr uint64_t kShardBytesPerFilterBit = 16;
+constexpr uint64_t kMaxFilterBitCount = uint64_t{1} << 26;
+
+Result<std::string> SelectRows(Database& database, std::string sql, std::string parameters = "") {
+  rpc::Statement query;
+  query.set_sql(std::move(sql));
+  query.set_parameters(std::move(parameters));
+  ExecuteResult result = database.Execute(query, {.is_read_only = true});
+  RETURN_IF_ERROR(result.status);
+  return std::move(result.rows);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<IndexBackfill>> IndexBackfill::Create(Database& database,
+                                                             const rpc::HiddenIndex& index) {
+  auto backfill = std::make_unique<IndexBackfill>();
+  RETURN_IF_ERROR(backfill->ReadLayout(database, index));
+  return backfill;
+}
+
+// An entry has the keys, and then the row id or the rest of the primary key.
+Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& index) {
+  constexpr int64_t kRowIdColumn = -1;
+  index_name_ = index.name();
+  table_name_ = index.table_name();
+  ASSIGN_OR_RETURN(
+      const std::string rows,
+      SelectRows(database, fmt::format("SELECT x.cid, x.name, x.coll, x.\"desc\", ifnull(t.pk, 0) "
+                                       "FROM pragma_index_xinfo('{}') AS x LEFT JOIN "
+                                       "pragma_table_info('{}') AS t USING (cid) ORDER BY x.seqno",
+                                       index_name_, table_name_)));
+  std::vector<std::string> values;
+  std::vector<std::string> orderings;
+  std::string key_condition;
+  types::RowReader reader(rows);
+  for (std::array<types::ValueView, 5> row; reader.ReadRow(row);) {
+    const auto& [column_index, name, collation, is_descending, is_primary_key] = row;
+    const bool is_row_id = column_index.integer() == kRowIdColumn;
+    const int value_index = static_cast<int>(values.size());
+    values.emplace_back(value_index < index.key_sql_size() ? index.key_sql(value_index)
+                        : is_row_id                        ? std::string_view("rowid")
+                                                           : name.bytes());
+    orderings.push_back(fmt::format("{} COLLATE {}{}", values.size(), collation.bytes(),
+                                    is_descending.integer() != 0 ? " DESC" : ""));
+    if (!is_row_id && is_primary_key.integer() == 0) continue;
+    key_value_indexes_.push_back(value_index);
+    key_condition += fmt::format(" AND {} = ?{}", values.back(), key_value_indexes_.size());
+    if (!is_row_id) key_column_indexes_.push_back(static_cast<int>(column_index.integer()));
+  }
+  KINTSUGI_CHECK(!key_value_indexes_.empty());
+  column_count_ = values.size();
+  // NOT INDEXED has no effect on a WITHOUT ROWID table. The + keeps the plan off the hidden index.
+  select_sql_ = fmt::format("SELECT {} FROM {} NOT INDEXED WHERE +{}", fmt::join(values, ", "),
+                            table_name_, index.predicate_sql());
+  lookup_sql_ = select_sql_ + key_condition;
+  sort_sql_ = select_sql_;
+  if (key_column_indexes_.empty()) {
+    next_local_row_id_ = 0;
+    sort_sql_ += fmt::format(" AND rowid >= {}", kFirstReplicatedRowId);
+  }
+  sort_sql_ += fmt::format(" ORDER BY {}", fmt::join(orderings, ", "));
+  return {};
+}
+
+std::shared_ptr<ChangedRowFilter> IndexBackfill::Start(
+    std::shared_ptr<const ShardSnapshot> snapshot) {
+  snapshot_ = std::move(snapshot);
+  changed_rows_ = std::make_shared<ChangedRowFilter>(
+      table_name_, key_column_indexes_,
+      std::min(snapshot_->GetSizeBytes() / kShardBytesPerFilterBit, kMaxFilterBitCount));
+  return changed_rows_;
+}
+
+ExecuteResult IndexBackfill::FetchEntries(const std::atomic<bool>& is_cancelled) {
+  KINTSUGI_CHECK(needs_entries());
+  if (!cursor_) {
+    Result<std::unique_ptr<Database>> reader = snapshot_->OpenReader();
+    if (!reader.ok()) return {.outcome = ExecuteOutcome::kStorageFault, .status = reader.status()};
+    reader_ = *std::move(reader);
+    rpc::Statement query;
+    query.set_sql(sort_sql_);
+    query.mutable_context();  // Applies the limits on memory and temporary files.
+    cursor_ = reader_->OpenCursor(std::move(query), {.is_cancelled = &is_cancelled});
+  }
+  ExecuteResult result = cursor_->Fetch(kFetchBytes);
+  entries_ = std::exchange(result.rows, {});
+  remaining_entries_ = entries_;
+  if (!result.has_more_rows) {
+    cursor_.reset();
+    reader_.reset();
+    snapshot_.reset();
+  }
+  return result;
+}
+
+Result<rpc::SchemaStep> IndexBackfill::MakeStep(Database& database) {
+  KINTSUGI_CHECK(changed_rows_ != nullptr && !needs_entries());
+  rpc::SchemaStep step;
+  step.set_kind(rpc::SchemaStep::ADD_INDEX_ENTRIES);
+  step.set_name(index_name_);
+  RETURN_IF_ERROR(remaining_entries_.empty() && next_local_row_id_
+                      ? AddLocalRowRange(database, step)
+                      : AddSortedEntries(database, step));
+  return step;
+}
+
+Status IndexBackfill::AddSortedEntries(Database& database, rpc::SchemaStep& step) {
+  std::string& output = *step.mutable_entries();
+  std::vector<types::ValueView> entry(column_count_);
+  types::RowReader reader(remaining_entries_);
+  for (int64_t cost = 0; !reader.at_end() && cost < kStepEntryCount && output.size() < kStepBytes;
+       ++cost, ++entry_count_) {
+    const std::string_view start = reader.remaining();
+    KINTSUGI_CHECK(reader.ReadRow(entry));
+    uint64_t row_hash = 0;
+    for (const size_t index : key_value_indexes_)
+      row_hash = HashStoredValue(row_hash, entry[index]);
+    if (!changed_rows_->MayContain(row_hash) || !KINTSUGI_SAFETY_RULE("backfill_rereads_rows")) {
+      output += start.substr(0, start.size() - reader.remaining().size());
+      continue;
+    }
+    KINTSUGI_PROBE("index_build.row_reread");
+    std::string key;
+    for (const size_t index : key_value_indexes_) types::AppendValue(entry[index], &key);
+    ASSIGN_OR_RETURN(const std::string live_entry, SelectRows(database, lookup_sql_, key));
+    output += live_entry;
+    cost += kLookupCost;
+  }
+  remaining_entries_ = reader.remaining();
+  return {};
+}
+
+Status IndexBackfill::AddLocalRowRange(Database& database, rpc::SchemaStep& step) {
+  const int64_t first_row_id = std::exchange(next_local_row_id_, std::nullopt).value_or(0);
+  ASSIGN_OR_RETURN(
+      const std::string row,
+      SelectRows(database, fmt::format("SELECT count(*), max(id) FROM (SELECT rowid AS id FROM {} "
+                                       "WHERE rowid >= {} AND rowid < {} ORDER BY rowid LIMIT {})",
+                                       table_name_, first_row_id, kFirstReplicatedRowId,
+                                       kStepEntryCount.value())));
+  ASSIGN_OR_RETURN(const std::vector<types::Value> values, types::DecodeValues(row));
+  entry_count_ += values[0].integer();
+  if (values[0].integer() == kStepEntryCount) next_local_row_id_ = values[1].integer() + 1;
+  step.set_sql(fmt::format("{} AND rowid >= {} AND rowid < {}", select_sql_, first_row_id,
+                           next_local_row_id_.value_or(kFirstReplicatedRowId)));
+  return SelectRows(database, step.sql()).status();
+}
+
+}  // namespace kintsugi::storage
