@@ -12,6 +12,8 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr int64_t kReportIntervalUs = 200 * kMicrosecondsPerMillisecond;
+// All builds of a worker share one session's CPU time.
+constexpr uint64_t kJobGroupId = UINT64_MAX;
 // A follower must replay these before it can lead.
 constexpr size_t kMaxUnappliedSliceCount = 6;
 
@@ -163,8 +165,8 @@ void IndexBuilder::TakeSnapshot() {
 void IndexBuilder::FetchEntries() {
   build_->is_waiting = true;
   auto result = std::make_shared<storage::ExecuteResult>();
-  host_.loop().RunInBackground(
-      Lane::kBulk,
+  host_.loop().RunLongJob(
+      kJobGroupId,
       [build = build_, result] { *result = build->backfill->FetchEntries(build->is_cancelled); },
       lifetime_.Guard([this, build = build_, result] {
         if (build != build_) return;

@@ -71,8 +71,7 @@ def test_other_keys_stay_available_and_the_transaction_precedes_the_changes(clus
         f"INSERT INTO notes VALUES ({written_id}, 1)",
         f"UPDATE notes SET value = 2 WHERE id = {written_id}",
         f"INSERT INTO tags VALUES ({written_id}, 1)"]
-    changes = ["CREATE INDEX ON accounts (balance)",
-               "ALTER TABLE accounts ADD COLUMN level int DEFAULT 7",
+    changes = ["ALTER TABLE accounts ADD COLUMN level int DEFAULT 7",
                "ALTER TABLE ledger ADD COLUMN fee int DEFAULT 3",
                "TRUNCATE notes",
                "DROP TABLE tags"]
@@ -89,6 +88,25 @@ def test_other_keys_stay_available_and_the_transaction_precedes_the_changes(clus
                          f"OR id = {deleted_id}") == [(written_id, 7)]
     assert cluster.query("SELECT sum(amount), sum(fee) FROM ledger") == [(1010, 3000)]
     assert cluster.query("SELECT * FROM notes") == [(other_id, 5)]
+
+
+def test_an_index_build_passes_the_transaction_and_gets_its_rows(cluster):
+    deciding_id, (written_id, deleted_id, other_id) = choose_accounts(cluster)
+    statements = [f"UPDATE accounts SET balance = balance + 1 WHERE id = {written_id}",
+                  f"DELETE FROM accounts WHERE id = {deleted_id}"]
+    with ThreadPoolExecutor(1) as pool:
+        with hide_commit_decision(cluster, deciding_id, statements), cluster.connect() as client:
+            client.execute("SET statement_timeout = '5s'")
+            build = pool.submit(cluster.query, "CREATE INDEX ON accounts (balance)")
+            wait_until(lambda: cluster.query(
+                "SELECT 1 FROM kintsugi.index_builds "
+                "WHERE shards_done = (SELECT count(*) FROM kintsugi.shards WHERE is_available)"))
+            assert get_balance(client, other_id) == INITIAL_BALANCE
+            add_to_balance(client, other_id, 2)
+        build.result(60)
+    assert cluster.query(f"SELECT id FROM accounts WHERE balance > {INITIAL_BALANCE} "
+                         "ORDER BY balance") == [(written_id,), (other_id,)]
+    assert cluster.query_value("SELECT count(*) FROM accounts WHERE balance > 0") == 99
 
 
 def test_a_wait_to_rebuild_a_table_of_the_transaction_ends_with_an_error(cluster):

@@ -63,12 +63,25 @@ class IndexBuildDriver {
   Task<> VisitSequence(std::vector<ShardId> shard_ids, Visitor visit, Promise<Status> result) {
     for (const ShardId shard_id : shard_ids) {
       if (result.is_set()) co_return;
-      Task<Status> task = (this->*visit)(shard_id);
-      const Status status = co_await task;
+      const Status status = co_await VisitWhenAvailable(shard_id, visit);
       if (status.ok()) progress_.set_complete_shard_count(progress_.complete_shard_count() + 1);
       if (!status.ok() || progress_.complete_shard_count() == progress_.shard_count()) {
         result.Set(status);
       }
+    }
+  }
+
+  // An unavailable shard must not cost the work of all the others.
+  Task<Status> VisitWhenAvailable(ShardId shard_id, Visitor visit) {
+    metadata::Client& metadata = service_.metadata();
+    while (true) {
+      Task<Status> task = (this->*visit)(shard_id);
+      const Status status = co_await task;
+      if (!status.HasCode(sqlstate::kSerializationFailure) || !metadata.HasLease() ||
+          metadata.snapshot()->FindLock(progress_.lock_id()) == nullptr) {
+        co_return status;
+      }
+      co_await Sleep(service_.loop(), kProgressIntervalUs);
     }
   }
 
