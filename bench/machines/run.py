@@ -18,13 +18,14 @@ from hardware import measure_hardware
 from machine import Machine, Report
 from memory_limit import limit_memory
 from placements import check_placements
+from reference import run_reference_scenario
 from traffic import run_traffic
 
 STEPS: dict[str, Callable[..., Report | None]] = {
     "hardware": measure_hardware, "start": start_cluster, "load": load_parcels,
     "fill": fill_shards, "placements": check_placements, "traffic": run_traffic,
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
-    "limit-memory": limit_memory,
+    "limit-memory": limit_memory, "reference": run_reference_scenario,
 }
 
 

@@ -7,12 +7,14 @@ or other work, and give the servers caches that fit.
 import mmap
 import os
 
+from scenarios.faults import summarize_incident
 from system_run import Figures, Run, Scenarios
 
 MEMORY_LIMIT_BYTES = 2 << 30
 
 
-def occupy_memory(size_bytes: int) -> mmap.mmap:
+def occupy_memory() -> mmap.mmap:
+    size_bytes = os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE - MEMORY_LIMIT_BYTES
     memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
     memory.madvise(mmap.MADV_HUGEPAGE)
     memory.madvise(mmap.MADV_DONTFORK)
@@ -22,7 +24,7 @@ def occupy_memory(size_bytes: int) -> mmap.mmap:
 
 
 def measure_limited_memory(run: Run) -> Figures:
-    with occupy_memory(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE - MEMORY_LIMIT_BYTES):
+    with occupy_memory():
         peak = run.run_bench("limited-memory-peak", "--no-verify-placements", "--warmup=40")
         open_loop = run.run_open_loop("limited-memory", "--no-verify-placements")
     figures = {"peak operations/s": peak["throughput"],
@@ -33,4 +35,15 @@ def measure_limited_memory(run: Run) -> Figures:
     return {f"limited memory, {label}": value for label, value in figures.items()}
 
 
-SCENARIOS: Scenarios = {"limited-memory": measure_limited_memory}
+def measure_rack_loss(run: Run) -> Figures:
+    """A stand-in for the reference scenario, in which the workers share one disk's operations."""
+    if not run.system.is_kintsugi:
+        return {}
+    with occupy_memory():
+        report = run.run_open_loop("limited-memory-rack-loss", "--no-verify-placements",
+                                   "--warmup=15", "--pause=rack-1")
+    return summarize_incident("limited memory, pause rack-1", report)
+
+
+SCENARIOS: Scenarios = {"limited-memory": measure_limited_memory,
+                        "limited-memory-rack-loss": measure_rack_loss}
