@@ -61,6 +61,7 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
       queue.threads.emplace_back([&queue, lane] { RunJobs(queue, lane); });
       return;
     }
+    if (!queue.ClaimWakeUp()) return;
   }
   queue.has_work.notify_one();
 }
@@ -72,12 +73,17 @@ void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   std::unique_lock lock(queue.mutex);
   while (true) {
     ++queue.idle_thread_count;
-    queue.has_work.wait(lock, [&] { return queue.is_stopping || !queue.jobs.empty(); });
+    while (!queue.is_stopping && queue.jobs.empty()) {
+      queue.has_work.wait(lock);
+      queue.is_waking = false;
+    }
     --queue.idle_thread_count;
     if (queue.jobs.empty()) return;
     Callback job = std::move(queue.jobs.front());
     queue.jobs.pop_front();
+    const bool must_wake = !queue.jobs.empty() && queue.ClaimWakeUp();
     lock.unlock();
+    if (must_wake) queue.has_work.notify_one();
     job();
     job = nullptr;
     lock.lock();

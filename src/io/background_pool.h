@@ -32,11 +32,16 @@ class BackgroundPool {
 
  private:
   struct Queue {
+    // One thread at a time is woken, and wakes the next, so a burst costs its submitter one
+    // wake-up.
+    bool ClaimWakeUp() { return idle_thread_count != 0 && !std::exchange(is_waking, true); }
+
     std::mutex mutex;
     std::condition_variable has_work;
     std::deque<Callback> jobs;
     std::vector<std::thread> threads;
     size_t idle_thread_count = 0;
+    bool is_waking = false;
     bool is_stopping = false;
   };
 
