@@ -119,6 +119,8 @@ int64_t GetThreadWork() { return thread_state.total_work; }
 
 void EnableWorkClock() { is_clock_enabled = true; }
 
-void SetYieldHandler(void (*handler)()) { thread_state.yield_handler = handler; }
+YieldHandler SetYieldHandler(YieldHandler handler) {
+  return std::exchange(thread_state.yield_handler, handler);
+}
 
 }  // namespace kintsugi

@@ -94,6 +94,8 @@ int64_t GetThreadWork();
 // simulator does not call it, and so stays deterministic. Call it before other threads start.
 void EnableWorkClock();
 // With the clock enabled, meters call `handler` on this thread after each tick of the kernel.
-void SetYieldHandler(void (*handler)());
+// Returns the previous handler.
+using YieldHandler = void (*)();
+YieldHandler SetYieldHandler(YieldHandler handler);
 
 }  // namespace kintsugi

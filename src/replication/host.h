@@ -134,6 +134,12 @@ class Host {
   // answer.
   virtual void SendShardRequest(rpc::Request request,
                                 Function<void(const rpc::Response&)> done) = 0;
+
+  // Expires when the host is destroyed.
+  std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
+
+ private:
+  Lifetime host_lifetime_;
 };
 
 // How long a read lease lasts, and how long a new leader therefore waits with read_proof = lease.

@@ -52,6 +52,10 @@ struct ForegroundReads {
   int64_t duration_us = 0;
 };
 
+bool MayReplayMassWrite(const ShardState& state) {
+  return state.has_fragments() || HasLongPreparedTransaction(state);
+}
+
 }  // namespace
 
 Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
@@ -152,6 +156,7 @@ storage::Database* ShardStore::GetDatabase() {
     return nullptr;
   }
   was_used_ = true;
+  is_idle_ = false;
   if (is_open_) return &core_->file.database();
   // The caller's poll may rely on the connection's owner to stay the same.
   if (!std::exchange(is_open_requested_, true)) {
@@ -189,14 +194,15 @@ void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList s
 }
 
 void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done,
-                                 ConnectionOwner owner) {
+                                 ConnectionOwner owner, std::optional<uint64_t> long_job_group_id) {
   KINTSUGI_CHECK(is_open_);
   RunJob(
       [work = std::move(work)](Core& core) mutable {
         work(core.file.database());
         return Status();
       },
-      [done = std::move(done)](const Status& /*status*/) mutable { done(); }, owner);
+      [done = std::move(done)](const Status& /*status*/) mutable { done(); }, owner,
+      long_job_group_id);
 }
 
 void ShardStore::AcquireConnection(ConnectionOwner owner) {
@@ -221,14 +227,16 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
   // A salvage must know exactly which record is unreadable.
   const uint64_t batch_bytes = is_salvaging_ ? 1 : kReplayBatchBytes;
   const bool is_skipped = is_salvaging_ && applied_lsn_ + 1 == skipped_lsn_;
+  const bool is_long = MayReplayMassWrite(core_->state);
   auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, batch_bytes), lsn,
-               commit_lsn, is_skipped, progress](Core& core) -> Status {
+               commit_lsn, is_skipped, is_long, progress](Core& core) -> Status {
     ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
     rpc::LogEntry::Kind kind = rpc::LogEntry::NO_OPERATION;
     ReplayPrefetcher prefetcher(core.file);
     for (std::span remaining(records); !remaining.empty(); remaining = remaining.subspan(1)) {
       const storage::LogRecord& record = remaining.front();
       if (record.lsn > lsn || kind == rpc::LogEntry::VERIFY) break;
+      if (!is_long && MayReplayMassWrite(core.state)) break;
       RETURN_IF_ERROR(prefetcher.PrepareNextRecord(remaining));
       ASSIGN_OR_RETURN(kind,
                        ReplayEntry(core.file, core.state, record.lsn, record.payload, is_skipped));
@@ -244,16 +252,18 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
     if (kind == rpc::LogEntry::VERIFY) progress->verified_snapshot = core.file.CreateSnapshot();
     return {};
   };
-  RunJob(std::move(work),
-         [this, progress, on_verify = std::move(on_verify)](const Status& status) mutable {
-           if (!status.ok()) return ReportRecoveryFault(status, core_->state.applied_lsn() + 1);
-           applied_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
-           if (applied_lsn_ >= std::min(failed_lsn_, last_lsn_)) recovery_fault_ = {};
-           if (progress->committed_lsn != 0) NoteCommitted();
-           if (progress->verified_snapshot && on_verify) {
-             on_verify(applied_lsn_, std::move(progress->verified_snapshot));
-           }
-         });
+  RunJob(
+      std::move(work),
+      [this, progress, on_verify = std::move(on_verify)](const Status& status) mutable {
+        if (!status.ok()) return ReportRecoveryFault(status, core_->state.applied_lsn() + 1);
+        applied_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
+        if (applied_lsn_ >= std::min(failed_lsn_, last_lsn_)) recovery_fault_ = {};
+        if (progress->committed_lsn != 0) NoteCommitted();
+        if (progress->verified_snapshot && on_verify) {
+          on_verify(applied_lsn_, std::move(progress->verified_snapshot));
+        }
+      },
+      ConnectionOwner::kStoreJob, is_long ? std::optional(kReplayJobGroupId) : std::nullopt);
 }
 
 void ShardStore::Revert() {
@@ -263,6 +273,7 @@ void ShardStore::Revert() {
 }
 
 int ShardStore::GetCommitUrgency() {
+  if (due_compaction_ != DueCompaction::kNone && applied_lsn_ == file_lsn_ && !is_busy()) return 1;
   if (applied_lsn_ == file_lsn_ || is_busy() || !is_open_ || needs_revert_) return 0;
   if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
   if (std::exchange(measured_lsn_, applied_lsn_) != applied_lsn_) {
@@ -275,6 +286,10 @@ int ShardStore::GetCommitUrgency() {
 }
 
 void ShardStore::Commit() {
+  if (due_compaction_ != DueCompaction::kNone && applied_lsn_ == file_lsn_ &&
+      GetDatabase() != nullptr) {
+    return StartCompaction(/*is_bounded=*/due_compaction_ == DueCompaction::kBounded);
+  }
   if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
   RetainLastCommit();
   auto work = [](Core& core) { return core.Commit(); };
@@ -425,17 +440,20 @@ void ShardStore::ContinueErasure() {
 }
 
 void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
-                        ConnectionOwner owner) {
+                        ConnectionOwner owner, std::optional<uint64_t> long_job_group_id) {
   AcquireConnection(owner);
-  const Lane lane = owner == ConnectionOwner::kStatementBatch ? Lane::kStatements : Lane::kGeneral;
   auto status = std::make_shared<Status>();
-  host_.loop().RunInBackground(
-      lane, [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); },
-      lifetime_.Guard([this, owner, status, done = std::move(done)]() mutable {
-        ReleaseConnection(owner);
-        host_.SchedulePoll(shard_id_);
-        done(*status);
-      }));
+  auto run = [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); };
+  auto finish = lifetime_.Guard([this, owner, status, done = std::move(done)]() mutable {
+    ReleaseConnection(owner);
+    host_.SchedulePoll(shard_id_);
+    done(*status);
+  });
+  if (long_job_group_id) {
+    return host_.loop().RunLongJob(*long_job_group_id, std::move(run), std::move(finish));
+  }
+  const Lane lane = owner == ConnectionOwner::kStatementBatch ? Lane::kStatements : Lane::kGeneral;
+  host_.loop().RunInBackground(lane, std::move(run), std::move(finish));
 }
 
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
@@ -534,15 +552,10 @@ void ShardStore::NoteCommitted() {
   if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
   file_lsn_ = applied_lsn_;
   file_timestamp_ = core_->state.max_timestamp();
-  if (core_->file.needs_compaction()) StartCompaction();
+  if (core_->file.needs_compaction() || due_compaction_ != DueCompaction::kNone) {
+    StartCompaction(/*is_bounded=*/true);
+  }
   host_.NoteCommit(shard_id_);
-}
-
-void ShardStore::StartCompaction() {
-  RunJob([](Core& core) { return core.file.Compact(); },
-         [this](const Status& status) {
-           status.ok() ? host_.NoteCommit(shard_id_) : ReportFault(status);
-         });
 }
 
 void ShardStore::UpdateTrimLsn() {

@@ -95,9 +95,12 @@ class ShardStore {
   // Records an entry that the leader has executed and appended.
   void Record(rpc::LogEntry entry, WriteResult result, StatementList statements);
   // Runs `work` on the connection in the background. It must not touch the state. Requires
-  // GetDatabase().
+  // GetDatabase(). Unbounded work needs a group for EventLoop::RunLongJob().
   void RunInBackground(Function<void(storage::Database&)> work, Callback done,
-                       ConnectionOwner owner = ConnectionOwner::kLongStatement);
+                       ConnectionOwner owner = ConnectionOwner::kLongStatement,
+                       std::optional<uint64_t> long_job_group_id = {});
+  // The group of all of a worker's jobs that replay or undo mass writes.
+  static constexpr uint64_t kReplayJobGroupId = 0;
   // Jobs call these by themselves.
   void AcquireConnection(ConnectionOwner owner);
   void ReleaseConnection(ConnectionOwner owner);
@@ -191,7 +194,8 @@ class ShardStore {
   };
 
   void RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
-              ConnectionOwner owner = ConnectionOwner::kStoreJob);
+              ConnectionOwner owner = ConnectionOwner::kStoreJob,
+              std::optional<uint64_t> long_job_group_id = {});
   // Returns the last entry of the log that `history` contains too, or zero.
   Lsn FindCommonLsn(const EpochHistory& history) const;
   // Keeps the log up to `kept_lsn` if that is after the file's LSN.
@@ -210,7 +214,9 @@ class ShardStore {
   // Pins it for the snapshots that were opened since the last call. Call it before any commit.
   void RetainLastCommit();
   void NoteCommitted();
-  void StartCompaction();
+  // shard_store_compaction.cc.
+  void StartCompaction(bool is_bounded);
+  void ScheduleCompaction(bool is_bounded);
   void UpdateTrimLsn();
 
   Host& host_;
@@ -232,6 +238,11 @@ class ShardStore {
   bool was_used_ = false;
   bool needs_revert_ = false;
   bool is_checkpointing_ = false;
+  // The next round of an unfinished compaction, which starts with the next Commit().
+  enum class DueCompaction : uint8_t { kNone, kBounded, kUnbounded };
+  DueCompaction due_compaction_ = DueCompaction::kNone;
+  Timer compaction_timer_{host_.loop()};
+  bool is_idle_ = false;  // The connection was not used since that timer started.
 
   Lsn last_lsn_ = 0;
   Epoch last_epoch_ = 0;

@@ -115,7 +115,8 @@ Step ShardExecutor::Execute(const RequestPointer& request,
         if (transaction) transaction->last_active_time_us = host_.GetRunningTimeUs();
         if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
         FinishStatement(*finished, transaction.get(), std::move(*result));
-      }));
+      }),
+      ConnectionOwner::kLongStatement, request->GetJobGroupId());
   return Step::kDone;
 }
 

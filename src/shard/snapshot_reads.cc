@@ -3,6 +3,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
+#include "replication/paced_job.h"
 #include "replication/responses.h"
 #include "shard/snapshot_errors.h"
 #include "shard/statement_results.h"
@@ -158,7 +159,8 @@ void SnapshotReads::Fetch(const std::shared_ptr<Read>& read) {
     SendPart(*read);
   });
   if (read->is_long) {
-    host_.loop().RunLongJob(read->request->GetJobGroupId(), std::move(work), std::move(done));
+    replication::RunPacedJob(host_, WorkClass::kLong, read->request->GetJobGroupId(),
+                             std::move(work), std::move(done));
   } else {
     host_.loop().RunInBackground(Lane::kGeneral, std::move(work), std::move(done));
   }

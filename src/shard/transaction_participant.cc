@@ -209,7 +209,9 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
         // After a fault, the destructor answers the request.
         if (LogCommitPrepared(*queues_.running(), *transaction, *status) == Step::kDone)
           queues_.running() = nullptr;
-      }));
+      }),
+      ConnectionOwner::kLongStatement,
+      transaction->is_long ? std::optional(ShardStore::kReplayJobGroupId) : std::nullopt);
   return Step::kDone;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/probe.h"
+#include "common/work_meter.h"
 #include "storage/btree_page.h"
 #include "storage/database_header.h"
 
@@ -15,6 +16,7 @@ using Page = std::array<char, kPageSize>;
 // SQLite's limit on the depth of a tree.
 constexpr int kMaxTreeDepth = 20;
 constexpr int kUnknownDepth = -1;
+constexpr uint64_t kWorkPerPage = 150;
 // A freelist trunk holds the next trunk, a count, and that many free pages. SQLite leaves the last
 // six slots unused.
 constexpr uint32_t kMaxTrunkLeafCount = (kPageSize - kPageChecksumSize) / sizeof(PageNumber) - 8;
@@ -63,6 +65,7 @@ class Compaction {
   }
 
   Status ReadPage(PageNumber page_number, Page& page) {
+    RETURN_IF_ERROR(AdmitWork(kWorkPerPage));
     return writer_.ReadPage(page_number, page.data(), ReadMode::kCached);
   }
 

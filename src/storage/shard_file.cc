@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "common/shrinkable_limit.h"
+#include "common/work_meter.h"
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
 #include "storage/compaction.h"
@@ -26,6 +27,8 @@ constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 constexpr double kMinFreeShare = 1.0 / 64;
 constexpr double kMinFreeShareForScan = 1.0 / 4;
 const ShrinkableLimit<uint32_t> kMinFreePageCount("compaction.min_free_page_count", 16, 1);
+const ShrinkableLimit<uint64_t> kMovesPerRound("compaction.moves_per_round", 1024, 2);
+constexpr uint64_t kWorkPerRound = 1'000'000;
 const ShrinkableLimit<uint32_t> kMaxQuickScanPageCount("compaction.max_quick_scan_page_count",
                                                        (256 << 20) / kPageSize, 16);
 
@@ -206,7 +209,6 @@ Status ShardFile::InspectHeader() {
 }
 
 Status ShardFile::Compact() {
-  KINTSUGI_CHECK(GetUncommittedBytes() == 0);
   const std::shared_ptr<PageStore> store = GetStore();
   Close();
   // On a nearly full disk, each round's checkpoint makes room for the next round.
@@ -215,21 +217,35 @@ Status ShardFile::Compact() {
     const int64_t room_page_count =
         pool()->disk_budget().MeasureCheckpointLimitBytes() / int64_t{kPageSize} -
         static_cast<int64_t>(store->GetUncheckpointedPageCount());
-    PageWriter writer(store);
-    ASSIGN_OR_RETURN(
-        const CompactionOutcome outcome,
-        CompactPages(writer, std::max<int64_t>(room_page_count / 3, 0), may_scan_leaves_));
-    RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
-    {
-      const std::lock_guard lock(mutex_);
-      store_ = store;
-    }
-    if (outcome != CompactionOutcome::kPartial) break;
+    ASSIGN_OR_RETURN(const bool has_ended,
+                     MovePages(store, std::max<int64_t>(room_page_count / 3, 0)));
+    if (has_ended) break;
     const Status status = Checkpoint();
     if (status.HasCode(kCheckpointPostponedCode)) break;
     RETURN_IF_ERROR(status);
   }
   return Open();
+}
+
+Result<bool> ShardFile::RunCompactionRound() {
+  const std::shared_ptr<PageStore> store = GetStore();
+  Close();
+  WorkMeter meter(kWorkPerRound, nullptr);
+  meter.Attach();
+  Result<bool> has_ended = MovePages(store, kMovesPerRound);
+  meter.Detach();
+  RETURN_IF_ERROR(Open());
+  return has_ended;
+}
+
+Result<bool> ShardFile::MovePages(const std::shared_ptr<PageStore>& store, uint64_t max_count) {
+  PageWriter writer(store);
+  ASSIGN_OR_RETURN(const CompactionOutcome outcome,
+                   CompactPages(writer, max_count, may_scan_leaves_));
+  RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
+  const std::lock_guard lock(mutex_);
+  store_ = store;
+  return outcome != CompactionOutcome::kPartial;
 }
 
 Status ShardFile::Rollback() {

@@ -105,6 +105,9 @@ class ShardFile {
   // is no uncommitted change. It opens the connection anew, and may leave it closed after a
   // failure.
   Status Compact();
+  // The same for some of the free pages, in about 20 ms. Returns whether the compaction has ended.
+  // After kWorkBudgetExceededCode nothing has changed, and the connection is open.
+  Result<bool> RunCompactionRound();
 
   // Thread-safe methods.
 
@@ -153,6 +156,8 @@ class ShardFile {
   Status OpenConnection(const std::shared_ptr<PageStore>& store);
   // Decides from the last commit's header whether and how to compact.
   Status InspectHeader();
+  // Commits one round of a compaction, and returns whether that was the last.
+  Result<bool> MovePages(const std::shared_ptr<PageStore>& store, uint64_t max_count);
   std::shared_ptr<PageStore> GetStore() const;
   // Runs `change` on the shard's files, and drops the store.
   Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change);

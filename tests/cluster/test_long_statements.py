@@ -105,3 +105,17 @@ def test_a_wide_prepared_statement_is_compiled_again_after_a_schema_change(modul
         for column_name in ("first_note", "second_note"):
             assert connection.execute(sql, [1], prepare=True).fetchall() == [(-INITIAL_BALANCE,)]
             module_cluster.query(f"ALTER TABLE accounts ADD COLUMN {column_name} text")
+
+
+def test_a_snapshot_read_repeats_own_writes_that_exceed_its_cache(module_cluster):
+    create_accounts(module_cluster, account_count=2, shard_count=2)
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE TABLE pages (id bigint, body text)")
+        connection.execute(
+            "SELECT create_distributed_table('pages', 'id', colocate_with => 'accounts')")
+        with connection.transaction():
+            connection.execute(
+                "INSERT INTO pages SELECT 1, repeat('x', 1000000) FROM generate_series(1, 30)")
+            rows = connection.execute(
+                "WITH added AS (INSERT INTO ledger VALUES (1, 1, 1)) SELECT count(*) FROM pages")
+            assert rows.fetchall() == [(30,)]
