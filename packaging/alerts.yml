@@ -35,3 +35,8 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will run out of disk space in 6 hours."}
+      - alert: KintsugiBackupBehind
+        expr: min(kintsugi_backup_lag_ms) > 60000
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backups cannot restore the last minute."}

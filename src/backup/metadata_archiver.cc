@@ -161,8 +161,8 @@ Task<> MetadataArchiver::WritePoints() {
     PendingPoint pending = state_.pending_points.front();
     MetadataPoint& point = pending.point;
     point.set_restorable_index(state_.restorable_index);
-    point.set_is_complete(state_.imaged_backup_id == pending.backup_id &&
-                          state_.restorable_index > state_.imaged_index);
+    if (state_.restorable_index > state_.imaged_index)
+      point.set_complete_backup_id(state_.imaged_backup_id);
     auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };
     const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
     SetArchiveStatus(status, progress.status);
@@ -174,8 +174,7 @@ Task<> MetadataArchiver::WritePoints() {
     for (; recent_points.front().first <= point.restorable_index(); recent_points.pop_front()) {
       std::tie(progress.restorable_index, progress.restorable_time_us) = recent_points.front();
     }
-    progress.backup_id = pending.backup_id;
-    progress.is_complete = point.is_complete();
+    progress.complete_backup_id = std::max(progress.complete_backup_id, point.complete_backup_id());
     PublishProgress();
   }
 }
@@ -186,7 +185,7 @@ Task<> MetadataArchiver::RunPrimaryDuties() {
     co_await Sleep(loop_, kTickIntervalUs);
     const rpc::BackupSettings settings = GetSettings();
     if (snapshot_->primary_node_id != metadata_.node_id() || !metadata_.HasLease() ||
-        state_.progress.backup_id != settings.backup_id() || !state_.progress.is_complete) {
+        state_.progress.complete_backup_id != settings.backup_id()) {
       continue;
     }
     // After a failure, the next backup tries again.

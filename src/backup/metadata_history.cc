@@ -27,15 +27,14 @@ ShardGroups RestorePoint::ListShards() const {
 
 Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
   MetadataHistory history(archive);
-  std::vector<uint64_t> completed_indexes;
   Status damage;
   uint64_t damaged_index = 0;
   ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
   for (const BackupId backup_id : backup_ids) {
-    completed_indexes.push_back(UINT64_MAX);
+    history.completed_indexes_[backup_id] = UINT64_MAX;
     ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(backup_id, Archive::Section::kMetadata));
     for (const std::string& path : paths) {
-      const Status status = history.LoadSegment(path, completed_indexes.back());
+      const Status status = history.LoadSegment(path);
       if (!status.HasCode(sqlstate::kDataCorrupted)) RETURN_IF_ERROR(status);
       if (status.ok()) continue;
       damage = status;
@@ -51,12 +50,11 @@ Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
                   [](const Point& left, const Point& right) { return left.index == right.index; }),
       points.end());
   if (!damage.ok() && (points.empty() || points.back().index <= damaged_index)) return damage;
-  for (size_t index = 0; index < backup_ids.size(); ++index) {
-    const auto first_point = history.FindPointAfter(backup_ids[index] - 1);
-    const uint64_t completed_index = completed_indexes[index];
+  for (const auto& [backup_id, completed_index] : history.completed_indexes_) {
+    const auto first_point = history.FindPointAfter(backup_id - 1);
     history.first_restorable_index_ = std::min(history.first_restorable_index_, completed_index);
     history.backups_.push_back(
-        {.id = backup_ids[index],
+        {.id = backup_id,
          .started_at_us = first_point == points.end() ? 0 : first_point->time_us,
          .completed_at_us =
              completed_index == UINT64_MAX ? 0 : history.GetTimeUs(completed_index)});
@@ -78,7 +76,7 @@ Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> ti
   return ReadRestorePoint(*std::prev(FindPointAfter(restorable_index_)));
 }
 
-Status MetadataHistory::LoadSegment(const std::string& path, uint64_t& completed_index) {
+Status MetadataHistory::LoadSegment(const std::string& path) {
   ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), path));
   const auto shared_path = std::make_shared<const std::string>(path);
   uint64_t content_offset = 0;
@@ -89,7 +87,9 @@ Status MetadataHistory::LoadSegment(const std::string& path, uint64_t& completed
     points_.push_back(
         {point.index(), point.time_us(), point.content_version(), shared_path, content_offset});
     restorable_index_ = std::max(restorable_index_, point.restorable_index());
-    if (point.is_complete()) completed_index = std::min(completed_index, point.restorable_index());
+    const auto completed = completed_indexes_.find(point.complete_backup_id());
+    if (completed == completed_indexes_.end()) continue;
+    completed->second = std::min(completed->second, point.restorable_index());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -52,8 +53,7 @@ class MetadataHistory {
 
   explicit MetadataHistory(Archive archive) : archive_(std::move(archive)) {}
 
-  // Lowers `completed_index` to the backup's first restorable index that is complete.
-  Status LoadSegment(const std::string& path, uint64_t& completed_index);
+  Status LoadSegment(const std::string& path);
   PointIterator FindPointAfter(uint64_t index) const;
   Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
   // With all writes up to the index of `point`.
@@ -61,7 +61,8 @@ class MetadataHistory {
 
   Archive archive_;
   std::vector<Backup> backups_;
-  std::vector<Point> points_;  // By ascending index.
+  std::vector<Point> points_;                       // By ascending index.
+  std::map<BackupId, uint64_t> completed_indexes_;  // The first restorable index of each.
   uint64_t first_restorable_index_ = UINT64_MAX;
   uint64_t restorable_index_ = 0;
 };

@@ -26,8 +26,7 @@ ShardProgress CombineReports(const metadata::Snapshot& snapshot);
 
 // What a coordinator's own part of the archive says.
 struct ArchiveProgress {
-  BackupId backup_id = 0;
-  bool is_complete = false;
+  BackupId complete_backup_id = 0;
   uint64_t restorable_index = 0;
   int64_t restorable_time_us = 0;
   Status status;

@@ -17,7 +17,7 @@ constexpr ShardId kScratchIdBit = ShardId{1} << 31;
 class ShardBuilder {
  public:
   ShardBuilder(const ShardBuild& build, const std::shared_ptr<storage::ShardDirectory>& directory)
-      : build_(build), directory_(*directory), file_(directory, build.shard_id | kScratchIdBit) {}
+      : build_(build), directory_(*directory), file_(directory, build.attempt_id | kScratchIdBit) {}
 
   Result<std::unique_ptr<storage::ImageWriter>> Run() {
     const Status status = FillFile();

@@ -15,10 +15,12 @@ struct ShardBuild {
   // If set, the result is a shard of a new cluster: it has only the writes of the cut, and no
   // transaction, request or timestamp of the old cluster.
   std::shared_ptr<const rpc::RestoreCut> cut;
+  // Random. It names the scratch file, because an earlier attempt's may still be awaiting removal.
+  uint32_t attempt_id = 0;
 };
 
 // Blocking. Replays a plan in a scratch file of `directory`, and returns that file for
-// ShardStore::InstallImage. One shard must not be built twice at a time.
+// ShardStore::InstallImage.
 Result<std::unique_ptr<storage::ImageWriter>> BuildShard(
     const ShardBuild& build, const std::shared_ptr<storage::ShardDirectory>& directory);
 

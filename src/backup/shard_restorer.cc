@@ -103,8 +103,12 @@ Task<> ShardRestorer::RestorePlannedShards(Batch& batch) {
   while (!batch.plans.empty()) {
     auto entry = batch.plans.extract(batch.plans.begin());
     const ShardId shard_id = entry.key();
-    ShardBuild build{batch.archive, shard_id, batch.groups.at(shard_id), std::move(entry.mapped()),
-                     batch.cut};
+    ShardBuild build{batch.archive,
+                     shard_id,
+                     batch.groups.at(shard_id),
+                     std::move(entry.mapped()),
+                     batch.cut,
+                     static_cast<uint32_t>(host_.loop().GetRandom())};
     const Status status = co_await RestoreShard(std::move(build), batch.epochs.at(shard_id));
     if (status.ok()) continue;
     batch.status = MakeError(status.error().sqlstate, "cannot restore shard {}: {}", shard_id,

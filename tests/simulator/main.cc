@@ -16,6 +16,7 @@ namespace {
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
       {"backfill_rereads_rows", "interrupt_index_builds"},
+      {"backup_awaits_prepared", "stall_commits_during_backup"},
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
       {"cascade_needs_snapshot", "delay_snapshot_reads"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
@@ -27,6 +28,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"coordinator_merges_clocks", "delay_snapshot_reads"},
       {"decider_raises_clock", "delay_snapshot_reads"},
       {"discount_own_pause", "detect_no_failure"},
+      {"coordinator_merges_commit_times", "stall_commits_during_backup"},
+      {"deliver_committed_decisions", "lose_uncommitted_decision"},
       {"distrust_old_disk", "roll_back_sole_placement"},
       {"distrust_replaced_disk", "swap_disk_of_sole_placement"},
       {"epoch_compare_and_swap", "isolate_leader"},
@@ -48,6 +51,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"restart_on_later_changes", "delay_snapshot_reads"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
+      {"restore_skips_later_images", "stall_commits_during_backup"},
       {"seal_epoch", "hide_takeover"},
       {"snapshot_asks_decider", "delay_snapshot_reads"},
       {"snapshot_awaits_cascade", "delay_snapshot_reads"},

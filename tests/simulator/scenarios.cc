@@ -58,6 +58,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_short_pauses", &Simulation::DetectShortPauses},
       {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
+      {"stall_commits_during_backup", &Simulation::StallCommitsDuringBackup},
+      {"lose_uncommitted_decision", &Simulation::LoseUncommittedDecision},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

@@ -96,6 +96,10 @@ class Simulation {
   void InterruptCopy(const Cast& cast);
   void SuspectBriefly(const Cast& cast);
 
+  // In commit_scenarios.cc.
+  void LoseUncommittedDecision(const Cast& cast);
+  void StallCommitsDuringBackup(const Cast& cast);
+
   // In snapshot_scenarios.cc.
   void RunUnderSnapshotLoad(Callback inject_faults);
   void DelaySnapshotReads(const Cast& cast);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/backup_workload.h"
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
 #include "simulator/snapshot_workload.h"
@@ -28,9 +29,10 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        50,
        {"delay_snapshot_reads", "delay_metadata", "fail_over_during_snapshots",
         "hide_reference_write", "hide_cascade_commit", "forget_decision_during_read",
-        "commit_on_deposed_leader"}},
+        "commit_on_deposed_leader", "lose_uncommitted_decision"}},
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
+      {CreateModule<BackupWorkload>, 25, {"stall_commits_during_backup"}},
   };
   return definitions;
 }

@@ -78,7 +78,6 @@ struct BackupStatus {
       archive = {};
       shards.pending_shard_count = 0;
     }
-    archive.is_complete &= archive.backup_id == settings.backup_id();
     if (!archive.status.ok()) {
       error = fmt::format("{}: {}", context.config().name, archive.status.error().message);
     }
@@ -99,7 +98,7 @@ Task<Result<RowBatch>> GetBackupStatus(AdminCall call) {
       {MakeNullableText(status.settings.directory()),
        backup_id == 0 ? ValueView() : MakeCount(backup_id),
        MakeTimestamp(status.settings.started_at_us()),
-       ValueView::Integer(status.archive.is_complete ? 1 : 0),
+       ValueView::Integer(backup_id != 0 && status.archive.complete_backup_id == backup_id ? 1 : 0),
        MakeCount(shards.pending_shard_count), MakeCount(shards.pending_bytes),
        MakeTimestamp(status.archive.restorable_time_us), MakeCount(shards.restoring_shard_count),
        MakeNullableText(shards.restore_error.empty() ? status.error : shards.restore_error)},
@@ -112,13 +111,15 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
   barrier.set_barrier(true);
   CO_ASSIGN_OR_RETURN(const metadata::CommandResult result,
                       co_await call.context.metadata().Propose(std::move(barrier)));
+  const backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
   while (true) {
     const BackupStatus status(call.context);
     if (status.settings.directory().empty()) {
       co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                           "no backup is running: call kintsugi.start_backup first");
     }
-    if (status.archive.is_complete && status.archive.restorable_index >= result.index()) {
+    if (status.archive.complete_backup_id >= backup_id &&
+        status.archive.restorable_index >= result.index()) {
       RowBatch batch;
       AppendRow({MakeTimestamp(status.archive.restorable_time_us)}, batch);
       co_return batch;
