@@ -66,3 +66,27 @@ those that started before its hold: a cycle would need each hold to be earlier t
 `compare.py drain`, with 200 clients and 200 ms transactions on 24 small shards: 0.76 / 0.97 / 0.92 s. 0.3 still had
 3 / 4 / 4 placements left after 24 s. No transaction failed. The price is that, under such transactions, each moved
 leadership delays its shard's new transactions once, by about one transaction's length.
+
+## Returns and rolling restarts
+
+`compare.py --parcels 500000 --rate 10000 rolling-restart resume-rack-10s`, alternating with 0.3. No request failed, and
+the workers ended within one placement and two leaderships of each other.
+
+| requests over 100 ms | now | 0.3 |
+|---|---|---|
+| rolling restart | 1 / 0 / 0 | 0 / 0 / 2 |
+| a rack resumes after 10 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| healthy runs of the same lengths | 0 | 0 |
+| rolling restart, on a busier machine | 0 / 1 / 1,116 | 0 / 79 / 3 |
+| the same, with a healthy median of 13 ms for reads | 11 / 475 / 12 | 7 / 736 / 1 |
+| a rack resumes after 10 s, on a busier machine | 118 / 0 / 28 | 0 / 57 / 0 |
+| after 2 minutes, one run there | 52 | not run |
+| after 10 minutes, one run | 0 | not run |
+
+These runs show no difference from 0.3. The data fits in memory, so they cannot show what the replay before a handover and
+the bound on promotions are for. That needs a quiet machine, 65% load and cold caches.
+
+## A bug on the way
+
+A failed first connection destroyed the sender's channel while the main loop's `SendOpen` was still queued, and the worker
+crashed. About 1,000 simulator seeds missed it; a rack kill with real processes found it. `ImageSenderTest` covers it.
