@@ -97,10 +97,12 @@ def test_an_index_build_passes_the_transaction_and_gets_its_rows(cluster):
     with ThreadPoolExecutor(1) as pool:
         with hide_commit_decision(cluster, deciding_id, statements), cluster.connect() as client:
             client.execute("SET statement_timeout = '5s'")
-            build = pool.submit(cluster.query, "CREATE INDEX ON accounts (balance)")
+            build = pool.submit(cluster.query,
+                                "SET statement_timeout = '90s'; CREATE INDEX ON accounts (balance)")
             wait_until(lambda: cluster.query(
-                "SELECT 1 FROM kintsugi.index_builds "
-                "WHERE shards_done = (SELECT count(*) FROM kintsugi.shards WHERE is_available)"))
+                "SELECT 1 FROM kintsugi.index_builds WHERE shards_done = (SELECT count(*) "
+                "FROM kintsugi.shards JOIN kintsugi.tables USING (colocation_id) "
+                "WHERE is_available AND table_name = 'accounts')"))
             assert get_balance(client, other_id) == INITIAL_BALANCE
             add_to_balance(client, other_id, 2)
         build.result(60)

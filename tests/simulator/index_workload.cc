@@ -39,7 +39,10 @@ std::vector<std::string> IndexWorkload::ListSetupStatements() const {
 std::vector<WorkloadOperation> IndexWorkload::ListOperations() {
   return {
       {std::bind_front(&IndexWorkload::RunWrite, this), 80},
-      {[this](Session& session) { return RunTransaction(session, {DrawWrite()}); }, 30},
+      {[this](Session& session) {
+         return RunTransaction(session, {DrawWrite()}, /*min_idle_us=*/100);
+       },
+       30},
       {std::bind_front(&IndexWorkload::InsertAndDeleteViolation, this),
        random_.DrawElement<int>({0, 10, 60})},
       {std::bind_front(&IndexWorkload::ReadThroughIndex, this), 10},
@@ -72,7 +75,8 @@ Task<> IndexWorkload::RunWrite(Session& session) {
 }
 
 // It adds a write, which is often on the other shard.
-Task<> IndexWorkload::RunTransaction(Session& session, std::vector<std::string> statements) {
+Task<> IndexWorkload::RunTransaction(Session& session, std::vector<std::string> statements,
+                                     int64_t min_idle_us) {
   statements.insert(statements.begin(), {"BEGIN", DrawWrite()});
   bool is_active = true;
   for (size_t index = 0; index < statements.size() && is_active; ++index) {
@@ -81,7 +85,7 @@ Task<> IndexWorkload::RunTransaction(Session& session, std::vector<std::string> 
     const QueryResult result = co_await query;
     is_active = result.ok();
   }
-  co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(100, 400'000));
+  co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(min_idle_us, 400'000));
   auto end = session.Query(is_active && random_.DrawPercent(85) ? "COMMIT" : "ROLLBACK");
   co_await end;
 }
@@ -90,11 +94,12 @@ Task<> IndexWorkload::RunTransaction(Session& session, std::vector<std::string> 
 Task<> IndexWorkload::InsertAndDeleteViolation(Session& session) {
   if (std::exchange(has_violation_row_, true)) co_return;
   const int64_t key = random_.DrawBetween(0, kKeyCount - 1);
-  Task<> insert =
-      RunTransaction(session, {fmt::format("INSERT INTO indexed_rows VALUES ({}, -1, {}, '')", key,
-                                           random_.DrawPercent(50) ? 0 : key + 1)});
+  Task<> insert = RunTransaction(session,
+                                 {fmt::format("INSERT INTO indexed_rows VALUES ({}, -1, {}, '')",
+                                              key, random_.DrawPercent(50) ? 0 : key + 1)},
+                                 /*min_idle_us=*/50'000);
   co_await insert;
-  co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(1000, 200'000));
+  co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(20'000, 200'000));
   auto deletion = session.Query("DELETE FROM indexed_rows WHERE key = $1 AND id = -1", key);
   co_await deletion;
   has_violation_row_ = false;
@@ -108,6 +113,8 @@ Task<> IndexWorkload::RebuildIndex(Session& session) {
     const QueryResult result = co_await drop;
     if (result.ok()) index_names_.clear();
   }
+  // Lets transactions begin, since the drop has waited for all earlier ones.
+  co_await Sleep(context_.cluster->client_loop(), random_.DrawLogarithmic(10'000, 300'000));
   const bool sets_timeout = random_.DrawPercent(15);
   if (sets_timeout) {
     auto set =

@@ -20,7 +20,7 @@ class IndexWorkload : public WorkloadModule {
  private:
   std::string DrawWrite();
   Task<> RunWrite(Session& session);
-  Task<> RunTransaction(Session& session, std::vector<std::string> statements);
+  Task<> RunTransaction(Session& session, std::vector<std::string> statements, int64_t min_idle_us);
   Task<> InsertAndDeleteViolation(Session& session);
   // Replaces the table's index by a new one.
   Task<> RebuildIndex(Session& session);
