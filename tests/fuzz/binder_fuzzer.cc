@@ -64,13 +64,15 @@ void CompileQuery(std::string_view query) {
   const auto statements = sql::ParseQuery(query);
   if (!statements.ok()) return;
   for (const sql::ParsedStatement& parsed : *statements) {
-    const auto compiled = parsed.node->has_copy_stmt()
-                              ? coordinator::CompileCopy(parsed, catalog)
-                              : coordinator::CompileStatement(parsed, false, {}, catalog);
+    const auto compiled =
+        parsed.node->has_copy_stmt()
+            ? coordinator::CompileCopy(parsed, catalog)
+            : coordinator::CompileStatement(parsed, false, {}, catalog, /*work_budget=*/0);
     KINTSUGI_CHECK(!compiled.status().HasCode(sqlstate::kInternalError));
   }
   if (!has_template || statements->size() != 1) return;
-  const auto compiled = coordinator::CompileLiteralTemplate(statements->front(), scan, catalog);
+  const auto compiled =
+      coordinator::CompileLiteralTemplate(statements->front(), scan, catalog, /*work_budget=*/0);
   std::vector<types::Value> parameters;
   if (compiled.ok() && sql::BindLiterals((*compiled)->body, scan, {}, &parameters)) {
     KINTSUGI_CHECK(parameters.size() == (*compiled)->plan().parameter_types.size());
