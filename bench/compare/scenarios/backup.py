@@ -45,26 +45,25 @@ def measure_backup(run: Run, option: str) -> Figures:
 
 
 def measure_expiry(run: Run) -> Figures:
-    """Runs the same load with the index of expiry alone, and then with a backlog to delete."""
+    """Runs the same load without expiry, and then with a backlog to delete."""
     system = run.system
     if not isinstance(system, Kintsugi):
         return {}
     url = system.urls[0]
-    count_old = "SELECT count(*) FROM parcel_events WHERE occurred_at < '1950-01-01'"
-    # The load checks the events of its own parcels, so the old events get others.
-    run_sql(url, "INSERT INTO parcels SELECT -parcel_id, customer_id, status, depot_id, weight_kg "
-            f"FROM parcels WHERE parcel_id BETWEEN 1 AND {EXPIRED_EVENT_COUNT}")
-    run_sql(url, "INSERT INTO parcel_events (parcel_id, event_id, depot_id, kind, occurred_at) "
-            "SELECT parcel_id, -1, depot_id, 'old', timestamptz '1900-01-01' + random() * "
-            "interval '1 day' FROM parcels WHERE parcel_id < 0")
-    run_sql(url, "CREATE INDEX ON parcel_events (occurred_at)")
+    count_old = "SELECT count(*) FROM old_events"
+    # The load checks its own tables, so the old events get another one on the same shards.
+    run_sql(url, "CREATE TABLE old_events (parcel_id bigint PRIMARY KEY, occurred_at timestamptz); "
+            "CREATE INDEX ON old_events (occurred_at); SELECT "
+            "create_distributed_table('old_events', 'parcel_id', colocate_with => 'parcels')")
+    run_sql(url, "INSERT INTO old_events SELECT i, now() - (1 + random()) * interval '90 days' "
+            f"FROM generate_series(1, {EXPIRED_EVENT_COUNT}) i")
     system.wait_for_checkpoints()
     reports = {"without": run.run_open_loop("without-expiry")}
     initial_count, start_time = int(run_sql(url, count_old)), time.monotonic()
-    run_sql(url, "ALTER TABLE parcel_events "
-            "SET (expire_column = occurred_at, expire_after = '100 years')")
+    run_sql(url, "ALTER TABLE old_events "
+            "SET (expire_column = occurred_at, expire_after = '90 days')")
     reports["with"] = run.run_bench("expiry", f"--rate={int(reports['without']['offered_rate'])}")
-    run_sql(url, "ALTER TABLE parcel_events RESET (expire_after)")
+    run_sql(url, "ALTER TABLE old_events RESET (expire_after)")
     seconds = time.monotonic() - start_time
     figures = {"expired rows/s": (initial_count - int(run_sql(url, count_old))) / seconds}
     for name, report in reports.items():
