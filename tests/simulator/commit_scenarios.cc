@@ -5,25 +5,32 @@ namespace kintsugi::simulator {
 namespace {
 
 constexpr int kRoundCount = 4;
+// For a COMMIT to arrive before its sender loses power.
+constexpr int64_t kDeliveryDelayUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-// A coordinator stops after a decision, so the transaction stays prepared across restore points.
-void Simulation::StallCommitsDuringBackup(const Cast& cast) {
+// A coordinator stops as it sends a decision, so the transaction stays prepared across restore
+// points.
+void Simulation::StallCommitsDuringBackup(const Cast& /*cast*/) {
   workload_.set_suspended(false);
-  RunFor(3 * kSecondUs);
-  for (int round = 0; round < kRoundCount; ++round) {
-    if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.secondary, 2 * kSecondUs))
-      return;
-    Impose("power_loss", cast.secondary);
+  RunFor(2 * kSecondUs);
+  for (Machine* coordinator : cluster_.coordinators()) {
+    if (!WaitForProbe("coordinator.two_phase_commit_prepared", *coordinator, kSecondUs)) continue;
+    CutInput({coordinator});
+    RunFor(kDeliveryDelayUs);
+    Impose("power_loss", *coordinator);
+    // A snapshot read would resolve the transaction.
+    workload_.set_suspended(true);
     RunFor(3 * kSecondUs);
     Heal();
+    workload_.set_suspended(false);
     RunFor(kSecondUs);
   }
 }
 
-// A leader logs a decision that its follower never gets. It still reaches the participants, but not
-// the primary, so it does not hear that the follower has taken over.
+// A leader logs a decision that its follower never gets. It still reaches the participants, and no
+// coordinator runs that could end the transaction or the epoch. Then the follower takes over.
 void Simulation::LoseUncommittedDecision(const Cast& /*cast*/) {
   workload_.set_suspended(false);
   for (int round = 0; round < kRoundCount && !is_ended(); ++round) {
@@ -34,10 +41,8 @@ void Simulation::LoseUncommittedDecision(const Cast& /*cast*/) {
       return;
     }
     Cut(cast->leader, cast->follower);
-    for (const Machine* coordinator : cluster_.coordinators()) {
-      Cut(cast->leader, *coordinator);
-      if (coordinator != &cast->secondary) Cut(*coordinator, cast->leader);
-    }
+    RunFor(kDeliveryDelayUs);
+    for (Machine* coordinator : cluster_.coordinators()) Impose("power_loss", *coordinator);
     RunFor(4 * kSecondUs);
     Impose("power_loss", cast->leader);
     Heal();

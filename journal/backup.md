@@ -1,0 +1,52 @@
+# Backup and restore
+
+## Problem
+
+With two placements, a second disk failure during a rack's restore loses data, and a mistaken `DELETE` reaches both copies. A
+backup must lose at most seconds, restore 64,000 shards to one consistent point, and never hold traffic. Options without a number
+were rejected by reasoning.
+
+## What a restore point is
+
+| option | result |
+|---|---|
+| Log a barrier entry on every shard | 64,000 entries and open files for each point, mostly on idle shards. |
+| Each worker's wall clock | Skew splits transactions, and replay fails if a write's predecessor is dropped. |
+| A Raft index alone | Consistent and free, since timestamps start with it. But workers learn an index up to 400 ms late, so it cannot separate a mistake from the write just before it. |
+| **A Raft index, trimmed by a commit time** | Chosen. The time travels with the logical clock and only rises. It costs 10 bytes in each entry and a clock read for each batch. Without that propagation the simulator's restores fail with digest mismatches. |
+
+A clock that jumps ahead raises every commit time. So a restore always includes the indexes of 5 s earlier, and everything before the
+last metadata change, which may depend on it.
+
+## Where the log goes
+
+A file for each shard would need about 25,000 syncs per second at full size. One for each worker needs 800, and a shard's restore
+then scans its leaders' files. A segment has a fixed set of shards, so its first record says whether to read on.
+
+The archive pins no log. A pinned log beyond `log_retention_bytes` speeds checkpoints up, so a hung mount would have slowed traffic.
+A gap instead starts a new chain with a new image. A new leader reads its predecessor's position from the archive, which needs no
+message between placements. Directory access has its own threads, and no descriptor outlives a job, because `close` can hang too.
+
+## How a shard comes back
+
+A restore order reuses the distrusted state and the acceptance of a loss, so failover needed no new case. Each worker builds one
+placement, and repair the second. Shard ids are kept, because replay mixes them into random values.
+
+## Faults on the way
+
+- `Result<std::optional<T>>` built from `std::nullopt` held no value. The first symptom was a crash inside SQLite, and we wrongly suspected a race in its initialization.
+- The simulator found a restarted worker deleting the new attempt's scratch file as a leftover. Each attempt now has its own name.
+- `wait_for_backup` required the latest backup to be complete, and timed out when the next one always began first.
+- The workload's ledger showed half a transfer before any restore. A deciding leader delivered an uncommitted decision after 3 s without its follower and the primary. It now waits for the commit.
+- The first scenarios for that cut the coordinator's power as it sent `COMMIT`, which also dropped the packet, so they caught no mutation.
+
+## Expiry
+
+| option | result |
+|---|---|
+| Sweep each table without an index | At full size a daily pass reads 6.4 TB on each worker: 74 MB/s. |
+| One `DELETE ... WHERE old` for each shard | It locks the whole shard for as long as the backlog takes. |
+| One write for each row | 23,000 more writes per second, against the traffic's 30,000. |
+| **Read 256 identities from an index, delete 8 at a time** | Chosen: 2,900 writes per second. Eight rows miss about as many pages as a short statement may wait for. |
+
+Coordinators drive it through ordinary requests, so it needs no new message, entry or recovery.
