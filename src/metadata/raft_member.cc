@@ -37,11 +37,16 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
 }
 
 Status RaftMember::Start(FileSystem& file_system) {
-  ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(loop_, config_, file_system, network_,
-                                             std::move(handlers_.on_progress)));
+  ASSIGN_OR_RETURN(ReplicatedLog::StoredLog stored, ReplicatedLog::LoadFile(config_, file_system));
+  Start(std::move(stored));
+  return {};
+}
+
+void RaftMember::Start(ReplicatedLog::StoredLog stored) {
+  log_ = ReplicatedLog::Open(loop_, config_, std::move(stored), network_,
+                             std::move(handlers_.on_progress));
   started_at_us_ = loop_.GetMonotonicTimeUs();
   tick_timer_.Start(0, [this] { Tick(); });
-  return {};
 }
 
 void RaftMember::Tick() {

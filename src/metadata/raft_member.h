@@ -30,6 +30,7 @@ class RaftMember {
              Handlers handlers);
 
   Status Start(FileSystem& file_system);
+  void Start(ReplicatedLog::StoredLog stored);
   // Recovery, here and on the peers, does not wait for that node until it connects.
   void WaiveMember(const std::string& name) { waived_names_.insert(name); }
 

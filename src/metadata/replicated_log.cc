@@ -16,11 +16,8 @@ constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(EventLoop& loop,
-                                                           const NodeConfig& config,
-                                                           FileSystem& file_system,
-                                                           MemberNetwork& network,
-                                                           ProgressHandler on_progress) {
+Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& config,
+                                                         FileSystem& file_system) {
   RETURN_IF_ERROR(file_system.CreateDirectories(config.data_directory));
   auto file = std::make_shared<consensus::LogFile>(file_system, GetPath(config));
   // To Raft's recovery, a damaged log is just an old disk.
@@ -30,6 +27,12 @@ Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(EventLoop& loop,
   if (content.was_damaged) {
     LOG_ERROR("metadata.log was damaged; the other coordinators will restore it");
   }
+  return StoredLog{std::move(file), std::move(content.state)};
+}
+
+std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeConfig& config,
+                                                   StoredLog stored, MemberNetwork& network,
+                                                   ProgressHandler on_progress) {
   consensus::RaftOptions options{.id = config.name, .random_seed = loop.GetRandom()};
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     consensus::Member& voter = options.initial_voters.emplace_back();
@@ -37,8 +40,8 @@ Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(EventLoop& loop,
     voter.set_address(coordinator.address);
   }
   return std::unique_ptr<ReplicatedLog>(
-      new ReplicatedLog(loop, network, std::move(file), std::move(options),
-                        std::move(content.state), std::move(on_progress)));
+      new ReplicatedLog(loop, network, std::move(stored.file), std::move(options),
+                        std::move(stored.state), std::move(on_progress)));
 }
 
 ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,

@@ -21,10 +21,16 @@ class ReplicatedLog {
   // image replaced the state, so `changes` is incomplete. May be null.
   using ProgressHandler = Function<void(const Changes& changes, bool was_restored)>;
 
-  static Result<std::unique_ptr<ReplicatedLog>> Open(EventLoop& loop, const NodeConfig& config,
-                                                     FileSystem& file_system,
-                                                     MemberNetwork& network,
-                                                     ProgressHandler on_progress);
+  struct StoredLog {
+    std::shared_ptr<consensus::LogFile> file;
+    consensus::PersistentState state;
+  };
+
+  // Blocking, and for any thread.
+  static Result<StoredLog> LoadFile(const NodeConfig& config, FileSystem& file_system);
+  static std::unique_ptr<ReplicatedLog> Open(EventLoop& loop, const NodeConfig& config,
+                                             StoredLog stored, MemberNetwork& network,
+                                             ProgressHandler on_progress);
 
   static std::string GetPath(const NodeConfig& config) {
     return config.data_directory + "/metadata.log";

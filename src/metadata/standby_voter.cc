@@ -22,27 +22,35 @@ StandbyVoter::StandbyVoter(EventLoop& loop, const NodeConfig& config, FileSystem
 StandbyVoter::~StandbyVoter() = default;
 
 void StandbyVoter::Start() {
-  loop_.Post(lifetime_.Guard([this] {
-    const Result<bool> has_log = file_system_.Exists(ReplicatedLog::GetPath(config_));
-    if (has_log.ok() && *has_log) StartMember();
-  }));
+  const Result<bool> has_log = file_system_.Exists(ReplicatedLog::GetPath(config_));
+  if (has_log.ok() && *has_log) loop_.Post(lifetime_.Guard([this] { StartMember(); }));
 }
 
 void StandbyVoter::Accept(std::unique_ptr<rpc::Channel> channel) {
   StartMember();
+  // While the log is loading, the peer has to connect again.
   if (member_ != nullptr) member_->network().Accept(std::move(channel));
 }
 
 void StandbyVoter::StartMember() {
   used_at_us_ = loop_.GetMonotonicTimeUs();
-  if (member_ != nullptr) return;
-  member_ = std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
-  if (const Status status = member_->Start(file_system_); !status.ok()) {
-    LOG_ERROR("cannot open the metadata log", "error", status.ToString());
-    return member_.reset();
-  }
-  LOG_INFO("standby voter started");
-  StopMemberIfUnused();
+  if (member_ != nullptr || std::exchange(is_loading_, true)) return;
+  auto stored = std::make_shared<Result<ReplicatedLog::StoredLog>>(ReplicatedLog::StoredLog());
+  auto load = [stored, config = config_, &file_system = file_system_] {
+    *stored = ReplicatedLog::LoadFile(config, file_system);
+  };
+  loop_.RunInBackground(Lane::kGeneral, std::move(load), lifetime_.Guard([this, stored] {
+    is_loading_ = false;
+    if (!stored->ok()) {
+      LOG_ERROR("cannot open the metadata log", "error", stored->status().ToString());
+      return;
+    }
+    member_ = std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
+    member_->Start(*std::move(*stored));
+    LOG_INFO("standby voter started");
+    used_at_us_ = loop_.GetMonotonicTimeUs();
+    StopMemberIfUnused();
+  }));
 }
 
 void StandbyVoter::StopMemberIfUnused() {

@@ -33,6 +33,7 @@ class StandbyVoter {
   FileSystem& file_system_;
   const rpc::Credentials credentials_;
   std::unique_ptr<RaftMember> member_;
+  bool is_loading_ = false;
   int64_t used_at_us_ = 0;
   Timer idle_timer_;
   Lifetime lifetime_;

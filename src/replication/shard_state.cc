@@ -24,6 +24,10 @@ WriteResult DecodeResult(const rpc::Response& stored) {
   return {stored.rows(), stored.row_count(), stored.changed_row_count(), stored.is_partial()};
 }
 
+bool NeedsTable(const PreparedTransaction& prepared) {
+  return prepared.statements.tail() != nullptr && !prepared.header.has_statements_in_table();
+}
+
 }  // namespace
 
 void AttachResult(const WriteResult& result, rpc::LogEntry& entry) {
@@ -79,13 +83,17 @@ Status ShardState::ReadPreparedTables(storage::Database& database,
   return {};
 }
 
+bool ShardState::HasPendingTableChanges() const {
+  return !obsolete_table_ids_.empty() ||
+         std::ranges::any_of(prepared_, [](const auto& entry) { return NeedsTable(entry.second); });
+}
+
 Status ShardState::WritePreparedTables(storage::Database& database) {
   for (const rpc::TransactionId& id : std::exchange(obsolete_table_ids_, {})) {
     RETURN_IF_ERROR(DropPreparedTable(database, id));
   }
   for (auto& [key, prepared] : prepared_) {
-    if (prepared.statements.tail() == nullptr || prepared.header.has_statements_in_table())
-      continue;
+    if (!NeedsTable(prepared)) continue;
     RETURN_IF_ERROR(CreatePreparedTable(database, prepared.header.id(), prepared.statements));
     prepared.header.set_has_statements_in_table(true);
   }

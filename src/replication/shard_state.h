@@ -53,7 +53,8 @@ class ShardState {
                             const std::shared_ptr<storage::PagePool>& pool);
   // Updates the tables of replication/prepared_tables.h, for the commit that follows.
   Status WritePreparedTables(storage::Database& database);
-  bool has_obsolete_tables() const { return !obsolete_table_ids_.empty(); }
+  // Whether WritePreparedTables has anything to do.
+  bool HasPendingTableChanges() const;
   // Requires !has_fragments().
   Result<std::string> Serialize() const;
 

@@ -297,7 +297,7 @@ void ShardStore::Commit() {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
   if (core_->file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
-      !HasLongPreparedTransaction(core_->state) && !core_->state.has_obsolete_tables() &&
+      !HasLongPreparedTransaction(core_->state) && !core_->state.HasPendingTableChanges() &&
       pool()->HasFreeMemory(/*is_bulk=*/false)) {
     const Status status = [&] {
       const storage::NonBlockingScope scope;

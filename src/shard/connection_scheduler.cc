@@ -2,8 +2,15 @@
 
 #include "common/probe.h"
 #include "replication/replay.h"
+#include "storage/non_blocking_scope.h"
 
 namespace kintsugi::shard {
+namespace {
+
+// Reads may evict a short transaction as soon as its writes are repeated, but not a long one.
+constexpr int kMaxColdRepeatCount = 3;
+
+}  // namespace
 
 storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transaction>& transaction,
                                                 bool is_long) {
@@ -14,7 +21,20 @@ storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transactio
   if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
   if (resident_ && (resident_ != transaction || is_resident_stale_) && !Evict()) return nullptr;
   if (transaction && !resident_ && !Admit(*database, transaction)) return nullptr;
+  has_blocking_undo_ |= is_long;
   return database;
+}
+
+std::optional<Status> ConnectionScheduler::TryReplay(storage::Database& database,
+                                                     absl::FunctionRef<Status()> replay) {
+  const storage::NonBlockingScope scope;
+  Status status = database.PushSavepoint();
+  if (status.HasCode(kNotCachedCode)) return std::nullopt;
+  if (status.ok()) status = replay();
+  if (!status.HasCode(kNotCachedCode)) return status;
+  KINTSUGI_PROBE("transaction.replay_needs_disk");
+  RETURN_IF_ERROR(database.RollBackSavepoint());
+  return std::nullopt;
 }
 
 bool ConnectionScheduler::KeepResident() {
@@ -68,7 +88,10 @@ bool ConnectionScheduler::Evict() {
     return false;
   }
   const bool is_long = std::exchange(resident_, nullptr)->is_long;
-  if (!is_long) return CheckStatus(database->RollBackSavepoint());
+  if (!is_long && !has_blocking_undo_) {
+    const storage::NonBlockingScope scope;
+    return CheckStatus(database->RollBackSavepoint());
+  }
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [status](storage::Database& connection) { *status = connection.RollBackSavepoint(); },
@@ -78,30 +101,35 @@ bool ConnectionScheduler::Evict() {
 
 bool ConnectionScheduler::Admit(storage::Database& database,
                                 const std::shared_ptr<Transaction>& transaction) {
-  if (!CheckStatus(database.PushSavepoint())) return false;
   resident_ = transaction;
   transaction->time_slice_end_us = 0;
-  is_resident_stale_ = has_skipped_undo_ = false;
-  if (transaction->writes.size() == 0) return true;
+  is_resident_stale_ = has_skipped_undo_ = has_blocking_undo_ = false;
 
-  auto is_repeated = std::make_shared<bool>(false);
-  auto repeat = [transaction, is_repeated, shard_id = store_.shard_id()](auto& connection) {
-    *is_repeated = replication::ReplayStatements(connection, shard_id, transaction->writes).ok();
+  auto repeat = [transaction, shard_id = store_.shard_id()](storage::Database& connection) {
+    return replication::ReplayStatements(connection, shard_id, transaction->writes).status();
   };
-  auto finish = [this, transaction, is_repeated] {
-    if (*is_repeated) return;
+  auto finish = [this, transaction](const Status& status) {
+    if (status.ok() || transaction->writes.size() == 0) return CheckStatus(status);
     // Only a schema change can get past the transaction's locks.
     KINTSUGI_PROBE("transaction.repeat_failed");
     transactions_.End(*transaction);
     Revert();
-  };
-  if (transaction->is_long) {
-    store_.RunInBackground(repeat, lifetime_.Guard(finish));
     return false;
+  };
+  if (!transaction->is_long || transaction->writes.size() == 0) {
+    const auto status = TryReplay(database, [&] { return repeat(database); });
+    if (status) return finish(*status);
+    transaction->is_long |= ++transaction->cold_repeat_count == kMaxColdRepeatCount;
   }
-  repeat(database);
-  finish();
-  return *is_repeated;
+  has_blocking_undo_ = true;
+  auto status = std::make_shared<Status>();
+  store_.RunInBackground(
+      [=](auto& connection) {
+        *status = connection.PushSavepoint();
+        if (status->ok()) *status = repeat(connection);
+      },
+      lifetime_.Guard([=] { finish(*status); }));
+  return false;
 }
 
 bool ConnectionScheduler::CheckStatus(const Status& status) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <optional>
 
 #include "replication/replicator.h"
 #include "replication/shard_store.h"
@@ -38,6 +41,11 @@ class ConnectionScheduler {
   // Whether a read outside a transaction should leave the connection alone.
   bool IsOccupied() const { return store_.is_busy() || (resident_ && resident_->is_long); }
 
+  // Runs `replay` on the event loop, under a new savepoint.
+  // Returns nothing, and changes nothing, if it needs the disk.
+  static std::optional<Status> TryReplay(storage::Database& database,
+                                         absl::FunctionRef<Status()> replay);
+
   // Keeps the resident's writes. The caller logs them next. Returns false after a fault.
   bool KeepResident();
   // Notes that the writes of `transaction` no longer match the connection.
@@ -68,6 +76,8 @@ class ConnectionScheduler {
   std::shared_ptr<Transaction> resident_;
   std::shared_ptr<storage::ChangedRowFilter> changed_row_filter_;
   bool is_resident_stale_ = false;
+  // Whether a statement of the resident ran in the background, so that its undo may read the disk.
+  bool has_blocking_undo_ = false;
   bool has_skipped_undo_ = false;
   bool holds_writes_ = false;
   Lsn requested_commit_lsn_ = 0;

@@ -92,8 +92,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   options.follower_available_disk_bytes = replicator_.GetFollowerAvailableDiskBytes();
   if (!is_long) {
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
-    // A transaction that waited would be evicted, and its earlier writes repeated.
-    options.avoids_disk_reads = !transaction;
+    options.avoids_disk_reads = KINTSUGI_SAFETY_RULE("loop_avoids_disk");
     if (queues_.batch()) return queues_.AddToBatch(request, options);
     return FinishShortStatement(request, transaction.get(),
                                 database->Execute(request->request.statement(), options));

@@ -4,6 +4,7 @@
 #include "common/shrinkable_limit.h"
 #include "replication/empty_shard_cache.h"
 #include "shard/statement_results.h"
+#include "storage/non_blocking_scope.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -53,7 +54,10 @@ Step ShardReader::RunRead(const RequestPointer& request) {
     if (!reader_ || reader_lsn_ != store_.file_lsn()) {
       const auto snapshot = store_.CreateSnapshot();
       if (!snapshot) return Step::kStalled;
-      auto reader = snapshot->OpenReader();
+      auto reader = [&] {
+        const storage::NonBlockingScope scope;
+        return snapshot->OpenReader();
+      }();
       if (!reader.ok()) return RunSnapshotRead(request);
       reader_ = *std::move(reader);
       reader_lsn_ = store_.file_lsn();

@@ -198,7 +198,14 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
                  shard_id = store_.shard_id()](storage::Database& connection) {
     return replication::ReplayPrepared(connection, shard_id, *prepared);
   };
-  if (!transaction->is_long) return LogCommitPrepared(*request, *transaction, replay(*database));
+  if (!transaction->is_long) {
+    const auto status =
+        ConnectionScheduler::TryReplay(*database, [&] { return replay(*database); });
+    if (status) {
+      return LogCommitPrepared(*request, *transaction,
+                               status->ok() ? database->ReleaseSavepoint() : *status);
+    }
+  }
 
   KINTSUGI_PROBE("transaction.long_commit_replayed");
   queues_.running() = request;

@@ -1,5 +1,6 @@
 #include "storage/database.h"
 
+#include "storage/non_blocking_scope.h"
 #include "storage/sqlite_connection.h"
 #include "storage/statement_run.h"
 
@@ -44,6 +45,7 @@ Database::~Database() = default;
 
 ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOptions& options) {
   const SqliteConnection::Use use(*connection_);
+  const NonBlockingScope scope(options.avoids_disk_reads);
   ExecuteResult result;
   StatementRun(*connection_, statement, options).Execute(&result, statement.has_insert_checks());
   // Only the triggers find the first violation, and describe it as PostgreSQL does.
@@ -57,6 +59,7 @@ ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOp
 
 ExecuteResult Database::Replay(const rpc::LoggedStatement& logged, ExecuteOptions options) {
   const SqliteConnection::Use use(*connection_);
+  const NonBlockingScope scope(options.avoids_disk_reads);
   const bool is_replay_safe = logged.has_resolved() || logged.statement().is_replay_safe();
   std::atomic<int64_t> last_row_id = logged.previous_row_id();
   options.is_replay = true;
@@ -100,7 +103,9 @@ void Database::SetChangedRowFilter(const std::shared_ptr<ChangedRowFilter>& filt
 Status Database::PushSavepoint() {
   const SqliteConnection::Use use(*connection_);
   // A rollback of the savepoint must not make them pending again.
-  RETURN_IF_ERROR(connection_->CreatePendingTriggers());
+  const Status status = connection_->CreatePendingTriggers();
+  connection_->vfs().TakeMissingPageNumber();
+  RETURN_IF_ERROR(status);
   return connection_->RunControlStatement("SAVEPOINT s");
 }
 

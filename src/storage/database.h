@@ -68,7 +68,8 @@ class Database {
   // Runs statements without parameters, separated by semicolons, all or none of them, uncached.
   ExecuteResult ExecuteScript(std::string_view sql, const ExecuteOptions& options = {});
 
-  // Savepoints form a stack, and these act on its top. Any error is a storage fault.
+  // Savepoints form a stack, and these act on its top. Any error is a storage fault, except
+  // that PushSavepoint may fail with kNotCachedCode in a NonBlockingScope.
   Status PushSavepoint();
   // Undoes the changes since the savepoint, and pops it.
   Status RollBackSavepoint();

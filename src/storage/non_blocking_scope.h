@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "storage/read_mode.h"
+
 namespace kintsugi::storage {
 
-// Marks work of the calling thread that must not wait for the disk, now or when it is undone. The
-// pages that it stores stay in memory, even beyond their PagePool's limit, and the rollback journal
-// keeps the old content of the pages that it changes.
+// Marks work of the calling thread that must not wait for the disk, now or when it is undone. Its
+// page reads may fail with kNotCachedCode, the pages that it stores stay in memory, even beyond
+// their PagePool's limit, and the rollback journal keeps the old content of the pages that it
+// changes.
 class NonBlockingScope {
  public:
   explicit NonBlockingScope(bool is_active = true)
@@ -16,6 +19,9 @@ class NonBlockingScope {
   ~NonBlockingScope() { is_active_ = was_active_; }
 
   static bool is_active() { return is_active_; }
+  static ReadMode ChooseReadMode() {
+    return is_active_ ? ReadMode::kOnlyCached : ReadMode::kCached;
+  }
 
  private:
   static inline constinit thread_local bool is_active_ = false;

@@ -74,6 +74,8 @@ class PagePool {
 
   // Leaves unused files to RemoveUnusedFiles(), so that freeing a page never waits for the disk.
   void DeferFileRemoval() { defers_file_removal_ = true; }
+  // Removes a temporary file, whose `path` is never used again.
+  void DiscardFile(std::string path, std::unique_ptr<File> file);
   bool HasUnusedFiles();
   // Blocking.
   void RemoveUnusedFiles();
@@ -95,7 +97,6 @@ class PagePool {
   bool HasFreeSlot();
   Result<uint64_t> AllocateSlot();
   void FreeSlot(uint64_t slot);
-  void DiscardFile(std::string path, std::unique_ptr<File> file);
 
   CleanPageCache clean_pages_;
   FileSystem* const file_system_;

@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "io/allowed_disk_wait.h"
+#include "storage/non_blocking_scope.h"
+
 namespace kintsugi::storage {
 
 Status PooledBuffer::Append(std::string_view bytes) {
+  const AllowedDiskWait allowed_wait;  // Only if the pool is full, and without a sync.
   while (partial_page_.size() + bytes.size() >= kPageSize) {
     PageBlock block = AllocatePageBlock();
     const size_t old_size = partial_page_.copy(block.get(), kPageSize);
@@ -29,11 +33,12 @@ Result<uint64_t> PooledBuffer::Splice(PooledBuffer other) {
 Status PooledBuffer::Read(uint64_t offset, uint64_t size_bytes, std::string* output) const {
   const uint64_t end_offset = offset + size_bytes;
   KINTSUGI_CHECK(end_offset <= this->size_bytes());
+  const AllowedDiskWait allowed_wait;  // Only for pages that did not fit in the pool.
   char page[kPageSize];
   while (offset < end_offset) {
     std::string_view part = partial_page_;
     if (offset / kPageSize < pages_.size()) {
-      RETURN_IF_ERROR(pages_[offset / kPageSize]->Read(page));
+      RETURN_IF_ERROR(pages_[offset / kPageSize]->Read(page, NonBlockingScope::ChooseReadMode()));
       part = {page, kPageSize};
     }
     part = part.substr(offset % kPageSize, end_offset - offset);

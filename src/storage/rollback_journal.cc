@@ -2,6 +2,10 @@
 
 #include <absl/base/internal/endian.h>
 
+#include <cstring>
+
+#include "storage/non_blocking_scope.h"
+
 namespace kintsugi::storage {
 namespace {
 
@@ -46,15 +50,22 @@ Status RollbackJournal::Write(uint64_t offset, std::string_view bytes) {
   } else if ((offset - kSectorSize) % kRecordSize == 0) {
     KINTSUGI_CHECK(bytes.size() == kNumberSize);
     page_numbers_.push_back(absl::big_endian::Load32(bytes.data()));
+  } else if (!NonBlockingScope::is_active()) {
+    DropKeptPages();
+  } else if (bytes.size() == kPageSize) {
+    bytes.copy(kept_pages_.emplace_back(AllocatePageBlock()).get(), kPageSize);
   }
   return {};
 }
+
+void RollbackJournal::DropKeptPages() { kept_pages_.clear(); }
 
 void RollbackJournal::Truncate(uint64_t size_bytes) {
   KINTSUGI_CHECK(size_bytes == 0);
   size_bytes_ = 0;
   page_numbers_ = std::vector<PageNumber>();
   record_ = std::vector<char>();
+  DropKeptPages();
 }
 
 // The checksum that SQLite wrote may not fit: a commit skips the cached changes of a freed page.
@@ -63,7 +74,12 @@ Status RollbackJournal::LoadRecord(size_t index) {
   std::vector<char> record(kRecordSize);
   char* page = record.data() + kNumberSize;
   absl::big_endian::Store32(record.data(), page_numbers_[index]);
-  RETURN_IF_ERROR(writer_.ReadCommittedPage(page_numbers_[index], page, ReadMode::kCached));
+  if (const size_t first_kept_index = page_numbers_.size() - kept_pages_.size();
+      index >= first_kept_index) {
+    std::memcpy(page, kept_pages_[index - first_kept_index].get(), kPageSize);
+  } else {
+    RETURN_IF_ERROR(writer_.ReadCommittedPage(page_numbers_[index], page, ReadMode::kCached));
+  }
   const uint32_t nonce = absl::big_endian::Load32(&header_[kNonceOffset]);
   absl::big_endian::Store32(page + kPageSize, ComputeRecordChecksum(nonce, page));
   record_ = std::move(record);

@@ -18,6 +18,8 @@ namespace kintsugi::storage {
 //   header   one sector, with the checksum nonce at offset 12
 //   record   page number (4 bytes), page, checksum (4 bytes)
 //
+// In a NonBlockingScope it also keeps the pages, because the last commit may be on the disk.
+//
 // Requires synchronous=OFF, with which SQLite writes no further headers.
 class RollbackJournal final : public VolatileFile {
  public:
@@ -29,6 +31,8 @@ class RollbackJournal final : public VolatileFile {
   Status Write(uint64_t offset, std::string_view bytes) override;
   void Truncate(uint64_t size_bytes) override;
   uint64_t size_bytes() const override { return size_bytes_; }
+  // Call it when no savepoint is left.
+  void DropKeptPages();
 
  private:
   // Fills in `record_`.
@@ -38,6 +42,7 @@ class RollbackJournal final : public VolatileFile {
   uint64_t size_bytes_ = 0;
   std::array<char, kSectorSize> header_{};
   std::vector<PageNumber> page_numbers_;
+  std::vector<PageBlock> kept_pages_;  // Those of the last records.
   // SQLite reads a record in three parts. Empty if no record is loaded.
   std::vector<char> record_;
   size_t record_index_ = 0;

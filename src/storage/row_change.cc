@@ -16,13 +16,12 @@ uint64_t HashStoredValue(uint64_t hash, types::ValueView value) {
 
 int RowChange::ReadValues(sqlite3* connection) {
   const int column_count = sqlite3_preupdate_count(connection);
-  int first_code = SQLITE_OK;
+  int code = SQLITE_OK;
   digest = ComputeChecksum(table_name, operation);
   const auto read_row = [&](auto get_value, Values& values) {
-    for (int column = 0; column < column_count; ++column) {
+    for (int column = 0; column < column_count && code == SQLITE_OK; ++column) {
       sqlite3_value* stored = nullptr;
-      const int code = get_value(connection, column, &stored);
-      if (first_code == SQLITE_OK) first_code = code;
+      code = get_value(connection, column, &stored);
       values.push_back(code == SQLITE_OK ? types::GetValue(stored) : types::ValueView());
       digest = HashStoredValue(digest, values.back());
       size_bytes += values.back().bytes().size() + sizeof(int64_t);
@@ -30,7 +29,7 @@ int RowChange::ReadValues(sqlite3* connection) {
   };
   if (operation != SQLITE_INSERT) read_row(sqlite3_preupdate_old, old_values);
   if (operation != SQLITE_DELETE) read_row(sqlite3_preupdate_new, new_values);
-  return first_code;
+  return code;
 }
 
 }  // namespace kintsugi::storage

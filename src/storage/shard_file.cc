@@ -9,6 +9,7 @@
 #include "storage/cache_budget.h"
 #include "storage/compaction.h"
 #include "storage/database_header.h"
+#include "storage/non_blocking_scope.h"
 #include "storage/page_store.h"
 #include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
@@ -91,7 +92,7 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
 Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter() {
   std::string path = fmt::format("{}/image-{}.tmp", path_, ++image_count_);
   ASSIGN_OR_RETURN(auto file, file_system_->Open(path, OpenMode::kTruncate));
-  return std::make_unique<ImageWriter>(file_system_, std::move(path), std::move(file));
+  return std::make_unique<ImageWriter>(pool_, std::move(path), std::move(file));
 }
 
 ShardFile::ShardFile(std::shared_ptr<ShardDirectory> directory, ShardId shard_id)
@@ -165,7 +166,7 @@ void ShardFile::DropStoreIfUnused() {
       store_->GetFileExcess() != FileExcess::kNone) {
     return;
   }
-  closed_size_bytes_ = int64_t{store_->GetPageCount()} * kPageSize;
+  closed_size_bytes_ = uint64_t{store_->GetPageCount()} * kPageSize;
   idle_store_ = std::exchange(store_, nullptr);
 }
 
@@ -173,7 +174,10 @@ Status ShardFile::Commit(std::string state) {
   rpc::Statement update;
   update.set_sql("UPDATE kintsugi_state SET state = ?1");
   types::AppendValue(types::ValueView::Blob(state), update.mutable_parameters());
-  RETURN_IF_ERROR(database_->Execute(update, {.may_skip_triggers = true}).status);
+  RETURN_IF_ERROR(database_
+                      ->Execute(update, {.avoids_disk_reads = NonBlockingScope::is_active(),
+                                         .may_skip_triggers = true})
+                      .status);
 
   SqliteConnection& connection = database_->connection();
   const SqliteConnection::Use use(connection);
@@ -195,7 +199,11 @@ Status ShardFile::Commit(std::string state) {
 // Pages that deletes have freed are left for later inserts, unless the disk is short of space.
 Status ShardFile::InspectHeader() {
   char page[kPageSize];
-  RETURN_IF_ERROR(database_->connection().vfs().writer()->ReadPage(1, page, ReadMode::kCached));
+  const ReadMode mode = NonBlockingScope::ChooseReadMode();
+  const Status status = database_->connection().vfs().writer()->ReadPage(1, page, mode);
+  // A header that this commit has changed is in memory.
+  if (status.HasCode(kNotCachedCode)) return {};
+  RETURN_IF_ERROR(status);
   const uint32_t page_count = GetHeaderField(page, HeaderField::kPageCount);
   const uint32_t free_count = GetHeaderField(page, HeaderField::kFreePageCount);
   const uint32_t cookie = GetHeaderField(page, HeaderField::kSchemaCookie);
@@ -287,14 +295,7 @@ FileExcess ShardFile::GetFileExcess() const {
 
 uint64_t ShardFile::GetSizeBytes() const {
   const std::lock_guard lock(mutex_);
-  if (store_) return uint64_t{store_->GetPageCount()} * kPageSize;
-  if (closed_size_bytes_ < 0) {
-    const auto file = directory_->file_system_->Open(ShardPaths(GetPathPrefix()).GetDatabase(),
-                                                     OpenMode::kReadOnly);
-    const Result<uint64_t> size_bytes = file.ok() ? (*file)->GetSize() : file.status();
-    closed_size_bytes_ = size_bytes.ok() ? *size_bytes : 0;
-  }
-  return closed_size_bytes_;
+  return store_ ? uint64_t{store_->GetPageCount()} * kPageSize : closed_size_bytes_;
 }
 
 void ShardFile::PrefetchPages(std::span<const uint32_t> page_numbers) const {
@@ -346,7 +347,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   KINTSUGI_CHECK(!has_connection_);
   store_.reset();
   idle_store_.reset();
-  closed_size_bytes_ = -1;
+  closed_size_bytes_ = 0;
   return status;
 }
 
@@ -361,7 +362,7 @@ Result<std::unique_ptr<ImageWriter>> ShardFile::ConvertToImage() {
   KINTSUGI_CHECK(!is_open() && GetUncheckpointedBytes() == 0);
   const std::string path = ShardPaths(GetPathPrefix()).GetDatabase();
   ASSIGN_OR_RETURN(auto file, directory_->file_system_->Open(path, OpenMode::kReadWrite));
-  auto image = std::make_unique<ImageWriter>(directory_->file_system_, path, std::move(file));
+  auto image = std::make_unique<ImageWriter>(pool(), path, std::move(file));
   image->size_bytes_ = image->expected_size_bytes_ = GetSizeBytes();
   return image;
 }

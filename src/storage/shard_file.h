@@ -93,6 +93,7 @@ class ShardFile {
   // The argument of the last Commit.
   const std::string& state() const { return *state_; }
   // Commits all changes together with `state`. Requires that there is no savepoint or cursor.
+  // In a NonBlockingScope it may fail with kNotCachedCode, which changes nothing and is no fault.
   Status Commit(std::string state);
   // Returns to the last commit, and drops all savepoints.
   Status Rollback();
@@ -122,7 +123,7 @@ class ShardFile {
   uint64_t GetUncheckpointedBytes() const;
   // Whether the file is longer than the last commit, and a checkpoint can shorten it now.
   FileExcess GetFileExcess() const;
-  // The size as of the last commit. Asks the file system if the shard was never opened.
+  // The size as of the last commit, or zero if the shard was never opened.
   uint64_t GetSizeBytes() const;
 
   // Blocking. Reads pages into the caches, all at once. Errors are left to their next reads.
@@ -180,7 +181,7 @@ class ShardFile {
   std::weak_ptr<PageStore> idle_store_;
   std::shared_ptr<const std::string> state_;
   bool has_connection_ = false;
-  mutable int64_t closed_size_bytes_ = -1;
+  uint64_t closed_size_bytes_ = 0;
 };
 
 }  // namespace kintsugi::storage

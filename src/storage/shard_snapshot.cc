@@ -125,11 +125,11 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
   return digest;
 }
 
-ImageWriter::ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file)
-    : file_system_(file_system), path_(std::move(path)), file_(std::move(file)) {}
+ImageWriter::ImageWriter(std::shared_ptr<PagePool> pool, std::string path,
+                         std::unique_ptr<File> file)
+    : pool_(std::move(pool)), path_(std::move(path)), file_(std::move(file)) {}
 
-// ShardDirectory::Open removes the file if this fails.
-ImageWriter::~ImageWriter() { std::ignore = file_system_->Remove(path_); }
+ImageWriter::~ImageWriter() { pool_->DiscardFile(path_, std::move(file_)); }
 
 Status ImageWriter::Append(std::string_view pages, bool should_cache) {
   if (pages.size() % kPageSize != 0) {

@@ -61,7 +61,7 @@ class ShardSnapshot {
 // was installed. All methods block; only one thread may use it at a time.
 class ImageWriter {
  public:
-  ImageWriter(FileSystem* file_system, std::string path, std::unique_ptr<File> file);
+  ImageWriter(std::shared_ptr<PagePool> pool, std::string path, std::unique_ptr<File> file);
   ~ImageWriter();
 
   // Appends whole pages after verifying their checksums (XX001), and syncs every few MiB.
@@ -75,7 +75,7 @@ class ImageWriter {
   // Verifies that the image is complete, and makes it durable.
   Status Finish();
 
-  FileSystem* file_system_;
+  std::shared_ptr<PagePool> pool_;
   std::string path_;
   std::unique_ptr<File> file_;
   uint64_t size_bytes_ = 0;

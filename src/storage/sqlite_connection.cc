@@ -4,6 +4,7 @@
 #include "common/shrinkable_limit.h"
 #include "storage/distinct_counter.h"
 #include "storage/hidden_index.h"
+#include "storage/non_blocking_scope.h"
 #include "storage/page_cache.h"
 #include "storage/pending_triggers.h"
 #include "storage/row_identity.h"
@@ -138,6 +139,7 @@ Result<std::unique_ptr<SqliteConnection>> SqliteConnection::Open(std::shared_ptr
 }
 
 Status SqliteConnection::Configure() {
+  vfs_.set_page_read_observer([this] { return HandlePageRead(); });
   sqlite3* opened_handle = nullptr;
   int code = vfs_.OpenConnection(&opened_handle);
   handle_.reset(opened_handle);
@@ -171,9 +173,6 @@ int SqliteConnection::InstallCallbacks() {
         return run != nullptr && run->HandleProgress() ? 1 : 0;
       },
       this);
-  vfs_.set_page_read_observer([this] {
-    return current_run_ != nullptr ? current_run_->HandlePageRead() : ReadMode::kCached;
-  });
   sqlite3_set_authorizer(handle(), AuthorizeAction, this);
   if (vfs_.writer() != nullptr) {
     NoteSchemaChange();
@@ -216,6 +215,14 @@ int SqliteConnection::InstallCallbacks() {
   return code == SQLITE_OK ? InstallRowsModules(this) : code;
 }
 
+ReadMode SqliteConnection::HandlePageRead() {
+  const ReadMode mode =
+      current_run_ != nullptr ? current_run_->HandlePageRead() : ReadMode::kCached;
+  // After the first miss SQLite is undoing the statement, which must not fail.
+  const bool may_fail = !is_running_control_statement_ && !vfs_.has_missing_page();
+  return may_fail && NonBlockingScope::is_active() ? ReadMode::kOnlyCached : mode;
+}
+
 void SqliteConnection::SetCacheLimit(uint64_t limit_bytes) {
   pending_cache_limit_bytes_ = limit_bytes;
   const std::unique_lock lock(use_mutex_, std::try_to_lock);
@@ -226,19 +233,29 @@ void SqliteConnection::ApplyCacheLimit() {
   const uint64_t limit_bytes = pending_cache_limit_bytes_.exchange(0);
   if (limit_bytes == 0 || !permanent_fault_.ok()) return;
   const std::string sql = fmt::format("PRAGMA cache_size={}", limit_bytes / kPageSize);
-  const int code = sqlite3_exec(handle(), sql.c_str(), nullptr, nullptr, nullptr);
-  ExecuteOutcome outcome{};
-  if (code != SQLITE_OK) permanent_fault_ = TranslateError(code, &outcome);
+  // The pragma may load the schema.
+  const NonBlockingScope scope;
+  std::ignore = RunInternally([&](sqlite3* connection) {
+    return sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr);
+  });
+  if (uint64_t no_limit = 0; vfs_.TakeMissingPageNumber() != 0) {
+    pending_cache_limit_bytes_.compare_exchange_strong(no_limit, limit_bytes);
+  }
 }
 
 Status SqliteConnection::RunControlStatement(std::string_view sql) {
   RETURN_IF_ERROR(permanent_fault_);
   StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
+  is_running_control_statement_ = true;
   StatementCache::Lease statement;
   int code = statement_cache_.Acquire(handle(), sql, &statement);
   if (code == SQLITE_OK) code = sqlite3_step(statement.get());
+  is_running_control_statement_ = false;
   current_run_ = suspended_run;
   uncommitted_pages_.Update(/*was_rolled_back=*/sql.starts_with("ROLLBACK"));
+  if (sql.starts_with("SAVEPOINT")) ++savepoint_count_;
+  if (sql == "BEGIN") savepoint_count_ = 0;
+  if (sql.starts_with("RELEASE") && --savepoint_count_ == 0) vfs_.DropSavepointPages();
   if (code == SQLITE_DONE) return {};
   ExecuteOutcome outcome{};
   Status status = TranslateError(code, &outcome);
@@ -251,18 +268,42 @@ Status SqliteConnection::RunInternally(absl::FunctionRef<int(sqlite3*)> work) {
   StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
   const int code = work(handle());
   current_run_ = suspended_run;
+  if (vfs_.has_missing_page()) return RecoverFromInternalMiss();
   ExecuteOutcome outcome{};
+  RETURN_IF_ERROR(permanent_fault_);
   permanent_fault_ = code != SQLITE_OK ? TranslateError(code, &outcome) : vfs_.TakeFault();
+  return permanent_fault_;
+}
+
+Status SqliteConnection::RecoverFromInternalMiss() {
+  if (Status fault = vfs_.TakeFault(); !fault.ok()) permanent_fault_ = std::move(fault);
+  RETURN_IF_ERROR(permanent_fault_);
+  // A writable schema may be only partly loaded. The pragma acts when it is compiled.
+  const int code =
+      sqlite3_exec(handle(), "PRAGMA writable_schema=RESET", nullptr, nullptr, nullptr);
+  NoteSchemaChange();
+  if (code == SQLITE_OK) return MakeError(kNotCachedCode, "a page is not in memory");
+  permanent_fault_ =
+      MakeError(sqlstate::kIoError, "SQLite error {} while resetting a schema", code);
   return permanent_fault_;
 }
 
 Status SqliteConnection::CreatePendingTriggers() {
   if (!std::exchange(may_have_pending_triggers_, false)) return permanent_fault_;
-  return RunInternally(storage::CreatePendingTriggers);
+  return RunInternally([this](sqlite3* connection) {
+    if (!HasPendingTriggers(connection) || vfs_.has_missing_page()) return SQLITE_OK;
+    // The failure of a control statement is a permanent fault.
+    std::ignore = RunControlStatement("SAVEPOINT t");
+    const int code = storage::CreatePendingTriggers(connection);
+    if (vfs_.has_missing_page()) std::ignore = RunControlStatement("ROLLBACK TO t");
+    if (code == SQLITE_OK || vfs_.has_missing_page())
+      std::ignore = RunControlStatement("RELEASE t");
+    return code;
+  });
 }
 
 // With a writable schema SQLite accepts a missing index entry, but also a failure to load the
-// schema. So each statement loads it here first, where only a reported fault can fail it.
+// schema. So each statement loads it here first, where every failure is reported.
 Status SqliteConnection::ConfigureForHiddenIndexes() {
   return RunInternally([this](sqlite3* connection) {
     may_have_hidden_indexes_ = HasHiddenIndexes(connection);

@@ -39,6 +39,7 @@ class SqliteConnection {
                                                         PageWriter* writer);
   SqliteConnection(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source,
                    PageWriter* writer);
+  ~SqliteConnection() { vfs_.DiscardJournal(); }
 
   // Thread-safe. Takes effect at once, or at the next Use if the connection is in use.
   void SetCacheLimit(uint64_t limit_bytes);
@@ -53,7 +54,8 @@ class SqliteConnection {
   // Plans later statements with these bits of sqlite_optimizations.h.
   void AllowOptimizations(unsigned optimizations);
   // Runs `work`, which returns SQLite's result code, without limits, interruption or the row hook.
-  // Any error is a permanent fault, as in the next two.
+  // Any error is a permanent fault, except kNotCachedCode in a NonBlockingScope. The same holds for
+  // the next two.
   Status RunInternally(absl::FunctionRef<int(sqlite3*)> work);
   Status CreatePendingTriggers();
   // Must precede each statement. While a shard has a hidden index, it lets a write remove a row
@@ -94,7 +96,9 @@ class SqliteConnection {
   Status Configure();
   int InstallCallbacks();
   Status ConfigureForHiddenIndexes();
+  ReadMode HandlePageRead();
   void ApplyCacheLimit();
+  Status RecoverFromInternalMiss();
 
   types::EvaluationContext context_;
   Vfs vfs_;
@@ -108,6 +112,8 @@ class SqliteConnection {
   Status permanent_fault_;
   // Zero while triggers are disabled.
   int writes_until_triggers_disabled_ = 1;
+  int savepoint_count_ = 0;
+  bool is_running_control_statement_ = false;
   unsigned allowed_optimizations_ = 0;
   bool may_have_pending_triggers_ = false;
   bool may_have_hidden_indexes_ = false;

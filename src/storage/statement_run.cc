@@ -24,6 +24,9 @@ constexpr size_t kMaxFactoredSqlBytes = 16 << 10;
 // this much beyond its budget to reach a callback that can fail it.
 constexpr int64_t kMaxExcessWriteWork = 300'000;
 
+// A statement that reads more pages is a scan, whose further pages are not worth caching.
+constexpr int64_t kMaxCachedPageReadCount = 64;
+
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
@@ -134,7 +137,8 @@ void StatementRun::Deactivate() {
   if (options_.skips_undo) connection_.vfs().set_discards_statement_journal(false);
   result_->may_skip_triggers = MaySkipTriggers();
   random_state_ = connection_.context().random_state;
-  const PageNumber missing_page_number = connection_.vfs().TakeMissingPageNumber();
+  Vfs& vfs = connection_.vfs();
+  if (vfs.has_missing_page()) missing_page_number_ = vfs.TakeMissingPageNumber();
   if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
   limits_.Detach(result_->rows);
   meter_.Detach();
@@ -145,7 +149,7 @@ void StatementRun::Deactivate() {
   }
   *result_ = {.outcome = result_->outcome,
               .status = result_->status,
-              .missing_page_number = missing_page_number};
+              .missing_page_number = missing_page_number_};
   if (sqlite3_get_autocommit(connection_.handle()) != 0) {
     result_->is_transaction_rolled_back = was_in_transaction_;
     if (connection_.vfs().writer() != nullptr) {
@@ -172,6 +176,7 @@ bool StatementRun::PrepareConstraints(bool uses_insert_checks) {
   if (!CheckControlStatus(connection_.CreatePendingTriggers())) return false;
   if (!uses_insert_checks) return true;
   insert_checker_ = InsertChecker::Create(connection_.handle(), statement_.insert_checks());
+  if (connection_.vfs().has_missing_page()) return FailWithCode(SQLITE_PROTOCOL);
   // An I/O error ends the transaction.
   const bool is_in_transaction = sqlite3_get_autocommit(connection_.handle()) == 0;
   return is_in_transaction == was_in_transaction_ || FailWithCode(SQLITE_IOERR);
@@ -230,6 +235,9 @@ bool StatementRun::BeginWrite(bool is_large) {
 bool StatementRun::EndWrite() {
   prepared_.Release();
   if (!row_hook_status_.ok() || !limits_.CheckCompletion()) return FailWithStopReason();
+  if (missing_page_number_ != 0) {
+    return Fail(ExecuteOutcome::kPageNotInMemory, MakeError(kNotCachedCode, "not cached"));
+  }
   if (change_resolver_) {
     Result<LoggedWrite> write = change_resolver_->Finish();
     if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());
@@ -371,23 +379,22 @@ ReadMode StatementRun::HandlePageRead() {
   if (ChargeWork(kWorkPerPageRead) && connection_.open_cursor_count == 0) {
     sqlite3_interrupt(connection_.handle());
   }
-  // After the first miss SQLite is undoing the statement, which must not fail.
-  // The row hook cannot stop the statement, which goes on to read the same overflow pages.
-  const bool may_stop =
-      options_.avoids_disk_reads && !connection_.vfs().has_missing_page() && !is_in_row_hook_;
-  return may_stop ? ReadMode::kOnlyCached : ReadMode::kCached;
+  return ++page_read_count_ > kMaxCachedPageReadCount ? ReadMode::kScan : ReadMode::kCached;
 }
 
 void StatementRun::HandleRowChange(RowChange& change) {
-  if (!row_hook_status_.ok()) return;
-  is_in_row_hook_ = KINTSUGI_SAFETY_RULE("row_hook_reads_disk");
+  if (!row_hook_status_.ok() || missing_page_number_ != 0) return;
   row_hook_status_ = RecordRowChange(change);
-  is_in_row_hook_ = false;
 }
 
 Status StatementRun::RecordRowChange(RowChange& change) {
   const int code = change.ReadValues(connection_.handle());
-  if (ExecuteOutcome outcome{}; code != SQLITE_OK && KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) {
+  // The hook cannot stop the statement, so EndWrite fails it.
+  if (const PageNumber page_number = connection_.vfs().TakeMissingPageNumber(); page_number != 0) {
+    if (KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) missing_page_number_ = page_number;
+    return {};
+  }
+  if (ExecuteOutcome outcome{}; code != SQLITE_OK) {
     return connection_.TranslateError(code, &outcome);
   }
   if (change.new_row_id != 0 && digests_row_ids_) {
@@ -410,6 +417,7 @@ Status StatementRun::RecordRowChange(RowChange& change) {
 }
 
 bool StatementRun::CheckControlStatus(Status status) {
+  if (status.HasCode(kNotCachedCode)) return Fail(ExecuteOutcome::kPageNotInMemory, status);
   return status.ok() || Fail(ExecuteOutcome::kStorageFault, std::move(status));
 }
 

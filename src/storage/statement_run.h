@@ -103,7 +103,8 @@ class StatementRun {
   bool has_savepoint_ = false;
   // Why a row change could not be recorded. SQLite's hook cannot fail the statement by itself.
   Status row_hook_status_;
-  bool is_in_row_hook_ = false;
+  PageNumber missing_page_number_ = 0;
+  int64_t page_read_count_ = 0;
   bool ignores_triggers_;
   // Version 0.3 left row ids out of its digests.
   bool digests_row_ids_;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cstring>
 #include <mutex>
+#include <optional>
 
 #include "common/shrinkable_limit.h"
+#include "io/allowed_disk_wait.h"
 #include "storage/page_cache.h"
 #include "storage/rollback_journal.h"
 #include "storage/statement_limits.h"
@@ -59,14 +61,12 @@ struct VfsCallbacks {
     KINTSUGI_CHECK(offset % kPageSize + output.size() <= kPageSize);
     Vfs& vfs = *file.vfs;
     const PageNumber page_number = offset / kPageSize + 1;
-    const ReadMode mode = vfs.page_read_observer_ ? vfs.page_read_observer_() : ReadMode::kCached;
-    if (output.size() < kPageSize) {
-      char page[kPageSize];
-      Status status = vfs.source_->ReadPage(page_number, page, ReadMode::kCached);
-      if (status.ok()) std::memcpy(output.data(), page + offset % kPageSize, output.size());
-      return ReportStatus(file, std::move(status));
-    }
-    Status status = vfs.source_->ReadPage(page_number, output.data(), mode);
+    const ReadMode mode = vfs.page_read_observer_();
+    char page[kPageSize];
+    const bool is_partial = output.size() < kPageSize;
+    Status status = vfs.source_->ReadPage(page_number, is_partial ? page : output.data(), mode);
+    if (is_partial && status.ok())
+      std::memcpy(output.data(), page + offset % kPageSize, output.size());
     if (!status.HasCode(kNotCachedCode)) return ReportStatus(file, std::move(status));
     vfs.missing_page_number_ = page_number;
     // This code fails only the statement. SQLITE_IOERR would roll back the whole transaction.
@@ -97,7 +97,12 @@ struct VfsCallbacks {
     OpenFile& file = GetOpenFile(handle);
     if (IsDiscarded(file)) return SQLITE_OK;
     const std::string_view bytes(static_cast<const char*>(buffer), amount);
-    if (file.content != nullptr) return ReportStatus(file, file.content->Write(offset, bytes));
+    if (file.content != nullptr) {
+      // The statement journal may continue a block that a large transaction has spilled.
+      std::optional<AllowedDiskWait> allowed_wait;
+      if (file.content == file.vfs->statement_journal_) allowed_wait.emplace();
+      return ReportStatus(file, file.content->Write(offset, bytes));
+    }
     KINTSUGI_CHECK(bytes.size() == kPageSize && offset % kPageSize == 0);
     return ReportStatus(file, file.vfs->writer_->WritePage(offset / kPageSize + 1, bytes.data()));
   }
@@ -201,6 +206,15 @@ Vfs::Vfs(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source, Pag
           // SQLite's own date functions must not see a clock.
           .xCurrentTime = [](sqlite3_vfs*, double*) { return SQLITE_ERROR; },
       } {}
+
+void Vfs::DropSavepointPages() {
+  if (journal_ == nullptr || writer_ == nullptr) return;
+  static_cast<RollbackJournal*>(journal_)->DropKeptPages();
+}
+
+void Vfs::DiscardJournal() {
+  if (journal_ != nullptr && writer_ != nullptr) journal_->Truncate(0);
+}
 
 int Vfs::OpenConnection(sqlite3** connection) {
   static std::once_flag is_configured;

@@ -31,6 +31,10 @@ class Vfs {
   PageNumber TakeMissingPageNumber() { return std::exchange(missing_page_number_, 0); }
   bool has_missing_page() const { return missing_page_number_ != 0; }
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
+  // Call it when no savepoint is left.
+  void DropSavepointPages();
+  // Keeps closing the connection from reading old pages, only to restore them in a dropped writer.
+  void DiscardJournal();
   bool has_shard() const { return source_ != nullptr; }
   PagePool* pool() const { return pool_.get(); }
   const std::shared_ptr<PagePool>& shared_pool() const { return pool_; }
@@ -51,7 +55,7 @@ class Vfs {
   PageWriter* writer_;
   std::string name_;
   sqlite3_vfs vfs_;
-  const VolatileFile* journal_ = nullptr;
+  VolatileFile* journal_ = nullptr;
   VolatileFile* statement_journal_ = nullptr;
   std::function<ReadMode()> page_read_observer_;
   Status fault_;

@@ -1,6 +1,7 @@
 #include "worker/disk_identity.h"
 
 #include "common/log.h"
+#include "io/allowed_disk_wait.h"
 #include "storage/checksum.h"
 
 namespace kintsugi::worker {
@@ -14,6 +15,7 @@ std::string FormatIdentityFile(std::string_view identity) {
 }  // namespace
 
 Status ClaimDataDirectory(FileSystem& file_system, const NodeConfig& config, uint64_t cluster_id) {
+  const AllowedDiskWait allowed_wait;  // The worker serves nothing yet.
   const std::string path = config.data_directory + "/identity";
   const std::string expected =
       fmt::format("version 1, cluster {:016x}, worker {}", cluster_id, config.name);

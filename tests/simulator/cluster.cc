@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/shrinkable_limit.h"
 #include "coordinator/coordinator.h"
+#include "io/allowed_disk_wait.h"
 #include "simulator/sql_client.h"
 #include "worker/worker.h"
 
@@ -136,6 +137,10 @@ void Machine::Start() {
   file_system_->set_shared_disk(shared_disk_);
   const int loop_count = is_coordinator() ? 2 + config_.sql_thread_count : 3;
   process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
+  file_system_->set_wait_observer([this](const std::string& path) {
+    if (!process_->IsInLoopIteration() || AllowedDiskWait::is_active()) return;
+    verdict_->ReportViolation(fmt::format("event loop waits for the disk: {}: {}", name(), path));
+  });
   ApplyConditions();
   LOG_INFO("process starts");
   if (const Status status = StartNode(); !status.ok()) HandleFatalError(status);

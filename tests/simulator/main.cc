@@ -38,6 +38,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"hidden_index_may_lack_entries", "interrupt_index_builds"},
       {"index_expressions_validated_first", "interrupt_index_builds"},
       {"log_sync", "restart_all_with_old_disk"},
+      {"loop_avoids_disk", "restart_with_cold_caches"},
       {"newer_log_leads", "restart_all_with_old_disk"},
       {"observers_agree", "detect_no_failure"},
       {"page_checksum", "damage_shard_files"},

@@ -18,8 +18,7 @@ class SimulatedFile : public File {
 
   Result<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     RETURN_IF_ERROR(file_system_->CheckAccess(path_));
-    const std::string& content = inode_->content();
-    return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
+    return CopyContent(offset, buffer);
   }
 
   Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) override {
@@ -34,7 +33,10 @@ class SimulatedFile : public File {
 
   // Every second call for an offset misses the page cache.
   Result<size_t> ReadIfCached(uint64_t offset, std::span<char> buffer) override {
-    if (cached_offsets_.erase(offset) != 0) return Read(offset, buffer);
+    if (cached_offsets_.erase(offset) != 0) {
+      RETURN_IF_ERROR(file_system_->CheckCachedAccess(path_));
+      return CopyContent(offset, buffer);
+    }
     cached_offsets_.insert(offset);
     return MakeError(kNotCachedCode, "{}: offset {} is not cached", path_, offset);
   }
@@ -59,7 +61,7 @@ class SimulatedFile : public File {
   }
 
   Result<uint64_t> GetSize() override {
-    RETURN_IF_ERROR(file_system_->CheckAccess(path_));
+    RETURN_IF_ERROR(file_system_->CheckCachedAccess(path_));
     return inode_->content().size();
   }
 
@@ -74,6 +76,11 @@ class SimulatedFile : public File {
   }
 
  private:
+  size_t CopyContent(uint64_t offset, std::span<char> buffer) const {
+    const std::string& content = inode_->content();
+    return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
+  }
+
   SimulatedFileSystem* file_system_;
   std::string path_;
   std::shared_ptr<Inode> inode_;
@@ -86,6 +93,11 @@ void SimulatedFileSystem::CrashAfterChanges(int change_count, std::function<void
 }
 
 Status SimulatedFileSystem::CheckAccess(const std::string& path) {
+  if (wait_observer_ && is_connected_) wait_observer_(path);
+  return CheckCachedAccess(path);
+}
+
+Status SimulatedFileSystem::CheckCachedAccess(const std::string& path) {
   if (is_connected_ && (error_percent_ == 0 || !random_.DrawPercent(error_percent_))) return {};
   return MakeError(sqlstate::kIoError, "{}: simulated I/O error", path);
 }
@@ -165,7 +177,7 @@ Status SimulatedFileSystem::SyncDirectory(const std::string& path) {
 }
 
 Result<DiskSpace> SimulatedFileSystem::GetDiskSpace(const std::string& path) {
-  RETURN_IF_ERROR(CheckAccess(path));
+  RETURN_IF_ERROR(CheckCachedAccess(path));
   return DiskSpace{.free_bytes = is_full_ ? 0 : kDiskBytes - disk_->GetUsedBytes(),
                    .total_bytes = kDiskBytes};
 }

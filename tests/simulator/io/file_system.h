@@ -27,6 +27,10 @@ class SimulatedFileSystem : public FileSystem {
   // Lets `change_count` more changes to the disk succeed. The next one has partial effect, and
   // calls Disconnect() and `on_crash`.
   void CrashAfterChanges(int change_count, std::function<void()> on_crash);
+  // `observer` runs before each operation that may wait for the disk.
+  void set_wait_observer(std::function<void(const std::string& path)> observer) {
+    wait_observer_ = std::move(observer);
+  }
   // The process is dead: every later operation fails without effect.
   void Disconnect() { is_connected_ = false; }
   bool is_connected() const { return is_connected_; }
@@ -47,6 +51,8 @@ class SimulatedFileSystem : public FileSystem {
   Disk& GetDisk(const std::string& path) const {
     return *(shared_disk_ != nullptr && path.starts_with(kSharedDirectory) ? shared_disk_ : disk_);
   }
+  // For an operation that the operating system answers from memory.
+  Status CheckCachedAccess(const std::string& path);
   Status CheckAccess(const std::string& path);
   Status CheckChange(const std::string& path, bool needs_space);
 
@@ -58,6 +64,7 @@ class SimulatedFileSystem : public FileSystem {
   int error_percent_ = 0;
   int changes_before_crash_ = -1;
   std::function<void()> on_crash_;
+  std::function<void(const std::string&)> wait_observer_;
 };
 
 }  // namespace kintsugi::simulator

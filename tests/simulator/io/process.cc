@@ -1,5 +1,7 @@
 #include "simulator/io/process.h"
 
+#include <algorithm>
+
 #include "simulator/io/network.h"
 
 namespace kintsugi::simulator {
@@ -39,6 +41,10 @@ void Process::DropCallbacks() {
     has_dropped = false;
     for (const auto& loop : loops_) has_dropped |= loop->DropCallbacks();
   }
+}
+
+bool Process::IsInLoopIteration() const {
+  return std::ranges::any_of(loops_, [](const auto& loop) { return loop->is_in_iteration_; });
 }
 
 void Process::SetPaused(bool is_paused) {

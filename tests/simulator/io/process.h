@@ -94,6 +94,9 @@ class Process {
   // Destroys the outstanding callbacks of a killed process.
   void DropCallbacks();
 
+  // Whether an event loop is running a callback, as opposed to a background job.
+  bool IsInLoopIteration() const;
+
   void SetPaused(bool is_paused);
   bool is_paused() const { return is_paused_; }
   void ShiftWallClock(int64_t shift_us) { wall_clock_offset_us_ += shift_us; }

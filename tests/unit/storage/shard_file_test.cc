@@ -94,8 +94,8 @@ TEST_F(ShardFileTest, CloseKeepsCommitsAndDropsTheRest) {
 
   Node restarted(&disk_);
   EXPECT_EQ(restarted.directory->initial_shard_ids(), std::vector<ShardId>{1});
-  EXPECT_EQ(restarted.shard.GetSizeBytes(), shard_.GetSizeBytes());
   ASSERT_OK(restarted.shard.Open());
+  EXPECT_EQ(restarted.shard.GetSizeBytes(), shard_.GetSizeBytes());
   EXPECT_EQ(restarted.shard.state(), "0");
   EXPECT_TRUE(HoldsRound(restarted.shard.database(), 0));
 }
