@@ -10,7 +10,7 @@ namespace {
 
 // Each replay is a hand-off to another thread, so entries are collected first.
 const ShrinkableLimit<uint64_t> kReplayEntryCount("follower.replay_entry_count", 128, 2);
-constexpr int64_t kReplayIntervalUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kReplayIntervalUs = 200 * kMicrosecondsPerMillisecond;
 // A follower replays its whole log before it leads, so this bounds the failover time.
 const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entry_count", 4096, 4);
 // A slice of a catch-up doubles or halves until it takes about this long.

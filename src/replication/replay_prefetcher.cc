@@ -11,6 +11,8 @@ namespace kintsugi::replication {
 namespace {
 
 const ShrinkableLimit<size_t> kMinGroupSize("replay.min_prefetch_group_size", 4, 1);
+// Prefetching doubles the CPU time of a replay, so it is only for one that has fallen behind.
+const ShrinkableLimit<size_t> kMinBacklogCount("replay.min_prefetch_backlog_count", 64, 1);
 constexpr size_t kMaxGroupSize = 32;
 // Trying an entry costs far less than waiting for half a read.
 constexpr size_t kMaxEntriesPerRead = 2;
@@ -49,7 +51,7 @@ Status ReplayPrefetcher::PrepareNextRecord(std::span<const storage::LogRecord> r
     const size_t group_read_count = read_count - std::exchange(start_read_count_, read_count);
     const bool is_cold = group_read_count * kMaxEntriesPerRead >= group_size_;
     remaining_count_ = group_size_ = is_cold ? kMaxGroupSize : kMinGroupSize;
-    if (is_cold && records.size() >= kMinGroupSize) {
+    if (is_cold && records.size() >= kMinBacklogCount) {
       RETURN_IF_ERROR(PrefetchGroup(records.first(std::min(records.size(), group_size_))));
     }
   }

@@ -12,6 +12,8 @@ namespace {
 static_assert(kPageSize == kDirectIoAlignment);
 
 constexpr int kProbeCountAfterMiss = 256;
+// With more, the device's queue may be full, and submitting a read would then wait.
+constexpr int kMaxWaitingThreadCount = 16;
 
 constinit thread_local DiskCost thread_disk_reads;
 
@@ -43,7 +45,10 @@ Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState
   const PageKey key = state.MakeKey(page_number);
   if (mode == ReadMode::kPrefetch) {
     StartRead(*file, key, {.file = file, .page_number = page_number}, /*is_read_next=*/true);
-    return file->Read(offset, {output, kPageSize});
+    ++waiting_thread_count_;
+    Result<size_t> size = file->Read(offset, {output, kPageSize});
+    --waiting_thread_count_;
+    return size;
   }
   const int64_t distance = state.NoteRead(page_number);
   // A failed ReadIfCached starts to read its page alone, which rules out one read of several.
@@ -61,14 +66,13 @@ Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState
   state.remaining_probe_count_ = kProbeCountAfterMiss;
   const bool is_scan = mode == ReadMode::kScan;
   const size_t context = ReadAheadPredictor::ComputeContext(distance, is_scan);
-  if (mode == ReadMode::kOnlyCached) {
-    const std::lock_guard lock(mutex_);
-    pending_contexts_[key % pending_contexts_.size()] = {key, context};
-    return MakeError(kNotCachedCode, "not cached");
+  const bool may_block = mode != ReadMode::kOnlyCached;
+  if (may_block || waiting_thread_count_ < kMaxWaitingThreadCount) {
+    StartRead(*file, key,
+              {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan},
+              /*is_read_next=*/may_block);
   }
-  StartRead(*file, key,
-            {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan},
-            /*is_read_next=*/true);
+  if (!may_block) return MakeError(kNotCachedCode, "not cached");
   return file->Read(offset, {output, kPageSize});
 }
 
@@ -84,7 +88,6 @@ void PageLoader::StartRead(File& file, PageKey key, Window window, bool is_read_
   window.readable_pages = SelectRunAroundMiss(FindUncachedPages(file, page_number));
   std::unique_lock lock(mutex_);
   if (MarkNeeded(key, /*is_miss=*/true)) return;
-  window.context = TakeContext(key, window.context);
   const PageMask pages = predictor_.ChoosePages(window.context) & window.readable_pages;
   window.read_pages = pages;
   const Window closed_window = OpenWindow(key, std::move(window));
@@ -110,11 +113,6 @@ bool PageLoader::MarkNeeded(PageKey key, bool is_miss) {
   if (!is_miss && !was_read) return false;
   for (const auto& [window, page] : matches) window->needed_pages |= page;
   return was_read;
-}
-
-size_t PageLoader::TakeContext(PageKey key, size_t default_context) {
-  auto& pending = pending_contexts_[key % pending_contexts_.size()];
-  return pending.first == key ? std::exchange(pending, {}).second : default_context;
 }
 
 PageLoader::Window PageLoader::OpenWindow(PageKey key, Window window) {

@@ -48,7 +48,8 @@ class PageLoader {
     std::atomic<int> remaining_probe_count_ = 0;
   };
 
-  // Returns the number of bytes read. Requires that `mode` is not kUncached.
+  // Returns the number of bytes read. Requires that `mode` is not kUncached. A miss with
+  // kOnlyCached submits the read, and does not wait for it.
   Result<size_t> ReadPage(const std::shared_ptr<File>& file, FileState& state, uint32_t page_number,
                           char* output, ReadMode mode);
   // Starts to read a page that kOnlyCached has missed, and does not wait for it.
@@ -67,10 +68,9 @@ class PageLoader {
     PageMask needed_pages = kMissedPageMask;
   };
 
-  // These three require mutex_.
+  // These two require mutex_.
   // Returns whether an open window has read the page.
   bool MarkNeeded(PageKey key, bool is_miss);
-  size_t TakeContext(PageKey key, size_t default_context);
   // Returns the window that it closes.
   Window OpenWindow(PageKey key, Window window);
 
@@ -80,6 +80,7 @@ class PageLoader {
   static void ReleasePages(const Window& window);
 
   std::atomic<uint64_t> last_file_id_ = 0;
+  std::atomic<int> waiting_thread_count_ = 0;  // In a read with kPrefetch.
 
   std::mutex mutex_;
   ReadAheadPredictor predictor_;
@@ -87,9 +88,6 @@ class PageLoader {
   std::array<PageKey, kWindowCount> window_keys_{};
   std::array<Window, kWindowCount> windows_;
   size_t opened_window_count_ = 0;
-  // The contexts of misses with kOnlyCached, until another thread reads their pages. A collision
-  // only costs a prediction.
-  std::array<std::pair<PageKey, size_t>, 1021> pending_contexts_{};
 };
 
 }  // namespace kintsugi::storage

@@ -61,7 +61,7 @@ class PageLoaderTest : public testing::Test {
   void ReadAfterPrefetch(uint32_t page_number) {
     const int64_t operation_count = file_->operation_count;
     const bool is_cached = ReadPage(page_number, ReadMode::kOnlyCached).ok();
-    ASSERT_EQ(file_->operation_count, operation_count);
+    ASSERT_EQ(file_->operation_count, operation_count + (is_cached ? 0 : 1));
     if (!is_cached) {
       ASSERT_OK(ReadPage(page_number, ReadMode::kPrefetch));
     }
