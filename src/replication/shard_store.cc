@@ -24,6 +24,8 @@ const ShrinkableLimit<uint64_t> kCommitEntryCount("shard_store.commit_entry_coun
 constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
 constexpr int64_t kShardsPerDeferralFactor = 32;
 constexpr int64_t kMaxDeferralFactor = 16;
+// Work that asked for a connection may wait for admission before it asks again.
+constexpr int64_t kFirstUseTimeoutUs = 2 * kMicrosecondsPerSecond;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 
@@ -156,6 +158,7 @@ storage::Database* ShardStore::GetDatabase() {
     return nullptr;
   }
   was_used_ = true;
+  first_use_deadline_us_ = 0;
   is_idle_ = false;
   if (is_open_) return &core_->file.database();
   // The caller's poll may rely on the connection's owner to stay the same.
@@ -172,6 +175,7 @@ void ShardStore::StartOpen() {
          [this](const Status& status) {
            if (!status.ok()) return ReportFault(status);
            is_open_ = true;
+           first_use_deadline_us_ = host_.GetRunningTimeUs() + kFirstUseTimeoutUs;
            host_.NoteFileOpened(shard_id_);
          });
 }
@@ -384,6 +388,7 @@ void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_fin
 bool ShardStore::TryClose() {
   if (!is_open_) return true;
   commit_interval_us_ = std::min(commit_interval_us_, kMeanCommitIntervalUs);
+  if (host_.GetRunningTimeUs() < first_use_deadline_us_) return false;
   if (std::exchange(was_used_, false) || is_busy() || applied_lsn_ != file_lsn_) return false;
   core_->file.Close();
   is_open_ = false;

@@ -263,6 +263,7 @@ class ShardStore {
   // The last LSN of each sync that is in progress.
   std::vector<std::pair<storage::SyncSequence, Lsn>> pending_syncs_;
 
+  int64_t first_use_deadline_us_ = 0;  // Until then, a new and unused connection stays open.
   int64_t first_uncommitted_time_us_ = 0;
   int64_t commit_interval_us_ = kMicrosecondsPerSecond;
   int64_t first_uncheckpointed_time_us_ = 0;
