@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "replication/migration_script.h"
+#include "replication/paced_job.h"
 #include "storage/hidden_index.h"
 #include "storage/index_backfill.h"
 #include "storage/schema_steps.h"
@@ -165,8 +166,8 @@ void IndexBuilder::TakeSnapshot() {
 void IndexBuilder::FetchEntries() {
   build_->is_waiting = true;
   auto result = std::make_shared<storage::ExecuteResult>();
-  host_.loop().RunLongJob(
-      kJobGroupId,
+  replication::RunPacedJob(
+      host_, WorkClass::kMaintenance, kJobGroupId,
       [build = build_, result] { *result = build->backfill->FetchEntries(build->is_cancelled); },
       lifetime_.Guard([this, build = build_, result] {
         if (build != build_) return;

@@ -21,6 +21,8 @@ inline constexpr int kShardFormatVersionWithPendingTriggers = 2;
 
 bool HasPendingTriggers(sqlite3* connection);
 int CreatePendingTriggers(sqlite3* connection);
+// The same if that would take a write over a millisecond.
+int CreateCostlyPendingTriggers(sqlite3* connection);
 int AddPendingTrigger(sqlite3* connection, std::string_view name, std::string_view sql);
 int RemovePendingTrigger(sqlite3* connection, std::string_view name, bool* was_pending);
 

@@ -1,5 +1,7 @@
 #include "storage/schema_steps.h"
 
+#include <algorithm>
+
 #include "storage/hidden_index.h"
 #include "storage/pending_triggers.h"
 #include "storage/sqlite_connection.h"
@@ -100,7 +102,11 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
 
 Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps) {
   for (const SchemaStep& step : steps) RETURN_IF_ERROR(ApplyStep(database, step));
-  return {};
+  const bool adds_triggers =
+      std::ranges::count(steps, SchemaStep::CREATE_TRIGGER, &SchemaStep::kind) != 0;
+  return adds_triggers && database.connection().vfs().writer() != nullptr
+             ? ChangeFile(database, CreateCostlyPendingTriggers)
+             : Status();
 }
 
 }  // namespace kintsugi::storage

@@ -119,3 +119,19 @@ def test_a_snapshot_read_repeats_own_writes_that_exceed_its_cache(module_cluster
             rows = connection.execute(
                 "WITH added AS (INSERT INTO ledger VALUES (1, 1, 1)) SELECT count(*) FROM pages")
             assert rows.fetchall() == [(30,)]
+
+
+def test_a_promoted_follower_enforces_the_constraints_of_many_tables(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    create_accounts(cluster, account_count=1, shard_count=1)
+    cluster.query("".join(
+        f"CREATE TABLE extra_{index} (id bigint PRIMARY KEY, amount integer CHECK (amount > 0));"
+        f"SELECT create_distributed_table('extra_{index}', 'id', colocate_with => 'accounts');"
+        for index in range(100)))
+    cluster.query("INSERT INTO extra_0 VALUES (1, 1)")
+    cluster.assert_placements_match()
+    cluster.kill(get_placement_nodes(cluster, 1)[0])
+    with pytest.raises(psycopg.errors.CheckViolation):
+        cluster.query("INSERT INTO extra_99 VALUES (1, 0)")
+    cluster.query("ALTER TABLE extra_99 DROP CONSTRAINT extra_99_amount_check; DROP TABLE extra_1")
+    cluster.query("INSERT INTO extra_99 VALUES (1, 0)")
