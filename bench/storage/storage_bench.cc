@@ -81,7 +81,7 @@ class Benchmark {
       types::AppendValue(types::ValueView::Text(fmt::format("depot {}", id)),
                          row->mutable_values());
     }
-    depots_ = ReferenceSnapshot().Apply(change);
+    depots_ = ReferenceSnapshot().Apply(change.SerializeAsString());
     Require(shard_.Open());
     Require(shard_.database().ExecuteScript(FormatLoadScript(settings)).status);
     Require(shard_.Commit(""));

@@ -251,6 +251,10 @@ struct Snapshot {
   catalog::CatalogPtr catalog;
   std::shared_ptr<const storage::ReferenceSnapshot> references;  // Never null.
   uint64_t reference_version = 0;
+  // A worker needs this reference version for every statement that reads a reference table or
+  // checks a foreign key. It needs a later one only for a statement that names the changed table.
+  uint64_t min_reference_version = 0;
+  std::map<TableId, uint64_t> later_reference_versions;
 
   IdTable<Node, 32> nodes;  // Views should skip forgotten nodes.
   IdTable<Group, 32> groups;

@@ -43,9 +43,7 @@ Status StateMachine::RestoreCluster(const ClusterRestore& restore) {
     if (role.id() == catalog::kBootstrapRoleId) role = *state_.catalog->FindRole(role.id());
   }
   state_.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
-  state_.references = state_.references->Apply(content.references());
-  ++state_.reference_version;
-  changes_.reference_changes.push_back(content.references());
+  ApplyReferenceChange(content.references());
   for (const SequenceReset& sequence : content.sequences()) {
     state_.sequences.Edit(sequence.sequence_id()) = {sequence.sequence_id(), sequence.value(),
                                                      sequence.is_called()};

@@ -237,7 +237,7 @@ Status StateMachine::Restore(const std::string& image) {
   state_.index = input.index();
   state_.cluster_id = input.cluster_id();
   state_.primary_node_id = input.primary_node_id();
-  state_.reference_version = input.reference_version();
+  state_.reference_version = state_.min_reference_version = input.reference_version();
   state_.is_rebalancing = input.is_rebalancing();
   state_.last_session_id = input.last_session_id();
   state_.last_node_id = input.last_node_id();

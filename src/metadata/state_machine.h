@@ -39,7 +39,7 @@ struct Changes {
   std::vector<NodeId> node_ids;
   std::vector<RepairId> repair_ids;
   std::vector<ColocationId> group_ids;
-  std::vector<rpc::ReferenceChange> reference_changes;
+  std::vector<std::string> reference_changes;  // Serialized.
   std::vector<SessionResult> results;
   std::vector<PlacementEvent> placement_events;
   uint64_t primary_command_count = 0;  // See IsPrimaryCommand.
@@ -85,6 +85,7 @@ class StateMachine {
   // state_schema.cc
   Status ApplySchemaChange(const SchemaChange& change);
   Status ValidateSchemaChange(const SchemaChange& change) const;
+  void ApplyReferenceChange(const std::string& serialized_change);
   void InstallCatalog(const SchemaChange& change);
   void CreateGroup(ColocationId id, uint32_t shard_count);
   void DropGroup(ColocationId id);

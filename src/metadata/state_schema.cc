@@ -16,6 +16,17 @@ const GroupPlacement* FindPlacement(const SchemaChange& change, ColocationId id)
   return nullptr;
 }
 
+void RequireLatestReferences(Snapshot& snapshot) {
+  snapshot.min_reference_version = snapshot.reference_version;
+  snapshot.later_reference_versions.clear();
+}
+
+bool IsReferencedFromShards(const catalog::Catalog& catalog, TableId id) {
+  return std::ranges::any_of(catalog.GetReferencingConstraints(id), [](const auto& entry) {
+    return entry.table->kind() != catalog::TABLE_REFERENCE;
+  });
+}
+
 Status MakeUndefinedSequenceError(catalog::ObjectId id) {
   return MakeError(sqlstate::kUndefinedTable, "sequence with OID {} does not exist", id);
 }
@@ -83,11 +94,8 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
     group.schema_history = std::move(history);
     changes_.group_ids.push_back(group.id);
   }
-  if (change.has_reference_change()) {
-    state_.references = state_.references->Apply(change.reference_change());
-    ++state_.reference_version;
-    changes_.reference_changes.push_back(change.reference_change());
-  }
+  if (change.has_reference_change()) ApplyReferenceChange(change.reference_change());
+  if (change.has_catalog()) RequireLatestReferences(state_);
   for (const SequenceReset& reset : change.sequence_resets()) {
     if (state_.sequences.Find(reset.sequence_id()) == nullptr) continue;
     SequenceCounter& counter = state_.sequences.Edit(reset.sequence_id());
@@ -95,6 +103,17 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
   }
   for (LockId id : change.released_lock_ids()) ReleaseLock(id);
   return {};
+}
+
+void StateMachine::ApplyReferenceChange(const std::string& serialized_change) {
+  const storage::ReferenceChangeView change(serialized_change);
+  state_.references = state_.references->Apply(change);
+  ++state_.reference_version;
+  changes_.reference_changes.push_back(serialized_change);
+  for (const TableId id : change.ListTableIds()) {
+    state_.later_reference_versions[id] = state_.reference_version;
+    if (IsReferencedFromShards(*state_.catalog, id)) RequireLatestReferences(state_);
+  }
 }
 
 void StateMachine::InstallCatalog(const SchemaChange& change) {

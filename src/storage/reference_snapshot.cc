@@ -1,28 +1,45 @@
 #include "storage/reference_snapshot.h"
 
+#include <algorithm>
+
 #include "storage/reference_table.h"
 
 namespace kintsugi::storage {
 
 std::shared_ptr<const ReferenceSnapshot> ReferenceSnapshot::Apply(
-    const rpc::ReferenceChange& change) const {
+    const ReferenceChangeView& change) const {
+  using Change = ReferenceTable::Change;
   auto snapshot = std::make_shared<ReferenceSnapshot>(*this);
-  for (const TableId table_id : change.cleared_table_ids()) snapshot->tables_.erase(table_id);
-  std::map<TableId, ReferenceTable::Changes> table_changes;
-  for (const auto& row : change.deleted_rows()) table_changes[row.table_id()][row.row_id()] = {};
-  for (const auto& row : change.upserted_rows()) table_changes[row.table_id()][row.row_id()] = &row;
-  for (const auto& [table_id, changes] : table_changes) {
+  for (const TableId table_id : change.cleared_table_ids) snapshot->tables_.erase(table_id);
+
+  std::vector<Change> changes;
+  changes.reserve(change.deleted_rows.size() + change.upserted_rows.size());
+  for (const RowView& row : change.deleted_rows) changes.push_back({&row, true});
+  for (const RowView& row : change.upserted_rows) changes.push_back({&row, false});
+  const auto get_key = [](const Change& item) {
+    return std::pair(item.row->table_id, item.row->row_id);
+  };
+  if (!std::ranges::is_sorted(changes, {}, get_key)) std::ranges::stable_sort(changes, {}, get_key);
+
+  for (auto begin = changes.begin(), end = begin; begin != changes.end(); begin = end) {
+    const TableId table_id = begin->row->table_id;
+    end = std::partition_point(begin, changes.end(), [table_id](const Change& item) {
+      return item.row->table_id == table_id;
+    });
     std::shared_ptr<const ReferenceTable>& table = snapshot->tables_[table_id];
-    table = table ? table->Apply(changes) : ReferenceTable().Apply(changes);
-    if (table->GetRowCount() == 0) snapshot->tables_.erase(table_id);
+    table = table ? table->Apply({begin, end}) : ReferenceTable().Apply({begin, end});
+    if (table->row_count() == 0) snapshot->tables_.erase(table_id);
   }
   return snapshot;
 }
 
-rpc::ReferenceChange ReferenceSnapshot::Export() const {
-  rpc::ReferenceChange change;
+std::string ReferenceSnapshot::Export() const {
+  constexpr size_t kTypicalRowOverheadBytes = 16;
+  std::string change;
   for (const auto& [table_id, table] : tables_) {
-    VisitRows(table_id, [&](const rpc::ReferenceRow& row) { *change.add_upserted_rows() = row; });
+    change.reserve(change.size() + table->size_bytes() +
+                   table->row_count() * kTypicalRowOverheadBytes);
+    VisitRows(table_id, [&change](const RowView& row) { AppendUpsertedRow(row, &change); });
   }
   return change;
 }
@@ -32,24 +49,23 @@ const ReferenceTable* ReferenceSnapshot::FindTable(TableId table_id) const {
   return entry == tables_.end() ? nullptr : entry->second.get();
 }
 
-const rpc::ReferenceRow* ReferenceSnapshot::FindRow(TableId table_id, uint64_t row_id) const {
+const RowView* ReferenceSnapshot::FindRow(TableId table_id, uint64_t row_id) const {
   const ReferenceTable* table = FindTable(table_id);
   return table == nullptr ? nullptr : table->FindRow(row_id);
 }
 
-void ReferenceSnapshot::VisitRows(
-    TableId table_id, const std::function<void(const rpc::ReferenceRow&)>& visitor) const {
+void ReferenceSnapshot::VisitRows(TableId table_id,
+                                  const std::function<void(const RowView&)>& visitor) const {
   const ReferenceTable* table = FindTable(table_id);
   if (table == nullptr) return;
-  const RowFilter all_rows;
-  for (TableScan scan(*table, all_rows); scan.row() != nullptr; scan.Advance()) {
-    visitor(*scan.row()->reference_row);
+  for (const auto& chunk : table->chunks()) {
+    for (const RowView& row : chunk->rows) visitor(row);
   }
 }
 
 uint64_t ReferenceSnapshot::GetRowCount(TableId table_id) const {
   const ReferenceTable* table = FindTable(table_id);
-  return table == nullptr ? 0 : table->GetRowCount();
+  return table == nullptr ? 0 : table->row_count();
 }
 
 uint64_t ReferenceSnapshot::GetMaxRowId(TableId table_id) const {

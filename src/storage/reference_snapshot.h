@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "rpc/data.pb.h"
+#include "storage/reference_change.h"
 
 namespace kintsugi::storage {
 
@@ -16,17 +17,18 @@ class ReferenceTable;
 // empty. Derived snapshots share their unchanged rows and indexes.
 class ReferenceSnapshot {
  public:
-  // Costs O(table count + sqrt(row count)) for a small change, amortized.
-  std::shared_ptr<const ReferenceSnapshot> Apply(const rpc::ReferenceChange& change) const;
-
-  // Returns the change that turns an empty snapshot into this one, ordered by table and row id.
-  rpc::ReferenceChange Export() const;
+  // Copies about 32 KiB around each changed row.
+  std::shared_ptr<const ReferenceSnapshot> Apply(const ReferenceChangeView& change) const;
+  std::shared_ptr<const ReferenceSnapshot> Apply(std::string_view serialized_change) const {
+    return Apply(ReferenceChangeView(serialized_change));
+  }
+  // Returns the serialized change that turns an empty snapshot into this one.
+  std::string Export() const;
 
   // Returns null if there is no such row. The row lives as long as this snapshot.
-  const rpc::ReferenceRow* FindRow(TableId table_id, uint64_t row_id) const;
+  const RowView* FindRow(TableId table_id, uint64_t row_id) const;
   // Visits the rows in row id order.
-  void VisitRows(TableId table_id,
-                 const std::function<void(const rpc::ReferenceRow&)>& visitor) const;
+  void VisitRows(TableId table_id, const std::function<void(const RowView&)>& visitor) const;
   uint64_t GetRowCount(TableId table_id) const;
   // Returns zero for an empty table.
   uint64_t GetMaxRowId(TableId table_id) const;

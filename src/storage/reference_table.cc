@@ -2,117 +2,145 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::storage {
 namespace {
 
-// The delta is merged when the square of its size exceeds this multiple of the base's size.
-constexpr uint64_t kMergeFactor = 16;
+// A chunk is split when it has twice this size.
+const ShrinkableLimit<size_t> kChunkSizeBytes("reference_table.chunk_size_bytes", 32 << 10, 64);
 
-template <typename RowHandle>
-std::vector<RowView> CreateViews(const std::vector<RowHandle>& rows) {
-  std::vector<RowView> views;
-  views.reserve(rows.size());
-  for (const RowHandle& row : rows)
-    views.push_back({row->row_id(), row->values(), row.get(), row->is_retiring()});
-  return views;
-}
+size_t GetStoredBytes(const RowView& row) { return sizeof(row) + row.values.size(); }
 
-// Sorts a vector whose first `middle` elements and other elements are each sorted.
-template <typename RowHandle>
-void MergeRows(std::vector<RowHandle>& rows, size_t middle) {
-  std::inplace_merge(rows.begin(), rows.begin() + middle, rows.end(),
-                     [](const auto& a, const auto& b) { return a->row_id() < b->row_id(); });
+std::shared_ptr<const RowChunk> CopyRows(std::span<const RowView> rows, size_t stored_bytes) {
+  auto chunk = std::make_shared<RowChunk>();
+  chunk->values.resize(stored_bytes - rows.size_bytes());
+  chunk->rows.assign(rows.begin(), rows.end());
+  char* output = chunk->values.data();
+  for (RowView& row : chunk->rows) {
+    row.values = {output, row.values.copy(output, row.values.size())};
+    output += row.values.size();
+  }
+  return chunk;
 }
 
 }  // namespace
 
-ReferenceTable::Layer::Layer(std::vector<RowHandle> sorted_rows)
-    : rows(std::move(sorted_rows)), list(CreateViews(rows)) {}
-
-ReferenceTable::ReferenceTable()
-    : base_(std::make_shared<const Layer>(std::vector<RowHandle>())), delta_(base_) {}
-
-std::shared_ptr<const ReferenceTable> ReferenceTable::Apply(const Changes& changes) const {
-  auto table = std::make_shared<ReferenceTable>(*this);
-  std::vector<RowHandle> delta_rows;
-  for (const RowHandle& row : delta_->rows) {
-    if (!changes.contains(row->row_id())) delta_rows.push_back(row);
+std::shared_ptr<const ReferenceTable> ReferenceTable::Apply(std::span<const Change> changes) const {
+  auto table = std::make_shared<ReferenceTable>();
+  {
+    const std::lock_guard lock(mutex_);
+    table->indexes_ = indexes_;
   }
-  const size_t kept_row_count = delta_rows.size();
-  std::vector<uint64_t>& masked = table->masked_row_ids_;
-  for (const auto& [row_id, row] : changes) {
-    if (const rpc::ReferenceRow* old_row = FindRow(row_id)) {
-      table->size_bytes_ -= old_row->values().size();
+  if (chunks_.empty()) table->AddMergedRows({}, changes);
+  for (size_t index = 0; index < chunks_.size(); ++index) {
+    const bool is_last = index + 1 == chunks_.size();
+    const auto end = std::ranges::partition_point(changes, [&](const Change& change) {
+      return is_last || change.row->row_id <= last_row_ids_[index];
+    });
+    if (end == changes.begin()) {
+      table->AddChunk(chunks_[index]);
+    } else {
+      table->AddMergedRows(chunks_[index]->rows, {changes.begin(), end});
+      changes = {end, changes.end()};
     }
-    if (base_->list.FindRow(row_id) != nullptr && !IsMasked(row_id)) masked.push_back(row_id);
-    if (row == nullptr) continue;
-    table->size_bytes_ += row->values().size();
-    delta_rows.push_back(std::make_shared<const rpc::ReferenceRow>(*row));
   }
-  std::inplace_merge(masked.begin(), masked.begin() + masked_row_ids_.size(), masked.end());
-  MergeRows(delta_rows, kept_row_count);
-  const uint64_t change_count = delta_rows.size() + masked.size();
-  table->delta_ = std::make_shared<const Layer>(std::move(delta_rows));
-  if (change_count * change_count > kMergeFactor * base_->rows.size()) table->MergeDeltaIntoBase();
+  std::erase_if(table->indexes_, [](ReferenceIndex& index) { return !index.FinishChanges(); });
   return table;
 }
 
-void ReferenceTable::MergeDeltaIntoBase() {
-  std::vector<RowHandle> rows;
-  rows.reserve(GetRowCount());
-  for (const RowHandle& row : base_->rows) {
-    if (!IsMasked(row->row_id())) rows.push_back(row);
+void ReferenceTable::AddChunk(std::shared_ptr<const RowChunk> chunk) {
+  row_count_ += chunk->rows.size();
+  size_bytes_ += chunk->values.size();
+  last_row_ids_.push_back(chunk->rows.back().row_id);
+  chunks_.push_back(std::move(chunk));
+}
+
+void ReferenceTable::AddRows(std::span<const RowView> rows) {
+  size_t remaining_bytes = 0;
+  for (const RowView& row : rows) remaining_bytes += GetStoredBytes(row);
+  while (!rows.empty()) {
+    const size_t min_bytes =
+        remaining_bytes < 2 * kChunkSizeBytes ? remaining_bytes : kChunkSizeBytes.value();
+    size_t row_count = 0;
+    size_t stored_bytes = 0;
+    while (stored_bytes < min_bytes) stored_bytes += GetStoredBytes(rows[row_count++]);
+    AddChunk(CopyRows(rows.first(row_count), stored_bytes));
+    rows = rows.subspan(row_count);
+    remaining_bytes -= stored_bytes;
   }
-  const size_t kept_row_count = rows.size();
-  rows.insert(rows.end(), delta_->rows.begin(), delta_->rows.end());
-  MergeRows(rows, kept_row_count);
-  base_ = std::make_shared<const Layer>(std::move(rows));
-  delta_ = std::make_shared<const Layer>(std::vector<RowHandle>());
-  masked_row_ids_.clear();
 }
 
-bool ReferenceTable::IsMasked(uint64_t row_id) const {
-  return std::binary_search(masked_row_ids_.begin(), masked_row_ids_.end(), row_id);
-}
-
-const rpc::ReferenceRow* ReferenceTable::FindRow(uint64_t row_id) const {
-  const RowView* row = delta_->list.FindRow(row_id);
-  if (row == nullptr && !IsMasked(row_id)) row = base_->list.FindRow(row_id);
-  return row == nullptr ? nullptr : row->reference_row;
-}
-
-uint64_t ReferenceTable::GetMaxRowId() const {
-  const uint64_t delta_maximum = delta_->rows.empty() ? 0 : delta_->rows.back()->row_id();
-  for (auto row = base_->rows.rbegin(); row != base_->rows.rend(); ++row) {
-    if (!IsMasked((*row)->row_id())) return std::max(delta_maximum, (*row)->row_id());
+void ReferenceTable::AddMergedRows(std::span<const RowView> old_rows,
+                                   std::span<const Change> changes) {
+  std::vector<RowView> rows;
+  rows.reserve(old_rows.size() + changes.size());
+  auto next_old = old_rows.begin();
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const auto [row, is_deletion] = changes[index];
+    if (index + 1 < changes.size() && changes[index + 1].row->row_id == row->row_id) continue;
+    while (next_old != old_rows.end() && next_old->row_id < row->row_id)
+      rows.push_back(*next_old++);
+    const bool exists = next_old != old_rows.end() && next_old->row_id == row->row_id;
+    const RowView* old_row = exists ? &*next_old++ : nullptr;
+    if (is_deletion) continue;
+    rows.push_back(*row);
+    for (ReferenceIndex& key_index : indexes_) key_index.NoteChangedRow(old_row, *row);
   }
-  return delta_maximum;
+  rows.insert(rows.end(), next_old, old_rows.end());
+  AddRows(rows);
 }
 
-uint64_t ReferenceTable::GetRowCount() const {
-  return base_->rows.size() - masked_row_ids_.size() + delta_->rows.size();
+const RowView* ReferenceTable::FindRow(uint64_t row_id) const {
+  const size_t index = std::ranges::lower_bound(last_row_ids_, row_id) - last_row_ids_.begin();
+  return index == chunks_.size() ? nullptr : FindRowById(chunks_[index]->rows, row_id);
 }
 
-TableScan::TableScan(const ReferenceTable& table, const RowFilter& filter)
-    : table_(&table),
-      base_scan_(table.base_->list, filter),
-      delta_scan_(table.delta_->list, filter) {
-  SkipMaskedRows();
+const ReferenceIndex& ReferenceTable::GetIndex(const ColumnIndexes& columns) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(indexes_, columns, &ReferenceIndex::columns);
+  return found != indexes_.end() ? *found : indexes_.emplace_back(columns, chunks_, row_count_);
+}
+
+Result<TableScan> TableScan::Start(const ReferenceTable& table, const RowFilter& filter) {
+  TableScan scan;
+  scan.table_ = &table;
+  scan.filter_ = &filter;
+  if (filter.kind == RowFilter::Kind::kRowId) {
+    scan.row_ = table.FindRow(filter.value);
+    return scan;
+  }
+  if (filter.kind == RowFilter::Kind::kKey) {
+    ASSIGN_OR_RETURN(scan.candidates_,
+                     table.GetIndex(filter.key_columns).FindCandidates(filter.value));
+  }
+  scan.Advance();
+  return scan;
 }
 
 void TableScan::Advance() {
-  if (IsBaseNext()) {
-    base_scan_.Advance();
-    SkipMaskedRows();
+  if (table_ == nullptr) {
+    list_scan_.Advance();
+    row_ = list_scan_.row();
   } else {
-    delta_scan_.Advance();
+    row_ = filter_->kind == RowFilter::Kind::kAll ? FindNextRow() : FindNextMatch();
   }
 }
 
-void TableScan::SkipMaskedRows() {
-  while (base_scan_.row() != nullptr && table_->IsMasked(base_scan_.row()->row_id)) {
-    base_scan_.Advance();
+const RowView* TableScan::FindNextRow() {
+  for (; chunk_index_ < table_->chunks_.size(); ++chunk_index_, next_row_index_ = 0) {
+    const std::vector<RowView>& rows = table_->chunks_[chunk_index_]->rows;
+    if (next_row_index_ < rows.size()) return &rows[next_row_index_++];
   }
+  return nullptr;
+}
+
+const RowView* TableScan::FindNextMatch() {
+  while (!candidates_.IsEmpty()) {
+    const RowView* row = table_->FindRow(candidates_.TakeRowId());
+    if (row != nullptr && HashRowKey(*row, filter_->key_columns) == filter_->value) return row;
+  }
+  return nullptr;
 }
 
 }  // namespace kintsugi::storage

@@ -1,73 +1,76 @@
 #pragma once
 
-#include <cstdint>
-#include <map>
+#include <list>
 #include <memory>
+#include <mutex>
+#include <span>
 #include <vector>
 
-#include "rpc/data.pb.h"
+#include "storage/reference_index.h"
 #include "storage/row_list.h"
 
 namespace kintsugi::storage {
 
-// One version of a reference table: a large base that many versions share, and the few rows that
-// changed since. Immutable and thread-safe.
+// One version of a reference table. Immutable and thread-safe.
 class ReferenceTable {
  public:
-  // By row id. A null row is a deletion.
-  using Changes = std::map<uint64_t, const rpc::ReferenceRow*>;
+  struct Change {
+    const RowView* row;
+    bool is_deletion;
+  };
 
-  ReferenceTable();
+  // `changes` are in row id order, and the last for each row counts. Copies only their chunks.
+  std::shared_ptr<const ReferenceTable> Apply(std::span<const Change> changes) const;
 
-  std::shared_ptr<const ReferenceTable> Apply(const Changes& changes) const;
-  const rpc::ReferenceRow* FindRow(uint64_t row_id) const;
-  uint64_t GetMaxRowId() const;
-  uint64_t GetRowCount() const;
+  const RowView* FindRow(uint64_t row_id) const;
+  uint64_t GetMaxRowId() const { return last_row_ids_.empty() ? 0 : last_row_ids_.back(); }
+  uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
+  const RowChunks& chunks() const { return chunks_; }
 
  private:
   friend class TableScan;
-  using RowHandle = std::shared_ptr<const rpc::ReferenceRow>;
 
-  struct Layer {
-    explicit Layer(std::vector<RowHandle> sorted_rows);
+  const ReferenceIndex& GetIndex(const ColumnIndexes& columns) const;
 
-    std::vector<RowHandle> rows;
-    RowList list;
-  };
+  // These build a new version, in row id order.
+  void AddChunk(std::shared_ptr<const RowChunk> chunk);
+  void AddRows(std::span<const RowView> rows);
+  void AddMergedRows(std::span<const RowView> old_rows, std::span<const Change> changes);
 
-  bool IsMasked(uint64_t row_id) const;
-  void MergeDeltaIntoBase();
-
-  std::shared_ptr<const Layer> base_;
-  std::shared_ptr<const Layer> delta_;
-  // The rows of base_ that are deleted, or replaced by delta_. Sorted.
-  std::vector<uint64_t> masked_row_ids_;
+  RowChunks chunks_;
+  std::vector<uint64_t> last_row_ids_;  // Of each chunk.
+  uint64_t row_count_ = 0;
   uint64_t size_bytes_ = 0;
+  mutable std::mutex mutex_;
+  mutable std::list<ReferenceIndex> indexes_;
 };
 
 // Visits the matching rows of a table or a list in row id order. The default visits none. The
-// constructors' arguments must outlive the scan.
+// table, list and filter must outlive the scan.
 class TableScan {
  public:
   TableScan() = default;
-  TableScan(const RowList& list, const RowFilter& filter) : delta_scan_(list, filter) {}
-  TableScan(const ReferenceTable& table, const RowFilter& filter);
+  TableScan(const RowList& list, const RowFilter& filter)
+      : list_scan_(list, filter), row_(list_scan_.row()) {}
+  // Fails like ReferenceIndex::FindCandidates().
+  static Result<TableScan> Start(const ReferenceTable& table, const RowFilter& filter);
 
   // Null at the end.
-  const RowView* row() const { return IsBaseNext() ? base_scan_.row() : delta_scan_.row(); }
+  const RowView* row() const { return row_; }
   void Advance();
 
  private:
-  bool IsBaseNext() const {
-    return base_scan_.row() != nullptr &&
-           (delta_scan_.row() == nullptr || base_scan_.row()->row_id < delta_scan_.row()->row_id);
-  }
-  void SkipMaskedRows();
+  const RowView* FindNextRow();
+  const RowView* FindNextMatch();
 
+  RowList::Scan list_scan_;
+  const RowView* row_ = nullptr;
   const ReferenceTable* table_ = nullptr;
-  RowList::Scan base_scan_;
-  RowList::Scan delta_scan_;
+  const RowFilter* filter_ = nullptr;
+  ReferenceIndex::Candidates candidates_;
+  size_t chunk_index_ = 0;
+  size_t next_row_index_ = 0;
 };
 
 }  // namespace kintsugi::storage

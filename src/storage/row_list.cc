@@ -70,10 +70,13 @@ Result<std::vector<RowView>> ListRows(const rpc::RowSet& row_set, uint64_t first
   return rows;
 }
 
-const RowView* RowList::FindRow(uint64_t row_id) const {
-  const auto row = std::partition_point(
-      rows_.begin(), rows_.end(), [&](const RowView& other) { return other.row_id < row_id; });
-  return row != rows_.end() && row->row_id == row_id ? &*row : nullptr;
+const RowView* FindRowById(const std::vector<RowView>& rows, uint64_t row_id) {
+  if (rows.empty()) return nullptr;
+  // Row ids are usually consecutive.
+  const uint64_t offset = row_id - rows[0].row_id;
+  if (offset < rows.size() && rows[offset].row_id == row_id) return &rows[offset];
+  const auto row = std::ranges::lower_bound(rows, row_id, {}, &RowView::row_id);
+  return row != rows.end() && row->row_id == row_id ? &*row : nullptr;
 }
 
 const RowList::Index& RowList::GetIndex(const ColumnIndexes& columns) const {
@@ -93,7 +96,8 @@ const RowList::Index& RowList::GetIndex(const ColumnIndexes& columns) const {
 
 RowList::Scan::Scan(const RowList& list, const RowFilter& filter) : list_(&list), filter_(&filter) {
   if (filter.kind == RowFilter::Kind::kRowId) {
-    if (const RowView* row = list.FindRow(filter.value)) position_ = row - list.rows_.data();
+    if (const RowView* row = FindRowById(list.rows_, filter.value))
+      position_ = row - list.rows_.data();
   } else if (filter.kind == RowFilter::Kind::kKey && list.rows_.size() > kMaxUnindexedRowCount) {
     index_ = &list.GetIndex(filter.key_columns);
     const auto entry = index_->first_positions.find(filter.value);

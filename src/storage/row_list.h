@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/status.h"
 #include "rpc/data.pb.h"
 #include "types/value.h"
@@ -20,9 +21,9 @@ namespace kintsugi::storage {
 // A row of a reference table or of a statement's input.
 struct RowView {
   uint64_t row_id = 0;
-  std::string_view values;                           // Row codec.
-  const rpc::ReferenceRow* reference_row = nullptr;  // Null for an input row.
-  bool is_retiring = false;  // Copied from `reference_row`, to save a cache miss.
+  std::string_view values;  // Row codec.
+  TableId table_id = 0;     // Zero for an input row.
+  bool is_retiring = false;
 };
 
 // Zero-based, in increasing order.
@@ -45,6 +46,9 @@ uint64_t HashRowKey(const RowView& row, const ColumnIndexes& columns);
 // The views point into `row_set`, and have consecutive row ids.
 Result<std::vector<RowView>> ListRows(const rpc::RowSet& row_set, uint64_t first_row_id);
 
+// `rows` are in row id order. Returns null if none has `row_id`.
+const RowView* FindRowById(const std::vector<RowView>& rows, uint64_t row_id);
+
 // Immutable rows in row id order, with hash indexes that are built on first use. Thread-safe.
 class RowList {
  public:
@@ -54,7 +58,6 @@ class RowList {
   explicit RowList(std::vector<RowView> rows) : rows_(std::move(rows)) {}
 
   const std::vector<RowView>& rows() const { return rows_; }
-  const RowView* FindRow(uint64_t row_id) const;
 
  private:
   static constexpr uint32_t kEnd = UINT32_MAX;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/work_meter.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
@@ -21,7 +22,8 @@ Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter)
   if (source >= 0 && options_.recorded_reference_rows == nullptr) {
     const ReferenceSnapshot* snapshot = options_.reference_snapshot;
     const ReferenceTable* table = snapshot == nullptr ? nullptr : snapshot->FindTable(source);
-    return table == nullptr ? TableScan() : TableScan(*table, filter);
+    if (table == nullptr) return TableScan();
+    return TableScan::Start(*table, filter);
   }
   auto list = lists_.find(source);
   if (list == lists_.end()) {
@@ -41,7 +43,10 @@ Result<std::vector<RowView>> RowSources::ListInputRows(int64_t source) const {
     return MakeError(sqlstate::kInternalError, "kintsugi_rows({}) is used with {} inputs", source,
                      statement_.inputs_size());
   }
-  return ListRows(statement_.inputs(-source - 1), /*first_row_id=*/1);
+  constexpr uint64_t kIndexingWorkPerRow = 4;
+  const rpc::RowSet& input = statement_.inputs(-source - 1);
+  RETURN_IF_ERROR(AdmitWork(input.row_count() * kIndexingWorkPerRow));
+  return ListRows(input, /*first_row_id=*/1);
 }
 
 BatchedInput* RowSources::FindBatchedInput(int64_t source) {
@@ -54,30 +59,35 @@ std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {
   std::vector<RowView> rows;
   for (const rpc::ReferenceRow& row : *options_.recorded_reference_rows) {
     if (row.table_id() == table_id)
-      rows.push_back({row.row_id(), row.values(), &row, row.is_retiring()});
+      rows.push_back({row.row_id(), row.values(), row.table_id(), row.is_retiring()});
   }
   return rows;
 }
 
 bool RowSources::IsRetiring(const RowView& row, const RowFilter& filter) const {
   const ReferenceSnapshot* latest = options_.latest_reference_snapshot;
-  if (latest == nullptr || latest == options_.reference_snapshot || row.reference_row == nullptr) {
+  if (latest == nullptr || latest == options_.reference_snapshot || row.table_id == 0) {
     return row.is_retiring;
   }
-  const rpc::ReferenceRow* latest_row = latest->FindRow(row.reference_row->table_id(), row.row_id);
-  if (latest_row == nullptr || latest_row->is_retiring()) return true;
+  const RowView* latest_row = latest->FindRow(row.table_id, row.row_id);
+  if (latest_row == nullptr || latest_row->is_retiring) return true;
   return std::ranges::any_of(filter.key_columns, [&](uint32_t column_index) {
-    return GetEncodedValue(latest_row->values(), column_index) !=
+    return GetEncodedValue(latest_row->values, column_index) !=
            GetEncodedValue(row.values, column_index);
   });
 }
 
 void RowSources::CopyVisitedRows(ReferenceRows* output) const {
-  absl::InlinedVector<const rpc::ReferenceRow*, 4> rows(visited_rows_.begin(), visited_rows_.end());
-  std::sort(rows.begin(), rows.end(), [](const auto* a, const auto* b) {
-    return std::pair(a->table_id(), a->row_id()) < std::pair(b->table_id(), b->row_id());
-  });
-  for (const rpc::ReferenceRow* row : rows) *output->Add() = *row;
+  std::vector<const RowView*> rows(visited_rows_.begin(), visited_rows_.end());
+  std::ranges::sort(rows, {},
+                    [](const RowView* row) { return std::pair(row->table_id, row->row_id); });
+  for (const RowView* row : rows) {
+    rpc::ReferenceRow& copy = *output->Add();
+    copy.set_table_id(row->table_id);
+    copy.set_row_id(row->row_id);
+    copy.set_values(std::string(row->values));
+    copy.set_is_retiring(row->is_retiring);
+  }
 }
 
 }  // namespace kintsugi::storage

@@ -31,9 +31,7 @@ class RowSources {
   bool IsRetiring(const RowView& row, const RowFilter& filter) const;
 
   void RecordVisit(const RowView& row) {
-    if (options_.records_reference_rows && row.reference_row != nullptr) {
-      visited_rows_.insert(row.reference_row);
-    }
+    if (options_.records_reference_rows && row.table_id != 0) visited_rows_.insert(&row);
   }
   void CopyVisitedRows(ReferenceRows* output) const;
 
@@ -45,7 +43,7 @@ class RowSources {
   const ExecuteOptions& options_;
   std::map<int64_t, RowList> lists_;
   std::map<int64_t, BatchedInput> batched_inputs_;
-  absl::flat_hash_set<const rpc::ReferenceRow*> visited_rows_;
+  absl::flat_hash_set<const RowView*> visited_rows_;
 };
 
 }  // namespace kintsugi::storage

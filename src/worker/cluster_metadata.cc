@@ -1,8 +1,16 @@
 #include "worker/cluster_metadata.h"
 
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/migration_script.h"
 
 namespace kintsugi::worker {
+namespace {
+
+const ShrinkableLimit<size_t> kMaxInlineChangeBytes("worker.max_inline_reference_bytes", 8 << 10,
+                                                    8);
+
+}  // namespace
 
 void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) {
@@ -14,22 +22,50 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
     schema_changes_.try_emplace({change.colocation_id(), change.version()}, change);
   }
   snapshots_.NoteMetadataIndex(update.metadata_index());
-  ApplyReferenceChanges(update);
+  // Each change is one version, and the last is the update's.
+  uint64_t version = update.reference_version() - update.reference_changes_size();
+  bool resets_references = update.resets_references();
+  for (const std::string& change : update.reference_changes()) {
+    pending_versions_.push_back({++version, std::exchange(resets_references, false), change});
+  }
+  ApplyReferenceChanges();
   stored_position = std::max(stored_position, update.stored_position());
-  reference_version = std::max(reference_version, update.reference_version());
 }
 
-// Each change is one version, and the last is the update's.
-void ClusterMetadata::ApplyReferenceChanges(const rpc::PrimaryMessage& update) {
-  // About what a version copies besides its changed rows.
-  constexpr uint64_t kVersionOverheadBytes = 16 << 10;
-  if (update.resets_references()) references = std::make_shared<storage::ReferenceSnapshot>();
-  uint64_t version = update.reference_version() - update.reference_changes_size();
-  for (const rpc::ReferenceChange& change : update.reference_changes()) {
-    references = references->Apply(change);
-    snapshots_.AddReferenceVersion(++version, references,
-                                   kVersionOverheadBytes + change.ByteSizeLong());
+void ClusterMetadata::ApplyReferenceChanges() {
+  while (!pending_versions_.empty() && !is_applying_) {
+    ReferenceVersion& version = pending_versions_.front();
+    const size_t change_bytes = version.change.size();
+    const auto result = std::make_shared<References>(
+        version.resets_references ? std::make_shared<storage::ReferenceSnapshot>() : references);
+    auto apply = [result, change = std::move(version.change)] {
+      *result = (*result)->Apply(change);
+    };
+    if (change_bytes <= kMaxInlineChangeBytes) {
+      apply();
+      PublishNextVersion(*result, change_bytes);
+      continue;
+    }
+    KINTSUGI_PROBE("worker.references_applied_in_background");
+    is_applying_ = true;
+    loop_.RunInBackground(Lane::kGeneral, std::move(apply),
+                          lifetime_.Guard([this, result, change_bytes] {
+                            is_applying_ = false;
+                            PublishNextVersion(*result, change_bytes);
+                            ApplyReferenceChanges();
+                            on_references_applied_();
+                          }));
   }
+}
+
+void ClusterMetadata::PublishNextVersion(References next_references, size_t change_bytes) {
+  // About what a version copies besides its changed rows.
+  constexpr uint64_t kVersionOverheadBytes = 32 << 10;
+  references = std::move(next_references);
+  reference_version = pending_versions_.front().number;
+  pending_versions_.pop_front();
+  snapshots_.AddReferenceVersion(reference_version, references,
+                                 kVersionOverheadBytes + change_bytes);
 }
 
 rpc::NodeState ClusterMetadata::ReplaceNode(const rpc::NodeState& node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -12,9 +13,15 @@ namespace kintsugi::worker {
 // What a worker knows of the cluster, apart from its shards' configurations.
 class ClusterMetadata : public replication::ClusterView {
  public:
-  explicit ClusterMetadata(replication::SnapshotRegistry& snapshots) : snapshots_(snapshots) {}
+  // `on_references_applied` runs when `reference_version` rises outside ApplyUpdate().
+  ClusterMetadata(EventLoop& loop, replication::SnapshotRegistry& snapshots,
+                  Callback on_references_applied)
+      : loop_(loop),
+        snapshots_(snapshots),
+        on_references_applied_(std::move(on_references_applied)) {}
 
-  // Takes the identity, schema changes and reference rows of `update`.
+  // Takes the identity, schema changes and reference rows of `update`. A large reference change is
+  // applied in the background, and requests that need it wait.
   void ApplyUpdate(const rpc::PrimaryMessage& update);
   // Returns the node's previous state, which is empty for a new node.
   rpc::NodeState ReplaceNode(const rpc::NodeState& node);
@@ -26,12 +33,26 @@ class ClusterMetadata : public replication::ClusterView {
                                             uint64_t version) const override;
 
  private:
-  void ApplyReferenceChanges(const rpc::PrimaryMessage& update);
+  using References = std::shared_ptr<const storage::ReferenceSnapshot>;
 
+  struct ReferenceVersion {
+    uint64_t number;
+    bool resets_references;
+    std::string change;
+  };
+
+  void ApplyReferenceChanges();
+  void PublishNextVersion(References next_references, size_t change_bytes);
+
+  EventLoop& loop_;
   replication::SnapshotRegistry& snapshots_;
+  Callback on_references_applied_;
+  std::deque<ReferenceVersion> pending_versions_;
+  bool is_applying_ = false;
   std::map<NodeId, rpc::NodeState> nodes_;
   std::set<NodeId> down_node_ids_;
   std::map<std::pair<ColocationId, uint64_t>, rpc::SchemaChange> schema_changes_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::worker

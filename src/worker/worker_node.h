@@ -98,7 +98,7 @@ class WorkerNode : public replication::Host {
   LoadMonitor load_monitor_{loop_, file_system_, config_.data_directory, budget_};
   std::unique_ptr<storage::StatementLog> log_;
   replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
-  ClusterMetadata cluster_{snapshots_};
+  ClusterMetadata cluster_{loop_, snapshots_, [this] { placements_.Tick(); }};
   replication::EmptyShardCache empty_shards_{cluster_};
   Scheduler scheduler_;
   repair::CopyService copies_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/ids.h"
 
@@ -34,7 +35,8 @@ class ClusterView {
   // Zero if the worker is unknown.
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
   virtual size_t GetNodeCount() const = 0;
-  virtual uint64_t GetReferenceVersion() const = 0;
+  // The version that a statement needs if it names `table_ids`, or any table if that is null.
+  virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const = 0;
   // Called before any response that arrived with `position` is delivered.
   virtual void ReportDurablePosition(NodeId node_id, Incarnation incarnation,
                                      uint64_t position) = 0;

@@ -51,7 +51,17 @@ class SnapshotClusterView final : public ClusterView {
 
   size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }
 
-  uint64_t GetReferenceVersion() const override { return metadata_.snapshot()->reference_version; }
+  uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const override {
+    const metadata::Snapshot& snapshot = *metadata_.snapshot();
+    if (table_ids == nullptr) return snapshot.reference_version;
+    uint64_t version = snapshot.min_reference_version;
+    for (const TableId id : *table_ids) {
+      const auto found = snapshot.later_reference_versions.find(id);
+      if (found != snapshot.later_reference_versions.end())
+        version = std::max(version, found->second);
+    }
+    return version;
+  }
 
   void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) override {
     metadata_.ReportDurablePosition(node_id, incarnation, position);

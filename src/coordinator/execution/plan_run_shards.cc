@@ -212,6 +212,7 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
   return {.cancellation = &session_.cancellation,
           .schema_guard = this,
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
+          .reference_table_ids = &step.reference_table_ids,
           .lock_timeout_ms = session_.settings.lock_timeout_ms};
 }
 

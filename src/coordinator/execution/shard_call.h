@@ -44,6 +44,8 @@ struct CallOptions {
   SchemaGuard* schema_guard = nullptr;
   // False if neither the statement nor its triggers read a reference table.
   bool reads_reference_tables = true;
+  // The reference tables that the statement names, or null if they are not known.
+  const std::vector<TableId>* reference_table_ids = nullptr;
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
   // More fields of the request, already serialized, which many calls can share.

@@ -213,7 +213,8 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
   }
   request.set_schema_version(location.schema_version);
   const bool reads_reference_tables = call.HasStatement() && call.options_.reads_reference_tables;
-  request.set_reference_version(reads_reference_tables ? cluster_.GetReferenceVersion() : 0);
+  request.set_reference_version(
+      reads_reference_tables ? cluster_.GetReferenceVersion(call.options_.reference_table_ids) : 0);
   return {};
 }
 

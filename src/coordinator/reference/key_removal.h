@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct KeyRemoval {
 
 // What a reference write statement did.
 struct ReferenceEffect {
-  rpc::ReferenceChange change;
+  std::string change;           // A serialized rpc::ReferenceChange.
+  std::set<TableId> table_ids;  // Of its rows.
   std::vector<KeyRemoval> removals;
 };
 

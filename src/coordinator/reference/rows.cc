@@ -1,6 +1,6 @@
 #include "coordinator/reference/rows.h"
 
-#include <map>
+#include <algorithm>
 #include <utility>
 
 namespace kintsugi::coordinator {
@@ -26,21 +26,24 @@ types::ValueView GetColumn(std::string_view values, catalog::ColumnId column_id)
   return reader.SkipValues(column_id - 1) && reader.ReadValue(&value) ? value : types::ValueView();
 }
 
-rpc::ReferenceChange MergeEffects(std::span<const ReferenceEffect> effects) {
+std::string MergeEffects(std::span<const ReferenceEffect> effects) {
   if (effects.size() == 1) return effects.front().change;
-  std::map<std::pair<TableId, uint64_t>, std::pair<const rpc::ReferenceRow*, bool>> last_writes;
+  using Write = std::pair<storage::RowView, bool>;  // A row, and whether it is deleted.
+  const auto get_key = [](const Write& write) {
+    return std::pair(write.first.table_id, write.first.row_id);
+  };
+  std::vector<Write> writes;
   for (const ReferenceEffect& effect : effects) {
-    for (const rpc::ReferenceRow& row : effect.change.deleted_rows()) {
-      last_writes[{row.table_id(), row.row_id()}] = {&row, true};
-    }
-    for (const rpc::ReferenceRow& row : effect.change.upserted_rows()) {
-      last_writes[{row.table_id(), row.row_id()}] = {&row, false};
-    }
+    const storage::ReferenceChangeView view(effect.change);
+    for (const storage::RowView& row : view.deleted_rows) writes.emplace_back(row, true);
+    for (const storage::RowView& row : view.upserted_rows) writes.emplace_back(row, false);
   }
-  rpc::ReferenceChange change;
-  for (const auto& [key, write] : last_writes) {
-    const auto [row, is_deleted] = write;
-    *(is_deleted ? change.add_deleted_rows() : change.add_upserted_rows()) = *row;
+  if (!std::ranges::is_sorted(writes, {}, get_key)) std::ranges::stable_sort(writes, {}, get_key);
+  std::string change;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index + 1 < writes.size() && get_key(writes[index]) == get_key(writes[index + 1])) continue;
+    const auto& [row, is_deleted] = writes[index];
+    (is_deleted ? storage::AppendDeletedRow : storage::AppendUpsertedRow)(row, &change);
   }
   return change;
 }
@@ -62,8 +65,8 @@ rpc::RowSet ExportRows(const catalog::Table& table, const storage::ReferenceSnap
   rpc::RowSet rows;
   rows.set_column_count(table.last_column_id());
   rows.set_row_count(references.GetRowCount(table.id()));
-  references.VisitRows(table.id(), [&](const rpc::ReferenceRow& row) {
-    std::string values = row.values();
+  references.VisitRows(table.id(), [&](const storage::RowView& row) {
+    std::string values(row.values);
     PadRow(table, &values);
     rows.mutable_rows()->append(values);
   });

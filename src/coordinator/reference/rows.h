@@ -26,7 +26,7 @@ Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t valu
 types::ValueView GetColumn(std::string_view values, catalog::ColumnId column_id);
 
 // Returns one change with the result of all the effects, in order.
-rpc::ReferenceChange MergeEffects(std::span<const ReferenceEffect> effects);
+std::string MergeEffects(std::span<const ReferenceEffect> effects);
 
 // Extends a row that predates some of the table's columns with their initial values.
 void PadRow(const catalog::Table& table, std::string* values);

@@ -116,7 +116,9 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
       RETURN_IF_ERROR(CollectRemovals(foreign_key.constraint, &outcome.effect.removals));
     }
   }
-  outcome.references = content_ = previous_content->Apply(outcome.effect.change);
+  const storage::ReferenceChangeView change(outcome.effect.change);
+  outcome.effect.table_ids = change.ListTableIds();
+  outcome.references = content_ = previous_content->Apply(change);
   return outcome;
 }
 
@@ -176,10 +178,10 @@ Status ReferenceWorkspace::SynchronizeTable(const catalog::Table& table,
                                             const storage::ReferenceSnapshot& other) {
     rpc::RowSet row_ids;
     row_ids.set_column_count(1);
-    snapshot.VisitRows(table.id(), [&](const rpc::ReferenceRow& row) {
-      const rpc::ReferenceRow* match = other.FindRow(table.id(), row.row_id());
-      if (match == nullptr || (match != &row && match->values() != row.values())) {
-        AppendRowId(row.row_id(), &row_ids);
+    snapshot.VisitRows(table.id(), [&](const storage::RowView& row) {
+      const storage::RowView* match = other.FindRow(table.id(), row.row_id);
+      if (match == nullptr || (match != &row && match->values != row.values)) {
+        AppendRowId(row.row_id, &row_ids);
       }
     });
     return row_ids;
@@ -203,8 +205,7 @@ Status ReferenceWorkspace::SynchronizeTable(const catalog::Table& table,
   return database_->Execute(insert, {.reference_snapshot = &references}).status;
 }
 
-Status ReferenceWorkspace::CollectChanges(const catalog::Table& table,
-                                          rpc::ReferenceChange* change) {
+Status ReferenceWorkspace::CollectChanges(const catalog::Table& table, std::string* change) {
   std::vector<std::string> values(table.last_column_id(), "NULL");
   for (const catalog::Column& column : table.columns()) {
     values[column.id() - 1] = catalog::GetPhysicalColumnName(column.id());
@@ -220,11 +221,9 @@ Status ReferenceWorkspace::CollectChanges(const catalog::Table& table,
     types::ValueView existing_row_id;
     KINTSUGI_CHECK(reader.ReadValue(&row_id) && reader.ReadValue(&existing_row_id));
     ASSIGN_OR_RETURN(const std::string_view row_values, ReadEncodedValues(reader, values.size()));
-    rpc::ReferenceRow* row =
-        existing_row_id.is_null() ? change->add_deleted_rows() : change->add_upserted_rows();
-    row->set_table_id(table.id());
-    row->set_row_id(row_id.integer());
-    if (!existing_row_id.is_null()) row->set_values(std::string(row_values));
+    const storage::RowView row{static_cast<uint64_t>(row_id.integer()), row_values, table.id()};
+    (existing_row_id.is_null() ? storage::AppendDeletedRow : storage::AppendUpsertedRow)(row,
+                                                                                         change);
   }
   return Run(fmt::format("DELETE FROM changed{}", table.id())).status;
 }

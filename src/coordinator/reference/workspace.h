@@ -49,7 +49,7 @@ class ReferenceWorkspace {
                      const ReferenceSnapshotPtr& references);
   Status SynchronizeTable(const catalog::Table& table,
                           const storage::ReferenceSnapshot& references);
-  Status CollectChanges(const catalog::Table& table, rpc::ReferenceChange* change);
+  Status CollectChanges(const catalog::Table& table, std::string* change);
   Status CollectRemovals(const catalog::Constraint& constraint, std::vector<KeyRemoval>* removals);
   Result<Outcome> ExecuteAndCollect(const catalog::Catalog& catalog,
                                     const std::set<TableId>& table_ids,

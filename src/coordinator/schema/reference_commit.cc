@@ -20,24 +20,24 @@ bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   return child != nullptr && !child->is_unwritten();
 }
 
-using RowMap = std::map<std::pair<TableId, uint64_t>, const rpc::ReferenceRow*>;
+using RowMap = std::map<std::pair<TableId, uint64_t>, const storage::RowView*>;
 
-void AddRow(const rpc::ReferenceRow* row, RowMap* rows) {
-  if (row != nullptr) (*rows)[{row->table_id(), row->row_id()}] = row;
+void AddRow(const storage::RowView* row, RowMap* rows) {
+  if (row != nullptr) (*rows)[{row->table_id, row->row_id}] = row;
 }
 
 // A key can pass from one row to another before it is removed, so a removal's own row need not be
 // the published one that holds its key.
 void AddRowsThatLoseKeys(const storage::ReferenceSnapshot& references,
-                         const rpc::ReferenceChange& change, const catalog::Constraint& constraint,
-                         RowMap* rows) {
-  for (const auto* changed_rows : {&change.deleted_rows(), &change.upserted_rows()}) {
-    for (const rpc::ReferenceRow& row : *changed_rows) {
-      if (row.table_id() != constraint.referenced_table_id()) continue;
-      const rpc::ReferenceRow* old_row = references.FindRow(row.table_id(), row.row_id());
+                         const storage::ReferenceChangeView& change,
+                         const catalog::Constraint& constraint, RowMap* rows) {
+  for (const auto* changed_rows : {&change.deleted_rows, &change.upserted_rows}) {
+    for (const storage::RowView& row : *changed_rows) {
+      if (row.table_id != constraint.referenced_table_id()) continue;
+      const storage::RowView* old_row = references.FindRow(row.table_id, row.row_id);
       if (old_row == nullptr) continue;
       for (catalog::ColumnId id : constraint.referenced_column_ids()) {
-        if (GetColumn(row.values(), id) != GetColumn(old_row->values(), id)) AddRow(old_row, rows);
+        if (GetColumn(row.values, id) != GetColumn(old_row->values, id)) AddRow(old_row, rows);
       }
     }
   }
@@ -54,7 +54,7 @@ class ReferenceCommit {
         change_(MergeEffects(effects)) {}
 
   Task<Status> Run() {
-    if (change_.deleted_rows().empty() && change_.upserted_rows().empty()) co_return Status();
+    if (change_.empty()) co_return Status();
     while (true) {
       const metadata::SnapshotPtr snapshot = service_.metadata().snapshot();
       const bool is_staged = RemovesReferencedKeys(*snapshot->catalog, effects_);
@@ -100,7 +100,8 @@ class ReferenceCommit {
                  &retiring_rows);
         }
         if (constraint_ids.insert(constraint.id()).second) {
-          AddRowsThatLoseKeys(*snapshot.references, change_, constraint, &retiring_rows);
+          AddRowsThatLoseKeys(*snapshot.references, storage::ReferenceChangeView(change_),
+                              constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
         RemovalStatements statements = CompileRemoval(catalog, removal);
@@ -122,11 +123,14 @@ class ReferenceCommit {
     }
 
     // Every retiring row is among the changed ones, so the commit clears the marks too.
-    rpc::ReferenceChange marks;
-    for (const auto& [key, row] : retiring_rows) *marks.add_upserted_rows() = *row;
-    operation.set_rollback_changes(marks.SerializeAsString());
-    operation.set_commit_changes(change_.SerializeAsString());
-    for (rpc::ReferenceRow& row : *marks.mutable_upserted_rows()) row.set_is_retiring(true);
+    std::string marks;
+    for (const auto& entry : retiring_rows) {
+      storage::RowView row = *entry.second;
+      storage::AppendUpsertedRow(row, operation.mutable_rollback_changes());
+      row.is_retiring = true;
+      storage::AppendUpsertedRow(row, &marks);
+    }
+    operation.set_commit_changes(change_);
     metadata::SchemaChange command = MakeSchemaChange(catalog, std::move(data));
     *command.mutable_reference_change() = std::move(marks);
     return command;
@@ -261,7 +265,7 @@ class ReferenceCommit {
   SchemaLocks& locks_;
   Interruption& interruption_;
   const std::span<const ReferenceEffect> effects_;
-  const rpc::ReferenceChange change_;
+  const std::string change_;
 
   uint64_t operation_id_ = 0;
   bool is_cascading_ = false;

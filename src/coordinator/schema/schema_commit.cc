@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/long_work.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/index_build.h"
@@ -57,8 +58,8 @@ class SchemaCommit {
         interruption_(interruption),
         request_(std::move(request)),
         written_rows_(MergeEffects(request_.effects)) {
-    for (const auto* rows : {&written_rows_.deleted_rows(), &written_rows_.upserted_rows()}) {
-      for (const rpc::ReferenceRow& row : *rows) written_table_ids_.insert(row.table_id());
+    for (const ReferenceEffect& effect : request_.effects) {
+      written_table_ids_.insert(effect.table_ids.begin(), effect.table_ids.end());
     }
   }
 
@@ -196,6 +197,7 @@ class SchemaCommit {
     for (const ddl::TableMove& move : plan_.moves) {
       CO_RETURN_IF_ERROR(co_await MoveTable(service_, move, &moved_rows_));
     }
+    if (plan_.validations.empty()) co_return Status();
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : plan_.validations) {
       CO_RETURN_IF_ERROR(co_await Validate(validation, references));
@@ -209,8 +211,7 @@ class SchemaCommit {
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
     if (validation.colocation_id == 0) {
       auto work = [sql = validation.sql, references] { return ValidateLocally(sql, *references); };
-      const Future<Status> result =
-          RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
+      Task<Status> result = RunLongWork(service_.loop(), nullptr, std::move(work));
       co_return co_await result;
     }
     rpc::Statement statement;
@@ -227,10 +228,10 @@ class SchemaCommit {
   }
 
   // The transaction's writes, and what its edits do to reference rows.
-  rpc::ReferenceChange MakeReferenceChange() const {
+  std::string MakeReferenceChange() const {
     const catalog::Catalog& old_catalog = *snapshot_->catalog;
-    rpc::ReferenceChange change = written_rows_;
-    change.MergeFrom(moved_rows_);
+    std::string change;
+    std::set<TableId> replaced_ids;
     std::set<TableId> table_ids = written_table_ids_;
     table_ids.insert(lock_set_.exclusive_table_ids.begin(), lock_set_.exclusive_table_ids.end());
     for (TableId id : table_ids) {
@@ -245,18 +246,23 @@ class SchemaCommit {
         continue;
       }
       // Replaces the table's whole content.
-      change.add_cleared_table_ids(id);
-      for (auto* rows : {change.mutable_deleted_rows(), change.mutable_upserted_rows()}) {
-        rows->erase(std::remove_if(rows->begin(), rows->end(),
-                                   [id](const auto& row) { return row.table_id() == id; }),
-                    rows->end());
-      }
+      storage::AppendClearedTable(id, &change);
+      replaced_ids.insert(id);
       if (is_cleared) continue;
-      snapshot_->references->Apply(written_rows_)->VisitRows(id, [&](const rpc::ReferenceRow& row) {
-        rpc::ReferenceRow& padded_row = *change.add_upserted_rows();
-        padded_row = row;
-        PadRow(*new_table, padded_row.mutable_values());
+      snapshot_->references->Apply(written_rows_)->VisitRows(id, [&](const storage::RowView& row) {
+        std::string values(row.values);
+        PadRow(*new_table, &values);
+        storage::AppendUpsertedRow({row.row_id, values, id, row.is_retiring}, &change);
       });
+    }
+    std::string writes = written_rows_ + moved_rows_;
+    if (replaced_ids.empty()) return writes;
+    const storage::ReferenceChangeView view(writes);
+    for (const storage::RowView& row : view.deleted_rows) {
+      if (!replaced_ids.contains(row.table_id)) storage::AppendDeletedRow(row, &change);
+    }
+    for (const storage::RowView& row : view.upserted_rows) {
+      if (!replaced_ids.contains(row.table_id)) storage::AppendUpsertedRow(row, &change);
     }
     return change;
   }
@@ -277,8 +283,8 @@ class SchemaCommit {
     KINTSUGI_PROBE("schema.locked");
     metadata::SchemaChange change =
         MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
-    rpc::ReferenceChange reference_change = MakeReferenceChange();
-    if (const size_t size_bytes = reference_change.ByteSizeLong(); size_bytes > 0) {
+    std::string reference_change = MakeReferenceChange();
+    if (const size_t size_bytes = reference_change.size(); size_bytes > 0) {
       CO_RETURN_IF_ERROR(CheckReferenceChangeSize(size_bytes));
       *change.mutable_reference_change() = std::move(reference_change);
     }
@@ -300,7 +306,7 @@ class SchemaCommit {
     dry_run_object_count_.reset();
     finished_plan_.reset();
     reserved_group_ids_.clear();
-    moved_rows_.Clear();
+    moved_rows_.clear();
     if (operation_id_ == 0) co_return Status();
     KINTSUGI_PROBE("schema.rolled_back");
     const uint64_t operation_id = std::exchange(operation_id_, 0);
@@ -320,7 +326,7 @@ class SchemaCommit {
   SchemaLocks& locks_;
   Interruption& interruption_;
   const SchemaCommitRequest request_;
-  const rpc::ReferenceChange written_rows_;
+  const std::string written_rows_;
   std::set<TableId> written_table_ids_;
 
   // The latest replay.
@@ -334,7 +340,7 @@ class SchemaCommit {
   uint64_t operation_id_ = 0;
   std::vector<ColocationId> reserved_group_ids_;
   std::optional<ddl::ChangePlan> finished_plan_;
-  rpc::ReferenceChange moved_rows_;
+  std::string moved_rows_;
 
   std::optional<int> dry_run_object_count_;  // The staged objects of the last dry run.
   bool is_published_ = false;

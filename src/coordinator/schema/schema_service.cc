@@ -166,7 +166,7 @@ Task<Status> SchemaService::EndOperation(uint64_t operation_id, bool commits) {
     RemoveOperation(operation_id, &data);
     metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
     const std::string& rows = commits ? operation->commit_changes() : operation->rollback_changes();
-    if (!rows.empty()) KINTSUGI_CHECK(change.mutable_reference_change()->ParseFromString(rows));
+    if (!rows.empty()) change.set_reference_change(rows);
     const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
     if (!IsConflict(status)) co_return status;
   }

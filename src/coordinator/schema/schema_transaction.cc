@@ -324,11 +324,9 @@ class SchemaTransaction::Implementation {
   }
 
   Status AddEffect(const catalog::Catalog& catalog, ReferenceEffect effect, State state) {
-    state.effect_bytes += effect.change.ByteSizeLong();
+    state.effect_bytes += effect.change.size();
     RETURN_IF_ERROR(CheckReferenceChangeSize(state.effect_bytes));
-    for (const auto* rows : {&effect.change.deleted_rows(), &effect.change.upserted_rows()}) {
-      for (const rpc::ReferenceRow& row : *rows) state.written_table_ids.insert(row.table_id());
-    }
+    state.written_table_ids.insert(effect.table_ids.begin(), effect.table_ids.end());
     for (const KeyRemoval& removal : effect.removals) {
       state.has_cascades |= IsCascading(catalog, removal);
     }

@@ -17,8 +17,7 @@ constexpr size_t kInsertBatchBytes = 4 << 20;
 
 class TableCopy {
  public:
-  TableCopy(SchemaService& service, const sql::ddl::TableMove& move,
-            rpc::ReferenceChange* reference_rows)
+  TableCopy(SchemaService& service, const sql::ddl::TableMove& move, std::string* reference_rows)
       : service_(service), move_(move), reference_rows_(reference_rows) {}
 
   Task<Status> Run() {
@@ -56,10 +55,7 @@ class TableCopy {
         AddShardRow(*group, values);
         continue;
       }
-      rpc::ReferenceRow* row = reference_rows_->add_upserted_rows();
-      row->set_table_id(move_.table_id);
-      row->set_row_id(++last_row_id_);
-      row->set_values(std::string(values));
+      storage::AppendUpsertedRow({++last_row_id_, values, move_.table_id}, reference_rows_);
     }
     return key;
   }
@@ -96,7 +92,7 @@ class TableCopy {
 
   SchemaService& service_;
   const sql::ddl::TableMove& move_;
-  rpc::ReferenceChange* reference_rows_;
+  std::string* reference_rows_;
   std::map<ShardId, rpc::RowSet> batches_;
   size_t buffered_bytes_ = 0;
   uint64_t last_row_id_ = 0;
@@ -105,7 +101,7 @@ class TableCopy {
 }  // namespace
 
 Task<Status> MoveTable(SchemaService& service, const sql::ddl::TableMove& move,
-                       rpc::ReferenceChange* reference_rows) {
+                       std::string* reference_rows) {
   TableCopy copy(service, move, reference_rows);
   co_return co_await copy.Run();
 }

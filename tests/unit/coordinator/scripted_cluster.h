@@ -158,7 +158,9 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   }
   Incarnation GetIncarnation(NodeId /*node_id*/) const override { return 1; }
   size_t GetNodeCount() const override { return node_count_; }
-  uint64_t GetReferenceVersion() const override { return 0; }
+  uint64_t GetReferenceVersion(const std::vector<TableId>* /*table_ids*/) const override {
+    return 0;
+  }
   void ReportDurablePosition(NodeId /*node_id*/, Incarnation /*incarnation*/,
                              uint64_t position) override {
     reported_position_ = std::max(reported_position_, position);

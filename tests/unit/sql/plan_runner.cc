@@ -156,7 +156,7 @@ void PlanRunner::PublishReferenceTable(const catalog::Table& table) {
     types::AppendRow(std::span<const types::Value>(&rows.values[start], rows.column_count),
                      row->mutable_values());
   }
-  reference_snapshot_ = reference_snapshot_->Apply(change);
+  reference_snapshot_ = reference_snapshot_->Apply(change.SerializeAsString());
 }
 
 Result<PlanRunner::RowSet> PlanRunner::RunStep(const Step& step) {

@@ -24,7 +24,7 @@ std::shared_ptr<const ReferenceSnapshot> CreateDepots(int depot_count) {
     AddReferenceRow(7, id, {Value::Integer(id * 10), Value::Text(fmt::format("d{}", id))}, &change);
   }
   change.mutable_upserted_rows(2)->set_is_retiring(true);
-  return ReferenceSnapshot().Apply(change);
+  return ReferenceSnapshot().Apply(change.SerializeAsString());
 }
 
 class DatabaseTest : public testing::Test {
@@ -222,9 +222,9 @@ TEST_F(DatabaseTest, DerivedReferenceSnapshotsMatchAModel) {
       AddReferenceRow(1, row_id, {Value::Integer(model[row_id])}, &change);
     }
     const auto previous = snapshot;
-    const std::string previous_content = previous->Export().SerializeAsString();
-    snapshot = snapshot->Apply(change);
-    ASSERT_EQ(previous->Export().SerializeAsString(), previous_content);
+    const std::string previous_content = previous->Export();
+    snapshot = snapshot->Apply(change.SerializeAsString());
+    ASSERT_EQ(previous->Export(), previous_content);
     std::vector<uint64_t> expected_ids;
     for (const auto& [id, value] : model) {
       if (value == 3) expected_ids.push_back(id);
@@ -235,6 +235,33 @@ TEST_F(DatabaseTest, DerivedReferenceSnapshotsMatchAModel) {
     ASSERT_EQ(snapshot->GetRowCount(1), model.size());
     ASSERT_EQ(snapshot->GetMaxRowId(1), model.empty() ? 0 : model.rbegin()->first);
   }
+}
+
+TEST_F(DatabaseTest, VersionsShareAReferenceIndexThatNoBudgetedStatementBuilds) {
+  const auto apply = [](const ReferenceSnapshot& snapshot, uint64_t id_step, int64_t key_factor) {
+    rpc::ReferenceChange change;
+    for (uint64_t id = id_step; id <= 100'000; id += id_step) {
+      AddReferenceRow(1, id, {Value::Integer(id * key_factor), Value::Integer(id_step)}, &change);
+    }
+    return snapshot.Apply(change.SerializeAsString());
+  };
+  const auto find = [this](const auto& snapshot, int key, uint64_t work_budget) {
+    return Run(fmt::format("SELECT rowid, c2 FROM kintsugi_rows(1) WHERE c1 = {}", key),
+               {.reference_snapshot = snapshot.get(), .work_budget = work_budget});
+  };
+  const auto loaded = apply(ReferenceSnapshot(), 1, 1);
+  EXPECT_EQ(find(loaded, 50'000, 10'000), "54W01");
+  const auto updated = apply(*loaded, 2, 1);
+  const auto rekeyed = apply(*updated, 1000, -1);
+  EXPECT_EQ(find(rekeyed, -50'000, 0), "50000 1000");
+  EXPECT_EQ(find(rekeyed, 50'000, 10'000), "");
+  EXPECT_EQ(find(updated, 50'000, 10'000), "50000 2");
+  EXPECT_EQ(find(loaded, 50'000, 10'000), "50000 1");
+  EXPECT_EQ(find(apply(*rekeyed, 1, 5), 50'000, 0), "10000 1");
+
+  rpc::ReferenceChange exported;
+  ASSERT_TRUE(exported.ParseFromString(rekeyed->Export()));
+  EXPECT_EQ(find(ReferenceSnapshot().Apply(exported.SerializeAsString()), -1000, 0), "1000 1000");
 }
 
 TEST(LocalDatabaseTest, LargeSortSpillsInBoundedMemory) {
