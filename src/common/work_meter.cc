@@ -81,6 +81,7 @@ void WorkMeter::HandleClockTick() {
   if (thread_state.yield_handler != nullptr) {
     const ThrowingAllocationScope scope(/*may_throw=*/false);
     thread_state.yield_handler();
+    HasClockTicked();  // The ticks of the wait do not end the new time slice.
   }
   if (budget_ == kNoBudget || state_ != State::kRunning) return;
   const int64_t cpu_time_ns = ReadClockNs(CLOCK_THREAD_CPUTIME_ID);

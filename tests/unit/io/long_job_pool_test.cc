@@ -53,6 +53,21 @@ TEST(LongJobPoolTest, MoreGroupsThanThreadsAllFinish) {
   EXPECT_EQ(started_count, 300);
 }
 
+TEST(WorkMeterTest, ATimeSliceStartsWhenTheThreadResumes) {
+  EnableWorkClock();
+  static int yield_count = 0;
+  SetYieldHandler([] {
+    ++yield_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(11));
+  });
+  WorkMeter meter(/*budget=*/0, nullptr);
+  meter.Attach();
+  int64_t charge_count = 0;
+  for (; yield_count < 10; ++charge_count) meter.Charge(1);
+  SetYieldHandler(nullptr);
+  EXPECT_GT(charge_count, 100);
+}
+
 TEST(WorkMeterTest, CpuTimeEndsABudgetThatNothingIsChargedTo) {
   EnableWorkClock();
   WorkMeter meter(/*budget=*/1000, nullptr);
