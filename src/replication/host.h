@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "io/event_loop.h"
 #include "io/resource_scheduler.h"
+#include "replication/budget_overruns.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
 #include "rpc/peer.pb.h"
@@ -135,10 +136,12 @@ class Host {
   virtual void SendShardRequest(rpc::Request request,
                                 Function<void(const rpc::Response&)> done) = 0;
 
+  BudgetOverruns& budget_overruns() { return budget_overruns_; }
   // Expires when the host is destroyed.
   std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
 
  private:
+  BudgetOverruns budget_overruns_;
   Lifetime host_lifetime_;
 };
 

@@ -15,6 +15,11 @@ const ShrinkableLimit<size_t> kMaxSnapshotReadCount("reader.max_snapshot_read_co
 // Replaying this many entries costs about as much as opening a connection.
 constexpr Lsn kCheapReplayEntryCount = 32;
 
+// Tells the steps of one statement apart, nearly always.
+uint64_t GetStatementId(const PendingRequest& request) {
+  return request.GetJobGroupId() + request.request.statement().sql().size();
+}
+
 }  // namespace
 
 ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader,
@@ -43,6 +48,8 @@ Step ShardReader::RunRead(const RequestPointer& request) {
     if (const auto step = RunUnlessLatest(request, /*transaction=*/nullptr)) return *step;
   }
   if (empty_shard != nullptr) return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
+  request->is_long |= request->key_hashes().empty() &&
+                      host_.budget_overruns().IsLongStatement(GetStatementId(*request));
   if (request->is_long) return RunSnapshotRead(request);
 
   storage::Database* database = nullptr;
@@ -136,6 +143,7 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
   if (NeedsPage(result)) return queues_.WaitForPage(request, result);
   if (NeedsBackground(result)) {
     request->is_long = true;
+    if (request->key_hashes().empty()) host_.budget_overruns().AddOverrun(GetStatementId(*request));
     host_.SchedulePoll(store_.shard_id());
     return Step::kStalled;
   }

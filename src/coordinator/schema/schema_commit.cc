@@ -7,13 +7,13 @@
 #include <utility>
 
 #include "common/probe.h"
-#include "coordinator/execution/long_work.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/index_build.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"
+#include "io/long_work.h"
 #include "sql/ddl/change_plan.h"
 #include "storage/database.h"
 
@@ -197,7 +197,6 @@ class SchemaCommit {
     for (const ddl::TableMove& move : plan_.moves) {
       CO_RETURN_IF_ERROR(co_await MoveTable(service_, move, &moved_rows_));
     }
-    if (plan_.validations.empty()) co_return Status();
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : plan_.validations) {
       CO_RETURN_IF_ERROR(co_await Validate(validation, references));
@@ -211,7 +210,7 @@ class SchemaCommit {
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
     if (validation.colocation_id == 0) {
       auto work = [sql = validation.sql, references] { return ValidateLocally(sql, *references); };
-      Task<Status> result = RunLongWork(service_.loop(), nullptr, std::move(work));
+      Task<Status> result = RunLongWork(service_.loop(), std::move(work));
       co_return co_await result;
     }
     rpc::Statement statement;

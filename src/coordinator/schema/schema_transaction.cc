@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/execution/long_work.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/private_state.h"
 #include "coordinator/schema/reference_commit.h"
@@ -11,6 +10,7 @@
 #include "coordinator/schema/schema_locks.h"
 #include "coordinator/schema/schema_service.h"
 #include "io/future.h"
+#include "io/long_work.h"
 #include "pgwire/scram.h"
 #include "sql/ddl/unique_violation.h"
 
@@ -145,8 +145,7 @@ class SchemaTransaction::Implementation {
       *shared_outcome = workspace->Execute(*catalog, table_id, references, statement);
       return Status();
     };
-    Task<Status> execution =
-        interruption.Run(RunLongWork(service_.loop(), nullptr, std::move(work)));
+    Task<Status> execution = interruption.Run(RunLongWork(service_.loop(), std::move(work)));
     // After an interruption the job may still use the workspace, so that is not returned.
     CO_RETURN_IF_ERROR(co_await execution);
     Result<ReferenceWorkspace::Outcome>& outcome = *shared_outcome;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
-#include "coordinator/execution/long_work.h"
+#include "io/long_work.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -20,12 +20,21 @@ bool HaveSameResult(const sql::Plan& left, const sql::Plan& right) {
                     });
 }
 
+template <typename Outcome>
+Task<> StoreOutcome(Task<Outcome> task, std::optional<Outcome>& outcome) {
+  outcome.emplace(co_await task);
+}
+
 template <typename Work>
 Task<std::invoke_result_t<Work&>> RunBeforeExecution(SessionContext& session, Work work) {
   const Timer timeout = session.StartPreparationTimeout();
-  auto task =
-      RunLongWork(session.context.loop(), &session.preparation_cancellation, std::move(work));
-  co_return co_await task;
+  std::optional<std::invoke_result_t<Work&>> outcome;
+  const Promise<> finished(session.context.loop());
+  TaskScope scope;
+  scope.Spawn(ForwardResult(
+      StoreOutcome(RunLongWork(session.context.loop(), std::move(work)), outcome), finished));
+  CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, &session.preparation_cancellation));
+  co_return *std::move(outcome);
 }
 
 // `preparation_context` is null for a statement that sessions may share.
