@@ -50,3 +50,18 @@ placement, and repair the second. Shard ids are kept, because replay mixes them 
 | **Read 256 identities from an index, delete 8 at a time** | Chosen: 2,900 writes per second. Eight rows miss about as many pages as a short statement may wait for. |
 
 Coordinators drive it through ordinary requests, so it needs no new message, entry or recovery.
+
+## Measurements
+
+`bench/compare/compare.py --parcels 200000 --rate 8000 expiry backup-kill-rack`, on a 32-core machine that other builds and tests
+shared. Its load average was about 15 at the first run and about 60 after the others, so the tail latencies prove nothing either way.
+
+| figure | three runs |
+|---|---|
+| slowest request through a rack kill beside continuous backups, ms | 44, 168, 118 |
+| failed requests | 0, 0, 0 |
+| restore of 366 MB onto 3 workers, s | 1.3, 0.7, 1.7 |
+| expired rows per second on 6 workers | 2,673, 580, 961 |
+| p99 without and with expiry, ms | 19 and 15, 60 and 78, 14 and 134 |
+
+With 2,001 tiny shards and no load, in one run: the first backup took 2.6 s, the restore point was 1.8 s old, and a restore took 3.5 s.
