@@ -91,6 +91,10 @@ void Follower::StartReplay(Lsn lsn, Lsn safe_lsn) {
 }
 
 void Follower::ContinueCatchUp(Lsn safe_lsn) {
+  // A slice may take several jobs.
+  if (store_.applied_lsn() < slice_end_lsn_) {
+    return StartReplay(std::min(slice_end_lsn_, safe_lsn), safe_lsn);
+  }
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   if (admission_ == Admission::kNone) {
     const bool was_short = now_us - slice_start_time_us_ < kSliceDurationUs;
@@ -107,8 +111,9 @@ void Follower::ContinueCatchUp(Lsn safe_lsn) {
     // The entries that the leader committed since the last slice come on top, so every slice gains.
     const uint64_t new_entry_count = slice_commit_lsn_ == 0 ? 0 : commit_lsn_ - slice_commit_lsn_;
     slice_commit_lsn_ = commit_lsn_;
-    StartReplay(std::min(safe_lsn, store_.applied_lsn() + slice_entry_count_ + new_entry_count),
-                safe_lsn);
+    slice_end_lsn_ =
+        std::min(safe_lsn, store_.applied_lsn() + slice_entry_count_ + new_entry_count);
+    StartReplay(slice_end_lsn_, safe_lsn);
   }
 }
 

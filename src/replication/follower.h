@@ -43,6 +43,7 @@ class Follower {
   Admission admission_ = Admission::kNone;
   uint64_t slice_entry_count_ = 1;
   Lsn slice_commit_lsn_ = 0;
+  Lsn slice_end_lsn_ = 0;
   int64_t slice_start_time_us_ = 0;
 
   // More entries are likely to follow, and no repair waits for these.

@@ -114,6 +114,9 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
         context_.history.NoteSchemaChange();
         writer_.Write(std::move(*entry), nullptr);
         writer_.NoteChangedKeys({});
+        // Until the commit, SQLite parses the schema and all statements again after each ROLLBACK
+        // TO, and so after each write that misses a page.
+        scheduler_.CommitFile();
       }));
   return Step::kStalled;
 }

@@ -7,6 +7,8 @@ constexpr int64_t kSampleIntervalUs = 10 * kMicrosecondsPerMillisecond;
 // Traffic is this many events within this time. A repair syncs the log a few times itself.
 constexpr uint64_t kMinActivityCount = 20;
 constexpr int64_t kActivityIntervalUs = 500 * kMicrosecondsPerMillisecond;
+// Reading the disk's counters takes up to 0.1 ms.
+constexpr uint64_t kSamplesPerDiskSample = 3;
 constexpr int64_t kSmoothedSampleCount = 64;
 
 }  // namespace
@@ -51,8 +53,10 @@ void LoadMonitor::ScheduleSample() {
 void LoadMonitor::TakeSample(int64_t due_time_us) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t delay_us = std::max<int64_t>(now_us - due_time_us, 0);
-  const DiskCounters previous =
-      std::exchange(disk_counters_, file_system_.ReadDiskCounters(data_directory_));
+  const DiskCounters previous = disk_counters_;
+  if (++sample_count_ % kSamplesPerDiskSample == 0) {
+    disk_counters_ = file_system_.ReadDiskCounters(data_directory_);
+  }
   DiskCost device_cost;
   if (previous.operation_count != 0 && disk_counters_.operation_count > previous.operation_count) {
     device_cost = {disk_counters_.operation_count - previous.operation_count,

@@ -31,6 +31,7 @@ class LoadMonitor {
 
   uint64_t activity_count_ = 0;
   int64_t activity_time_us_ = 0;
+  uint64_t sample_count_ = 0;
   bool is_sampling_ = false;
   DiskCounters disk_counters_;
   Timer timer_;
