@@ -15,7 +15,7 @@ namespace {
 constexpr int64_t kReportIntervalUs = 200 * kMicrosecondsPerMillisecond;
 // All builds of a worker share one session's CPU time.
 constexpr uint64_t kJobGroupId = UINT64_MAX;
-// A follower must replay these before it can lead.
+// A follower must replay these before it can lead. The limit also lets a repair target catch up.
 constexpr size_t kMaxUnappliedSliceCount = 6;
 
 }  // namespace
@@ -98,7 +98,7 @@ void IndexBuilder::Poll(bool may_write) {
     KINTSUGI_PROBE("index_build.cancelled");
     return StopBuild();
   }
-  if (build_->is_waiting || is_under_repair_) return;
+  if (build_->is_waiting) return;
   if (!build_->is_admitted) {
     build_->is_waiting = true;
     return host_.resources().Admit(WorkClass::kMaintenance,

@@ -25,8 +25,6 @@ class IndexBuilder {
   // Ends the running build, if any, without an outcome.
   void StopBuild();
   bool is_building() const { return build_ != nullptr; }
-  // A repair would have to retain and replay every slice, so builds wait for it.
-  void set_under_repair(bool is_under_repair) { is_under_repair_ = is_under_repair; }
 
  private:
   struct Build;
@@ -50,7 +48,6 @@ class IndexBuilder {
   // The entry counts or errors of finished builds, until a request takes them.
   std::map<std::string, Result<uint64_t>> outcomes_;
   std::vector<Lsn> unapplied_slice_lsns_;
-  bool is_under_repair_ = false;
   Lifetime lifetime_;
 };
 

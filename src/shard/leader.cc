@@ -56,7 +56,6 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   }
   writer_.set_epoch(context_.epoch);
   replicator_.Configure(config);
-  index_builder_.set_under_repair(config.has_repair());
   is_blocked_by_repair_ = config.repair().blocks_writes();
   queues_.RequestWake();
 }
