@@ -71,7 +71,8 @@ void Simulation::DetectSilentRack(const Cast& cast) {
 void Simulation::DetectSlowWorker(const Cast& cast) {
   RunFor(kSettlingTimeUs);
   SlowDownMachine(cast.follower);
-  WriteThrough(cast.primary, kSecondUs);  // Only a log sync shows a slow disk.
+  // Only log syncs show a slow disk, and a simulated one may end early in its job's duration.
+  for (int write_count = 0; write_count < 5; ++write_count) WriteThrough(cast.primary, kSecondUs);
   RunFor(kSecondUs);
   for (int check_count = 0; check_count < 10; ++check_count) {
     RequireDetection(!HasActivePlacement(cast.follower, cast.primary),
