@@ -28,6 +28,7 @@ constexpr int64_t kMaxDeferralFactor = 16;
 constexpr int64_t kFirstUseTimeoutUs = 2 * kMicrosecondsPerSecond;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
+constexpr uint64_t kTypicalEntryBytes = 1024;
 
 // Storing a prepared bulk load in the state record would cost more than the commit saves.
 bool HasLongPreparedTransaction(const ShardState& state) {
@@ -229,7 +230,11 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
   };
   auto progress = std::make_shared<Progress>();
   // A salvage must know exactly which record is unreadable.
-  const uint64_t batch_bytes = is_salvaging_ ? 1 : kReplayBatchBytes;
+  uint64_t batch_bytes = is_salvaging_ ? 1 : kReplayBatchBytes;
+  // Each slice of a catch-up would otherwise read its whole backlog.
+  if (lsn < commit_lsn) {
+    batch_bytes = std::min(batch_bytes, (lsn - applied_lsn_) * kTypicalEntryBytes);
+  }
   const bool is_skipped = is_salvaging_ && applied_lsn_ + 1 == skipped_lsn_;
   const bool is_long = MayReplayMassWrite(core_->state);
   auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, batch_bytes), lsn,
