@@ -142,6 +142,8 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
                              Lsn visible_lsn) {
   if (NeedsPage(result)) return queues_.WaitForPage(request, result);
   if (NeedsBackground(result)) {
+    // A refused allocation makes SQLite roll back the transaction, even in a read.
+    scheduler_.HandleFailure(result);
     request->is_long = true;
     if (request->key_hashes().empty()) host_.budget_overruns().AddOverrun(GetStatementId(*request));
     host_.SchedulePoll(store_.shard_id());

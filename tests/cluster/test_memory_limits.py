@@ -148,3 +148,18 @@ def test_a_fatal_signal_is_logged(start_cluster):
     log_file = cluster.directory / "logs" / "worker-1.log"
     assert "*** SIGSEGV" in log_file.read_text()
     log_file.unlink()
+
+
+def test_a_read_that_is_refused_memory_keeps_earlier_writes(start_cluster):
+    cluster = start_pair(start_cluster)
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE documents (id int, content text)")
+        connection.execute("CREATE TABLE scans (id int PRIMARY KEY)")
+        connection.execute(f"INSERT INTO documents VALUES (1, repeat('x', {9 * MIB}))")
+        for index in range(5):
+            connection.execute("INSERT INTO scans VALUES (%s)", [index])
+            assert connection.execute(
+                "SELECT id FROM documents WHERE content > 'a'").fetchall() == [(1,)]
+        assert connection.execute("SELECT count(*) FROM scans").fetchall() == [(5,)]
+    assert_no_failover(cluster)
+    cluster.assert_placements_match()
