@@ -34,6 +34,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"distrust_replaced_disk", "swap_disk_of_sole_placement"},
       {"epoch_compare_and_swap", "isolate_leader"},
       {"final_write_answers", "queue_writes_during_restart"},
+      {"functions_check_work", "isolate_leader"},
       {"limit_suspects", "detect_general_slowness"},
       {"hidden_index_may_lack_entries", "interrupt_index_builds"},
       {"index_expressions_validated_first", "interrupt_index_builds"},

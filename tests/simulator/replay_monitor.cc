@@ -7,6 +7,7 @@ namespace kintsugi::simulator {
 ReplayMonitor::ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes)
     : cluster_(cluster), verdict_(verdict) {
   WatchProbe("placement.fault", "placement fault without damage");
+  WatchProbe("event_loop.unbounded_work", "unbounded work on an event loop");
   if (!has_schema_changes) {
     WatchProbe("transaction.repeat_failed", "unrepeatable transaction");
     WatchProbe("snapshot.view_replay_failed", "unrepeatable snapshot");

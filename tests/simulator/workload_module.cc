@@ -6,6 +6,7 @@
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
 #include "simulator/snapshot_workload.h"
+#include "simulator/costly_workload.h"
 
 namespace kintsugi::simulator {
 namespace {
@@ -33,6 +34,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
       {CreateModule<BackupWorkload>, 25, {"stall_commits_during_backup"}},
+      {CreateModule<CostlyWorkload>, 30, {}},
   };
   return definitions;
 }

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "simulator/io/network.h"
+#include "common/work_meter.h"
+#include "common/probe.h"
 
 namespace kintsugi::simulator {
 namespace {
 
 constexpr int64_t kMaxWakeUpDelayUs = 60;
+// About 50 ms: see WorkMeter.
+constexpr int64_t kMaxCallbackWork = 2'500'000;
 
 }  // namespace
 
@@ -120,7 +124,9 @@ void SimulatedEventLoop::RunIteration() {
 
 void SimulatedEventLoop::RunCallbacks(std::vector<Callback>& callbacks) {
   for (Callback& callback : std::exchange(callbacks, {})) {
+    const int64_t work_limit = GetThreadWork() + kMaxCallbackWork;
     if (process_->is_alive()) callback();
+    if (GetThreadWork() > work_limit) KINTSUGI_PROBE("event_loop.unbounded_work");
     callback = nullptr;
   }
 }
