@@ -166,7 +166,9 @@ const std::vector<Setting>& GetSettings() {
                     "The most threads that a coordinator uses for SQL clients. 0 means one for "
                     "every two cores, at most 8."),
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
-                    "Running threads for each of replay, long statements and repair."),
+                    "Threads for replay and commits, and as many again for repair."),
+      DefineInteger("long_statement_thread_count", &C::long_statement_thread_count, 1, 256,
+                    "Long statements that run at once. The number of cores is a limit too."),
       DefineInteger("loop_utilization_percent", &C::loop_utilization_percent, 0, 100,
                     "How busy a worker's event loop gets before other threads execute short "
                     "statements for it. 0 means always, and 100 never."),

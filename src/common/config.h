@@ -50,6 +50,7 @@ struct NodeConfig {
 
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
   int64_t background_thread_count = 8;
+  int64_t long_statement_thread_count = 8;
   int64_t loop_utilization_percent = 75;
   // io_uring saved 7-30% of socket CPU with 256 busy connections, and nothing measurable with 16.
   // It is off because a whole cluster gained nothing consistently from it, and container runtimes

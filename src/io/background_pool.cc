@@ -34,9 +34,9 @@ void LowerThreadPriority() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBulkNiceIncrement);
 }
 
-BackgroundPool::BackgroundPool(size_t thread_count)
+BackgroundPool::BackgroundPool(size_t thread_count, size_t long_job_count)
     : max_thread_count_(thread_count),
-      long_jobs_(std::min(thread_count, CountUsableCores()), InitializeLongJobThread) {}
+      long_jobs_(std::min(long_job_count, CountUsableCores()), InitializeLongJobThread) {}
 
 BackgroundPool::~BackgroundPool() {
   for (Queue& queue : queues_) {

@@ -19,9 +19,9 @@ void LowerThreadPriority();
 // The threads behind EventLoop::RunInBackground(), started on demand. Thread-safe.
 class BackgroundPool {
  public:
-  // `thread_count` bounds the running jobs of each lane separately. Lane::kPageReads gets four
-  // times as many, and Lane::kLong no more than the process has cores.
-  explicit BackgroundPool(size_t thread_count);
+  // `thread_count` bounds each lane separately, and Lane::kPageReads gets four times as many.
+  // Lane::kLong runs at most `long_job_count` jobs, and at most one per core.
+  explicit BackgroundPool(size_t thread_count, size_t long_job_count = 1);
   // Finishes the queued jobs.
   ~BackgroundPool();
 

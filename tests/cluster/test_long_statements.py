@@ -83,7 +83,8 @@ def test_an_endless_write_leaves_its_shard_readable(start_cluster):
 
 
 def test_more_reports_than_threads_allow_another_report_and_a_failover(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2, background_thread_count=1)
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, background_thread_count=1,
+                            long_statement_thread_count=1)
     create_accounts(cluster, account_count=100, shard_count=4)
     with connect_with_timeout(cluster) as connection:
         with run_until_cancelled(cluster, ENDLESS_SCAN, session_count=4):

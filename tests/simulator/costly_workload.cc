@@ -23,7 +23,8 @@ std::vector<std::string> CostlyWorkload::ListSetupStatements() const {
   return {"CREATE TABLE costly (id bigint PRIMARY KEY, version integer)",
           "SELECT create_distributed_table('costly', 'id', colocate_with => 'lists')",
           fmt::format("INSERT INTO costly SELECT n, 1 FROM generate_series(1, {}) AS n "
-                      "ON CONFLICT DO NOTHING", kRowCount)};
+                      "ON CONFLICT DO NOTHING",
+                      kRowCount)};
 }
 
 std::vector<WorkloadOperation> CostlyWorkload::ListOperations() {
@@ -43,9 +44,11 @@ Task<> CostlyWorkload::RunCostlyStatement(Session& session) {
   const std::vector<std::string> statements = {
       "SELECT count(*) FROM costly WHERE " + condition + " GROUP BY version",
       "SELECT count(*) FROM costly WHERE " + MakeCostlyCondition("1"),
-      fmt::format("SELECT count(*) FROM generate_series(1, {}) AS version WHERE {}", kRowCount, condition),
+      fmt::format("SELECT count(*) FROM generate_series(1, {}) AS version WHERE {}", kRowCount,
+                  condition),
       fmt::format("WITH changed AS (UPDATE costly SET version = version + 1 WHERE {} "
-                  "RETURNING version) SELECT count(*) FROM changed GROUP BY version", condition)};
+                  "RETURNING version) SELECT count(*) FROM changed GROUP BY version",
+                  condition)};
   const std::string& sql = statements[context_.random->DrawBetween(0, std::ssize(statements) - 1)];
   const QueryResult result = co_await session.Query(sql);
   CheckResult(result, sql);

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "simulator/backup_workload.h"
+#include "simulator/costly_workload.h"
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
 #include "simulator/snapshot_workload.h"
-#include "simulator/costly_workload.h"
 
 namespace kintsugi::simulator {
 namespace {

@@ -197,6 +197,10 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
   config.cluster_secret = GenerateSecret(*loop);
   config.admin_password = GenerateSecret(*loop);
   config.sql_thread_count = std::clamp<int64_t>(CountAllowedCores() / 2, 1, 8);
+  // A thread's priority does not count against the other nodes, which have their own sessions.
+  config.long_statement_thread_count =
+      std::clamp<int64_t>((CountAllowedCores() + options.worker_count / 2) / options.worker_count,
+                          1, config.long_statement_thread_count);
   config.background_thread_count = std::clamp<int64_t>(
       16 * CountAllowedCores() / options.worker_count, 2, config.background_thread_count);
   const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);

@@ -90,7 +90,8 @@ sigset_t GetShutdownSignals() {
 Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
   const SystemEventLoop::Options options{
       config.io_backend,
-      std::make_shared<BackgroundPool>(config.background_thread_count),
+      std::make_shared<BackgroundPool>(config.background_thread_count,
+                                       config.long_statement_thread_count),
       std::make_shared<MetricRegistry>(),
       config.batch_interval_us,
       config.busy_poll_us,

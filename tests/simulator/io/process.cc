@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "simulator/io/network.h"
-#include "common/work_meter.h"
 #include "common/probe.h"
+#include "common/work_meter.h"
+#include "simulator/io/network.h"
 
 namespace kintsugi::simulator {
 namespace {
