@@ -10,6 +10,7 @@ from .schema import ACCOUNT_COUNT, INITIAL_BALANCE
 
 CUTOVER_WAIT_LIMIT = 2.0
 LOCK_RELEASE_LIMIT = 10.0
+VOTER_REPLACEMENT_LIMIT = 30.0
 RETRYABLE_CODES = ("40001", "40P01")
 # Not a SQLSTATE: the condition of a write was false.
 NO_ROW_CHANGED = "no_row_changed"
@@ -164,8 +165,8 @@ def find_outages(lock_polls):
     return [(node_name, coordinator, *interval) for node_name, coordinator, interval in outages]
 
 
-def find_dead_coordinators(lock_polls):
-    """Returns the outages that outlast LOCK_RELEASE_LIMIT while all other coordinators answer.
+def find_dead_coordinators(lock_polls, min_duration=LOCK_RELEASE_LIMIT):
+    """Returns the outages that outlast min_duration while all other coordinators answer.
 
     An outage of another coordinator counts only if it has two failed polls, so that a
     coordinator that stalls briefly because of the death does not excuse it.
@@ -173,8 +174,8 @@ def find_dead_coordinators(lock_polls):
     outages = [outage for outage in find_outages(lock_polls) if outage[3] > outage[2]]
     return [(node_name, coordinator, start, end)
             for node_name, coordinator, start, end in outages
-            if end > start + LOCK_RELEASE_LIMIT and not any(
-                other != coordinator and other_start < start + LOCK_RELEASE_LIMIT
+            if end > start + min_duration and not any(
+                other != coordinator and other_start < start + min_duration
                 and other_end > start for _, other, other_start, other_end in outages)]
 
 
@@ -195,6 +196,14 @@ def check_lock_release(lock_polls, takeovers):
     for takeover in select_takeovers(deaths, takeovers):
         if takeover.end - takeover.start > LOCK_RELEASE_LIMIT:
             yield "lock_release", str(takeover)
+
+
+def check_voter_replacement(lock_polls, voter_polls):
+    for node_name, _, start, end in find_dead_coordinators(lock_polls, VOTER_REPLACEMENT_LIMIT):
+        for poll in voter_polls:
+            if (start + VOTER_REPLACEMENT_LIMIT < poll.start and poll.end < end
+                    and node_name in poll.data.get("values", ())):
+                yield "voter_replacement", f"{node_name} died at {start}, but {poll}"
 
 
 def check_state(state, static_row_count):

@@ -25,6 +25,11 @@ def run_lock_poll(session):
     session.perform("lock_poll", data, poll)
 
 
+def run_voter_poll(session):
+    session.perform_statement("voter_poll", {},
+                              "SELECT node_name FROM kintsugi.nodes WHERE is_voter")
+
+
 def run_repair_poll(session, known_repairs):
     """Data: the newly ended repairs, as [repair_id, shard_id, phase, cutover_wait_ms]."""
     repairs = []

@@ -79,6 +79,7 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
             checks.check_reported_cutovers(by_kind["repair_poll"]),
             checks.check_repair_waits(waits),
             checks.check_lock_release(by_kind["lock_poll"], by_kind["lock_takeover"]),
+            checks.check_voter_replacement(by_kind["lock_poll"], by_kind["voter_poll"]),
             checks.check_error_codes(operations)):
         violations[name].append(evidence)
 
@@ -99,6 +100,8 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
         "repair_window_write_seconds": summarize_repair_waits(waits, by_kind["repair"],
                                                               state["counter_shard_ids"]),
         "dead_coordinator_count": len(deaths),
+        "dead_voter_count": len(checks.find_dead_coordinators(by_kind["lock_poll"],
+                                                              checks.VOTER_REPLACEMENT_LIMIT)),
         "lock_takeover_count": len(takeovers),
         "max_lock_takeover_seconds": round(max(
             (takeover.end - takeover.start for takeover in takeovers), default=0), 3),

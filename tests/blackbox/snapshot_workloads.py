@@ -54,6 +54,8 @@ def run_snapshot_read(session):
         return
     kind, sql = random.choice([
         ("read_balances", "SELECT balance FROM accounts"),
+        # This reads only the index that run_schema_change builds, while that exists.
+        ("read_balances", "SELECT balance FROM accounts WHERE balance > -1000000000"),
         ("read_steps", SELECT_STEPS),
         ("self_join", f"SELECT key FROM accounts WHERE {HAS_NO_MATCH}"),
         ("self_join", f"UPDATE accounts SET balance = balance WHERE {HAS_NO_MATCH} "

@@ -165,6 +165,18 @@ def test_locks_of_a_dead_coordinator_are_released(lock_time, takeover_time, dead
     assert get_names(checks.check_lock_release(polls, takeovers)) == expected
 
 
+@pytest.mark.parametrize("last_vote_time, dead_coordinators, expected", [
+    (30, {0}, set()), (31, {0}, {"voter_replacement"}), (40, {0, 1}, set()), (40, set(), set())])
+def test_vote_of_a_dead_coordinator_is_replaced(last_vote_time, dead_coordinators, expected):
+    lock_polls = [
+        make_operation("lock_poll", {"node_name": f"coordinator-{index + 1}"}, second, second + 0.1,
+                       REFUSED if index in dead_coordinators else ACKNOWLEDGED, coordinator=index)
+        for second, index in itertools.product(range(40), range(3))]
+    voter_polls = [make_operation("voter_poll", {"values": ["coordinator-1"]}, second, second + 0.1)
+                   for second in range(last_vote_time + 1)]
+    assert get_names(checks.check_voter_replacement(lock_polls, voter_polls)) == expected
+
+
 @pytest.mark.parametrize("outcome, row_count, expected", [
     (ACKNOWLEDGED, 3, set()), (ACKNOWLEDGED, 0, {"lost_write"}), (ACKNOWLEDGED, 2, {"atomicity"}),
     (REFUSED, 0, set()), (REFUSED, 1, {"refused_write_applied"}),

@@ -228,7 +228,7 @@ def run_foreign_key_race(session):
 
 
 def run_schema_change(session):
-    """Inserts a row and truncates its table, with reads after both, then changes an index."""
+    """Inserts a row and truncates its table, with reads after both, then changes indexes."""
     key = session.generate_id()
     select = "SELECT key FROM truncated_rows WHERE key = $1"
     insert = session.perform_statement("insert_row", {}, "INSERT INTO truncated_rows VALUES ($1)",
@@ -239,9 +239,10 @@ def run_schema_change(session):
         if truncate.outcome != UNKNOWN:
             data = {"key": key, "is_truncated": truncate.outcome == ACKNOWLEDGED}
             session.perform_statement("read_after_truncate", data, select, key)
-    session.perform_statement("change_index", {}, random.choice([
-        "CREATE INDEX IF NOT EXISTS children_parent ON children (parent_key)",
-        "DROP INDEX IF EXISTS children_parent"]))
+    for name, definition in [("children_parent", "children (parent_key)"),
+                             ("accounts_balance", "accounts (balance)")]:
+        session.perform_statement("change_index", {}, random.choice([
+            f"CREATE INDEX IF NOT EXISTS {name} ON {definition}", f"DROP INDEX IF EXISTS {name}"]))
 
 
 def run_default_change(session):
