@@ -48,8 +48,13 @@ Step ShardReader::RunRead(const RequestPointer& request) {
     if (const auto step = RunUnlessLatest(request, /*transaction=*/nullptr)) return *step;
   }
   if (empty_shard != nullptr) return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
-  request->is_long |= request->key_hashes().empty() &&
-                      host_.budget_overruns().IsLongStatement(GetStatementId(*request));
+  if (!request->is_long && request->key_hashes().empty() &&
+      host_.budget_overruns().IsLongStatement(GetStatementId(*request))) {
+    // The next poll starts it, because this one may be collecting a batch.
+    request->is_long = true;
+    host_.SchedulePoll(store_.shard_id());
+    return Step::kStalled;
+  }
   if (request->is_long) return RunSnapshotRead(request);
 
   storage::Database* database = nullptr;

@@ -82,7 +82,9 @@ void StatementLimits::BeginWrite() {
   initial_changed_bytes_ = pages.changed_bytes();
 }
 
+// A refused allocation may roll back the shard's transaction, which only a cancellation is worth.
 bool StatementLimits::CheckCompilation() {
+  if (options_.work_budget != 0) return true;
   const Status status = AdmitWork(0);
   if (!status.ok() && failure().ok()) failure_ = status;
   return status.ok();
@@ -146,7 +148,6 @@ void StatementLimits::Fail(const Status& status) {
 }
 
 ExecuteOutcome StatementLimits::GetFailureOutcome() const {
-  if (failure_.HasCode(kWorkBudgetExceededCode)) return ExecuteOutcome::kBudgetExceeded;
   if (failure_.HasCode(sqlstate::kQueryCanceled)) return ExecuteOutcome::kCancelled;
   return failure_.ok() && options_.work_budget != 0 ? ExecuteOutcome::kBudgetExceeded
                                                     : ExecuteOutcome::kUserError;
