@@ -12,15 +12,15 @@ namespace kintsugi::health {
 class DatagramCodec {
  public:
   explicit DatagramCodec(std::string_view cluster_secret)
-      : key_(ComputeHmacSha256(cluster_secret, "kintsugi datagram 1")) {}
+      : hmac_(ComputeHmacSha256(cluster_secret, "kintsugi datagram 1")) {}
 
-  std::string Encode(const Datagram& datagram) const {
+  std::string Encode(const Datagram& datagram) {
     const std::string bytes = datagram.SerializeAsString();
     return bytes + ComputeTag(bytes);
   }
 
   // Returns false unless `bytes` were encoded with the same secret.
-  bool Decode(std::string_view bytes, Datagram& datagram) const {
+  bool Decode(std::string_view bytes, Datagram& datagram) {
     if (bytes.size() < kTagSizeBytes) return false;
     const std::string_view message = bytes.substr(0, bytes.size() - kTagSizeBytes);
     return AreSecretsEqual(bytes.substr(message.size()), ComputeTag(message)) &&
@@ -30,11 +30,11 @@ class DatagramCodec {
  private:
   static constexpr size_t kTagSizeBytes = 16;
 
-  std::string ComputeTag(std::string_view message) const {
-    return ComputeHmacSha256(key_, message).substr(0, kTagSizeBytes);
+  std::string ComputeTag(std::string_view message) {
+    return hmac_.ComputeDigest(message).substr(0, kTagSizeBytes);
   }
 
-  const std::string key_;
+  HmacContext hmac_;
 };
 
 }  // namespace kintsugi::health

@@ -66,7 +66,7 @@ class Monitor {
   EventLoop& loop_;
   Handlers handlers_;
   const int64_t interval_us_;
-  const DatagramCodec codec_;
+  DatagramCodec codec_;
   Metric& silence_timeout_ms_;
   Metric& finding_count_;
   StallMeter stall_meter_;

@@ -1,5 +1,6 @@
 """Where the primary puts placements after workers fail or join."""
 
+import time
 from collections import Counter, defaultdict
 
 from harness import wait_until
@@ -23,6 +24,7 @@ def test_a_flapping_worker_gets_no_placements_until_it_restarts(start_cluster):
         wait_until(lambda: count_active_placements(cluster, "worker-1") > 0)
         cluster.pause("worker-1")
         wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
+        time.sleep(0.5)  # An absence shorter than failure_timeout_ms is a false suspicion.
         cluster.resume("worker-1")
         cluster.wait_for_redundancy()
     cluster.query("SELECT kintsugi.rebalance()")

@@ -147,10 +147,17 @@ TEST_F(ObserverTest, ReportsAStallUnlessItStallsToo) {
   EXPECT_EQ(GetSymptom(), STALL);
 }
 
+TEST(DatagramCodecTest, ReusedHmacContextKeepsItsKey) {
+  HmacContext context("key");
+  for (const char* data : {"first", "", "third"}) {
+    EXPECT_EQ(context.ComputeDigest(data), ComputeHmacSha256("key", data));
+  }
+}
+
 TEST(DatagramCodecTest, RejectsAnotherSecretAndChangedBytes) {
   Datagram datagram;
   datagram.set_sender_id(7);
-  const DatagramCodec codec("secret");
+  DatagramCodec codec("secret");
   std::string bytes = codec.Encode(datagram);
   EXPECT_TRUE(codec.Decode(bytes, datagram));
   EXPECT_FALSE(DatagramCodec("other").Decode(bytes, datagram));
