@@ -55,3 +55,15 @@ is reasoned, not measured: the file, the log, and the shards that the worker fol
 
 The first version freed nothing after `TRUNCATE`: a leader migrated only for a request, and an idle shard had none.
 It now applies a migration that drops a table by itself.
+
+## A refused allocation lost acknowledged writes
+
+The limits refuse SQLite's allocations, on the assumption that a failed read changes nothing. That is wrong: after
+`SQLITE_NOMEM` SQLite rolls back the whole transaction, in a read too. A short read that exceeded its 8 MiB was repeated
+in the background with no error, and the leader went on without every write since the file's last commit. A read of a
+9 MiB value after each of five inserts lost all five. Refusing allocations to stop a slow compilation widened this to any
+read that reloaded a large schema on a starved machine, which is how a differential run found it.
+
+Over 20,000 simulator seeds had missed it: their rows are small, and the simulator has no CPU clock. The read path now
+reverts the shard like the write path. Because each caller had to remember that, `ShardStore` also treats a rolled back
+connection that nobody reverted as a fault, so another omission costs a failover and no data.

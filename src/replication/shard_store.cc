@@ -161,6 +161,10 @@ storage::Database* ShardStore::GetDatabase() {
   was_used_ = true;
   first_use_deadline_us_ = 0;
   is_idle_ = false;
+  if (is_open_ && core_->file.database().has_lost_transaction()) {
+    ReportFault(MakeError(sqlstate::kInternalError, "a rolled back connection was not reverted"));
+    return nullptr;
+  }
   if (is_open_) return &core_->file.database();
   // The caller's poll may rely on the connection's owner to stay the same.
   if (!std::exchange(is_open_requested_, true)) {

@@ -54,6 +54,7 @@ ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOp
     result = {};
     StatementRun(*connection_, statement, options).Execute(&result, /*uses_insert_checks=*/false);
   }
+  has_lost_transaction_ |= result.is_transaction_rolled_back;
   return result;
 }
 
@@ -73,6 +74,7 @@ ExecuteResult Database::Replay(const rpc::LoggedStatement& logged, ExecuteOption
   } else {
     run.Execute(&result, logged.statement().has_insert_checks());
   }
+  has_lost_transaction_ |= result.is_transaction_rolled_back;
   if (result.ok() && connection_->vfs().writer() != nullptr && logged.effect_digest() != 0 &&
       result.effect_digest != logged.effect_digest()) {
     result.outcome = ExecuteOutcome::kUserError;
@@ -93,6 +95,7 @@ ExecuteResult Database::ExecuteScript(std::string_view sql, const ExecuteOptions
   ExecuteResult result;
   StatementRun(*connection_, rpc::Statement::default_instance(), options)
       .ExecuteScript(sql, &result);
+  has_lost_transaction_ |= result.is_transaction_rolled_back;
   return result;
 }
 

@@ -81,8 +81,12 @@ class Database {
 
   SqliteConnection& connection() { return *connection_; }
 
+  // Whether any result has had `is_transaction_rolled_back`.
+  bool has_lost_transaction() const { return has_lost_transaction_; }
+
  private:
   std::unique_ptr<SqliteConnection> connection_;
+  bool has_lost_transaction_ = false;
 };
 
 }  // namespace kintsugi::storage

@@ -99,7 +99,7 @@ struct ExecuteResult {
   Status status;
   // The failure also undid everything since the last commit, savepoints included. This happens when
   // a write is cancelled, meets a storage fault, or runs far beyond its budget without calling a
-  // function.
+  // function. It also happens when a read or write is refused memory.
   bool is_transaction_rolled_back = false;
   // With kPageNotInMemory.
   uint32_t missing_page_number = 0;
