@@ -87,17 +87,31 @@ def test_a_decided_cascade_is_rolled_forward(start_cluster, action, statement, e
     cluster.assert_placements_match()
 
 
-def test_recovery_unblocks_writes_without_another_schema_change(start_cluster):
-    cluster = start_cluster(workers=3)
+def kill_after_validation(cluster, statement):
     with cluster.connect() as connection:
         run_script(connection, SCHEMA)
     cluster.kill("coordinator-3")
     cluster.start_node("coordinator-3", fault="kill:schema.validated")
     with cluster.connect("coordinator-3") as connection:
-        assert get_sqlstate(connection, "CREATE UNIQUE INDEX ON parcels (id)") == "connection lost"
+        assert get_sqlstate(connection, statement) == "connection lost"
+
+
+def test_recovery_unblocks_writes_without_another_schema_change(start_cluster):
+    cluster = start_cluster(workers=3)
+    kill_after_validation(cluster, "ALTER TABLE parcels ADD PRIMARY KEY (id)")
     start_time = time.monotonic()
     cluster.query("INSERT INTO parcels VALUES (1, 1, 1)")
     assert time.monotonic() - start_time < 10
+
+
+def test_recovery_ends_the_refusal_of_duplicates_by_an_unpublished_index(start_cluster):
+    cluster = start_cluster(workers=3)
+    kill_after_validation(cluster, "CREATE UNIQUE INDEX ON parcels (id)")
+    with cluster.connect() as connection:
+        connection.execute("SET lock_timeout = 1; INSERT INTO parcels VALUES (101, 1, 1)")
+        deadline = time.monotonic() + 10
+        while sqlstate := get_sqlstate(connection, "INSERT INTO parcels VALUES (1, 1, 1)"):
+            assert sqlstate == "40001" and time.monotonic() < deadline
 
 
 @pytest.mark.parametrize("constraint, violations", [
