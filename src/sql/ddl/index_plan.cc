@@ -44,6 +44,7 @@ Key RenderKeyValues(const catalog::Index& index) {
 
 std::string RenderAliasedKeys(const auto& values) {
   std::vector<std::string> columns;
+  columns.reserve(values.size());
   for (const std::string& value : values) {
     columns.push_back(fmt::format("{} AS k{}", value, columns.size()));
   }
