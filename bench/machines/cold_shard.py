@@ -20,6 +20,7 @@ EVENTS_PER_STATEMENT = 50_000
 EVENT_BYTES_WITHOUT_NOTE = 32
 HISTORY_ROW_COUNT = 10
 PAGE_SIZE_BYTES = 4096
+PARCEL_BYTES = 40
 
 
 def run_command(*arguments: object, input_text: str | None = None) -> str:
@@ -85,6 +86,8 @@ def measure_requests(url: str, kind: str, arguments: argparse.Namespace) -> Repo
     totals = subtract_counters(UsageSample([]).counters, start.counters)
     # A lower bound: it assumes full leaves, and ignores the siblings that a split reads.
     leaf_count = 1.0
+    if kind == "insert_event" and parcel_count * PARCEL_BYTES > arguments.cache_mib << 20:
+        leaf_count += 1  # The foreign key's check.
     if kind == "get_history":
         event_bytes = EVENT_BYTES_WITHOUT_NOTE + arguments.note_bytes
         leaf_count += (HISTORY_ROW_COUNT - 2) / (PAGE_SIZE_BYTES // event_bytes + 1)

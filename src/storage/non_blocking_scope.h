@@ -10,6 +10,7 @@ namespace kintsugi::storage {
 // page reads may fail with kNotCachedCode, the pages that it stores stay in memory, even beyond
 // their PagePool's limit, and the rollback journal keeps the old content of the pages that it
 // changes.
+// After a result with is_transaction_rolled_back, the connection only fails until it is closed.
 class NonBlockingScope {
  public:
   explicit NonBlockingScope(bool is_active = true)

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kNumberSize = sizeof(uint32_t);
 constexpr size_t kRecordSize = kNumberSize + kPageSize + kNumberSize;
+// SQLite looks there for the name of a super-journal.
+constexpr size_t kTrailerSize = 16;
 constexpr size_t kNonceOffset = 12;
 constexpr size_t kChecksumStride = 200;
 
@@ -25,6 +27,13 @@ uint32_t ComputeRecordChecksum(uint32_t nonce, const char* page) {
 }  // namespace
 
 Status RollbackJournal::Read(uint64_t offset, std::span<char> output) {
+  // Only the rollback of a whole transaction reads these parts. It stops at a page number of zero.
+  const bool is_whole_rollback = offset < kSectorSize || offset == size_bytes_ - kTrailerSize;
+  has_skipped_rollback_ |= is_whole_rollback && NonBlockingScope::is_active();
+  if (has_skipped_rollback_ && offset >= kSectorSize) {
+    std::memset(output.data(), 0, output.size());
+    return {};
+  }
   while (!output.empty()) {
     std::string_view part(header_.data(), header_.size());
     if (offset < kSectorSize) {
@@ -42,7 +51,7 @@ Status RollbackJournal::Read(uint64_t offset, std::span<char> output) {
 }
 
 Status RollbackJournal::Write(uint64_t offset, std::string_view bytes) {
-  KINTSUGI_CHECK(offset == size_bytes_);
+  KINTSUGI_CHECK(offset == size_bytes_ && !has_skipped_rollback_);
   size_bytes_ += bytes.size();
   if (offset == 0) {
     KINTSUGI_CHECK(bytes.size() == kSectorSize);

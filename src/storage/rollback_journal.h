@@ -19,6 +19,7 @@ namespace kintsugi::storage {
 //   record   page number (4 bytes), page, checksum (4 bytes)
 //
 // In a NonBlockingScope it also keeps the pages, because the last commit may be on the disk.
+// It hides its records from a rollback of the whole transaction there, which would read them all.
 //
 // Requires synchronous=OFF, with which SQLite writes no further headers.
 class RollbackJournal final : public VolatileFile {
@@ -33,6 +34,8 @@ class RollbackJournal final : public VolatileFile {
   uint64_t size_bytes() const override { return size_bytes_; }
   // Call it when no savepoint is left.
   void DropKeptPages();
+  // If so, the connection's pages are inconsistent, and it must be closed.
+  bool has_skipped_rollback() const { return has_skipped_rollback_; }
 
  private:
   // Fills in `record_`.
@@ -46,6 +49,7 @@ class RollbackJournal final : public VolatileFile {
   // SQLite reads a record in three parts. Empty if no record is loaded.
   std::vector<char> record_;
   size_t record_index_ = 0;
+  bool has_skipped_rollback_ = false;
 };
 
 }  // namespace kintsugi::storage

@@ -255,6 +255,11 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
   uncommitted_pages_.Update(/*was_rolled_back=*/sql.starts_with("ROLLBACK"));
   if (sql.starts_with("SAVEPOINT")) ++savepoint_count_;
   if (sql == "BEGIN") savepoint_count_ = 0;
+  // The statement that caused the rollback keeps its own error.
+  if (vfs_.HasSkippedRollback()) {
+    permanent_fault_ =
+        MakeError(sqlstate::kInternalError, "a connection was used after a skipped rollback");
+  }
   if (sql.starts_with("RELEASE") && --savepoint_count_ == 0) vfs_.DropSavepointPages();
   if (code == SQLITE_DONE) return {};
   ExecuteOutcome outcome{};

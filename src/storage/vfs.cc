@@ -216,6 +216,11 @@ void Vfs::DiscardJournal() {
   if (journal_ != nullptr && writer_ != nullptr) journal_->Truncate(0);
 }
 
+bool Vfs::HasSkippedRollback() const {
+  return journal_ != nullptr && writer_ != nullptr &&
+         static_cast<const RollbackJournal*>(journal_)->has_skipped_rollback();
+}
+
 int Vfs::OpenConnection(sqlite3** connection) {
   static std::once_flag is_configured;
   std::call_once(is_configured, ConfigureSqlite);

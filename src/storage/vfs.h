@@ -35,6 +35,8 @@ class Vfs {
   void DropSavepointPages();
   // Keeps closing the connection from reading old pages, only to restore them in a dropped writer.
   void DiscardJournal();
+  // See RollbackJournal.
+  bool HasSkippedRollback() const;
   bool has_shard() const { return source_ != nullptr; }
   PagePool* pool() const { return pool_.get(); }
   const std::shared_ptr<PagePool>& shared_pool() const { return pool_; }
