@@ -68,6 +68,22 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
   return nullptr;
 }
 
+bool OnlyDropsObjects(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
+                      uint64_t new_version) {
+  const auto is_drop = [](const SchemaStep& step) {
+    return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_INDEX ||
+           step.kind() == SchemaStep::DROP_TRIGGER || step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
+  };
+  if (new_version - old_version > kMaxDeferredVersionCount) return false;
+  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
+    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
+    if (change == nullptr || change->steps().empty() ||
+        !std::ranges::all_of(change->steps(), is_drop))
+      return false;
+  }
+  return true;
+}
+
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql) {
   if (new_version - old_version > kMaxDeferredVersionCount) return false;

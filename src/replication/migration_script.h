@@ -39,4 +39,8 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql);
 
+// Whether the changes after `old_version` up to `new_version` have arrived, and only drop objects.
+bool OnlyDropsObjects(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
+                      uint64_t new_version);
+
 }  // namespace kintsugi::replication

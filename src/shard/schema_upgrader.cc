@@ -10,6 +10,8 @@ namespace {
 
 // A smaller shard has too little space to return.
 constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
+constexpr uint64_t kMinLongMigrationShardBytes = 16 << 20;
+constexpr uint64_t kJobGroupId = UINT64_MAX - 1;
 
 }  // namespace
 
@@ -31,6 +33,13 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
   if (message.schema_version() == schema_version) return std::nullopt;
   if (CanRunOnOldSchema(request) && !host_.AdmitDeferredMigration()) {
     KINTSUGI_PROBE("leader.migration_deferred");
+    return std::nullopt;
+  }
+  // A drop reads all its pages. A read that was compiled after it names none of them.
+  if (request.IsPlainRead() && store_.is_busy() &&
+      replication::OnlyDropsObjects(host_.cluster(), context_.colocation_id, schema_version,
+                                    message.schema_version())) {
+    KINTSUGI_PROBE("leader.read_passes_drop");
     return std::nullopt;
   }
   request.needs_migration = true;
@@ -104,6 +113,9 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
       entry->add_dropped_table_names(name);
   }
   entry->add_statements()->mutable_schema_steps()->Swap(&script->steps);
+  const bool is_long =
+      store_.GetSizeBytes() >= kMinLongMigrationShardBytes &&
+      !(script->dropped_table_names.empty() && script->rebuilt_table_names.empty());
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) {
@@ -117,7 +129,8 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
         // Until the commit, SQLite parses the schema and all statements again after each ROLLBACK
         // TO, and so after each write that misses a page.
         scheduler_.CommitFile();
-      }));
+      }),
+      ConnectionOwner::kLongStatement, is_long ? std::optional(kJobGroupId) : std::nullopt);
   return Step::kStalled;
 }
 
