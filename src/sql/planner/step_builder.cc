@@ -292,6 +292,8 @@ Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<Var
                                  Environment* environment, Step* step) {
   const std::optional<SearchedRows> searched = FindSearchedRows(relation);
   if (!searched || step->is_replay_safe) return {};
+  // A postponed foreign key check must see the statement's writes, which the snapshot lacks.
+  if (!step->IsWrite() && std::ranges::any_of(plan_->steps, &Step::IsWrite)) return {};
   KeySearch& search = step->key_search.emplace();
   ASSIGN_OR_RETURN(
       search.sql,
