@@ -82,6 +82,24 @@ def test_request_timeout_ends_a_lock_wait_unless_lock_timeout_is_set(start_clust
         assert get_balance(holder, 1) == INITIAL_BALANCE + 1
 
 
+def test_copy_waits_for_locks_beyond_request_timeout(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, request_timeout_ms=2000)
+    cluster.query("CREATE TABLE scans (id int)")
+
+    def copy_row():
+        with cluster.connect() as connection:
+            with connection.cursor().copy("COPY scans FROM STDIN") as copy:
+                copy.write_row([2])
+
+    with cluster.connect() as holder, ThreadPoolExecutor() as pool:
+        holder.execute("BEGIN; INSERT INTO scans VALUES (1)")
+        waiting_copy = pool.submit(copy_row)
+        time.sleep(3.5)
+        holder.execute("COMMIT")
+        waiting_copy.result()
+    assert cluster.query("SELECT id FROM scans ORDER BY id") == [(1,), (2,)]
+
+
 def test_an_idle_transaction_ends_at_idle_transaction_timeout(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2, idle_transaction_timeout_ms=2500)
     create_accounts(cluster, account_count=10, shard_count=1)

@@ -219,8 +219,10 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
 uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
   if (step.fails_if_locked) return 1;
   const int64_t timeout_ms = session_.settings.lock_timeout_ms;
-  return static_cast<uint32_t>(timeout_ms != 0 ? timeout_ms
-                                               : session_.context.config().request_timeout_ms);
+  // Parallel bulk loads take turns on the shards, for as long as their sizes require.
+  const bool uses_default = timeout_ms == 0 && copy_row_count_ == 0;
+  return static_cast<uint32_t>(uses_default ? session_.context.config().request_timeout_ms
+                                            : timeout_ms);
 }
 
 ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_single_request) {
