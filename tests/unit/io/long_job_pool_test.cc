@@ -55,7 +55,7 @@ TEST(LongJobPoolTest, MoreGroupsThanThreadsAllFinish) {
 
 TEST(WorkMeterTest, ATimeSliceStartsWhenTheThreadResumes) {
   EnableWorkClock();
-  static int yield_count = 0;
+  static std::atomic<int> yield_count = 0;
   SetYieldHandler([] {
     ++yield_count;
     std::this_thread::sleep_for(std::chrono::milliseconds(11));
