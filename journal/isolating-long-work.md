@@ -77,4 +77,5 @@ Many pending triggers are copied into `sqlite_schema` and loaded once, during th
 from 1,772 to 179 ms.
 
 Compaction in rounds of 4 MiB took a drop of 4 million rows from 254 to 175 ms. Each round reads all interior pages, so a large shard
-waits until it is idle instead. Writers still wait while `DROP TABLE` frees its pages.
+waits until it is idle instead. Letting reads pass the migration took theirs to 34 ms.
+Writers still wait while `DROP TABLE` frees its pages: 255 ms.
