@@ -247,7 +247,7 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("repair_concurrency", &C::repair_concurrency, 1, 1024,
                     "The most repairs that one worker takes part in at once."),
       DefineBoolean("repair_yields_to_traffic", &C::repair_yields_to_traffic,
-                    "Slows a worker's copies while they raise the latency of its log syncs, and "
+                    "Slows a worker's copies while its requests wait for the CPU or disk, and "
                     "starts fewer repairs while the primary's CPUs are saturated."),
       DefineChoice("repair_compression", &C::repair_compression, {"false", "true", "auto"},
                    "Compresses copies with LZ4: true, false, or auto for all but those to a "

@@ -1,5 +1,7 @@
 #include "metadata/primary/repair_scheduler.h"
 
+#include <queue>
+
 #include "common/log.h"
 #include "common/probe.h"
 
@@ -22,6 +24,7 @@ RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {
 
 void RepairScheduler::Enqueue(RepairId id, const Task& task) {
   workers_[task.source_id].queues[task.target_id].emplace(task.priority, id);
+  ++workers_[task.source_id].queued_count;
   workers_[task.target_id].waiting_source_ids.insert(task.source_id);
   startable_source_ids_.insert(task.source_id);
 }
@@ -29,6 +32,7 @@ void RepairScheduler::Enqueue(RepairId id, const Task& task) {
 void RepairScheduler::Dequeue(RepairId id, const Task& task) {
   auto& queues = workers_[task.source_id].queues;
   queues[task.target_id].erase({task.priority, id});
+  --workers_[task.source_id].queued_count;
   if (!queues[task.target_id].empty()) return;
   queues.erase(task.target_id);
   workers_[task.target_id].waiting_source_ids.erase(task.source_id);
@@ -127,33 +131,33 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   tasks_.erase(entry);
 }
 
-void RepairScheduler::StartTasks(NodeId source_id) {
+bool RepairScheduler::TryStartTask(NodeId source_id) {
   const uint64_t concurrency = context_.GetRepairConcurrency();
   const bool is_paused = context_.state().repair_settings.is_paused();
   WorkerState& source = workers_[source_id];
-  while (source.running_target_ids.size() < concurrency) {
-    // Copies between two workers share one network path, so a source spreads over its targets.
-    const QueueKey* best = nullptr;
-    std::tuple<Priority, size_t, RepairId> best_rank;
-    for (const auto& [target_id, queue] : source.queues) {
-      const QueueKey& key = *queue.begin();
-      const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
-      if (workers_[target_id].target_count < concurrency && (!best || rank < best_rank)) {
-        best = &key;
-        best_rank = rank;
-      }
+  if (source.running_target_ids.size() >= concurrency) return false;
+  // Copies between two workers share one network path, so a source spreads over its targets.
+  const QueueKey* best = nullptr;
+  std::tuple<Priority, size_t, RepairId> best_rank;
+  for (const auto& [target_id, queue] : source.queues) {
+    const QueueKey& key = *queue.begin();
+    const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
+    if (workers_[target_id].target_count < concurrency && (!best || rank < best_rank)) {
+      best = &key;
+      best_rank = rank;
     }
-    if (best == nullptr || (is_paused && best->first != Priority::kManual)) return;
-    if (context_.config.repair_yields_to_traffic && !start_quota_.TryAcquire()) {
-      startable_source_ids_.insert(source_id);
-      return;
-    }
-    const RepairId id = best->second;
-    Task& task = tasks_.at(id);
-    Dequeue(id, task);
-    MarkStarted(task);
-    ProposeStart(id);
   }
+  if (best == nullptr || (is_paused && best->first != Priority::kManual)) return false;
+  if (context_.config.repair_yields_to_traffic && !start_quota_.TryAcquire()) {
+    startable_source_ids_.insert(source_id);
+    return false;
+  }
+  const RepairId id = best->second;
+  Task& task = tasks_.at(id);
+  Dequeue(id, task);
+  MarkStarted(task);
+  ProposeStart(id);
+  return true;
 }
 
 void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes) {
@@ -167,8 +171,21 @@ void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes
 }
 
 void RepairScheduler::StartQueuedTasks() {
-  while (!startable_source_ids_.empty() && !start_quota_.is_exhausted()) {
-    StartTasks(startable_source_ids_.extract(startable_source_ids_.begin()).value());
+  // A shard has only one possible source, so the longest queue decides when the restore ends.
+  std::priority_queue<std::pair<uint64_t, NodeId>> sources;
+  if (!start_quota_.is_exhausted()) {
+    for (const NodeId id : std::exchange(startable_source_ids_, {})) {
+      sources.emplace(workers_[id].queued_count, id);
+    }
+  }
+  while (!sources.empty()) {
+    const NodeId id = sources.top().second;
+    sources.pop();
+    if (start_quota_.is_exhausted()) {
+      startable_source_ids_.insert(id);
+    } else if (TryStartTask(id)) {
+      sources.emplace(workers_[id].queued_count, id);
+    }
   }
   context_.metrics.repairs_running.Set(static_cast<int64_t>(running_count_));
   context_.metrics.repairs_queued.Set(static_cast<int64_t>(tasks_.size() - running_count_));

@@ -46,6 +46,7 @@ class RepairScheduler {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
     std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
     std::multiset<NodeId> running_target_ids;     // One for each copy that this worker sends.
+    uint64_t queued_count = 0;                    // In `queues`.
     uint64_t target_count = 0;
   };
 
@@ -58,7 +59,7 @@ class RepairScheduler {
   void OccupySlots(const Task& task);
   void ProposeStart(RepairId id);
   void StartQueuedTasks();
-  void StartTasks(NodeId source_id);
+  bool TryStartTask(NodeId source_id);
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
   // reachable.
   bool TryStartCutover(RepairId id, int64_t ready_at_us);

@@ -99,7 +99,7 @@ TEST_F(ResourceBudgetTest, PrefersRepairButStarvesNoClass) {
 
 TEST_F(ResourceBudgetTest, KeepsTheLoopDelayNearItsTarget) {
   slice_duration_us_ = 5000;
-  loop_delay_per_thread_us_ = 1000;
+  loop_delay_per_thread_us_ = 2000;
   RunLoad(10, {});
   RunLoad(20, {kRepair});
   EXPECT_GT(recent_thread_count_, 1.5);
@@ -110,7 +110,7 @@ TEST_F(ResourceBudgetTest, RepairContinuesUnderLastingOverload) {
   slice_duration_us_ = 5000;
   loop_delay_per_thread_us_ = 1e6;
   RunLoad(10, {kRepair});
-  EXPECT_NEAR(RunLoad(10, {kRepair})[kRepair], 50, 5);
+  EXPECT_NEAR(RunLoad(10, {kRepair})[kRepair], 140, 5);
 }
 
 TEST_F(ResourceBudgetTest, CheckpointsAccelerateWithTheirUrgency) {
