@@ -108,3 +108,19 @@ The second run (fd3cb55) lost up to 33% in a second. So its seconds are grouped 
 
 Redo files still grow with their shard. A limit on their size would make large shards rewrite their hot pages more often, and
 was not built.
+
+## Eviction
+
+With a cache of 128 MiB, the reference scenario checkpointed each shard about every 10 s: 2,000 scattered page writes per second on each
+worker, because its 20,000 hot index leaves alone exceed the pool.
+
+| option | page writes per second, calculated |
+|---|---|
+| Start at 75% of the pool instead of 60%, or compress the pool | 1,700 |
+| Keep differences instead of pages | 530, and 300 reads of their base pages |
+| A fixed slot for each page in a second file | 700 to 1,000, in bursts of the kernel's choosing |
+| Append pages to a file per shard, and checkpoint when that reaches a quarter of the pool (chosen) | 600 |
+
+Measured writes and flushes fell from 2,400-3,300/s to 450-1,300/s, nearly all of them the log's, in the first 90 s of traffic. That is
+before the first checkpoints; later samples had 700-2,200/s. The costs: obsolete versions take page cache, and a crash replays about
+two minutes of log instead of 10 s. Consecutive pages, as of a bulk load, still go straight to a checkpoint.

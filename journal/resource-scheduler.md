@@ -1,0 +1,63 @@
+# One scheduler for background work
+
+## Problem
+
+In the reference scenario, 0.3 lost 58 to 62 s of traffic in a restore of 60 s. Copies watched only log syncs and never went
+below 48 MiB/s, catch-up was unpaced, and checkpoints paced themselves.
+
+All figures are single runs on twelve virtual workers with 2 cores. Their hosts stole 0 to 70% of a core, varying by the minute, so
+small differences mean nothing. Builds also gained the page cache and the failure detector between runs, as noted.
+
+## Rooflines
+
+Each of ten survivors sends and receives 2.2 GB. A restore of 40 s, less 2 s of grace, needs 57 MB/s each way.
+
+| resource | capacity | traffic at 26,000/s, on 10 workers | shortest restore |
+|---|---|---|---|
+| disk bytes | 262 MB/s | 36 MB/s | 19 s |
+| network | 127 MB/s, and LZ4 halves the bytes | 1.3 MB/s | 9 s |
+| disk operations | 6,000/s | 6,200/s with 0.3's checkpoints, 3,600/s without | copies need 120/s |
+| CPU | 2 cores | 1.6, of which about 0.6 is the virtual network | about 32 s: a copy takes 0.5 cores per 100 MB/s, and more of the network's |
+
+That last row assumes that traffic tolerates cores that are never idle. It does not.
+
+## Wrong guesses
+
+| guess | test | result |
+|---|---|---|
+| The disk's quota is the bottleneck. | The same run without the quota. | Disruption 58.5 s against 61.9, healthy p99 92 ms against 71. Reads take 0.1 ms either way. The event loop ran 44% of the time and waited 35% for a core: the bottleneck is the CPU. |
+| Thread priorities fix that. | `SCHED_IDLE` for copies, and nice 5 for replay. | The backlog peaked at 3.5 s instead of 8, but the restore took 78 s. Not kept: such a thread can starve while it holds a shard's mutex. |
+| The same, for healthy traffic. | 20 s each, added in turn: `SCHED_BATCH`; nice 10 for replay; a core for the loop alone. | Mean p99 of a second 103 ms before, then 119, 144 and 187. Not kept. |
+| Zstandard saves CPU time in the network. | 16 MB of a shard, on a worker. | 3.3x at 227 MB/s, against LZ4's 1.9x at 481. On paper the totals are equal. Not built. |
+| A target relative to the healthy delay protects traffic. | The first version. | The most overloaded workers had the highest baselines, and so admitted the most. |
+| Slices can be charged when they end. | The first version. | Twelve waiting slices started together, at four times the limit. Admission now charges the mean duration. |
+
+## Each change
+
+| change | its own effect, per worker at 26,000/s |
+|---|---|
+| [Eviction files](checkpoints.md#eviction) | Writes and flushes 2,400-3,300/s to 450-1,300/s; the checkpoint threads 5% of a core to 2.5%. No gain in latency was seen. |
+| Copies bypass the page cache | Reads during a restore 3,300-4,400/s to 2,700-3,300/s, and `kswapd` 4% of a core to under 2%. The new page cache arrived in the same build. |
+| The loop submits a missed read, and retries in its next iteration | 16-18% of a core in waiting threads to under 2%, and 3-6% more on the loop. Healthy p50 22-32 ms to 16-21. A slow disk still gets a thread, and with 16 waiting the loop submits nothing. Before that, a burst of over 256 misses could block it. |
+| A migration is committed at once | Until then each `ROLLBACK TO`, and so each write that missed a page, parsed the schema again: 14% of the loop's samples, and a p99 of 200 ms against 80 after each schema change. The gain was not measured alone. |
+| The longest queue starts first | Before, the source with a high id sent nothing for the first 20 s. Not measured alone. |
+| Paced catch-up; followers replay every 200 ms instead of 50; one pool thread is woken at a time | Not measured alone. |
+
+The first paced catch-up read its whole backlog for each slice, and gained nothing on the leader when the replay's batch
+size cut a slice short. The simulator found the latter.
+
+## Schedulers compared
+
+At 26,000/s, which was 75% or more of these machines' saturation. Even healthy, 0.2 to 5% of requests took over 100 ms.
+
+| scheduler | copy rate per worker | traffic served | restore |
+|---|---|---|---|
+| 0.3: log sync latency, floor of 48 MiB/s | 45 MB/s | 20,000/s | 63 s |
+| Budget, charged afterwards, relative target | 55 MB/s | 18,500/s | 58 s |
+| Budget, target 2.5 ms, floor 0.25 threads | 12-25 MB/s | all for 100 s, with 4% over 100 ms; then 23,500/s | 274 s |
+| Budget, target 5 ms, floor 0.7 threads (chosen) | 50 MB/s | 23,000/s | 75 of 80 shards in 62 s |
+
+None avoids an overload there. The low floor only postponed it, with one placement for four times as long. In the last three
+runs the failure detector also removed the slowest survivor, and in two its placements were rebuilt too.
+
+The disk's limits were seldom the constraint in these runs. They are tested against a model of a volume with a quota.
