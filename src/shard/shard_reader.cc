@@ -55,11 +55,6 @@ Step ShardReader::RunRead(const RequestPointer& request) {
     host_.SchedulePoll(store_.shard_id());
     return Step::kStalled;
   }
-  // A snapshot read may start a commit, which would take the connection from the batch.
-  if (request->is_long && queues_.batch()) {
-    host_.SchedulePoll(store_.shard_id());
-    return Step::kStalled;
-  }
   if (request->is_long) return RunSnapshotRead(request);
 
   storage::Database* database = nullptr;
