@@ -43,11 +43,13 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 
 void Arbiter::SetWorkers(const std::vector<Worker>& ring) {
   std::map<NodeId, Member> previous_members = std::exchange(members_, {});
+  racks_with_down_workers_.clear();
   for (size_t index = 0; index < ring.size(); ++index) {
     const Worker& worker = ring[index];
     Member& member = members_[worker.node_id] = std::move(previous_members[worker.node_id]);
     if (member.worker.incarnation != worker.incarnation) member = {};
     member.worker = worker;
+    if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
     std::set<NodeId> observer_ids;
     for (size_t distance = 1; distance <= std::min(kObserversPerSide, ring.size() - 1);
          ++distance) {
@@ -72,7 +74,9 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
       const auto subject = members_.find(finding.node_id());
       if (subject == members_.end() || agreed.contains(subject->first)) continue;
       const Symptom symptom = FindAgreedSymptom(subject->second, reports);
-      if (symptom != HEALTHY) agreed[subject->first] = symptom;
+      if (symptom == HEALTHY || (symptom != SILENCE && CountsOnlySilence(subject->second)))
+        continue;
+      agreed[subject->first] = symptom;
     }
   }
   std::erase_if(suspects_, [&](const auto& entry) {
@@ -85,7 +89,9 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
     Member& member = members_.at(node_id);
     if (!suspects_.contains(node_id)) {
       if (!admits_suspects) continue;
+      member.is_secondary_suspect = CountsOnlySilence(member);
       suspects_[node_id] = symptom;
+      if (member.is_secondary_suspect) continue;
       if (now_us - member.suspected_until_us > kStablePeriodUs) {
         member.suspicion_count = 0;
         member.slow_time_us = 0;
@@ -94,7 +100,8 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
     } else if (symptom != SILENCE) {
       member.slow_time_us += elapsed_us;
     }
-    member.suspected_until_us = now_us + member.ComputeExtensionUs();
+    if (!member.is_secondary_suspect)
+      member.suspected_until_us = now_us + member.ComputeExtensionUs();
   }
 }
 
@@ -124,6 +131,16 @@ Symptom Arbiter::FindAgreedSymptom(const Member& subject, const Reports& reports
   }
   const bool is_agreed = report_count >= kMinReportCount && 2 * report_count > observer_count;
   return is_agreed || !KINTSUGI_SAFETY_RULE("observers_agree") ? agreed_symptom : HEALTHY;
+}
+
+bool Arbiter::CountsOnlySilence(const Member& subject) const {
+  if (suspects_.contains(subject.worker.node_id)) return subject.is_secondary_suspect;
+  if (!has_degraded_shards_) return false;
+  const std::string& rack = subject.worker.rack;
+  return racks_with_down_workers_.size() > racks_with_down_workers_.count(rack) ||
+         std::ranges::any_of(suspects_, [&](const auto& entry) {
+           return members_.at(entry.first).worker.rack != rack;
+         });
 }
 
 bool Arbiter::IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 // A worker is suspected while most of its observers in other racks, and at least two, report it.
 // Observers that are down or suspected themselves do not count. If more workers are reported than
 // one rack and a tenth of the cluster, the cause is general, and no further one is suspected.
+//
+// While shards wait for repair after a failure in another rack, only silence counts. The survivors
+// are then overloaded, and removing the slowest would add to their load.
 class Arbiter {
  public:
   struct Worker {
@@ -37,6 +41,7 @@ class Arbiter {
   // Call it when the reports or the workers have changed, and periodically.
   void Update(const Reports& reports, int64_t now_us);
 
+  void set_has_degraded_shards(bool value) { has_degraded_shards_ = value; }
   const std::map<NodeId, Symptom>& suspects() const { return suspects_; }
 
  private:
@@ -50,14 +55,18 @@ class Arbiter {
     int suspicion_count = 0;
     int64_t slow_time_us = 0;
     int64_t suspected_until_us = 0;
+    bool is_secondary_suspect = false;  // The suspicion began during another rack's repair.
   };
 
   Symptom FindAgreedSymptom(const Member& subject, const Reports& reports) const;
+  bool CountsOnlySilence(const Member& subject) const;
   bool IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const;
 
   std::map<NodeId, Member> members_;
   std::map<NodeId, Symptom> suspects_;
+  std::set<std::string> racks_with_down_workers_;
   int64_t updated_at_us_ = 0;
+  bool has_degraded_shards_ = false;
 };
 
 }  // namespace kintsugi::health

@@ -126,7 +126,8 @@ void Primary::LogPlacementEvents(const Changes& changes) {
 }
 
 void Primary::UpdateSuspicions() {
-  const std::vector<NodeId> changed_ids = suspicions_.Update();
+  const std::vector<NodeId> changed_ids =
+      suspicions_.Update(!planner_ || planner_->degraded_count() > 0);
   if (changed_ids.empty()) return;
   workers_.SendHealthConfigs();
   for (const NodeId id : changed_ids) {

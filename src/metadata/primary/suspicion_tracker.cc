@@ -8,7 +8,7 @@ namespace kintsugi::metadata {
 SuspicionTracker::SuspicionTracker(PrimaryContext& context, const health::Reports& reports)
     : context_(context), reports_(reports) {
   UpdateWorkers();
-  Update();
+  Update(/*has_degraded_shards=*/true);
 }
 
 void SuspicionTracker::UpdateWorkers() {
@@ -20,7 +20,8 @@ void SuspicionTracker::UpdateWorkers() {
   arbiter_.SetWorkers(ring);
 }
 
-std::vector<NodeId> SuspicionTracker::Update() {
+std::vector<NodeId> SuspicionTracker::Update(bool has_degraded_shards) {
+  arbiter_.set_has_degraded_shards(has_degraded_shards);
   arbiter_.Update(reports_, context_.GetTimeUs());
   std::vector<NodeId> changed_ids;
   std::erase_if(context_.suspected_ids, [&](NodeId id) {

@@ -15,7 +15,7 @@ class SuspicionTracker {
   // Call it after each change of a node, and then call Update().
   void UpdateWorkers();
   // Returns the workers whose suspicion has begun or ended.
-  std::vector<NodeId> Update();
+  std::vector<NodeId> Update(bool has_degraded_shards);
   rpc::HealthConfig MakeHealthConfig(NodeId worker_id) const;
 
  private:

@@ -83,6 +83,23 @@ TEST_F(ArbiterTest, KeepsSuspectingAWorkerThatRelapsesAfterLongSlowness) {
   EXPECT_THAT(UpdateAfter(30'000), IsEmpty());
 }
 
+TEST_F(ArbiterTest, CountsOnlySilenceDuringTheRepairOfAnotherRack) {
+  ring_[1].is_up = false;
+  arbiter_.SetWorkers(ring_);
+  arbiter_.set_has_degraded_shards(true);
+  for (const NodeId observer_id : {3, 5, 6}) AddFinding(observer_id, 1);
+  for (int round = 0; round < 5; ++round) {
+    for (const Symptom symptom : {STALL, SILENCE, NETWORK_DELAY}) {
+      for (auto& [observer_id, datagram] : reports_) {
+        datagram.mutable_report()->mutable_findings(0)->set_symptom(symptom);
+      }
+      EXPECT_EQ(UpdateAfter(1).contains(1), symptom == SILENCE);
+    }
+  }
+  arbiter_.set_has_degraded_shards(false);
+  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1)));
+}
+
 TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
   FailLinks(1);
   UpdateAfter(1);
