@@ -67,5 +67,17 @@ with a forced commit before each long read.
 
 Runs of one build differ by up to 7% even without the first, so they cannot resolve a cost of 2%. The mix
 gains beside scans, which no longer hold writes for a commit, and the scans pay with a replay. Two runs with
-24 readers failed. Their error output was lost, and the cause is unknown: 60 more runs passed, but none
-exceeded 183,000 operations per second.
+24 readers failed, and their error output was lost.
+
+## The failed runs
+
+60 more runs passed, but none exceeded 183,000 operations per second. A race between threads was the wrong
+guess. On an idle machine, at about 280,000 per second, 2 of 6 runs of `5f0b5cb` failed:
+
+- In one, a worker crashed in `PageWriter::WritePage`. A view's replay had dirtied more than its 8 MiB cache,
+  SQLite spilled a page, and a private writer has no `PageStore` to take the pool from. The replay covers the
+  writes since the last commit, so only a high rate reaches that size. `9cf9f5d` takes the pool from the snapshot.
+- The other was stopped after 60 s, without its logs. The same crash on both placements of a shard would
+  explain it, but that is not confirmed.
+
+Six runs of `6c36b60`, at 303,000 to 323,000 per second, passed.
