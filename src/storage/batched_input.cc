@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::storage {
+namespace {
+
+const ShrinkableLimit<uint64_t> kMaxCachedBytes("batched_input.max_cached_bytes", 128 << 20, 1024);
+// A row's view, and its entry in the batch's hash index.
+constexpr uint64_t kRowOverheadBytes = sizeof(RowView) + 16;
+
+}  // namespace
 
 // Every batch is first loaded after its predecessor, which gives its first row id.
 Result<std::shared_ptr<const BatchedInput::Batch>> BatchedInput::LoadBatch(size_t index) {
+  if (index < cached_batches_.size() && cached_batches_[index]) return cached_batches_[index];
   if (last_batch_ && last_batch_->index == index) return last_batch_;
   auto batch = std::make_shared<Batch>();
   batch->index = index;
@@ -17,6 +27,13 @@ Result<std::shared_ptr<const BatchedInput::Batch>> BatchedInput::LoadBatch(size_
   batch->rows = std::make_unique<RowList>(std::move(rows));
   last_batch_ = std::move(batch);
   return last_batch_;
+}
+
+void BatchedInput::CacheBatch(const std::shared_ptr<const Batch>& batch) {
+  cached_batches_.resize(batches_->GetBatchCount());
+  if (cached_batches_[batch->index] || cached_bytes_ >= kMaxCachedBytes) return;
+  cached_batches_[batch->index] = batch;
+  cached_bytes_ += batch->row_set.rows().size() + batch->rows->rows().size() * kRowOverheadBytes;
 }
 
 Result<const BatchedInput::KeyIndex*> BatchedInput::GetKeyIndex(const ColumnIndexes& columns) {
@@ -49,6 +66,7 @@ Status BatchedInput::Scan::Advance() {
     ASSIGN_OR_RETURN(const size_t batch_index, FindNextBatch());
     if (batch_index >= input_->batches_->GetBatchCount()) break;
     ASSIGN_OR_RETURN(batch_, input_->LoadBatch(batch_index));
+    if (filter_->kind == RowFilter::Kind::kKey) input_->CacheBatch(batch_);
     scan_ = RowList::Scan(*batch_->rows, *filter_);
     next_batch_index_ = batch_index + 1;
   }

@@ -30,12 +30,16 @@ class BatchedInput {
   using KeyIndex = std::vector<std::pair<uint64_t, size_t>>;
 
   Result<std::shared_ptr<const Batch>> LoadBatch(size_t index);
+  void CacheBatch(const std::shared_ptr<const Batch>& batch);
   Result<const KeyIndex*> GetKeyIndex(const ColumnIndexes& columns);
 
   const InputBatches* batches_;
   // Of the batches that were loaded so far, and of the next one.
   std::vector<uint64_t> first_row_ids_ = {1};
   std::shared_ptr<const Batch> last_batch_;
+  // By index, or null. Scans by key would otherwise decode a whole batch for each row.
+  std::vector<std::shared_ptr<const Batch>> cached_batches_;
+  uint64_t cached_bytes_ = 0;
   std::map<ColumnIndexes, KeyIndex> key_indexes_;
 };
 

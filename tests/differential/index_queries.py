@@ -62,7 +62,7 @@ class IndexQueryGenerator:
             query += f" WHERE {self.generate_condition(table, alias, [], depth - 1)}"
         if self._chance(0.2):
             positions = ", ".join(str(index + 1) for index in range(len(items)))
-            query += f" ORDER BY {positions} LIMIT 4 OFFSET 1"
+            query += f" ORDER BY {positions} LIMIT {self._random.choice([4, 4, 20000])} OFFSET 1"
         test = self._random.choice(["({}) IN ({})"] * 3 + ["({}) NOT IN ({})",
                                                            "(({}) IN ({})) IS NULL"])
         return f"({test.format(', '.join(operands), query)})"
@@ -87,10 +87,28 @@ class IndexQueryGenerator:
                       f"({sql} < {first} OR {first} = {sql})"]
         return f"({self._random.choice(tests)})"
 
+    def _generate_join_equality(self, columns, outer_scope):
+        """Equates any column, or an expression of it, with an outer one. May repeat it in an OR."""
+        sql, type_name = self._random.choice(columns)
+        if self._chance(0.3):
+            sql = f"coalesce({sql}, {self._generate_operand(type_name, columns)})"
+        operator = self._random.choice(["=", "=", "=", "IS NOT DISTINCT FROM"])
+        operands = [sql, self._generate_operand(type_name, outer_scope)]
+        arms = []
+        for _ in range(self._random.choice([1, 1, 2, 3])):
+            tests = [self._generate_key_test(self._random.choice(scope), [], True)
+                     for scope in (columns, outer_scope) if self._chance(0.5)]
+            tests.append(f"({f' {operator} '.join(self._random.sample(operands, 2))})")
+            self._random.shuffle(tests)
+            arms.append(" AND ".join(tests))
+        return f"({' OR '.join(arms)})"
+
     def generate_condition(self, table, alias, outer_scope, depth=2):
         """Returns a condition that an index of `table` can serve, given the outer columns."""
         draw = self._random.random() if depth > 0 else 1
         columns = table.list_columns(alias)
+        if outer_scope and self._chance(0.35):
+            return self._generate_join_equality(columns, outer_scope)
         if draw < 0.25:
             left, right = (self.generate_condition(table, alias, outer_scope, depth - 1)
                            for _ in range(2))
@@ -171,6 +189,7 @@ class IndexQueryGenerator:
         directions = random.choice([[""], [" DESC"], ["", " DESC"], [" NULLS FIRST"],
                                     [" DESC NULLS LAST"]])
         order = ", ".join(f"{index + 1}{random.choice(directions)}" for index in range(len(values)))
-        limit = random.choice(["", "", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1"])
+        limit = random.choice(["", "", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1", " OFFSET 2",
+                               " LIMIT 20000", " LIMIT 20000 OFFSET 1"])
         return Statement("query", f"SELECT {', '.join(values)} {source}{group_by} "
                                   f"ORDER BY {order}{limit}", is_ordered=True)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/generator/access_paths.h"
 #include "sql/generator/sql_generator.h"
 
 // Conditions, in the forms that SQLite 3.40 plans correctly. See journal/sqlite-planner.md.
@@ -96,6 +97,13 @@ void SqlGenerator::JoinSubqueryRows(const Expression& membership, Block* block) 
 }
 
 SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
+  if (IsUniqueLookup(filter, fixed_variables_)) {
+    const VariableSet& columns = filter.children[0]->used_variables;
+    fixed_variables_.insert(columns.begin(), columns.end());
+  } else if (!planned_relations_.contains(&filter) &&
+             NeedsTemporaryIndex(filter, {}, fixed_variables_)) {
+    return BuildRepeatedSearch(filter);
+  }
   const Relation& child = *filter.children[0];
   Block block = BuildOpen(child);
   for (const ExpressionPtr& condition : filter.conditions) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/generator/access_paths.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/parser.h"
+#include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -26,6 +28,26 @@ bool IsFilteredTable(const Relation& relation) {
 
 bool NeedsPacking(const Relation& relation, const VariableSet& preceding_variables) {
   return !IsFilteredTable(relation) && Intersects(GetFreeVariables(relation), preceding_variables);
+}
+
+bool IsInnerLoop(const Relation& relation) {
+  return (relation.kind == Kind::kFilter ? *relation.children[0] : relation).is_inner_loop;
+}
+
+// An index serves a comparison with a table's column only if its key has the same affinity.
+std::string AddAffinity(const std::string& sql, types::Oid type) {
+  const types::StorageClass storage_class = types::GetTypeInfo(type).storage_class;
+  if (storage_class == types::StorageClass::kInteger)
+    return fmt::format("CAST({} AS INTEGER)", sql);
+  return storage_class == types::StorageClass::kText ? fmt::format("CAST({} AS TEXT)", sql) : sql;
+}
+
+// Returns a query with the rows of `select`, for which SQLite estimates 1,000 more. The OFFSET
+// keeps SQLite from merging it into its parent.
+std::string RaiseRowEstimate(const std::string& select, size_t column_count) {
+  const std::vector<std::string_view> nulls(column_count, "NULL");
+  return fmt::format("{} UNION ALL SELECT {} FROM {} WHERE 0 LIMIT -1 OFFSET 0", select,
+                     fmt::join(nulls, ", "), RenderRowSet(0, 1));
 }
 
 }  // namespace
@@ -57,21 +79,94 @@ SqlGenerator::Block SqlGenerator::BuildLateral(const Relation& relation) {
   return BindColumns(types::RenderUnpackRows(packed), columns);
 }
 
+// SQLite builds no automatic index on a WITHOUT ROWID table, a virtual table or an expression.
+SqlGenerator::Block SqlGenerator::BuildTemporaryIndex(const Relation& relation,
+                                                      ExpressionList* join_conditions) {
+  const bool is_filter = relation.kind == Kind::kFilter;
+  const Relation& source = is_filter ? *relation.children[0] : relation;
+  const VariableSet& variables = source.used_variables;
+  Relation local_filter{.kind = Kind::kFilter, .children = relation.children};
+  ExpressionList correlated_conditions;
+  VariableSet outputs = relation.used_variables;
+  for (const ExpressionPtr& condition : is_filter ? relation.conditions : ExpressionList()) {
+    const bool is_local = Includes(variables, GetFreeVariables(*condition));
+    (is_local ? local_filter.conditions : correlated_conditions).push_back(condition);
+    if (!is_local) outputs = variables;
+  }
+  const bool has_column_affinities =
+      source.kind == Kind::kTable && source.table->kind() != catalog::TABLE_REFERENCE;
+  std::vector<Definition> keys;
+  std::vector<VariableId> columns(outputs.begin(), outputs.end());
+  for (ExpressionList* conditions : {join_conditions, &correlated_conditions}) {
+    for (ExpressionPtr& condition : *conditions) {
+      const std::optional<size_t> key_index = FindLookupKey(*condition, variables);
+      if (!key_index) continue;
+      ExpressionList operands = condition->arguments;
+      ExpressionPtr& key = operands[*key_index];
+      if (key->kind == Expression::Kind::kVariable && has_column_affinities) continue;
+      columns.push_back(context_->AddDefinition(key, &keys));
+      key = context_->MakeReference(columns.back());
+      condition = ReplaceArguments(condition, std::move(operands));
+    }
+  }
+  const std::string name = AddStatementEntry([&] {
+    Block rows = is_filter ? BuildFilter(local_filter) : BuildOpen(source);
+    for (const auto& [variable, key] : keys) {
+      AddComputed(variable, key, &rows);
+      bindings_[variable].sql = AddAffinity(bindings_[variable].sql, key->type.oid);
+    }
+    // After an equality filter, SQLite would expect too few rows to index them.
+    const std::string select =
+        RaiseRowEstimate(RenderSelect(rows, GetTexts(columns)), columns.size());
+    return AddWithEntry(select, columns.size(), "", "MATERIALIZED ");
+  });
+  Block scan = BindColumns(name, columns);
+  if (checks_work_) scan.conditions.emplace_back("kintsugi_check_work()");
+  AddConditions(correlated_conditions, &scan.conditions);
+  return scan;
+}
+
+// SQLite may not know that a subquery is repeated, as in UPDATE's SET. An outer loop of one row
+// makes it expect many searches.
+SqlGenerator::Block SqlGenerator::BuildRepeatedSearch(const Relation& filter) {
+  ExpressionList no_join_conditions;
+  Block block = BuildTemporaryIndex(filter, &no_join_conditions);
+  const std::string row = AddStatementEntry(
+      [&] { return AddWithEntry(RaiseRowEstimate("SELECT NULL", 1), 1, "", "MATERIALIZED "); });
+  block.from = fmt::format("{} CROSS JOIN {}", row, block.from);
+  ++block.table_count;
+  return block;
+}
+
+SqlGenerator::Block SqlGenerator::BuildJoinOperand(const Relation& operand,
+                                                   const VariableSet& preceding_variables,
+                                                   bool needs_index,
+                                                   ExpressionList* join_conditions) {
+  if (NeedsPacking(operand, preceding_variables)) return BuildLateral(operand);
+  if (needs_index) return BuildTemporaryIndex(operand, join_conditions);
+  planned_relations_.insert(&operand);
+  return BuildOpen(operand);
+}
+
 SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
   Block result;
   VariableSet preceding_variables;
-  for (const RelationPtr& child : join.children) {
-    Block block =
-        NeedsPacking(*child, preceding_variables) ? BuildLateral(*child) : BuildOpen(*child);
+  ExpressionList conditions = join.conditions;
+  std::vector<JoinLoop> loops = ChooseJoinOrder(join, fixed_variables_);
+  std::vector<std::string> from_items;
+  bool has_fixed_order = false;
+  for (size_t i = 0; i < join.children.size(); ++i) {
+    const RelationPtr& child = join.children[i];
+    const bool needs_index =
+        std::ranges::find(loops, i, &JoinLoop::child_index)->path == AccessPath::kTemporaryIndex;
+    has_fixed_order |=
+        IsInnerLoop(*child) || Intersects(GetFreeVariables(*child), preceding_variables);
+    Block block = BuildJoinOperand(*child, preceding_variables, needs_index, &conditions);
     if (block.table_count > 1 && result.table_count + block.table_count > kMaxMergedTableCount) {
       block = Wrap(block, child->used_variables);
     }
-    if (!result.from.empty() && !block.from.empty()) {
-      const Relation& rows = child->kind == Kind::kFilter ? *child->children[0] : *child;
-      // SQLite does not reorder a CROSS JOIN.
-      result.from += rows.is_inner_loop ? " CROSS JOIN " : ", ";
-    }
-    result.from += block.from;
+    from_items.push_back(block.from);
+
     result.conditions.insert(result.conditions.end(), block.conditions.begin(),
                              block.conditions.end());
     result.table_count += block.table_count;
@@ -79,16 +174,29 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
     result.has_work_table |= block.has_work_table;
     preceding_variables.insert(child->used_variables.begin(), child->used_variables.end());
   }
-  AddConditions(join.conditions, &result.conditions);
+  if (has_fixed_order || std::ranges::none_of(loops, &JoinLoop::is_order_forced)) {
+    std::ranges::sort(loops, {}, &JoinLoop::child_index);
+  }
+  for (const auto& [index, path, is_order_forced] : loops) {
+    if (!result.from.empty() && !from_items[index].empty()) {
+      // SQLite does not reorder a CROSS JOIN.
+      const bool is_inner_loop =
+          (is_order_forced && !has_fixed_order) || IsInnerLoop(*join.children[index]);
+      result.from += is_inner_loop ? " CROSS JOIN " : ", ";
+    }
+    result.from += from_items[index];
+  }
+  AddConditions(conditions, &result.conditions);
   return result;
 }
 
 SqlGenerator::Block SqlGenerator::BuildLeftJoin(const Relation& left, const Relation& right,
-                                                const ExpressionList& conditions) {
+                                                ExpressionList conditions) {
   Block result = BuildOpen(left);
   if (result.from.empty()) result = Wrap(result, left.used_variables);
   Block nullable =
-      NeedsPacking(right, left.used_variables) ? BuildLateral(right) : BuildOpen(right);
+      BuildJoinOperand(right, left.used_variables,
+                       NeedsTemporaryIndex(right, conditions, fixed_variables_), &conditions);
   if (nullable.table_count != 1 || nullable.has_computed) {
     nullable = Wrap(nullable, right.used_variables);
   }
@@ -111,11 +219,14 @@ SqlGenerator::Block SqlGenerator::BuildFullJoin(const Relation& join) {
   const std::string first = RenderSelect(matched, GetTexts(columns));
 
   Block unmatched = BuildOpen(right);
-  unmatched.conditions.push_back("NOT EXISTS " + RenderSubquery([&] {
-                                   Block candidates = BuildOpen(left);
-                                   AddConditions(join.conditions, &candidates.conditions);
-                                   return RenderSelect(candidates, {});
-                                 }));
+  unmatched.conditions.push_back(
+      "NOT EXISTS " + RenderSubquery([&] {
+        ExpressionList conditions = join.conditions;
+        Block candidates = BuildJoinOperand(
+            left, {}, NeedsTemporaryIndex(left, conditions, fixed_variables_), &conditions);
+        AddConditions(conditions, &candidates.conditions);
+        return RenderSelect(candidates, {});
+      }));
   for (const VariableId variable : left.used_variables) bindings_[variable] = {"NULL"};
   const std::string second = RenderSelect(unmatched, GetTexts(columns));
   return BindColumns(

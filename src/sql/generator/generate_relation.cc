@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/generator/access_paths.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/parser.h"
 #include "sql/tree/table_layout.h"
@@ -19,11 +20,43 @@ constexpr size_t kMaxOperatorCount = 20'000;
 constexpr size_t kMaxCompoundTermCount = 500;
 // Keeps the sum of LIMIT and OFFSET within 64 bits.
 constexpr int64_t kMaxRowCount = int64_t{1} << 61;
+// Under a LIMIT, SQLite sorts by inserting into a B-tree, which is slow once that exceeds its
+// cache.
+constexpr int64_t kMaxTreeSortRowCount = 10'000;
+
+// Does not tie a template to its literal, so the plan must be right for either result.
+bool IsLargeRowCount(const ExpressionPtr& count) {
+  return count != nullptr && count->kind == Expression::Kind::kConstant &&
+         (count->value.is_null() || count->value.integer() > kMaxTreeSortRowCount);
+}
+
+bool MaySortManyRows(const Relation& order) {
+  const auto is_repeatable = [](const ExpressionPtr& count) {
+    return count == nullptr || (!IsVolatile(*count) && !ContainsSubquery(*count));
+  };
+  return (order.offset != nullptr || IsLargeRowCount(order.limit)) && is_repeatable(order.limit) &&
+         is_repeatable(order.offset);
+}
 
 // Keeps SQLite from merging a subquery into its parent, which MATERIALIZED does not.
 void AddFence(std::string* limit) {
   if (limit->empty()) *limit = "-1";
   if (limit->find(" OFFSET ") == std::string::npos) *limit += " OFFSET 0";
+}
+
+// Returns the key of whose order `relation` needs only the first rows, or null.
+ExpressionPtr FindLimitingKey(const Relation& relation) {
+  if (relation.limit != nullptr && !relation.order_keys.empty())
+    return relation.order_keys[0].expression;
+  if (relation.kind != Kind::kAggregate || !relation.keys.empty() ||
+      relation.definitions.size() != 1) {
+    return nullptr;
+  }
+  const Expression& aggregate = *relation.definitions[0].expression;
+  const types::Function* function = aggregate.call.function;
+  const bool is_extreme =
+      function != nullptr && (function->name == "min" || function->name == "max");
+  return is_extreme ? aggregate.arguments[0] : nullptr;
 }
 
 bool MaySkipChildren(const Relation& relation) {
@@ -131,6 +164,14 @@ std::string SqlGenerator::AddWithEntry(const std::string& select, size_t column_
   for (size_t i = 2; i <= column_count; ++i) columns += fmt::format(", c{}", i);
   with_entries_.back().push_back(
       fmt::format("{}({}) AS {}({})", name, columns, materialization, select));
+  return name;
+}
+
+std::string SqlGenerator::AddStatementEntry(const std::function<std::string()>& add_entry) {
+  std::vector<std::vector<std::string>> inner(with_entries_.begin() + 1, with_entries_.end());
+  with_entries_.resize(1);
+  std::string name = add_entry();
+  with_entries_.insert(with_entries_.end(), inner.begin(), inner.end());
   return name;
 }
 
@@ -267,13 +308,7 @@ SqlGenerator::Block SqlGenerator::BuildCommonTable(const Relation& reference) {
   };
   if (IsCorrelated(*table.body)) return BindColumns(add_entry(), columns);
   std::string& name = common_table_names_[&table];
-  if (name.empty()) {
-    // The entry goes into the statement's own WITH clause, which every reference can see.
-    std::vector<std::vector<std::string>> inner(with_entries_.begin() + 1, with_entries_.end());
-    with_entries_.resize(1);
-    name = add_entry();
-    with_entries_.insert(with_entries_.end(), inner.begin(), inner.end());
-  }
+  if (name.empty()) name = AddStatementEntry(add_entry);
   return BindColumns(name, columns);
 }
 
@@ -392,7 +427,51 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
     block.limit +=
         (order.keeps_offset_rows ? " + " : " OFFSET ") + RenderRowCount(order.offset, false);
   }
+  if (terms.empty() || order.used_variables.empty() || with_entries_.size() > 1 ||
+      !MaySortManyRows(order)) {
+    return block;
+  }
+  if (order.limit == nullptr) {
+    block = WrapMergeSort(block, order.used_variables);
+  } else if (!std::exchange(has_adaptive_sort_, true)) {
+    // Only once, because each nested one would double the statement.
+    block = WrapAdaptiveSort(block, order);
+  }
+  AddFence(&block.limit);
   return block;
+}
+
+SqlGenerator::Block SqlGenerator::WrapMergeSort(Block block, const VariableSet& variables) {
+  const std::vector<VariableId> columns(variables.begin(), variables.end());
+  const std::string limit = std::exchange(block.limit, "");
+  Block sorted =
+      BindColumns(AddWithEntry(RenderSelect(block, GetTexts(columns)), columns.size()), columns);
+  sorted.limit = limit;
+  AddFence(&sorted.limit);
+  // SQLite does not merge a sorted subquery into a query whose select list has a call.
+  std::string& first_column = bindings_[columns[0]].sql;
+  first_column = fmt::format("coalesce({}, NULL)", first_column);
+  return Wrap(sorted, variables);
+}
+
+// The row counts may be parameters, so the statement has both sorts and runs one.
+SqlGenerator::Block SqlGenerator::WrapAdaptiveSort(const Block& block, const Relation& order) {
+  const VariableSet& variables = order.used_variables;
+  const std::vector<VariableId> columns(variables.begin(), variables.end());
+  const std::string limit = RenderRowCount(order.limit, true);
+  const std::string offset = RenderRowCount(order.offset, false);
+  const std::map<VariableId, Binding> block_bindings = bindings_;
+  std::vector<std::string> selects;
+  for (const bool is_large : {false, true}) {
+    bindings_ = block_bindings;
+    Block branch = block;
+    branch.conditions.push_back(
+        fmt::format("({} + {} {} {})", limit, offset, is_large ? ">" : "<=", kMaxTreeSortRowCount));
+    branch = is_large ? WrapMergeSort(branch, variables) : Wrap(branch, variables);
+    selects.push_back(RenderSelect(branch, GetTexts(columns)));
+  }
+  return BindColumns(AddWithEntry(selects[0] + " UNION ALL " + selects[1], columns.size()),
+                     columns);
 }
 
 SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
@@ -439,6 +518,10 @@ SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
   }
   if (!status_.ok()) return {};
   if (environment_->IsInput(relation)) return BuildInput(relation);
+  if (const ExpressionPtr key = FindLimitingKey(relation)) {
+    // Such a scan stops at its first matches, where a temporary index would return all.
+    planned_relations_.insert(FindOrderedScan(*relation.children[0], key));
+  }
   const size_t outer_depth = conditional_depth_;
   if (MaySkipChildren(relation)) ++conditional_depth_;
   Block block = BuildOperator(relation);

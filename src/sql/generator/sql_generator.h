@@ -111,6 +111,9 @@ class SqlGenerator {
   Block BuildCompute(const Relation& compute);
   Block BuildAggregation(const Relation& relation);
   Block BuildOrder(const Relation& order);
+  // These take a block with ORDER BY and LIMIT, and return a scan of its rows in that order.
+  Block WrapMergeSort(Block block, const VariableSet& variables);
+  Block WrapAdaptiveSort(const Block& block, const Relation& order);
   Block BuildSetOperation(const Relation& operation);
   void AddComputed(VariableId variable, const ExpressionPtr& expression, Block* block);
   std::string RenderRowCount(const ExpressionPtr& count, bool is_limit);
@@ -119,6 +122,8 @@ class SqlGenerator {
   // Chooses a name if `name` is empty. Returns the name.
   std::string AddWithEntry(const std::string& select, size_t column_count, std::string name = "",
                            std::string_view materialization = "");
+  // Runs `add_entry` on the statement's own WITH clause, which every subquery can see.
+  std::string AddStatementEntry(const std::function<std::string()>& add_entry);
   // Turns `block` into an entry of the WITH clause, and returns a scan of that entry.
   Block Wrap(const Block& block, const VariableSet& variables);
   std::string RenderSelect(const Block& block, const std::vector<std::string>& columns);
@@ -137,10 +142,15 @@ class SqlGenerator {
 
   // generate_join.cc
   Block BuildInnerJoin(const Relation& join);
-  Block BuildLeftJoin(const Relation& left, const Relation& right,
-                      const ExpressionList& conditions);
+  Block BuildLeftJoin(const Relation& left, const Relation& right, ExpressionList conditions);
   Block BuildFullJoin(const Relation& join);
+  Block BuildJoinOperand(const Relation& operand, const VariableSet& preceding_variables,
+                         bool needs_index, ExpressionList* join_conditions);
+  Block BuildRepeatedSearch(const Relation& filter);
   Block BuildLateral(const Relation& relation);
+  // Materializes `relation`, so that SQLite can index it. Rewrites the equalities of
+  // `join_conditions` to compare the materialized keys.
+  Block BuildTemporaryIndex(const Relation& relation, ExpressionList* join_conditions);
 
   // generate_expression.cc
   std::string Render(const ExpressionPtr& expression, Usage usage = Usage::kValue);
@@ -181,12 +191,15 @@ class SqlGenerator {
   std::vector<std::vector<std::string>> with_entries_{1};
   std::map<const CommonTable*, std::string> common_table_names_;
   std::map<VariableId, std::string> work_table_names_;
+  VariableSet fixed_variables_;  // Columns of scans that return at most one row in the statement.
+  std::set<const Relation*> planned_relations_;  // A parent has chosen their access path.
   size_t name_count_ = 0;
   size_t operator_count_ = 0;
   size_t conditional_depth_ = 0;  // The enclosing constructs that may skip the current operator.
   bool is_in_condition_ = false;
   bool inlines_literals_ = false;
   bool is_index_definition_ = false;
+  bool has_adaptive_sort_ = false;
   bool checks_work_ = false;
   VariableId restricted_key_ = 0;
   size_t key_input_number_ = 0;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/planner/disjunctions.h"
 #include "sql/planner/implied_equalities.h"
 #include "sql/planner/normalize.h"
 
@@ -77,20 +78,6 @@ int FindReadChild(const Expression& condition, const std::vector<VariableSet>& c
     found = static_cast<int>(i);
   }
   return found;
-}
-
-// Whether `condition` cannot fail on a row, and is the same for equal values such as 1 and 1.0.
-bool OnlyComparesVariables(const Expression& condition) {
-  return !ContainsNode(condition, [](const Expression& node) {
-    if (node.kind == Expression::Kind::kCast && node.type.typmod < 0) {
-      const auto cast = types::FindCast(node.arguments[0]->type.oid, node.type.oid);
-      if (cast && cast->is_identity && types::GetCollation(node.arguments[0]->type.oid).empty())
-        return false;
-    }
-    const bool computes = node.kind == Expression::Kind::kCast || IsHostNode(node) ||
-                          (node.call.function != nullptr && node.call.function->comparison.empty());
-    return computes && !GetFreeVariables(node).empty();
-  });
 }
 
 // Whether a tree of set operations has an EXCEPT, into which PostgreSQL moves no condition.
@@ -185,6 +172,12 @@ class ConditionPusher {
       const bool can_push =
           join->kind == Kind::kInnerJoin ? child >= 0 : join->kind == Kind::kLeftJoin && child == 1;
       (can_push ? (*pushed)[child] : join->conditions).push_back(condition);
+      if (can_push || join->kind != Kind::kInnerJoin) continue;
+      for (size_t i = 0; i < variables.size(); ++i) {
+        if (const ExpressionPtr restriction = DeriveRestriction(*condition, variables[i])) {
+          (*pushed)[i].push_back(restriction);
+        }
+      }
     }
     return remaining;
   }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/planner/disjunctions.h"
 #include "sql/planner/normalize.h"
 #include "sql/tree/constant.h"
 #include "types/array.h"
@@ -93,6 +94,9 @@ class Simplifier {
                          *slot == relation->function ? SimplifyArguments(*slot) : Simplify(*slot));
       }
       *slot = result;
+    }
+    for (ExpressionPtr& condition : relation->conditions) {
+      condition = FactorDisjunctions(condition, context_);
     }
     for (const RelationPtr& child : relation->children) RETURN_IF_ERROR(Simplify(child.get()));
     if (relation->kind == Relation::Kind::kValues && relation->rows.size() > 1) {
