@@ -115,7 +115,7 @@ In a separate series, 10,000 connections reached 49,766 / 45,948 / 60,273 operat
 
 ## Joins on a column without an index
 
-Not fixed. A self-join of 24,000 rows on such a column took 18 ms in a table without a primary key, and over 5 s in one
+[Fixed later](joins-and-offsets.md). A self-join of 24,000 rows on such a column took 18 ms in a table without a primary key, and over 5 s in one
 with it. A table with a primary key is `WITHOUT ROWID`, and SQLite 3.40 builds no automatic index on those: 6,000 rows
 took 1.1 s against 3 ms in SQLite alone. A join with `generate_series` or `unnest` is as slow, and a materialized
 `WITH` query on one side did not help. With an index it takes 16 ms.

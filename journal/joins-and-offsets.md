@@ -1,0 +1,38 @@
+# Joins without an index, and large offsets
+
+## Problem
+
+Four ordinary shapes took minutes where PostgreSQL takes milliseconds or seconds. All four come from SQLite 3.40's planner.
+
+| shape | cause | change |
+|---|---|---|
+| An equality join or correlated subquery without an index | SQLite builds no automatic index on a `WITHOUT ROWID` table, a virtual table or an expression. | `generator/access_paths.cc` finds the join order that needs the fewest temporary indexes. Those operands are materialized with their keys, and SQLite indexes the copy. |
+| Many tables, with filtered reference tables | `kintsugi_rows` estimates 2 rows for any equality. So SQLite put 67 products in the outer loop and scanned the shard for each. | A row set from which the other tables cannot be searched is forced into an inner loop. |
+| A join condition in each operand of `OR` | Neither planner saw an equality. | `planner/disjunctions.cc` factors it out, and derives a filter for each table. |
+| `ORDER BY ... OFFSET` | Under a `LIMIT`, SQLite sorts by inserting into a B-tree, and `OFFSET` needs a `LIMIT`. | Above 10,000 rows, a subquery without a limit uses the merge sort. Counts may be parameters, so the statement has both sorts and a guard. |
+
+## Figures
+
+`bench/compare/compare.py --parcels 1000 --server-cores 0-6 --client-cores 7 joins offsets` on an 8-core VM with 24 shards, in
+milliseconds. The timeout is 10 s. Every result equalled PostgreSQL's, where it finished.
+
+FIGURES
+
+## Failed attempts and wrong guesses
+
+- **A materialized `WITH` query alone** does nothing. SQLite merges it unless it has an `OFFSET`. Its index needs the affinity of the
+  other operand, so keys get a `CAST`. SQLite made the copy the outer loop of a function, so the order is forced. And it
+  does not know that `UPDATE ... SET` repeats a subquery, so a one-row outer loop with a high estimate precedes the copy.
+- **Any condition on an indexed column counted as an index search.** That left `a.x = b.x AND a.id < b.id` quadratic. A join now needs two bounds.
+- **We expected SQLite to index every grouped subquery.** It does not for a key without affinity, such as `count(*)`.
+- **A copy in the subquery's own `WITH` clause** overflowed SQLite's parser stack in a generated statement. Copies are now in the statement's clause.
+- **Not tried: other estimates for `kintsugi_rows`.** A statement that 0.3 logged must replay with the same plan.
+
+A subquery for the first rows in an index's order gets no temporary index: the scan stops at its first match, where the index would return the whole group.
+
+## Left
+
+- The temporary index is a B-tree that one thread fills in random order; its functions lead the self-join's profile. A hash table would need a new virtual table.
+- An index that serves part of a join's equalities is trusted, so a join on the distribution column and an unindexed one is quadratic within a key.
+- A search of a spilled intermediate result decoded a 256 KiB batch for each row. Searched batches are now cached, up to 128 MiB for each input. Beyond that the cost remains. This was not timed.
+- Multi-shard updates are unchanged: see [slow-corners.md](slow-corners.md).
