@@ -9,7 +9,7 @@ Four ordinary shapes took minutes where PostgreSQL takes milliseconds or seconds
 | An equality join or correlated subquery without an index | SQLite builds no automatic index on a `WITHOUT ROWID` table, a virtual table or an expression. | `generator/access_paths.cc` finds the join order that needs the fewest temporary indexes. Those operands are materialized with their keys, and SQLite indexes the copy. |
 | Many tables, with filtered reference tables | `kintsugi_rows` estimates 2 rows for any equality. So SQLite put 67 products in the outer loop and scanned the shard for each. | A row set from which the other tables cannot be searched is forced into an inner loop. |
 | A join condition in each operand of `OR` | Neither planner saw an equality. | `planner/disjunctions.cc` factors it out, and derives a filter for each table. |
-| `ORDER BY ... OFFSET` | Under a `LIMIT`, SQLite sorts by inserting into a B-tree, and `OFFSET` needs a `LIMIT`. | Above 10,000 rows, a subquery without a limit uses the merge sort. Counts may be parameters, so the statement has both sorts and a guard. |
+| `ORDER BY ... OFFSET` | Under a `LIMIT`, SQLite sorts by inserting into a B-tree, and `OFFSET` needs a `LIMIT`. | Above 10,000 rows, a subquery without a limit uses the merge sort. Counts may be parameters, so the statement has both sorts and gives one of them `LIMIT 0`. |
 
 ## Figures
 
@@ -26,6 +26,7 @@ FIGURES
 - **Any condition on an indexed column counted as an index search.** That left `a.x = b.x AND a.id < b.id` quadratic. A join now needs two bounds.
 - **We expected SQLite to index every grouped subquery.** It does not for a key without affinity, such as `count(*)`.
 - **A copy in the subquery's own `WITH` clause** overflowed SQLite's parser stack in a generated statement. Copies are now in the statement's clause.
+- **A `WHERE` guard chose between the two sorts.** SQLite tested it on each row, so the unused sort scanned the table, and a small offset cost 45% more CPU time.
 - **Not tried: other estimates for `kintsugi_rows`.** A statement that 0.3 logged must replay with the same plan.
 
 A subquery for the first rows in an index's order gets no temporary index: the scan stops at its first match, where the index would return the whole group.

@@ -31,6 +31,11 @@ bool IsLargeRowCount(const ExpressionPtr& count) {
 }
 
 bool MaySortManyRows(const Relation& order) {
+  const auto is_always_small = [](const ExpressionPtr& count) {
+    return count != nullptr && count->kind == Expression::Kind::kConstant &&
+           !count->DependsOnLiteral() && !IsLargeRowCount(count);
+  };
+  if (is_always_small(order.limit) && is_always_small(order.offset)) return false;
   const auto is_repeatable = [](const ExpressionPtr& count) {
     return count == nullptr || (!IsVolatile(*count) && !ContainsSubquery(*count));
   };
@@ -465,8 +470,11 @@ SqlGenerator::Block SqlGenerator::WrapAdaptiveSort(const Block& block, const Rel
   for (const bool is_large : {false, true}) {
     bindings_ = block_bindings;
     Block branch = block;
-    branch.conditions.push_back(
-        fmt::format("({} + {} {} {})", limit, offset, is_large ? ">" : "<=", kMaxTreeSortRowCount));
+    // LIMIT 0 reads no row, whereas a condition would be tested on each.
+    const std::string is_chosen =
+        fmt::format("({} + {} {} {})", limit, offset, is_large ? ">" : "<=", kMaxTreeSortRowCount);
+    branch.limit = fmt::format("{0} * {1} {2} {0} * {3}", is_chosen, limit,
+                               order.keeps_offset_rows ? "+" : "OFFSET", offset);
     branch = is_large ? WrapMergeSort(branch, variables) : Wrap(branch, variables);
     selects.push_back(RenderSelect(branch, GetTexts(columns)));
   }

@@ -92,5 +92,12 @@ TEST_F(AccessPathsTest, OnePlanServesSmallAndLargeOffsets) {
   EXPECT_EQ(RunQuery("SELECT body FROM labels ORDER BY body::int DESC OFFSET 11998"), "2;1");
 }
 
+TEST_F(AccessPathsTest, SmallOffsetInIndexOrderReadsNoLaterRow) {
+  ASSERT_EQ(RunQuery("INSERT INTO memos SELECT generate_series(1, 9)"), "count 9");
+  const char* query = "SELECT id FROM memos WHERE 9 / (9 - id) > 0 ORDER BY id LIMIT 2 OFFSET $1";
+  EXPECT_EQ(RunQuery(query, {Value::Integer(3)}), "4;5");
+  EXPECT_EQ(RunQuery(query, {Value::Integer(7)}), "error 22012");
+}
+
 }  // namespace
 }  // namespace kintsugi::sql
