@@ -16,7 +16,26 @@ Four ordinary shapes took minutes where PostgreSQL takes milliseconds or seconds
 `bench/compare/compare.py --parcels 1000 --server-cores 0-6 --client-cores 7 joins offsets` on an 8-core VM with 24 shards, in
 milliseconds. The timeout is 10 s. Every result equalled PostgreSQL's, where it finished.
 
-FIGURES
+The new version alternated with PostgreSQL; 0.3.0 ran once, earlier. "Reference" and "distributed" are the kinds of the product and buyer tables.
+
+| query | 0.3.0 | now | PostgreSQL |
+|---|---|---|---|
+| 8 tables, reference | timeout | 41 / 47 / 38 | 40 / 45 / 44 |
+| 8 tables, distributed | 47 | 42 / 54 / 51 | 43 / 46 / 44 |
+| condition in each `OR` operand, reference | timeout | 26 / 37 / 33 | 35 / 38 / 37 |
+| the same, distributed | timeout | 31 / 38 / 35 | 41 / 44 / 35 |
+| self-join of 24,000 rows | timeout | 54 / 58 / 53 | 22 / 23 / 25 |
+| left join on numeric expressions | timeout | 52 / 93 / 79 | 41 / 41 / 42 |
+| correlated subquery | timeout | 71 / 70 / 44 | timeout |
+| join across shards | 86 | 70 / 86 / 71 | 85 / 85 / 102 |
+| `NOT EXISTS` across shards | 188 | 161 / 170 / 183 | 45 / 56 / 69 |
+| all 300,000 sale lines, reference | 59 | 73 / 76 / 56 | 61 / 91 / 81 |
+| the same, distributed | 175 | 272 / 180 / 335 | 71 / 108 / 68 |
+| 5 million rows, `OFFSET 4999990` | timeout | 6,498 / 6,053 / timeout / 7,716 | 4,712 / 5,662 |
+| `LIMIT 10 OFFSET 2500000` | 8,757 | 4,440 / 4,023 / 5,235 / 4,041 | 3,215 / 4,132 |
+
+An earlier run of PostgreSQL was faster: 13 for the self-join and 25 for the left join. The offset rows are from successive builds, and a
+differential run shared the cores during the third. The slower distributed join of all sale lines is not explained.
 
 ## Failed attempts and wrong guesses
 
@@ -36,4 +55,6 @@ A subquery for the first rows in an index's order gets no temporary index: the s
 - The temporary index is a B-tree that one thread fills in random order; its functions lead the self-join's profile. A hash table would need a new virtual table.
 - An index that serves part of a join's equalities is trusted, so a join on the distribution column and an unindexed one is quadratic within a key.
 - A search of a spilled intermediate result decoded a 256 KiB batch for each row. Searched batches are now cached, up to 128 MiB for each input. Beyond that the cost remains. This was not timed.
+- A fault that 0.3 has too: `UNION` or `IN` over the `bpchar` values `' '`, `''`, `' '` in that order fails with `XX001` (differential seed 702381).
+  SQLite alone does so under `RTRIM`. A second column avoids it in `UNION`.
 - Multi-shard updates are unchanged: see [slow-corners.md](slow-corners.md).
