@@ -35,6 +35,39 @@ Saturation is about 8% lower. The commits differ in much else, and the detector'
 
 Through HAProxy (`load-balancer`, 3,000 operations/s, a busy machine), the slowest request took 619 / 636 / 674 ms.
 
+## Separate machines
+
+Twelve 2-core workers in six racks, a round trip of 3 ms, 240 shards of 3 MB, 1,024 connections and 33,000 operations/s, which is 65% of
+a2bf1b7's saturation. Each row is an option of the `traffic` step, with `avoid=primary` where the primary fails. Disruption is in seconds.
+
+| fault | timeouts (a2bf1b7) | heartbeats, 30 ms (c7f46c8) | 30 ms and eight round trips (0364bef) |
+|---|---|---|---|
+| `cut=rack-N` | 0.42 / 0.34 / 0.36 | 0.004 / 0.061 / 0.0005 | 0.024 / 0.029 / 0.008 |
+| `cut=rack-N+primary` | 4.09 / 3.30 / 3.31 | 0.008 / 0.25 | 0.96 / 0.90 / 0.80 |
+| `degrade=worker-N,condition=loss` | not restored in 10 s | 0 | 0 / 0 |
+| `condition=inbound-loss` | | 0.001 | 0.003 / 0.001 |
+| `condition=inbound-cut` | | 0.0001 | |
+| `condition=cpu` | | 0.061 | 8 shards not restored in 10 s / 0.049 |
+| `degrade=rack-1+primary,condition=loss` | | 0.016 | 0.013 / 0.25 |
+
+The second row misses the goal of 0.05 s, and the cause is unknown. Its slowest requests took 438 to 497 ms. I blamed a schema change whose
+exclusive lock waits for the dead coordinator, and that lock is now requested only once all coordinators respond. But on one machine the
+benchmark's schema change disturbed nothing with or without that change. Every run but the one with 0.008 s followed another rack's
+return and a rebalance, so learnt jitter is the next thing to check.
+
+An added delay and a slow disk were tested only in the simulator.
+
+## False suspicion
+
+| | suspicions | elections | copies | shards' time on one placement |
+|---|---|---|---|---|
+| c7f46c8, about two minutes of mixed load | 3 | 0 | 0 | not measured |
+| 0364bef, 30 minutes at 65% | 8 | 2 | 0 | at most 0.014% |
+| 0364bef, 13 minutes saturated by 3,072 connections | 6 | 0 | 0 | 0.066%, including two more suspicions during the bulk load |
+
+The goal of 0.01% is missed. A suspicion lasted 50 ms on average in the 30-minute run, and its shards were degraded for about 170 ms, so the
+rejoin is the larger part. Five of the six under overload were of one worker.
+
 ## Cost
 
 I estimated 0.7% of a core per worker. With 30 workers on an overloaded VM, the heartbeat thread took 2.40 / 2.70 / 2.26%, about half
@@ -51,3 +84,5 @@ of it in the kernel. OpenSSL's one-shot HMAC spent more on looking its algorithm
 - **A slow worker stays slow.** Once a worker without CPU time has lost its placements, the kernel schedules its idle loop promptly. It
   was cleared four times in 10 s, and one request took 861 ms. A relapse now extends the suspicion by 32 s. A suspected worker keeps
   syncing its log for the same reason.
+- **Removing a slow worker always helps.** In three of three overloaded rack losses, the slowest survivor was removed during the restore. Its
+  shards were rebuilt too: 34 GB instead of 22, in twice the time. During another rack's repair, only silence now counts.

@@ -138,7 +138,10 @@ void SimulatedEventLoop::RunInBackground(Lane lane, Callback work, Callback done
   const int64_t slowdown = lane == Lane::kStatements ? 1 : process_->disk_slowdown_;
   const int64_t duration_us = random.DrawLogarithmic(100, max_duration_us) * slowdown;
   // The job takes effect at one instant of its duration.
-  const int64_t start_delay_us = random.DrawBetween(0, duration_us);
+  // A slow log sync blocks inside its work, where the SyncGauge measures it.
+  const int64_t min_delay_us =
+      lane == Lane::kLogSync ? duration_us - duration_us / process_->disk_slowdown_ : 0;
+  const int64_t start_delay_us = random.DrawBetween(min_delay_us, duration_us);
   jobs_[++last_id_] = {std::move(work), std::move(done)};
   process_->Schedule(start_delay_us, [this, id = last_id_, rest_us = duration_us - start_delay_us] {
     RunBackgroundJob(id, rest_us);
