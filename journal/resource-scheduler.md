@@ -5,7 +5,7 @@
 In the reference scenario, 0.3 lost 58 to 62 s of traffic in a restore of 60 s. Copies watched only log syncs and never went
 below 48 MiB/s, catch-up was unpaced, and checkpoints paced themselves.
 
-All figures are single runs on twelve virtual workers with 2 cores. Their hosts stole 0 to 70% of a core, varying by the minute, so
+All figures are single runs on twelve virtual workers with 2 cores. Their hosts stole 0 to 94% of a core, varying by the minute, so
 small differences mean nothing. Builds also gained the page cache and the failure detector between runs, as noted.
 
 ## Rooflines
@@ -55,9 +55,20 @@ At 26,000/s, which was 75% or more of these machines' saturation. Even healthy, 
 | 0.3: log sync latency, floor of 48 MiB/s | 45 MB/s | 20,000/s | 63 s |
 | Budget, charged afterwards, relative target | 55 MB/s | 18,500/s | 58 s |
 | Budget, target 2.5 ms, floor 0.25 threads | 12-25 MB/s | all for 100 s, with 4% over 100 ms; then 23,500/s | 274 s |
-| Budget, target 5 ms, floor 0.7 threads (chosen) | 50 MB/s | 23,000/s | 75 of 80 shards in 62 s |
+| Budget, target 5 ms, floor 0.7 threads (chosen) | 50 MB/s | 23,000/s | 75 of 80 shards in 62 s; 116 s in all |
 
 None avoids an overload there. The low floor only postponed it, with one placement for four times as long. In the last three
-runs the failure detector also removed the slowest survivor, and in two its placements were rebuilt too.
+runs the failure detector also removed a survivor, and in two its placements were rebuilt too. Disruption was 62, 56, 148 and
+116 s. During the last run, and one at 22,000/s (78 s of disruption, restored in 143 s), one worker lost up to 94% of a core to its host.
+
+## Result
+
+One run of the `reference` step with all changes, at 65% of saturation (24,100/s): 13.7 s of disruption, summed from the report's
+seconds, and a restore of 83 s. No backlog built up, but sampled seconds had p99s of 86 to 449 ms against 43 to 104 before. The goals
+of 0.1 s and 40 s are missed. What is left is the CPU time of traffic itself: the slowest worker's event loop runs or waits for a core
+over 90% of the time. Candidates are placing leaders by load, and executing cold statements only once.
+
+An idle copy of 188 MB on a shared machine ran at 433 and 447 MB/s, against 0.3's 252 and 728. Three-minute copies, a moving
+hot set, the in-memory rack loss and a 30-minute run were not measured.
 
 The disk's limits were seldom the constraint in these runs. They are tested against a model of a volume with a quota.
