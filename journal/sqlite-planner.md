@@ -100,3 +100,10 @@ stored values that are equal with different text. Only `regressions.sql` covers 
 4,000 did not. SQLite loads constant arguments once per statement, and gives a call its own registers only if one of its
 first 32 arguments is constant. Otherwise two calls share registers, so `concat(32 columns, 'x')` beside
 `concat(32 columns, 'y')` gave `y` twice. Longer calls now pack their arguments in groups of 31 and a constant descriptor.
+
+## An empty and a blank `bpchar`
+
+`' ' UNION '' UNION ' '` under the collation `RTRIM` fails with `SQLITE_CORRUPT` in SQLite's own shell, so a valid query
+marked a healthy placement faulty. The likely cause is that the 3-byte cell of `''` is padded to the 4 bytes of `' '`, and
+so overwrites it in place. Members of `IN` are now trimmed, and a set operation on one such column gets a second one. Two
+million differential statements had not met it.

@@ -183,3 +183,14 @@ CREATE TABLE t (k int, a int)
 INSERT INTO t VALUES (1, 1), (1, 2)
 SELECT concat(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,'x'), concat(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,'y') FROM t ORDER BY a
 SELECT greatest(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,7), least(a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,a,0) FROM t ORDER BY a
+
+-- empty_and_blank_bpchar_in_one_set
+CREATE TABLE t (k int, id int, c bpchar)
+INSERT INTO t VALUES (1, 1, ' '), (1, 2, ''), (1, 3, ' '), (1, 4, 'a ')
+SELECT count(*) FROM (SELECT c FROM t UNION SELECT c FROM t) s
+SELECT count(*) FROM (SELECT c FROM t EXCEPT SELECT 'a') s
+SELECT count(*) FROM (SELECT c FROM t INTERSECT SELECT c FROM t) s
+SELECT id FROM t WHERE c IN (SELECT c FROM t)
+SELECT id FROM t WHERE c IN (' ', '', ' ')
+SELECT id FROM t WHERE c = ANY ('{" ",""," "}'::bpchar[])
+WITH RECURSIVE r(c) AS (SELECT c FROM t UNION SELECT c FROM r) SELECT count(*) FROM r

@@ -65,7 +65,9 @@ std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage u
     const bool may_probe_index =
         !is_row && (usage == Usage::kFilter || bindings_[expression.outputs[0]].is_not_null);
     if (block.conditions.empty() && !may_probe_index) block.conditions = {"1"};
-    return RenderSelect(block, GetTexts(expression.outputs));
+    std::vector<std::string> texts = GetTexts(expression.outputs);
+    texts[0] = RenderSetMember(texts[0], context_->GetVariable(expression.outputs[0]).type);
+    return RenderSelect(block, texts);
   });
   const std::string sql = fmt::format("(({}) IN {})", fmt::join(left, ", "), rows);
   // The plus keeps SQLite from searching an index for each row of the subquery, which loses rows.

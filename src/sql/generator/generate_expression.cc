@@ -290,7 +290,8 @@ std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Us
   if (is_any && usage == Usage::kFilter && expression.call.function->comparison == "=" &&
       environment_ != nullptr) {
     const std::string left = RenderCollated(expression.arguments[0]);
-    return fmt::format("({} IN (SELECT {}.c1 FROM {} AS {}))", left, name,
+    return fmt::format("({} IN (SELECT {} FROM {} AS {}))", left,
+                       RenderSetMember(name + ".c1", {unnest->type.oid}),
                        render_elements(Render(array)), name);
   }
   // With false = 0, NULL = 1 and true = 2, ANY is the maximum and ALL the minimum.
@@ -390,8 +391,13 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
       return fmt::format("({} IS NULL)", Render(arguments[0]));
     case Kind::kNotDistinct:
       return render_pair("({} IS {})");
-    case Kind::kIn:
-      return render_pair("({} IN ({}))");
+    case Kind::kIn: {
+      const std::string left = RenderCollated(arguments[0]);
+      std::vector<std::string> members = RenderList(arguments, 1);
+      for (std::string& member : members)
+        member = RenderSetMember(member, {arguments[0]->type.oid});
+      return fmt::format("({} IN ({}))", left, fmt::join(members, ", "));
+    }
     case Kind::kNullIf:
       return render_pair("nullif({}, {})");
     case Kind::kSimpleCase:

@@ -234,9 +234,10 @@ SqlGenerator::Block SqlGenerator::BuildScan(const Relation& scan) {
     block.conditions.emplace_back("kintsugi_check_work()");
   }
   if (scan.used_variables.contains(restricted_key_)) {
-    block.conditions.push_back(fmt::format("{} IN (SELECT c1 FROM {})",
-                                           bindings_[restricted_key_].sql,
-                                           RenderRowSet(fmt::format("-{}", key_input_number_), 1)));
+    block.conditions.push_back(
+        fmt::format("{} IN (SELECT {} FROM {})", bindings_[restricted_key_].sql,
+                    RenderSetMember("c1", {context_->GetVariable(restricted_key_).type.oid}),
+                    RenderRowSet(fmt::format("-{}", key_input_number_), 1)));
   }
   return block;
 }
@@ -492,6 +493,8 @@ SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
     Fail(MakeNestedRecursionError());
   if (operation.kind == Kind::kRecursiveUnion) work_table_names_[operation.recursion_id] = name;
   const std::vector<VariableId> columns = SelectUsed(operation, operation.variables);
+  const bool needs_second_column = columns.size() == 1 && !operation.keeps_duplicates &&
+                                   MayDamageTemporaryIndex(context_->GetVariable(columns[0]).type);
   std::vector<std::string> selects;
   VariableSet subquery_columns;
   for (size_t i = 0; i < operation.children.size(); ++i) {
@@ -508,10 +511,12 @@ SqlGenerator::Block SqlGenerator::BuildSetOperation(const Relation& operation) {
     for (size_t j = 0; j < texts.size() && !operation.keeps_duplicates; ++j) {
       texts[j] = AddCollation(texts[j], context_->GetVariable(columns[j]).type.oid);
     }
+    if (needs_second_column) texts.emplace_back("0");
     selects.push_back(RenderSelect(block, texts));
   }
   const std::string select = fmt::format("{}", fmt::join(selects, GetSetOperator(operation)));
-  Block scan = BindColumns(AddWithEntry(select, columns.size(), name), columns);
+  Block scan =
+      BindColumns(AddWithEntry(select, columns.size() + needs_second_column, name), columns);
   for (const VariableId column : subquery_columns) {
     bindings_[column] = {.sql = ExposeSubquery(bindings_[column].sql),
                          .has_correlated_subquery = true};

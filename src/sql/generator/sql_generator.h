@@ -219,4 +219,14 @@ std::string RenderWrittenRowMark(const catalog::Table& table, const std::string&
 // In GROUP BY and ORDER BY, SQLite reads an integer as the position of a result column.
 std::string AvoidColumnPosition(const std::string& sql);
 
+// SQLite 3.40 damages a temporary index of one column when '' replaces an equal ' ', because both
+// cells are padded to the same size. Only `bpchar` without a length can hold both.
+inline bool MayDamageTemporaryIndex(types::Type type) {
+  return type.oid == types::oid::kBpchar && type.typmod < 0;
+}
+// Returns an equal value that is safe on the right of IN.
+inline std::string RenderSetMember(const std::string& sql, types::Type type) {
+  return MayDamageTemporaryIndex(type) ? "rtrim(" + sql + ")" : sql;
+}
+
 }  // namespace kintsugi::sql

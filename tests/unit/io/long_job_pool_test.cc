@@ -63,6 +63,7 @@ TEST(WorkMeterTest, ATimeSliceStartsWhenTheThreadResumes) {
   WorkMeter meter(/*budget=*/0, nullptr);
   meter.Attach();
   int64_t charge_count = 0;
+  // NOLINTNEXTLINE(bugprone-infinite-loop): the yield handler raises the count.
   for (; yield_count < 10; ++charge_count) meter.Charge(1);
   SetYieldHandler(nullptr);
   EXPECT_GT(charge_count, 100);
