@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/planner/location.h"
-#include "sql/planner/normalize.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {

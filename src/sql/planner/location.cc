@@ -4,7 +4,6 @@
 
 #include "sql/planner/key_restriction.h"
 #include "sql/tree/table_layout.h"
-#include "types/hash.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -95,28 +94,6 @@ Location RenameKeys(Location location, const std::vector<VariableId>& from,
 }
 
 }  // namespace
-
-bool AreKeyTypesCompatible(types::Oid left, types::Oid right) {
-  return left == right ||
-         (types::AreHashCompatible(left, right) &&
-          types::GetTypeInfo(left).storage_class == types::GetTypeInfo(right).storage_class);
-}
-
-const ExpressionPtr& StripHashPreservingCasts(const ExpressionPtr& expression) {
-  if (expression->kind != Expression::Kind::kCast) return expression;
-  const types::Oid source = expression->arguments[0]->type.oid;
-  const types::Oid target = expression->type.oid;
-  const bool keeps_hash = (IsIntegerType(source) && IsIntegerType(target)) ||
-                          (source != types::oid::kUnknown && expression->type.typmod < 0 &&
-                           types::FindCast(source, target).value_or(types::Cast{}).is_identity &&
-                           AreKeyTypesCompatible(source, target));
-  return keeps_hash ? StripHashPreservingCasts(expression->arguments[0]) : expression;
-}
-
-VariableId GetHashedVariable(const ExpressionPtr& expression) {
-  const ExpressionPtr& stripped = StripHashPreservingCasts(expression);
-  return stripped->kind == Expression::Kind::kVariable ? stripped->id : 0;
-}
 
 bool IsStableValue(const Expression& value) {
   return !ContainsNode(value, [](const Expression& node) {

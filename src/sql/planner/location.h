@@ -7,15 +7,6 @@
 // Derives where an operator can be evaluated from where its operands can.
 namespace kintsugi::sql {
 
-// Returns the expression below the casts that keep the distribution hash.
-const ExpressionPtr& StripHashPreservingCasts(const ExpressionPtr& expression);
-
-// If `expression` has the distribution hash of a variable, returns that variable, or else 0.
-VariableId GetHashedVariable(const ExpressionPtr& expression);
-
-// Whether values of the two types can stand for each other as distribution keys.
-bool AreKeyTypesCompatible(types::Oid left, types::Oid right);
-
 // Whether `value` is the same for all rows of a statement, so that it can choose shards.
 bool IsStableValue(const Expression& value);
 

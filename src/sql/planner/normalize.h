@@ -20,9 +20,4 @@ void PushDownConditions(Relation* root);
 // Adds `variables` to the used variables of `relation`, and what they depend on to those below it.
 void MarkUsedVariables(Relation* relation, const VariableSet& variables);
 
-// Whether the executor can supply the expression's value without SQLite.
-bool IsDirectValue(const Expression& expression);
-// Whether the relation is several rows of direct values, and can therefore be an input of a step.
-bool IsDirectRowList(const Relation& relation);
-
 }  // namespace kintsugi::sql

@@ -270,20 +270,4 @@ Status SimplifyRelation(Relation* root, StatementContext* context) {
   return Simplifier(context).Simplify(root);
 }
 
-bool IsDirectValue(const Expression& expression) {
-  return expression.kind == Kind::kConstant || expression.kind == Kind::kParameter ||
-         expression.kind == Kind::kNextValue;
-}
-
-bool IsDirectRowList(const Relation& relation) {
-  if (relation.kind != Relation::Kind::kValues || relation.rows.size() < 2 ||
-      relation.variables.empty()) {
-    return false;
-  }
-  return std::all_of(relation.rows.begin(), relation.rows.end(), [](const ExpressionList& row) {
-    return std::all_of(row.begin(), row.end(),
-                       [](const ExpressionPtr& value) { return IsDirectValue(*value); });
-  });
-}
-
 }  // namespace kintsugi::sql

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/work_meter.h"
 #include "sql/tree/relation.h"
+#include "types/hash.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -207,6 +208,28 @@ types::Volatility GetNodeVolatility(const Expression& expression) {
     default:
       return types::Volatility::kImmutable;
   }
+}
+
+bool AreKeyTypesCompatible(types::Oid left, types::Oid right) {
+  return left == right ||
+         (types::AreHashCompatible(left, right) &&
+          types::GetTypeInfo(left).storage_class == types::GetTypeInfo(right).storage_class);
+}
+
+const ExpressionPtr& StripHashPreservingCasts(const ExpressionPtr& expression) {
+  if (expression->kind != Expression::Kind::kCast) return expression;
+  const types::Oid source = expression->arguments[0]->type.oid;
+  const types::Oid target = expression->type.oid;
+  const bool keeps_hash = (IsIntegerType(source) && IsIntegerType(target)) ||
+                          (source != types::oid::kUnknown && expression->type.typmod < 0 &&
+                           types::FindCast(source, target).value_or(types::Cast{}).is_identity &&
+                           AreKeyTypesCompatible(source, target));
+  return keeps_hash ? StripHashPreservingCasts(expression->arguments[0]) : expression;
+}
+
+VariableId GetHashedVariable(const ExpressionPtr& expression) {
+  const ExpressionPtr& stripped = StripHashPreservingCasts(expression);
+  return stripped->kind == Expression::Kind::kVariable ? stripped->id : 0;
 }
 
 }  // namespace kintsugi::sql

@@ -173,4 +173,11 @@ bool IsHostNode(const Expression& expression);
 // The volatility of this node apart from its arguments.
 types::Volatility GetNodeVolatility(const Expression& expression);
 
+// Whether values of the two types can stand for each other as distribution keys.
+bool AreKeyTypesCompatible(types::Oid left, types::Oid right);
+// Returns the expression below the casts that keep the distribution hash.
+const ExpressionPtr& StripHashPreservingCasts(const ExpressionPtr& expression);
+// If `expression` has the distribution hash of a variable, returns that variable, or else 0.
+VariableId GetHashedVariable(const ExpressionPtr& expression);
+
 }  // namespace kintsugi::sql

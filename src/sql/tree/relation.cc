@@ -274,4 +274,21 @@ bool Intersects(const VariableSet& left, const VariableSet& right) {
                      [&](VariableId variable) { return right.contains(variable); });
 }
 
+bool IsDirectValue(const Expression& expression) {
+  return expression.kind == Expression::Kind::kConstant ||
+         expression.kind == Expression::Kind::kParameter ||
+         expression.kind == Expression::Kind::kNextValue;
+}
+
+bool IsDirectRowList(const Relation& relation) {
+  if (relation.kind != Relation::Kind::kValues || relation.rows.size() < 2 ||
+      relation.variables.empty()) {
+    return false;
+  }
+  return std::all_of(relation.rows.begin(), relation.rows.end(), [](const ExpressionList& row) {
+    return std::all_of(row.begin(), row.end(),
+                       [](const ExpressionPtr& value) { return IsDirectValue(*value); });
+  });
+}
+
 }  // namespace kintsugi::sql

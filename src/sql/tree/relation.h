@@ -240,4 +240,9 @@ uint32_t GetDepth(const Relation& relation);
 bool Includes(const VariableSet& set, const VariableSet& subset);
 bool Intersects(const VariableSet& left, const VariableSet& right);
 
+// Whether the executor can supply the expression's value without SQLite.
+bool IsDirectValue(const Expression& expression);
+// Whether the relation is several rows of direct values, and can therefore be an input of a step.
+bool IsDirectRowList(const Relation& relation);
+
 }  // namespace kintsugi::sql
