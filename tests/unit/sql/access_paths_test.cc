@@ -32,8 +32,7 @@ TEST_F(AccessPathsTest, EqualityWithoutAnIndexGetsATemporaryOne) {
            "SELECT (SELECT max(note_id) FROM notes b WHERE b.body = a.body) FROM notes a",
            "SELECT 1 FROM memos a WHERE NOT EXISTS (SELECT FROM memos b WHERE b.id + 1 = a.id)",
            "SELECT 1 FROM memos a JOIN memos b ON a.body = b.body AND a.id < b.id",
-           "SELECT EXISTS (SELECT FROM memos b WHERE a.body = b.body AND a.id <> b.id) FROM memos "
-           "a",
+           "SELECT EXISTS (SELECT FROM memos b WHERE body = a.body AND id <> a.id) FROM memos a",
            "SELECT 1 FROM memos LEFT JOIN (SELECT count(*) FROM notes GROUP BY body) n ON count = "
            "id",
            "SELECT 1 FROM parcels a JOIN parcels b USING (weight)",
@@ -51,8 +50,7 @@ TEST_F(AccessPathsTest, IndexedJoinsAndSingleLookupsMaterializeNothing) {
            "SELECT (SELECT sum(id) FROM memos b WHERE b.body = a.body) FROM memos a WHERE id = 1",
            "SELECT (SELECT max(id) FROM memos b WHERE b.body = a.body) FROM memos a",
            "SELECT (SELECT id FROM memos b WHERE b.body = a.body ORDER BY 1 LIMIT 1) FROM memos a",
-           "SELECT 1 FROM memos a JOIN memos b ON a.body = b.body AND b.id BETWEEN a.id AND a.id + "
-           "2",
+           "SELECT 1 FROM memos a JOIN memos b USING (body) WHERE b.id BETWEEN a.id AND a.id + 2",
            "SELECT 1 FROM parcels JOIN events USING (parcel_id, depot_id)",
            "SELECT 1 FROM depots JOIN events USING (depot_id)",
        }) {
