@@ -33,8 +33,7 @@ TEST_F(AccessPathsTest, EqualityWithoutAnIndexGetsATemporaryOne) {
            "SELECT 1 FROM memos a WHERE NOT EXISTS (SELECT FROM memos b WHERE b.id + 1 = a.id)",
            "SELECT 1 FROM memos a JOIN memos b ON a.body = b.body AND a.id < b.id",
            "SELECT EXISTS (SELECT FROM memos b WHERE body = a.body AND id <> a.id) FROM memos a",
-           "SELECT 1 FROM memos LEFT JOIN (SELECT count(*) FROM notes GROUP BY body) n ON count = "
-           "id",
+           "SELECT 1 FROM memos LEFT JOIN (SELECT count(*) c FROM notes GROUP BY body) n ON c = id",
            "SELECT 1 FROM parcels a JOIN parcels b USING (weight)",
            "UPDATE notes n SET note_id = (SELECT count(*) FROM memos m WHERE m.body = n.body)",
        }) {
