@@ -18,6 +18,11 @@ were rejected by reasoning.
 A clock that jumps ahead raises every commit time. So a restore always includes the indexes of 5 s earlier, and everything before the
 last metadata change, which may depend on it.
 
+That rule has an open fault: it also includes a later write whose nodes still have an index from before the change. The archive cannot
+tell it from an earlier write on a clock that is ahead, and excluding that one could restore rows that violate a new constraint. A fix
+needs each metadata change to carry the highest commit time that its validation saw, and so each read to return its shard's commit
+time, also after a failover. That changes the Raft command, the metadata image, the archive and the cut, and is not implemented.
+
 ## Where the log goes
 
 A file for each shard would need about 25,000 syncs per second at full size. One for each worker needs 800, and a shard's restore

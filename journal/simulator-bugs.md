@@ -62,3 +62,7 @@ Seed 3348 at `fd3cb55` made no progress. A repair target moved its faulty file a
 durable. A trimmed log without a file counts as damage, so when the other placement was then damaged too, `accept_data_loss`
 chose one that could never serve. The log is now reset durably first. Treating that state as empty would hide a file that is
 really missing. A process test kills a worker at that step.
+
+Seed 6082866 at `ef9f7c7` restored to 7.48 s and had a write that began at 7.69 s. A partitioned coordinator and worker stamped it with
+Raft index 321, the metadata changed at index 325 during a `CREATE INDEX`, and a restore includes every write before the last change.
+The check is right and unchanged. The fault is **not fixed**; [the backup entry](backup.md) says what a fix needs.
