@@ -224,16 +224,6 @@ Task<Result<LockHandle>> Client::RequestLocks(LockMode mode, std::vector<TableId
   }
 }
 
-Task<> Client::WaitForCoordinators(int64_t deadline_us) {
-  const LogIndex index = snapshot_->index;
-  while (everywhere_applied_index_ < index) {
-    const int64_t remaining_us =
-        std::min(deadline_us, lease_expiry_us_) - loop_.GetMonotonicTimeUs();
-    if (remaining_us <= 0) co_return;
-    co_await WaitForChange(remaining_us);
-  }
-}
-
 Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us) {
   while (true) {
     const Lock* lock = snapshot_->FindLock(lock_id);
@@ -260,8 +250,6 @@ Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId
   const int64_t deadline_us =
       timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us;
   if (mode == LOCK_SCHEMA) {
-    // A silent coordinator cannot acknowledge the lock, which would stop traffic for nothing.
-    if (mode == LOCK_EXCLUSIVE) co_await WaitForCoordinators(deadline_us);
     CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
     KINTSUGI_PROBE("metadata.schema_lock_granted");
     co_return std::move(handle);
@@ -271,6 +259,7 @@ Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId
     if (attempt >= kShortAttemptCount) {
       drain_timeout_us = std::min(2 * drain_timeout_us, kMaxDrainTimeoutUs);
     }
+    // Also waits, without blocking statements, until a silent coordinator's session has expired.
     CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us));
     CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
     KINTSUGI_PROBE("metadata.exclusive_lock_granted");

@@ -138,8 +138,6 @@ class Client {
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us);
   Task<Status> WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us);
-  // Ends once every live coordinator has applied the current snapshot, or at `deadline_us`.
-  Task<> WaitForCoordinators(int64_t deadline_us);
   // Returns false if `deadline_us` passes first.
   Task<Result<bool>> WaitUntilDrained(LockId lock_id, int64_t deadline_us);
 
