@@ -50,12 +50,36 @@ a2bf1b7's saturation. Each row is an option of the `traffic` step, with `avoid=p
 | `condition=cpu` | | 0.061 | 8 shards not restored in 10 s / 0.049 |
 | `degrade=rack-1+primary,condition=loss` | | 0.016 | 0.013 / 0.25 |
 
-The second row misses the goal of 0.05 s, and the cause is unknown. Its slowest requests took 438 to 497 ms. I blamed a schema change whose
-exclusive lock waits for the dead coordinator, and that lock is now requested only once all coordinators respond. But on one machine the
-benchmark's schema change disturbed nothing with or without that change. Every run but the one with 0.008 s followed another rack's
-return and a rebalance, so learnt jitter is the next thing to check.
-
 An added delay and a slow disk were tested only in the simulator.
+
+### A rack together with the primary
+
+The second row missed the goal of 0.05 s because of the benchmark's schema change, which starts at seconds 5, 15 and so on. Its exclusive
+lock blocks statements until every coordinator acknowledges it, and the dead primary's session lasts 3 s. At 0364bef the attempts timed
+out after 100, 200 and 400 ms, which matches the slowest requests of 438 to 497 ms. Since 8bd6be6 a drain lock comes first. It was added for
+slow transactions, but it also waits for the session's expiry, and blocks nothing.
+
+These runs use 35b0852 and `traffic,connections=1024,threads=3,rate=33000,warmup=3,fault_at=5,duration=14,cut=rack-N+primary,avoid=primary`.
+"Old lock" is that commit without the drain lock, and with timeouts that double from 100 ms. 0364bef itself was not run again, and why
+the old lock costs more here is unknown. No request failed, and no answer was wrong.
+
+| | disruption, s | slowest request, ms |
+|---|---|---|
+| old lock | 2.57 / 2.41 / 2.83 | 733 to 845 |
+| old lock, `schema_change_interval=0` | 0.007 | 165 |
+| drain lock, just after the bulk load | **0.194** / 0.017 / 0.027 | 174 to 255 |
+| drain lock, after a rack's return and a rebalance | 0.024 / 0.023 / 0.013 / **0.066** | 160 to 242 |
+| drain lock, after a restart, alternating with the old lock | 0.012 / 0.010 | 204 to 224 |
+| drain lock, `schema_change_interval=0` | 0.034 / 0.015 | 185 to 218 |
+
+With the old lock, requests are slow for five seconds. With the drain lock, most slow requests are in the second of the cut, and the schema
+change takes 2.7 to 4.2 s. Two of its nine runs still miss the goal. In the worse one the surviving workers had registered 30 ms after
+the election, but the rack was suspected only after 130 ms. Jitter learnt during the bulk load may explain that, or machines that install
+their packet filters at different times. In the other run the rack was suspected 9 ms after the election, and the cause is unknown.
+
+Two guesses were wrong. The rack's return and the rebalance make no visible difference. And a comparison on one machine seemed to clear the
+schema change, because a wait for all coordinators (4b6ff22) changed nothing. As committed, that wait was unreachable, and the drain lock
+was already there. It is removed.
 
 ## False suspicion
 
