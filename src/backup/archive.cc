@@ -65,7 +65,13 @@ Status Archive::PublishFile(const std::string& path) const {
   return file_system_->SyncDirectory(path.substr(0, path.rfind('/')));
 }
 
-Result<std::vector<BackupId>> Archive::ListBackups() const { return ListNumbers(directory_); }
+Result<std::vector<BackupId>> Archive::ListBackups() const {
+  ASSIGN_OR_RETURN(std::vector<BackupId> backup_ids, ListNumbers(directory_));
+  ASSIGN_OR_RETURN(const std::vector<BackupId> removed_ids, ListNumbers(GetMarkerDirectory()));
+  if (removed_ids.empty()) return backup_ids;
+  std::erase_if(backup_ids, [&](BackupId backup_id) { return backup_id <= removed_ids.back(); });
+  return backup_ids;
+}
 
 Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section section,
                                                     std::vector<NodeId> node_ids) const {
@@ -86,12 +92,21 @@ Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section 
   return paths;
 }
 
-// The metadata goes first, so that no restore chooses a backup that is partly removed.
-Status Archive::RemoveBackup(BackupId backup_id) const {
-  for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
-    RETURN_IF_ERROR(RemoveTree(GetSectionDirectory(backup_id, section), /*depth=*/2));
+// The marker is durable first, so that no restore chooses a backup that is partly removed, or
+// whose directory a lagging node has created again.
+Status Archive::RemoveBackupsThrough(BackupId last_id) const {
+  RETURN_IF_ERROR(CreateFile(fmt::format("{}/{}", GetMarkerDirectory(), last_id)).status());
+  ASSIGN_OR_RETURN(const std::vector<BackupId> removed_ids, ListNumbers(GetMarkerDirectory()));
+  for (const BackupId removed_id : removed_ids) {
+    if (removed_id >= last_id) break;
+    RETURN_IF_ERROR(file_system_->Remove(fmt::format("{}/{}", GetMarkerDirectory(), removed_id)));
   }
-  return file_system_->Remove(fmt::format("{}/{}", directory_, backup_id));
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, ListNumbers(directory_));
+  for (const BackupId backup_id : backup_ids) {
+    if (backup_id > last_id) break;
+    RETURN_IF_ERROR(RemoveTree(fmt::format("{}/{}", directory_, backup_id), /*depth=*/3));
+  }
+  return {};
 }
 
 std::string Archive::GetSectionDirectory(BackupId backup_id, Section section) const {

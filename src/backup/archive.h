@@ -17,6 +17,7 @@ using BackupId = uint64_t;
 
 // The directory that all nodes of one cluster write their backups to. Each file has one writer.
 //   identity
+//   removed/<backup id>                         Marks that backup and all before it as removed
 //   <backup id>/metadata/<node id>/<segment>    MetadataPoints, from each coordinator
 //   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
 //   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
@@ -50,15 +51,17 @@ class Archive {
   // Durably removes kTemporarySuffix from the name of `path` + kTemporarySuffix.
   Status PublishFile(const std::string& path) const;
 
-  // In ascending order.
+  // In ascending order. Omits removed backups, even if their directories exist.
   Result<std::vector<BackupId>> ListBackups() const;
   // Returns paths in the order of the file names. No `node_ids` means all nodes.
   Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
                                              std::vector<NodeId> node_ids = {}) const;
-  Status RemoveBackup(BackupId backup_id) const;
+  // Removes every backup whose id is at most `last_id`.
+  Status RemoveBackupsThrough(BackupId last_id) const;
 
  private:
   std::string GetIdentityPath() const { return directory_ + "/identity"; }
+  std::string GetMarkerDirectory() const { return directory_ + "/removed"; }
   std::string GetSectionDirectory(BackupId backup_id, Section section) const;
   // A missing directory is empty.
   Result<std::vector<std::string>> ListNames(const std::string& directory) const;

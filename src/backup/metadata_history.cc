@@ -171,7 +171,7 @@ Status RemoveOldBackups(const Archive& archive, size_t retained_count) {
     if (is_complete(backup)) --later_count;
     if (later_count < retained_count) break;
     KINTSUGI_PROBE("backup.removed");
-    RETURN_IF_ERROR(archive.RemoveBackup(backup.id));
+    RETURN_IF_ERROR(archive.RemoveBackupsThrough(backup.id));
   }
   return {};
 }
