@@ -70,3 +70,7 @@ The check is right and unchanged. The fault is **not fixed**; [the backup entry]
 Seed 6077814 at `ef9f7c7` refused a restore to a time that the archive claimed to cover. A lagging coordinator had created the
 directory of a removed backup again, so it counted as complete without its images. A durable marker now precedes each removal, and
 listings omit every backup up to it. Refusing the late write instead would race with the removal.
+
+Seed 6036867 at `ef9f7c7` reported a lock that outlived its coordinator, but it was an undetected deadlock: a table rebuild waited for a
+transaction's `FOR UPDATE` locks, and that transaction's first write waited for the rebuild. Only transactions that had written
+skipped that wait. Now every holder of shard locks skips it, and gets `40001` from the guard triggers.

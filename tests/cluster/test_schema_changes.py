@@ -1,9 +1,11 @@
 """Schema changes and constraints give PostgreSQL's results on every kind of table."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
-from harness import run_command
+from harness import run_command, wait_until
 from schema_scripts import (TABLE_KINDS, compare_script, drop_all_objects, get_sqlstate,
                             run_script)
 
@@ -442,6 +444,26 @@ def test_a_timeout_ends_a_wait_for_an_open_transaction(cluster, setting, sqlstat
         assert get_sqlstate(changer, f"ALTER TABLE t {change}") == sqlstate
         run_script(holder, "INSERT INTO t VALUES (-1);\n COMMIT;\n")
     assert cluster.query("SELECT * FROM t ORDER BY 1") == [(-1,), (1,)]
+
+
+def test_a_write_after_a_locking_read_does_not_deadlock_with_a_rebuild(cluster):
+    with ThreadPoolExecutor() as pool, cluster.connect(0) as holder, cluster.connect(0) as writer:
+        run_script(holder, """
+            CREATE TABLE t (id int);
+            DISTRIBUTE t;
+            INSERT INTO t VALUES (1);
+            SET statement_timeout = 20000;
+            BEGIN;
+        """)
+        holder.execute("SELECT * FROM t WHERE id = 1 FOR UPDATE")
+        rebuild = pool.submit(cluster.query, "ALTER TABLE t ADD PRIMARY KEY (id)")
+        writer.execute("SET lock_timeout = 50")
+        wait_until(lambda: get_sqlstate(writer, "DELETE FROM t WHERE id = 2") == "55P03",
+                   description="the rebuild blocks writes")
+        assert get_sqlstate(holder, "DELETE FROM t WHERE id = 1") == "40001"
+        holder.execute("ROLLBACK")
+        rebuild.result()
+    assert cluster.query("SELECT * FROM t") == [(1,)]
 
 
 def test_pgbench_initializes_twice(cluster):

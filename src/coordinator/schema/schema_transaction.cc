@@ -26,6 +26,8 @@ bool IsShardWrite(const sql::Step& step) {
 
 bool IsReferenceWrite(const sql::Step& step) { return step.route == sql::Route::kReferenceWrite; }
 
+bool LocksRows(const sql::Step& step) { return step.locks_rows; }
+
 bool RunsOnShards(const sql::Step& step) { return step.colocation_id != 0; }
 
 bool HasStep(const sql::Plan& plan, bool (*predicate)(const sql::Step&)) {
@@ -303,7 +305,8 @@ class SchemaTransaction::Implementation {
     for (TableId id : shard_table_ids) {
       CO_RETURN_IF_ERROR(co_await service_.MarkTableWritten(id));
       // The operation waits for open transactions, so the guard triggers refuse those instead.
-      if (!owner_.has_shard_writes_) CO_RETURN_IF_ERROR(co_await locks_.WaitUntilWritable(id));
+      if (owner_.has_shard_writes_ || owner_.has_shard_locks_) continue;
+      CO_RETURN_IF_ERROR(co_await locks_.WaitUntilWritable(id));
     }
     if (reference_table_ids.empty()) co_return Status();
     co_return co_await LockReferenceTables(std::move(reference_table_ids));
@@ -373,6 +376,7 @@ Task<Result<DdlResult>> SchemaTransaction::DistributeTable(sql::DistributionRequ
 }
 
 bool SchemaTransaction::NeedsAdmission(const sql::Plan& plan, const catalog::Catalog& catalog) {
+  has_shard_locks_ |= HasStep(plan, LocksRows) && !HasStep(plan, IsShardWrite);
   if (is_active()) return true;
   bool writes_shards = false;
   for (const sql::Step& step : plan.steps) {
@@ -400,7 +404,7 @@ Task<Result<ReferenceWriteResult>> SchemaTransaction::WriteReferenceTable(
 void SchemaTransaction::RollBackTo(Savepoint savepoint) {
   state_ = std::move(savepoint);
   // An active savepoint precedes every shard write.
-  if (is_active()) has_shard_writes_ = false;
+  if (is_active()) has_shard_locks_ |= std::exchange(has_shard_writes_, false);
 }
 
 Task<Status> SchemaTransaction::Commit() {
@@ -413,6 +417,7 @@ Task<Status> SchemaTransaction::Commit() {
 void SchemaTransaction::Reset() {
   state_ = nullptr;
   has_shard_writes_ = false;
+  has_shard_locks_ = false;
   implementation_ = nullptr;
 }
 

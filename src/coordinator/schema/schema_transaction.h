@@ -111,6 +111,8 @@ class SchemaTransaction {
   SchemaService& service_;
   Savepoint state_;
   bool has_shard_writes_ = false;
+  // A locking read or a rolled-back write may hold shard locks while has_shard_writes_ is false.
+  bool has_shard_locks_ = false;
   int64_t lock_timeout_ms_ = 0;
   std::unique_ptr<Implementation> implementation_;  // Created on first use.
 };
