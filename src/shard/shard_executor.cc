@@ -182,8 +182,10 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
       return responder_.Fail(request, status);
     }
   }
-  // A change that reveals no rows needs no proof, because a deposed leader cannot commit it.
-  const bool needs_proof = result.effect_digest == 0 || result.row_count != 0;
+  // A deposed leader cannot commit a transaction's write, but the write's row count or success
+  // would reveal its stale rows.
+  const bool needs_proof =
+      result.effect_digest == 0 || result.row_count != 0 || KINTSUGI_SAFETY_RULE("row_count_proof");
   rpc::Response response = MakeResultResponse(message.sequence(), TakeResult(result));
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));

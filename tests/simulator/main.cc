@@ -54,6 +54,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
       {"restore_skips_later_images", "stall_commits_during_backup"},
+      {"row_count_proof", "write_on_deposed_leader"},
       {"seal_epoch", "hide_takeover"},
       {"snapshot_asks_decider", "delay_snapshot_reads"},
       {"snapshot_awaits_cascade", "delay_snapshot_reads"},

@@ -24,6 +24,7 @@ Task<> ConnectAndRun(Session* session, Task<bool> operation, std::optional<bool>
 const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
   static const std::vector<Scenario> scenarios = {
       {"isolate_leader", &Simulation::IsolateLeader},
+      {"write_on_deposed_leader", &Simulation::WriteOnDeposedLeader},
       {"hide_takeover", &Simulation::HideTakeover},
       {"hide_activation", &Simulation::HideActivation},
       {"kill_source_in_catch_up", &Simulation::KillSourceInCatchUp},
@@ -78,6 +79,25 @@ void Simulation::IsolateLeader(const Cast& cast) {
   Heal();
   RunFor(kSecondUs);
   ReadThrough(cast.primary, kSecondUs);
+}
+
+// A transaction's write on the old leader matches a row that the new leader has since changed.
+void Simulation::WriteOnDeposedLeader(const Cast& cast) {
+  Session session(&cluster_, &verdict_, "script");
+  session.PinCoordinator(&cast.secondary);
+  session.set_timeout_us(kSecondUs);
+  const QueryResult old_length =
+      session.QueryBlocking("SELECT length(items) FROM lists WHERE key = 0");
+  if (old_length.rows.empty()) return;
+  CutInput({&cast.leader, &cast.secondary});
+  IsolateMachine(cast.leader, {&cast.secondary});
+  if (!WriteThrough(cast.primary, kSecondUs)) return;
+  const std::string sql =
+      fmt::format("BEGIN; UPDATE lists SET touched_at = now() WHERE key = 0 AND length(items) = {}",
+                  old_length.rows[0][0]);
+  if (session.QueryBlocking(sql).command_tag == "UPDATE 1") {
+    verdict_.ReportViolation("stale read: " + sql);
+  }
 }
 
 // The follower's takeover commits, but neither worker nor the secondary hears of it. No active

@@ -56,6 +56,7 @@ class Simulation {
   void RunScenario(const Scenario& scenario);
   std::optional<Cast> FindCast();
   void IsolateLeader(const Cast& cast);
+  void WriteOnDeposedLeader(const Cast& cast);
   void HideTakeover(const Cast& cast);
   void HideActivation(const Cast& cast);
   void KillSourceInCatchUp(const Cast& cast);
