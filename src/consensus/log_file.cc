@@ -43,18 +43,29 @@ std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
   return bytes;
 }
 
-// Returns nullopt unless a valid record starts at `offset`.
-std::optional<std::string_view> FindPayload(std::string_view file, size_t offset) {
+// Returns nullopt unless a record header with a valid size checksum starts at `offset`.
+std::optional<RecordHeader> FindRecordHeader(std::string_view file, size_t offset) {
   RecordHeader header{};
   if (offset + sizeof(header) > file.size()) return std::nullopt;
   std::memcpy(&header, file.data() + offset, sizeof(header));
-  if (header.payload_size > file.size() - offset - sizeof(header) ||
-      header.size_checksum != ComputeSizeChecksum(header.payload_size, offset)) {
-    return std::nullopt;
-  }
-  std::string_view payload = file.substr(offset + sizeof(header), header.payload_size);
-  if (XXH3_64bits(payload.data(), payload.size()) != header.payload_checksum) return std::nullopt;
+  if (header.size_checksum != ComputeSizeChecksum(header.payload_size, offset)) return std::nullopt;
+  return header;
+}
+
+// Returns nullopt unless a valid record starts at `offset`.
+std::optional<std::string_view> FindPayload(std::string_view file, size_t offset) {
+  const std::optional<RecordHeader> header = FindRecordHeader(file, offset);
+  const size_t payload_offset = offset + sizeof(RecordHeader);
+  if (!header || header->payload_size > file.size() - payload_offset) return std::nullopt;
+  std::string_view payload = file.substr(payload_offset, header->payload_size);
+  if (XXH3_64bits(payload.data(), payload.size()) != header->payload_checksum) return std::nullopt;
   return payload;
+}
+
+// No checksum covers the version. If a record of this format follows an unknown one, it is damaged.
+bool HasUnsupportedFormat(std::string_view file) {
+  return file.starts_with(kFileHeaderPrefix) && !file.starts_with(kFileHeader) &&
+         !file.starts_with(kVersion1FileHeader) && !FindRecordHeader(file, kFileHeader.size());
 }
 
 PersistentState DecodeRecord(StorageRecord record) {
@@ -89,8 +100,7 @@ Result<LogFile::Content> LogFile::Open(bool tolerates_damage) {
   std::string file;
   if (exists) {
     ASSIGN_OR_RETURN(file, file_system_.ReadFile(path_));
-    if (file.starts_with(kFileHeaderPrefix) && !file.starts_with(kFileHeader) &&
-        !file.starts_with(kVersion1FileHeader)) {
+    if (HasUnsupportedFormat(file)) {
       return MakeError(sqlstate::kDataCorrupted, "{} has an unsupported format version", path_);
     }
     valid_size = ReplayRecords(file, content.state);

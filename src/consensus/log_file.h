@@ -18,6 +18,7 @@ namespace kintsugi::consensus {
 //   bytes   a StorageRecord
 // Each record is synced before the next is written, so only the last can be torn. A write with an
 // image replaces the file by renaming. "KTRAFT01" is read too; its records have no configurations.
+// A later format must also change the size checksum, or its version is taken for a bit flip.
 class LogFile {
  public:
   struct Content {

@@ -73,7 +73,23 @@ TEST_F(LogFileTest, FlippedBitBeforeLastRecordIsDamage) {
   }
 }
 
+TEST_F(LogFileTest, FlippedBitInFileHeaderIsRepaired) {
+  WriteAll({MakeWrite(1, 1, "first"), MakeWrite(1, 2, "second")});
+  const std::string content = *file_system_.ReadFile(path_);
+  for (size_t bit_index = 0; bit_index < 64; ++bit_index) {
+    std::string damaged = content;
+    damaged[bit_index / 8] = static_cast<char>(damaged[bit_index / 8] ^ (1 << (bit_index % 8)));
+    ASSERT_TRUE(file_system_.WriteFileAtomically(path_, damaged).ok());
+    const Result<LogFile::Content> reopened = Reopen(false);
+    ASSERT_TRUE(reopened.ok()) << "bit_index " << bit_index;
+    EXPECT_EQ(reopened->state.entries.size(), 2);
+    EXPECT_TRUE(file_system_.ReadFile(path_)->starts_with("KTRAFT02"));
+  }
+}
+
 TEST_F(LogFileTest, NewerFormatIsRefused) {
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT03" + std::string(64, 'x')).ok());
+  EXPECT_FALSE(Reopen(true).ok());
   ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT03").ok());
   EXPECT_FALSE(Reopen(true).ok());
 }
