@@ -408,12 +408,20 @@ void Simulation::RequireEndOfReads() {
   const auto count_hits = [this](std::string_view name) {
     return GetProbes().at(name)->hit_count() + counters_[fmt::format("probe/{}", name)];
   };
-  const auto have_all_ended = [&] {
-    return count_hits("leader.snapshot_read") == count_hits("leader.snapshot_read_ended");
+  const auto count_open_reads = [&] {
+    return count_hits("leader.snapshot_read") - count_hits("leader.snapshot_read_ended");
   };
-  if (!RunUntil(have_all_ended, kLockReleaseTimeoutUs)) {
-    verdict_.ReportViolation("read outlives its statement");
-  }
+  if (RunUntil([&] { return count_open_reads() == 0; }, kLockReleaseTimeoutUs)) return;
+  // A job that began on a slow disk keeps its duration after the fault, and may own one read.
+  const auto is_decided = [&] {
+    uint64_t slowed_job_count = 0;
+    for (Machine* worker : cluster_.workers()) {
+      if (worker->is_running()) slowed_job_count += worker->process().CountSlowedJobs();
+    }
+    return count_open_reads() == 0 || count_open_reads() > slowed_job_count;
+  };
+  RunUntil(is_decided, kRecoveryTimeoutUs);
+  if (count_open_reads() != 0) verdict_.ReportViolation("read outlives its statement");
 }
 
 void Simulation::AuditWorkerFiles() {

@@ -51,6 +51,14 @@ bool Process::IsInLoopIteration() const {
   return std::ranges::any_of(loops_, [](const auto& loop) { return loop->is_in_iteration_; });
 }
 
+int64_t Process::CountSlowedJobs() const {
+  int64_t job_count = 0;
+  for (const auto& loop : loops_) {
+    for (const auto& [id, job] : loop->jobs_) job_count += job.is_slowed ? 1 : 0;
+  }
+  return job_count;
+}
+
 void Process::SetPaused(bool is_paused) {
   is_paused_ = is_paused;
   if (is_paused) return;
@@ -142,7 +150,7 @@ void SimulatedEventLoop::RunInBackground(Lane lane, Callback work, Callback done
   const int64_t min_delay_us =
       lane == Lane::kLogSync ? duration_us - duration_us / process_->disk_slowdown_ : 0;
   const int64_t start_delay_us = random.DrawBetween(min_delay_us, duration_us);
-  jobs_[++last_id_] = {std::move(work), std::move(done)};
+  jobs_[++last_id_] = {std::move(work), std::move(done), slowdown > 1};
   process_->Schedule(start_delay_us, [this, id = last_id_, rest_us = duration_us - start_delay_us] {
     RunBackgroundJob(id, rest_us);
   });
@@ -153,7 +161,8 @@ void SimulatedEventLoop::RunBackgroundJob(uint64_t id, int64_t completion_delay_
   work();
   jobs_[id].work = std::move(work);
   process_->Schedule(completion_delay_us, [this, id] {
-    Post([job = std::move(jobs_.extract(id).mapped())]() mutable {
+    Post([this, id] {
+      BackgroundJob job = std::move(jobs_.extract(id).mapped());
       if (job.done) job.done();
     });
   });

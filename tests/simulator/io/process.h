@@ -54,6 +54,7 @@ class SimulatedEventLoop : public EventLoop {
   struct BackgroundJob {
     Callback work;
     Callback done;
+    bool is_slowed = false;
   };
 
   void RequestIteration();
@@ -67,7 +68,7 @@ class SimulatedEventLoop : public EventLoop {
   std::vector<Callback> posted_;
   std::vector<Callback> deferred_;
   std::vector<Callback> flushes_;
-  // Ids come from one counter. Only DropCallbacks iterates over these.
+  // Ids come from one counter. Only DropCallbacks depends on the iteration order.
   absl::flat_hash_map<TimerId, Callback> timers_;
   absl::flat_hash_map<uint64_t, BackgroundJob> jobs_;
   uint64_t last_id_ = 0;
@@ -102,6 +103,8 @@ class Process {
   void ShiftWallClock(int64_t shift_us) { wall_clock_offset_us_ += shift_us; }
   // Multiplies the duration of background jobs.
   void set_disk_slowdown(int64_t factor) { disk_slowdown_ = factor; }
+  // Counts the unfinished background jobs whose duration set_disk_slowdown() has multiplied.
+  int64_t CountSlowedJobs() const;
 
  private:
   friend class SimulatedEventLoop;
