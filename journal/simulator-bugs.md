@@ -74,3 +74,10 @@ listings omit every backup up to it. Refusing the late write instead would race 
 Seed 6036867 at `ef9f7c7` reported a lock that outlived its coordinator, but it was an undetected deadlock: a table rebuild waited for a
 transaction's `FOR UPDATE` locks, and that transaction's first write waited for the rebuild. Only transactions that had written
 skipped that wait. Now every holder of shard locks skips it, and gets `40001` from the guard triggers.
+
+Seed 6067943 at `ef9f7c7` flipped a bit in the version of `metadata.log`, which no checksum covers, and the coordinator refused
+to start. An unknown version now means a newer format only if no record header of this format follows it.
+
+Seed 6029680 reported `read outlives its statement`, and the check was wrong. A disk slowed 2,000 times gave a job over 31 s, and
+that job still owned the stopped read. After the same 10 s, open reads may now never outnumber such jobs, and must end with them.
+A deliberate leak of that read still fails the seed.
