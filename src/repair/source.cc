@@ -149,7 +149,17 @@ bool Source::StepCutover(shard::Leader& leader) {
   replication::Replicator& replicator = leader.replicator();
   const replication::Replica* target = replicator.FindReplica(order_.target_node_id());
   if (target == nullptr) {
-    Abandon("the source was restarted after a fault");
+    // A fault restarted the leader. The log is unchanged, so the catch-up can still replace a
+    // placement with a damaged page. Without progress, the catch-up itself may cause the fault.
+    if (report_.phase() == rpc::CATCH_UP && placement_.config().epoch() == epoch_ &&
+        (cutover_->start_lsn() > start_lsn_ || start_lsn_ == store_.last_lsn())) {
+      start_lsn_ = cutover_->start_lsn();
+      LOG_INFO("resuming a repair after a fault", "repair_id", repair_id(), "shard_id",
+               store_.shard_id(), "lsn", start_lsn_);
+      replicator.AddTarget(order_, start_lsn_);
+      return true;
+    }
+    Abandon("the source is faulty: " + placement_.last_cleared_fault().ToString());
     return false;
   }
   const Cutover::Action action =

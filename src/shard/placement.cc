@@ -146,6 +146,7 @@ void Placement::RecoverFromFault() {
   const int64_t now_us = host_.GetRunningTimeUs();
   if (now_us < fault_retry_time_us_) return;
   fault_retry_time_us_ = now_us + kFaultRetryIntervalUs;
+  last_cleared_fault_ = store_.fault();
   store_.ClearFault();
 }
 

@@ -26,6 +26,7 @@ class Placement {
   ShardStore& store() { return store_; }
   // Null unless this placement serves requests.
   Leader* leader() { return leader_.get(); }
+  const Status& last_cleared_fault() const { return last_cleared_fault_; }
   bool is_active() const { return protocol_.is_active(); }
   // Whether this is the follower of `epoch`, and has not sealed it.
   bool IsFollowing(Epoch epoch) const {
@@ -77,6 +78,7 @@ class Placement {
   bool is_stopping_ = false;
   bool needs_epoch_mark_ = false;
   int64_t fault_retry_time_us_ = 0;
+  Status last_cleared_fault_;
 };
 
 }  // namespace kintsugi::shard

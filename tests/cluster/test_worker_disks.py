@@ -142,6 +142,33 @@ def test_a_read_of_a_damaged_leader_is_answered_by_the_follower(start_cluster):
     cluster.assert_placements_match()
 
 
+def test_a_catch_up_resumes_when_the_scrub_restarts_its_damaged_source(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, repair_grace_ms=60000,
+                            scrub_interval_ms=200, scrub_bytes_per_second=64 << 20)
+    shard_id = create_one_shard(cluster, PADDING_ROW_COUNT)
+    source, target = get_placement_nodes(cluster, 1)
+    cluster.kill(target)
+    # Replaying these writes takes several passes of the scrub, and reads no damaged page.
+    write_count = 25
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO accounts (id, balance) "
+                           "SELECT id, 0 FROM generate_series(1001, 100000) AS id")
+        for _ in range(write_count):
+            connection.execute("UPDATE accounts SET balance = balance + 1")
+    damage_shard_file(cluster, source, shard_id)
+    log_path = Path(cluster.get_node(source)["log_file"])
+    wait_until(lambda: "placement is faulty" in log_path.read_text())
+    cluster.start_node(target)
+    wait_until(lambda: list_done_repairs(cluster, shard_id), timeout=30)
+    assert (target, 0) in list_done_repairs(cluster, shard_id)
+    assert "resuming a repair after a fault" in log_path.read_text()
+    wait_until(lambda: source in dict(list_done_repairs(cluster, shard_id)))
+    assert cluster.query_value("SELECT balance FROM accounts WHERE id = 1") == (
+        INITIAL_BALANCE + write_count)
+    assert cluster.query_value(PADDING_QUERY) == PADDING_ROW_COUNT
+    cluster.assert_placements_match()
+
+
 def test_the_scrub_finds_a_damaged_follower(start_cluster):
     cluster = start_cluster(scrub_interval_ms=200, scrub_bytes_per_second=64 << 20)
     shard_id = create_one_shard(cluster, PADDING_ROW_COUNT)
