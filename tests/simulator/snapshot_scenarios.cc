@@ -162,6 +162,33 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
                                 tariff_id),
                     "cascade is partly visible");
   RunFor(300 * kMillisecondUs);
+  Heal();
+  if (!RunUntil([&] { return writer.has_succeeded(); }, 2 * kSecondUs)) return;
+  RunFor(kSecondUs);
+
+  // The next cascade's driver loses its session while it waits for a shard lock. When the lock is
+  // released, its writes race with the resolver that drops the operation's table.
+  Session holder(&cluster_, &verdict_, "script");
+  holder.PinCoordinator(&cast.primary);
+  for (const std::string& sql :
+       {fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id + 1),
+        fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id + 1),
+        std::string("BEGIN; SELECT FROM accounts WHERE key = 100 FOR UPDATE")}) {
+    if (!holder.QueryBlocking(sql).ok()) return;
+  }
+  writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id + 1));
+  if (!WaitForProbe("reference.keys_retiring", cast.secondary, 2 * kSecondUs)) return;
+  IsolateMachine(cast.secondary, {});
+  const Probe& takeover = *GetProbes().at("schema.operation_resolved");
+  const uint64_t hit_count = takeover.hit_count();
+  if (!RunUntil([&] { return takeover.hit_count() != hit_count; }, 10 * kSecondUs)) return;
+  Heal();
+  RunFor(2 * kSecondUs);
+  holder.Disconnect();
+  // A shard drops the table when it gets a request with the new schema version.
+  for (int count = 0; count < 100; ++count) {
+    if (!operator_session_.QueryBlocking("SELECT FROM charges WHERE key = 100").ok()) break;
+  }
 }
 
 // A deposed participant asks for the decision after its successor has committed, and the deciding

@@ -255,6 +255,10 @@ class ReferenceCommit {
     }
     writes.emplace_back().set_sql("UPDATE " + table_name + " SET is_running = 0");
     for (rpc::Statement& write : writes) {
+      // A resolver that searched the shard before the first write locked it drops `table_name`.
+      // That write then needed the resolver's schema version, so the takeover is visible here.
+      if (KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover"))
+        CO_RETURN_IF_ERROR(CheckOwnership());
       const Result<std::string> rows = co_await transaction_->Write(shard_id, std::move(write));
       CO_RETURN_IF_ERROR(rows.status());
     }
