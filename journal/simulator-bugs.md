@@ -81,3 +81,7 @@ to start. An unknown version now means a newer format only if no record header o
 Seed 6029680 reported `read outlives its statement`, and the check was wrong. A disk slowed 2,000 times gave a job over 31 s, and
 that job still owned the stopped read. After the same 10 s, open reads may now never outnumber such jobs, and must end with them.
 A deliberate leak of that read still fails the seed.
+
+Seed 6018469 at `ef9f7c7` had an unrepeatable transaction, but no wrong answer. A cascade's driver lost its session and locked a
+shard after the resolver had searched it. The resolver dropped the operation's table, so the driver's next write could not repeat
+the first. The driver now checks its ownership before each write, not only before the commit. `hide_cascade_commit` ends with this race.
