@@ -85,3 +85,9 @@ A deliberate leak of that read still fails the seed.
 Seed 6018469 at `ef9f7c7` had an unrepeatable transaction, but no wrong answer. A cascade's driver lost its session and locked a
 shard after the resolver had searched it. The resolver dropped the operation's table, so the driver's next write could not repeat
 the first. The driver now checks its ownership before each write, not only before the commit. `hide_cascade_commit` ends with this race.
+
+Seed 6098097 at `ef9f7c7` made no progress. Every scrub pass found a sole placement's damaged page and restarted its leader, which
+abandoned a catch-up that needed only the log, 26 times, with a reason that lacked `XX001`. The catch-up now resumes if the target
+has made progress or has the whole log, and the shard heals without loss. Otherwise the reason names the fault.
+Two seeds with that symptom are not fixed. In 6018791 a sole placement stays faulty after a transient I/O error in a checkpoint,
+probably because `PageFile::failure_` lasts until the file is reopened. The cause of 6092364 is unknown.
