@@ -190,8 +190,10 @@ double ComputeThroughput(const Measurement& measurement) {
 
 Json BuildReport(const Measurement& measurement) {
   const Analysis analysis(measurement);
-  const RedundancyHistory& redundancy = measurement.redundancy;
+  RedundancyHistory redundancy = measurement.redundancy;
   const std::optional<int64_t> fault_time_us = measurement.fault_time_us;
+  // A restore before the fault ended another incident, and would leave this one's window empty.
+  if (redundancy.restored_time_us < fault_time_us) redundancy.restored_time_us.reset();
   Json windows = {{"whole_run", analysis.SummarizeWindow({})}};
   if (fault_time_us) {
     windows["before_fault"] = analysis.SummarizeWindow({.max_end_time_us = *fault_time_us - 1});
