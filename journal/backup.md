@@ -70,3 +70,7 @@ shared. Its load average was about 15 at the first run and about 60 after the ot
 | p99 without and with expiry, ms | 19 and 15, 60 and 78, 14 and 134 |
 
 With 2,001 tiny shards and no load, in one run: the first backup took 2.6 s, the restore point was 1.8 s old, and a restore took 3.5 s.
+
+On an otherwise idle 8-core machine at 15,000 operations/s, single runs: the slowest request through a rack kill took 77 and
+59 ms beside backups and 52 ms without, and 359 ms through a paused rack beside backups, which has no control. Expiry removed
+3,205 rows/s, and raised p99 from 8.1 to 9.9 ms.

@@ -29,7 +29,7 @@ Peak memory of the largest of three workers, with a cache of 201 MB and so a goa
 | prefaulted pages count as cache | 11 million | 302 |
 
 The last excess was the handles of spilled pages, about 3% of their size, which now count against the pool too.
-[Performance](../docs/performance.md#steady-state-overload-and-memory) has the result.
+[Performance](measurements-0.3.md#steady-state-overload-and-memory) has the result.
 
 ## CPU
 

@@ -159,7 +159,7 @@ With 4,000 connections the saturation is higher, and the bottleneck moves to the
 ## What remains
 
 At 9d9915a the saturation, and with it the offered load, is twice that of the last table. Two of three
-[runs](../docs/performance.md#losing-a-rack) met the goal. In the third, 12 repairs finished within one second, and the
+[runs](measurements-0.3.md#losing-a-rack) met the goal. In the third, 12 repairs finished within one second, and the
 p99 reached 300 ms. Oldest-first ordering acts only while the sender's rate is the limit, so it cannot separate copies
 that a receiver holds back. That run was not traced, and its host was busy too. Not tried: one catch-up at a time on each
 target, and a rate controller that follows the latency of requests instead of that of log syncs.

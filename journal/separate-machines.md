@@ -1,7 +1,7 @@
 # Separate machines
 
 What first showed when the cluster left loopback. The current figures are in
-[performance](../docs/performance.md#separate-machines). Figures here are single runs unless several
+[performance](measurements-0.3.md#separate-machines). Figures here are single runs unless several
 are listed, and they were not alternated, so read small differences as noise.
 
 ## The machines

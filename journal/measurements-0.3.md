@@ -1,4 +1,6 @@
-# Performance
+# Measurements of version 0.3 and earlier
+
+These used a client that knew of shards and pipelined its requests. Some commands no longer exist.
 
 Unless a section says otherwise, figures are from commit 9d9915a on a 32-core AMD EPYC VM with 125 GB of
 memory that ran no other load, on loopback. Servers have 16 cores and clients the other 16. Kintsugi runs
@@ -9,8 +11,8 @@ Systems ran alternately, under one load generator. Each cell lists all three run
 miss their goal. No run had a wrong answer or a lost write. The VM's speed varies by about a quarter, so
 compare figures within a table.
 
-[Benchmarking](benchmarking.md) defines the load and the metrics. Contended transactions are in
-[transactions](transactions.md#throughput-under-contention). The commands below use:
+[Benchmarking](../docs/benchmarking.md) defines the load and the metrics. Contended transactions are in
+[transactions](#throughput-under-contention). The commands below use:
 
 ```sh
 compare="bench/compare/compare.py --system kintsugi=build/kintsugi"
@@ -113,7 +115,7 @@ One run of the first scenario at 9d9915a, on 16 server cores, caught up 16 place
 and copied 8,192 bytes to the rack. No request took over 100 ms.
 
 The 8,192 bytes are one empty shard. A catch-up does not yield to traffic: at 65% of this machine's
-saturation, earlier commits had 6-13 s of slow requests ([journal](../journal/rack-loss.md)). A placement
+saturation, earlier commits had 6-13 s of slow requests ([journal](rack-loss.md)). A placement
 is copied if its leader's worker logs more than `log_retention_bytes` during the absence.
 
 ### One hot shard
@@ -183,8 +185,8 @@ $compare $baseline --shards 1 --parcels 132000 copy
 - A connection has up to 4 pipelined requests, which run one at a time. With 1,024 connections, latency
   therefore limits the peak.
 - The CPU roofline is an estimate from the costs of SQLite, sockets and the log; the peak's is 16 cores
-  divided by it. The rest is [memory misses](../journal/worker-cpu.md), and
-  [packets and wake-ups](../journal/wake-coalescing.md), which more connections share better. Batching
+  divided by it. The rest is [memory misses](worker-cpu.md), and
+  [packets and wake-ups](wake-coalescing.md), which more connections share better. Batching
   them costs latency under load.
 - A copy's time runs from the command to the activation. Copies between machines are compressed, and then
   miss both copy goals ([trade-offs](#trade-offs)).
@@ -214,7 +216,7 @@ $compare $citus --shards 1 --parcels 132000 copy citus-copy
 | the same, CPU s/GB | 2 | **2.03 / 2.28 / 2.33** | 26 / 28 / 28 |
 
 The inserts and the first copy ran seconds after the peak, during checkpoints that this commit did not
-[pace](../journal/checkpoints.md#pacing).
+[pace](checkpoints.md#pacing).
 
 ## Other statement shapes
 
@@ -230,7 +232,7 @@ $compare $baseline --system postgres=postgres --server-cores 12-27 --client-core
 
 The last two columns give the median speed relative to PostgreSQL's, in bold below one half. The last is
 from a noisy 8-core VM whose nine nodes shared 6 cores; its runs, with the baseline for every row, are in
-the [journal](../journal/slow-corners.md#all-runs-on-6-cores).
+the [journal](slow-corners.md#all-runs-on-6-cores).
 
 | | Kintsugi | baseline | PostgreSQL | 16 cores | 6 cores |
 |---|---|---|---|---|---|
@@ -327,12 +329,12 @@ $compare $kintsugi,cache_size_bytes=201326592 --system postgres=postgres,shared_
 - The steady run's p99 follows the CPU time that the VM's host stole, so it does not show flat latency.
   At similar steal time, checkpoints **raise the median p99 by 5-24%**: from 9.4 to 11.6 ms in the seconds
   with under 5% of it. None of the ten worst seconds had checkpoint-level disk writes, over 45 MB/s in
-  `vmstat` ([journal](../journal/checkpoints.md#pacing)).
+  `vmstat` ([journal](checkpoints.md#pacing)).
 - Memory grows with the data until the cache is full. A redo file exists only during a checkpoint, and
   grows with its shard, whose size bounds it.
 - An idle worker with 8 tiny placements takes 27.7 / 27.6 / 27.9 MB on the 32-core VM (goal: 30).
 - Loading 5.5 million rows by eight concurrent `COPY` streams, with a cache of 201 MB, takes at most
-  287 / 282 / 285 MB on a worker (goal: 301). A statement that [cannot be split](transactions.md#limits)
+  287 / 282 / 285 MB on a worker (goal: 301). A statement that [cannot be split](../docs/transactions.md#limits)
   **exceeds the goal**: 490 MB for one shard took 1.6 GB.
 
 ### Data larger than memory
@@ -432,7 +434,7 @@ bench/scale/shard_count_growth.py                              # commit e601cae,
 
 Each shard has its own SQLite connection, compiled statements and pages, which leave the CPU's cache between
 its requests. A worker also has more peers, up to `copyset_width`, so each message carries fewer writes. The
-[journal](../journal/cost-per-shard.md#cpu-per-operation-at-saturation) has the profiles.
+[journal](cost-per-shard.md#cpu-per-operation-at-saturation) has the profiles.
 
 The target size has 320 placements and 300 operations/s on each worker. At that rate, where repeated runs
 differ by up to 35%:
@@ -459,7 +461,7 @@ These are AMD EPYC virtual machines on shared hosts, whose speeds vary by up to 
 network is a tunnel that uses their own cores. It has a round trip of 3 to 7 ms, and forwards about
 100,000 packets/s per machine. Every run has foreign keys, 4 reference writes/s and a schema change, and
 checks every answer. None had a wrong answer or a lost write. `$run` is defined in
-[benchmarking](benchmarking.md#separate-machines); the [journal](../journal/separate-machines.md) has
+[benchmarking](../docs/benchmarking.md#separate-machines); the [journal](separate-machines.md) has
 the bottlenecks that were removed.
 
 ### Throughput by cluster size
@@ -581,7 +583,7 @@ A worker has only about six placements here, so the two larger widths hardly dif
 
 Each alternative ran on loopback (an 8-core VM) and on separate machines with a round trip of about 3 ms.
 These are medians of three, in the order of the first column, where the default is first. The
-[journal](../journal/trade-offs.md) has the commands and every run, including inconclusive ones.
+[journal](trade-offs.md) has the commands and every run, including inconclusive ones.
 
 | alternatives | commit | figure | loopback | separate machines |
 |---|---|---|---|---|
@@ -597,3 +599,57 @@ These are medians of three, in the order of the first column, where the default 
 | | | restore, s | 3.3, 8.8, 3.5 | 9.1, 18.0, 9.0 |
 
 The loopback p99 figures differ by less than their noise.
+
+## Throughput under contention
+
+`bench/transfers/run URL 5` moves money between 100,000 accounts on 48 shards with 64 clients, beside
+1,000 single-row writes per second to other accounts. These are the ranges of three runs with 3
+coordinators and 6 workers on one 32-core AMD EPYC VM that ran nothing else, with servers on 16
+cores, at commit db558dc.
+
+| transfers between 100 hot accounts | transfers/s | aborted | p99 of single-row writes |
+|---|---|---|---|
+| none | 12,002-13,585 | 0% | 3.3-4.0 ms |
+| half | 6,732-7,377 | 0.23-0.28% | 2.7-3.3 ms |
+| all | 2,783-2,832 | 1.0-1.1% | 2.2-2.3 ms |
+| all, locked in id order | 5,686-5,952 | 0% | 2.5-2.9 ms |
+
+## The black-box checker on separate machines
+
+3 coordinators and 6 workers in 3 racks, each on a VM with 2 cores, and one client VM. The options were
+`--shards 24 --static-rows 50000` (250 MB) and `--rate 2500`, with copies limited to 20 MB/s.
+
+Each of these faults hit workers and coordinators, and they often overlapped: power loss, full and
+one-way partitions (also between the placements of a shard), pauses, packet loss, slow and full disks,
+clock jumps, old and empty disks, and replacement of the machine. A disk was destroyed only while it
+held no sole placement. Each run also cut the power of all nodes within 1.5 s.
+
+| | commit `0ef9748` | commit `9d9915a` |
+|---|---|---|
+| duration, operations | 3,638 s, 7.20 million | 796 s, 1.51 million |
+| **violations, crashes** | **0** | **0** |
+| appends acknowledged, refused, of unknown outcome | 1,047,240; 50,188; 1,650 | 260,488; 20,792; 236 |
+| power losses of all nodes, machines replaced | 9; 4 | 3; 2 |
+| repairs seen to finish, to be abandoned | 2,403; 677 | 863; 159 |
+| longest `cutover_wait_ms`, under any fault | 382 ms | 1,424 ms, while a worker's disk was limited to 20 operations/s |
+| takeovers of a dead coordinator's lock, the longest | 28; 4.98 s | 7; 4.38 s |
+| while only repairs ran (median, p99, maximum): increments on the shard under repair | 12, 32, 75 ms | 11, 31, 49 ms |
+| the same: increments on other shards | 9, 24, 133 ms | 9, 26, 68 ms |
+| the same: appends, which also wait for other transactions' locks | 12, 524, 1,756 ms | 12, 424, 1,199 ms |
+
+In the run of `9d9915a`, three workers had `loop_utilization_percent = 0`, two had a cache of 4 MiB, and
+coordinators had three SQL threads. One worker exited on a full disk, as promise 1 allows.
+`kintsugi bench --connections 384` ran at its peak rate during 100 s of the faults. Its 3.26 million
+requests had no failure, wrong answer or lost write.
+
+## The simulator's long run
+
+`simulator run --counters --require-coverage` over seeds 1 to 100,000, at commit `9d9915a`:
+
+| | |
+|---|---|
+| simulated time, acknowledged writes, random faults | 425 hours, 51.9 million, 452,407 |
+| fewest meetings of a repair phase and a fault, of 5 x 19 pairs | 235 |
+| runs ended early by an accepted loss of a sole placement | 15,669 |
+| probes never hit | `leader.busy`, `schema.rows_moved`, `storage.page_spilled` |
+| violations | 0 |
