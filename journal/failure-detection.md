@@ -110,3 +110,9 @@ of it in the kernel. OpenSSL's one-shot HMAC spent more on looking its algorithm
   syncing its log for the same reason.
 - **Removing a slow worker always helps.** In three of three overloaded rack losses, the slowest survivor was removed during the restore. Its
   shards were rebuilt too: 34 GB instead of 22, in twice the time. During another rack's repair, only silence now counts.
+
+## Open at ef9f7c7
+
+On an idle 32-core VM, loading 2,950,000 parcels into 24 shards failed with `40001` in 2 of 3 runs, and in none of 0.3's. The
+logs were lost. A false suspicion during the load's large syncs is a guess: six loads on saturated machines, where local nodes
+fall back to the long timeouts, passed. Peak throughput was 9% below 0.3's, against 4% at 5f0b5cb; the cause is not isolated.

@@ -72,3 +72,20 @@ An idle copy of 188 MB on a shared machine ran at 433 and 447 MB/s, against 0.3'
 hot set, the in-memory rack loss and a 30-minute run were not measured.
 
 The disk's limits were seldom the constraint in these runs. They are tested against a model of a volume with a quota.
+
+## Paired runs: the scheduler is worse than 0.3 at 26,000 operations/s
+
+The single run of 13.7 s at 24,100 operations/s did not carry over. On three sets of machines at 26,000, ef9f7c7 had 87, 71 and
+85 s of disruption against 0.3's 59, 63 and 59, and a second loss had up to 143 s. One more run on each set, at 26,000:
+
+| setting | disruption, s | restore, s | unaffected reads' p99, ms |
+|---|---|---|---|
+| `repair_yields_to_traffic = false` | 36 | 38 | 10,892 |
+| `repair_grace_ms = 45000` | 0.5 in the first 42 s, 135 in all | over 200 | 2,690 |
+| `repair_bytes_per_second = 15000000` | 5.3 in the first 90 s, 94 in all | over 200 | 7,329 |
+
+Ten workers are as fast as twelve until repair starts. Slow copies alone cost little: in the last row the overload came late,
+when most copies had reached their catch-up. The likely cause is that a slower copy leaves a longer backlog, which is then
+replayed on a cold file by workers that are short of CPU time. A minimum share is the worst choice when that share already
+overloads them. Next to try: fewer copies at once, so that each backlog is short, and sending changed pages instead of replaying.
+The default was not changed on the strength of one run.

@@ -91,3 +91,7 @@ abandoned a catch-up that needed only the log, 26 times, with a reason that lack
 has made progress or has the whole log, and the shard heals without loss. Otherwise the reason names the fault.
 Two seeds with that symptom are not fixed. In 6018791 a sole placement stays faulty after a transient I/O error in a checkpoint,
 probably because `PageFile::failure_` lasts until the file is reopened. The cause of 6092364 is unknown.
+
+Seed 6069161 at `ef9f7c7` got `DELETE 1` for a row that was already deleted. A transaction's write without `RETURNING` skipped
+the read proof, since a deposed leader cannot commit it, but its row count is a read too. It now takes the proof
+(`write_on_deposed_leader`), at one round trip to the follower for each write in a transaction. That cost is not measured.

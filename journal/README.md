@@ -1,0 +1,68 @@
+# Journal
+
+Each file records one decision: the problem, the attempts and their numbers.
+
+| file | subject |
+|---|---|
+| [backup.md](backup.md) | Backup and restore |
+| [baseline.md](baseline.md) | The baseline |
+| [blackbox-checker.md](blackbox-checker.md) | The black-box checker |
+| [bulk-load.md](bulk-load.md) | Bulk load: memory and CPU per row |
+| [busy-polling.md](busy-polling.md) | Busy polling |
+| [checkpoints.md](checkpoints.md) | Checkpoints: late, large and in long runs |
+| [client_sessions.md](client_sessions.md) | Client sessions |
+| [cold-reads.md](cold-reads.md) | Data larger than memory |
+| [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
+| [copysets.md](copysets.md) | Copysets and repair sources |
+| [cost-per-shard.md](cost-per-shard.md) | What a shard costs, when there are 64,000 |
+| [event_loop.md](event_loop.md) | Event loop: epoll by default, io_uring as a switch |
+| [failure-detection.md](failure-detection.md) | Failure detection |
+| [false-failovers.md](false-failovers.md) | False failovers on a saturated machine |
+| [final-answers.md](final-answers.md) | Making every answer to a write final |
+| [flapping-workers.md](flapping-workers.md) | Flapping workers |
+| [hot-path.md](hot-path.md) | The hot path, and the stall after a crash |
+| [index-builds.md](index-builds.md) | Index builds beside traffic |
+| [isolating-long-work.md](isolating-long-work.md) | Keeping long work away from short statements |
+| [joins-and-offsets.md](joins-and-offsets.md) | Joins without an index, and large offsets |
+| [key-locks.md](key-locks.md) | Transactions lock distribution keys, not shards |
+| [load_generator.md](load_generator.md) | Load generator |
+| [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
+| [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
+| [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
+| [multi-shard-writes.md](multi-shard-writes.md) | Multi-shard writes, COPY and commit on the coordinator |
+| [operator-trial.md](operator-trial.md) | A trial as a new operator |
+| [order-of-evaluation.md](order-of-evaluation.md) | Steps against PostgreSQL's order of evaluation |
+| [page-reads.md](page-reads.md) | Reading pages from the disk |
+| [parallel-execution.md](parallel-execution.md) | Executing a worker's statements on several threads |
+| [parallel-read-confirmation.md](parallel-read-confirmation.md) | Read proof that the coordinator requests in parallel |
+| [rack-loss.md](rack-loss.md) | Losing a rack of 190 MB shards |
+| [raft.md](raft.md) | Raft that survives old and empty disks |
+| [reference-writes.md](reference-writes.md) | Reference writes |
+| [rejoin.md](rejoin.md) | Resumed copies, rejoins and handovers |
+| [repair.md](repair.md) | Repair: a snapshot, the log, and a cutover that does not hold writes |
+| [replay.md](replay.md) | Replay that cannot fail |
+| [replication.md](replication.md) | Replication: execute first, log after, commit rarely |
+| [resource-limits.md](resource-limits.md) | Limits on memory and disk space |
+| [resource-scheduler.md](resource-scheduler.md) | One scheduler for background work |
+| [schema-changes.md](schema-changes.md) | Schema changes |
+| [separate-machines.md](separate-machines.md) | Separate machines |
+| [session-migration.md](session-migration.md) | Sessions migrate between SQL threads |
+| [session-prefetch.md](session-prefetch.md) | Prefetching a session's memory |
+| [silent-connections.md](silent-connections.md) | Connections that stay open but carry nothing |
+| [simulator-bugs.md](simulator-bugs.md) | What the simulator found |
+| [slow-corners.md](slow-corners.md) | Statement shapes outside the parcel mix |
+| [snapshot-protocol.md](snapshot-protocol.md) | One snapshot per statement: the protocol and the workers |
+| [sole-placement-position.md](sole-placement-position.md) | A sole placement's rollback must be visible |
+| [sql_compiler.md](sql_compiler.md) | Compiling PostgreSQL's SQL to steps of SQLite |
+| [sqlite-planner.md](sqlite-planner.md) | The faults of SQLite 3.40's planner |
+| [stable-index-expressions.md](stable-index-expressions.md) | Index expressions that are the same everywhere |
+| [statement-snapshots.md](statement-snapshots.md) | One snapshot per statement: the coordinator |
+| [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
+| [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
+| [tree-review.md](tree-review.md) | Review of the whole tree |
+| [types_on_sqlite.md](types_on_sqlite.md) | PostgreSQL's types on SQLite |
+| [unavailable-shards.md](unavailable-shards.md) | Showing an unavailable shard, and getting past a failed replay |
+| [voter-changes.md](voter-changes.md) | Voters that replace themselves, and coordinators that do not vote |
+| [wake-coalescing.md](wake-coalescing.md) | Coordinator CPU per operation, and wake-up coalescing |
+| [wider-checkers.md](wider-checkers.md) | Why 100,000 seeds missed four serious defects |
+| [worker-cpu.md](worker-cpu.md) | CPU per operation on the workers |
