@@ -1,10 +1,16 @@
 # Defines the library kintsugi_<name> from every .cc and .proto file below the current directory,
-# and the test program <name>_test from tests/unit/<name>/*.cc. Other arguments are the library's
-# dependencies.
+# except in subdirectories that have a CMakeLists.txt, and the test program <name>_test from
+# tests/unit/<name>/*.cc. Other arguments are the library's dependencies.
 function(kintsugi_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  file(GLOB nested_projects */CMakeLists.txt)
+  foreach(nested_project ${nested_projects})
+    cmake_path(GET nested_project PARENT_PATH nested_directory)
+    file(GLOB_RECURSE nested_sources ${nested_directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
   foreach(proto ${protos})

@@ -24,7 +24,7 @@ of unsorted rows. Most faults are in code that no bit disables.
 
 ## The allow-list
 
-`storage/sqlite_optimizations.h` enables 11 of the 25 bits. The others:
+`storage/execution/sqlite_optimizations.h` enables 11 of the 25 bits. The others:
 
 | optimization | upstream fixes | why we can do without it |
 |---|---|---|

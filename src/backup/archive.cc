@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "backup/archive.pb.h"
-#include "storage/checksum.h"
+#include "storage/base/checksum.h"
 #include "types/io.h"
 
 namespace kintsugi::backup {

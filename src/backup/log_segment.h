@@ -10,7 +10,7 @@
 #include "backup/archive.h"
 #include "backup/archive.pb.h"
 #include "common/function.h"
-#include "storage/statement_log.h"
+#include "storage/log/statement_log.h"
 
 // A log segment holds entries of a fixed set of shards, all led by one worker. All calls block.
 namespace kintsugi::backup {

@@ -7,7 +7,7 @@
 #include <cstddef>
 #include <cstring>
 
-#include "storage/checksum.h"
+#include "storage/base/checksum.h"
 
 namespace kintsugi::backup {
 namespace {

@@ -10,7 +10,7 @@
 #include "metadata/service.h"
 #include "pgwire/scram.h"
 #include "rpc/channel.h"
-#include "storage/page_pool.h"
+#include "storage/pages/page_pool.h"
 
 namespace kintsugi::coordinator {
 namespace {

@@ -1,6 +1,6 @@
 #include "metadata/cluster_content.h"
 
-#include "storage/checksum.h"
+#include "storage/base/checksum.h"
 
 namespace kintsugi::metadata {
 namespace {

@@ -14,7 +14,7 @@
 #include "metadata/command.pb.h"
 #include "metadata/id_table.h"
 #include "rpc/control.pb.h"
-#include "storage/reference_snapshot.h"
+#include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::metadata {
 

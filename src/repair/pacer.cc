@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/page_pool.h"
+#include "storage/pages/page_pool.h"
 
 namespace kintsugi::repair {
 namespace {

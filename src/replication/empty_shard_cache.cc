@@ -1,7 +1,7 @@
 #include "replication/empty_shard_cache.h"
 
 #include "replication/migration_script.h"
-#include "storage/schema_steps.h"
+#include "storage/execution/schema_steps.h"
 
 namespace kintsugi::replication {
 namespace {

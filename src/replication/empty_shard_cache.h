@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "replication/host.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::replication {
 

@@ -11,8 +11,8 @@
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
 #include "rpc/peer.pb.h"
-#include "storage/reference_snapshot.h"
-#include "storage/statement_log.h"
+#include "storage/log/statement_log.h"
+#include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::replication {
 

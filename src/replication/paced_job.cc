@@ -4,7 +4,7 @@
 #include <future>
 
 #include "common/work_meter.h"
-#include "storage/page_loader.h"
+#include "storage/pages/page_loader.h"
 
 namespace kintsugi::replication {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/status.h"
 #include "replication/statement_list.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 // The statements of a large prepared transaction do not fit in the shard's state record. If the
 // file is committed while one is prepared, it gets a table of its own, with one row for each

@@ -2,7 +2,7 @@
 
 #include "replication/entry_fragments.h"
 #include "replication/prepared_migration.h"
-#include "storage/schema_steps.h"
+#include "storage/execution/schema_steps.h"
 
 namespace kintsugi::replication {
 namespace {

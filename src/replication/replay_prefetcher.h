@@ -4,8 +4,8 @@
 #include <span>
 
 #include "common/status.h"
+#include "storage/log/statement_log.h"
 #include "storage/shard_file.h"
-#include "storage/statement_log.h"
 
 namespace kintsugi::replication {
 

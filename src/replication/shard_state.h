@@ -13,7 +13,7 @@
 #include "replication/statement_list.h"
 #include "rpc/logical_time.h"
 #include "rpc/peer.pb.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::replication {
 
@@ -80,7 +80,7 @@ class ShardState {
   // The highest timestamp of an applied entry.
   LogicalTime max_timestamp() const { return max_timestamp_; }
   int64_t max_commit_time_us() const { return max_commit_time_us_; }
-  // No logged statement has a higher row id: see storage/row_identity.h.
+  // No logged statement has a higher row id: see storage/execution/row_identity.h.
   int64_t last_row_id() const { return last_row_id_; }
 
   // Returns the result of a request that was applied, or null.

@@ -9,7 +9,7 @@
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
 #include "replication/replay_prefetcher.h"
-#include "storage/non_blocking_scope.h"
+#include "storage/pages/non_blocking_scope.h"
 
 namespace kintsugi::replication {
 namespace {

@@ -8,7 +8,7 @@
 #include "common/ids.h"
 #include "replication/pinned_commit.h"
 #include "rpc/logical_time.h"
-#include "storage/reference_snapshot.h"
+#include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::replication {
 

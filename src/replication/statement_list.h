@@ -8,7 +8,7 @@
 
 #include "common/status.h"
 #include "rpc/peer.pb.h"
-#include "storage/logged_write.h"
+#include "storage/execution/logged_write.h"
 
 namespace kintsugi::replication {
 

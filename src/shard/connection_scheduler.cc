@@ -2,7 +2,7 @@
 
 #include "common/probe.h"
 #include "replication/replay.h"
-#include "storage/non_blocking_scope.h"
+#include "storage/pages/non_blocking_scope.h"
 
 namespace kintsugi::shard {
 namespace {

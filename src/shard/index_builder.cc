@@ -5,9 +5,9 @@
 #include "common/probe.h"
 #include "replication/migration_script.h"
 #include "replication/paced_job.h"
-#include "storage/hidden_index.h"
+#include "storage/execution/hidden_index.h"
+#include "storage/execution/schema_steps.h"
 #include "storage/index_backfill.h"
-#include "storage/schema_steps.h"
 
 namespace kintsugi::shard {
 namespace {

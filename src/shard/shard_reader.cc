@@ -4,7 +4,7 @@
 #include "common/shrinkable_limit.h"
 #include "replication/empty_shard_cache.h"
 #include "shard/statement_results.h"
-#include "storage/non_blocking_scope.h"
+#include "storage/pages/non_blocking_scope.h"
 
 namespace kintsugi::shard {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "shard/request.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::shard {
 

@@ -4,7 +4,7 @@
 
 #include "common/shrinkable_limit.h"
 #include "shard/replication_names.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::shard {
 

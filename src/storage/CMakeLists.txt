@@ -1,3 +1,5 @@
-kintsugi_library(storage kintsugi_io kintsugi_rpc kintsugi_types third_party::sqlite
-                 third_party::abseil)
-target_compile_definitions(kintsugi_storage PRIVATE SQLITE_ENABLE_PREUPDATE_HOOK)
+# A directory may depend only on directories that precede it in this list.
+foreach(directory base log pages reference execution)
+  add_subdirectory(${directory})
+endforeach()
+kintsugi_library(storage kintsugi_storage_execution kintsugi_storage_log)

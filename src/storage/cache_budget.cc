@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/sqlite_connection.h"
+#include "storage/execution/sqlite_connection.h"
 
 namespace kintsugi::storage {
 namespace {

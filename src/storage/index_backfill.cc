@@ -7,8 +7,8 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
-#include "storage/row_change.h"
-#include "storage/row_identity.h"
+#include "storage/execution/row_change.h"
+#include "storage/execution/row_identity.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "rpc/schema.pb.h"
-#include "storage/changed_row_filter.h"
-#include "storage/database.h"
+#include "storage/execution/changed_row_filter.h"
+#include "storage/execution/database.h"
 #include "storage/shard_snapshot.h"
 
 namespace kintsugi::storage {

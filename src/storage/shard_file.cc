@@ -7,12 +7,12 @@
 #include "common/work_meter.h"
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
-#include "storage/compaction.h"
-#include "storage/database_header.h"
-#include "storage/non_blocking_scope.h"
-#include "storage/page_store.h"
-#include "storage/pending_triggers.h"
-#include "storage/sqlite_connection.h"
+#include "storage/execution/pending_triggers.h"
+#include "storage/execution/sqlite_connection.h"
+#include "storage/pages/compaction.h"
+#include "storage/pages/database_header.h"
+#include "storage/pages/non_blocking_scope.h"
+#include "storage/pages/page_store.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {

@@ -10,9 +10,9 @@
 #include "common/function.h"
 #include "common/ids.h"
 #include "common/status.h"
-#include "storage/checkpoint.h"
-#include "storage/database.h"
-#include "storage/page_pool.h"
+#include "storage/execution/database.h"
+#include "storage/pages/checkpoint.h"
+#include "storage/pages/page_pool.h"
 #include "storage/shard_snapshot.h"
 
 namespace kintsugi::storage {

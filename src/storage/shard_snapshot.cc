@@ -3,10 +3,10 @@
 #include <absl/strings/str_replace.h>
 
 #include "io/file_system.h"
-#include "storage/logged_write.h"
-#include "storage/page_store.h"
-#include "storage/pending_triggers.h"
-#include "storage/sqlite_connection.h"
+#include "storage/execution/logged_write.h"
+#include "storage/execution/pending_triggers.h"
+#include "storage/execution/sqlite_connection.h"
+#include "storage/pages/page_store.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {

@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "common/status.h"
-#include "storage/database.h"
-#include "storage/page_pool.h"
+#include "storage/execution/database.h"
+#include "storage/pages/page_pool.h"
 
 namespace kintsugi::storage {
 

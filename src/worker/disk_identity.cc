@@ -2,7 +2,7 @@
 
 #include "common/log.h"
 #include "io/allowed_disk_wait.h"
-#include "storage/checksum.h"
+#include "storage/base/checksum.h"
 
 namespace kintsugi::worker {
 namespace {

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <thread>
 
-#include "storage/page_arena.h"
+#include "storage/pages/page_arena.h"
 
 // jemalloc reads this option string. With one arena, a thread reuses the memory that another has
 // freed.

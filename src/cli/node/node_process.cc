@@ -25,7 +25,7 @@
 #include "io/file_system.h"
 #include "io/system_event_loop.h"
 #include "io/thread_stacks.h"
-#include "storage/page_arena.h"
+#include "storage/pages/page_arena.h"
 #include "worker/worker.h"
 
 namespace kintsugi::cli {

@@ -9,8 +9,8 @@
 #include "io/event_loop.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
-#include "storage/database.h"
-#include "storage/reference_snapshot.h"
+#include "storage/execution/database.h"
+#include "storage/reference/reference_snapshot.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {

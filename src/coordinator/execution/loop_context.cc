@@ -12,7 +12,7 @@
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/execution/worker_prober.h"
 #include "coordinator/schema/schema_service.h"
-#include "storage/page_pool.h"
+#include "storage/pages/page_pool.h"
 
 namespace kintsugi::coordinator {
 namespace {

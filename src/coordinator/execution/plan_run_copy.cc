@@ -3,7 +3,7 @@
 
 #include "coordinator/execution/plan_run.h"
 #include "sql/ddl/triggers.h"
-#include "storage/execution.h"
+#include "storage/execution/execution.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {

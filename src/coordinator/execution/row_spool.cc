@@ -5,7 +5,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/loop_context.h"
 #include "io/future.h"
-#include "storage/execution.h"
+#include "storage/execution/execution.h"
 
 namespace kintsugi::coordinator {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "common/status.h"
 #include "io/file_system.h"
-#include "storage/disk_budget.h"
+#include "storage/pages/disk_budget.h"
 
 namespace kintsugi::coordinator {
 

@@ -8,7 +8,7 @@
 #include "common/status.h"
 #include "coordinator/reference/key_removal.h"
 #include "rpc/data.pb.h"
-#include "storage/reference_snapshot.h"
+#include "storage/reference/reference_snapshot.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {

@@ -10,8 +10,8 @@
 #include "common/status.h"
 #include "coordinator/reference/key_removal.h"
 #include "sql/ddl/triggers.h"
-#include "storage/database.h"
-#include "storage/reference_snapshot.h"
+#include "storage/execution/database.h"
+#include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::coordinator {
 

@@ -15,7 +15,7 @@
 #include "io/future.h"
 #include "io/long_work.h"
 #include "sql/ddl/change_plan.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::coordinator {
 namespace {

@@ -10,7 +10,7 @@
 #include "coordinator/reference/workspace.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {

@@ -53,7 +53,7 @@ std::string SqlGenerator::RenderInsert(const Relation& write) {
   std::vector<std::string> values = GetTexts(variables);
   if (needs_row_id) {
     names.emplace_back("rowid");
-    values.emplace_back("kintsugi_next_row_id()");  // See storage/row_identity.h.
+    values.emplace_back("kintsugi_next_row_id()");  // See storage/execution/row_identity.h.
   }
   std::string sql = fmt::format(
       "INSERT INTO {} ({}) {}", catalog::GetPhysicalTableName(write.table->id()),

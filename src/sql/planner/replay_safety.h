@@ -12,7 +12,7 @@ namespace kintsugi::sql {
 //
 // This is an allow-list: an insert of rows that travel with the statement, or an update or delete
 // of one row that its primary key names, with exact operations only. Constraints and cascades need
-// no proof, because replay runs no trigger: see storage/logged_write.h.
+// no proof, because replay runs no trigger: see storage/execution/logged_write.h.
 bool IsReplaySafe(const Relation& write, std::string_view sql);
 // The part of that proof that needs no text.
 bool MayBeReplaySafe(const Relation& write);

@@ -32,7 +32,8 @@ inline std::string RenderIndexKey(const catalog::IndexKey& key) {
   return fmt::format("({})", key.expression().sql());
 }
 
-// kintsugi_rows(number), or the wide form if `column_count` needs it. See storage/database.h.
+// kintsugi_rows(number), or the wide form if `column_count` needs it. See
+// storage/execution/database.h.
 std::string RenderRowSet(const auto& number, size_t column_count) {
   constexpr size_t kMaxNarrowColumnCount = 64;
   return fmt::format("kintsugi_{}rows({})", column_count > kMaxNarrowColumnCount ? "wide_" : "",

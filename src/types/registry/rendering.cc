@@ -74,7 +74,7 @@ std::string RenderNativeAggregate(const ResolvedCall& call, Operands arguments, 
     return fmt::format("{}({})", name, JoinOperands(checked));
   }
   if (arguments.empty()) return fmt::format("{}(*)", name);
-  // SQLite's DISTINCT uses a B-tree. See storage/distinct_counter.h.
+  // SQLite's DISTINCT uses a B-tree. See storage/execution/distinct_counter.h.
   if (is_distinct && name == "count") {
     return fmt::format("kintsugi_count_distinct({}, {})", arguments[0], call.argument_types[0]);
   }

@@ -9,7 +9,7 @@
 #include "catalog/catalog.h"
 #include "sql/compiler.h"
 #include "sql/ddl/draft.h"
-#include "storage/database.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::sql {
 

@@ -1,4 +1,4 @@
-#include "storage/compaction.h"
+#include "storage/pages/compaction.h"
 
 #include "simulator/io/file_system.h"
 #include "storage/shard_file.h"

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "simulator/io/file_system.h"
-#include "storage/page_pool.h"
-#include "storage/sqlite_connection.h"
+#include "storage/execution/sqlite_connection.h"
+#include "storage/pages/page_pool.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {

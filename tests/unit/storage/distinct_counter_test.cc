@@ -1,4 +1,4 @@
-#include "storage/distinct_counter.h"
+#include "storage/execution/distinct_counter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 #include "simulator/io/file_system.h"
-#include "storage/page_store.h"
+#include "storage/pages/page_store.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {

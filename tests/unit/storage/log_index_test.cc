@@ -1,4 +1,4 @@
-#include "storage/log_index.h"
+#include "storage/log/log_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
-#include "storage/logged_write.h"
+#include "storage/execution/logged_write.h"
 
 #include "simulator/io/file_system.h"
-#include "storage/row_identity.h"
+#include "storage/execution/row_identity.h"
 #include "storage/shard_file.h"
 #include "unit/storage/test_support.h"
 

@@ -1,4 +1,4 @@
-#include "storage/non_blocking_scope.h"
+#include "storage/pages/non_blocking_scope.h"
 
 #include <gtest/gtest.h>
 

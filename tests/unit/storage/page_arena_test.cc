@@ -1,4 +1,4 @@
-#include "storage/page_arena.h"
+#include "storage/pages/page_arena.h"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "simulator/io/random.h"
-#include "storage/clean_page_cache.h"
-#include "storage/page_loader.h"
+#include "storage/pages/clean_page_cache.h"
+#include "storage/pages/page_loader.h"
 #include "test_support.h"
 
 namespace kintsugi::storage {

@@ -8,8 +8,8 @@
 
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
-#include "storage/schema_steps.h"
-#include "storage/sqlite_connection.h"
+#include "storage/execution/schema_steps.h"
+#include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
 #include "unit/storage/test_support.h"
 

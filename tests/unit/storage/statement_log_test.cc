@@ -1,4 +1,4 @@
-#include "storage/statement_log.h"
+#include "storage/log/statement_log.h"
 
 #include <map>
 
@@ -7,7 +7,7 @@
 #include "simulator/io/file_system.h"
 #include "simulator/io/network.h"
 #include "simulator/io/process.h"
-#include "storage/log_format.h"
+#include "storage/log/log_format.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/database.h"
+#include "storage/execution/database.h"
 #include "types/row.h"
 
 #define ASSERT_OK(...) ASSERT_EQ(::kintsugi::Status(__VA_ARGS__).ToString(), "OK")

@@ -1,0 +1,1 @@
+kintsugi_library(storage_base kintsugi_io kintsugi_rpc kintsugi_types third_party::abseil)

@@ -1,0 +1,2 @@
+kintsugi_library(storage_execution kintsugi_storage_pages kintsugi_storage_reference)
+target_compile_definitions(kintsugi_storage_execution PRIVATE SQLITE_ENABLE_PREUPDATE_HOOK)

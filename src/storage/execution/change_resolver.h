@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "storage/execution/logged_write.h"
+#include "storage/execution/row_change.h"
+#include "storage/execution/table_layouts.h"
+
+namespace kintsugi::storage {
+
+class SqliteConnection;
+
+// Turns the row changes of one write into resolved statements. It keeps their order and never
+// merges them, so that each passes the unique indexes as it did here.
+class ChangeResolver {
+ public:
+  explicit ChangeResolver(SqliteConnection& connection) : connection_(connection) {}
+
+  // Call it in the pre-update hook, before the row changes.
+  Status AddChange(const RowChange& change);
+  Result<LoggedWrite> Finish();
+
+ private:
+  enum Shape : uint8_t {
+    kInsert,
+    kUpdate,
+    kDelete,
+    kUpdateByContent,
+    kDeleteByContent,
+    kShapeCount
+  };
+
+  struct TableStatements {
+    // The columns that updates assign. The set only grows, which bounds the number of SQL texts.
+    std::vector<bool> is_assigned;
+    // For each shape: its 1-based index among the SQL texts of part_, or zero.
+    std::array<int, kShapeCount> sql_numbers{};
+    std::string hash_query;
+  };
+
+  static Shape GetShape(const TableLayout& table, const RowChange& change);
+  static void ExtendAssignedColumns(const RowChange& change, TableStatements& statements);
+  static std::string RenderStatement(const TableLayout& table, const TableStatements& statements,
+                                     Shape shape);
+  Result<int64_t> ReadRowHash(const TableLayout& table, int64_t row_id);
+  Status MovePartToTail();
+
+  SqliteConnection& connection_;
+  std::map<std::string, TableStatements, std::less<>> tables_;
+  LoggedWrite write_;
+  rpc::LoggedStatement part_;  // The changes after those of write_.
+  uint64_t part_cost_bytes_ = 0;
+};
+
+}  // namespace kintsugi::storage

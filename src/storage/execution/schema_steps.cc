@@ -1,0 +1,112 @@
+#include "storage/execution/schema_steps.h"
+
+#include <algorithm>
+
+#include "storage/execution/hidden_index.h"
+#include "storage/execution/pending_triggers.h"
+#include "storage/execution/sqlite_connection.h"
+
+namespace kintsugi::storage {
+namespace {
+
+using rpc::SchemaStep;
+
+Status ChangeFile(Database& database, absl::FunctionRef<int(sqlite3*)> change,
+                  uint64_t row_bytes = 0) {
+  SqliteConnection& connection = database.connection();
+  const SqliteConnection::Use use(connection);
+  RETURN_IF_ERROR(connection.RunInternally(change));
+  connection.NoteSchemaChange();
+  connection.written_row_bytes += row_bytes;
+  connection.uncommitted_pages().Update();
+  return {};
+}
+
+Status RunSql(Database& database, const SchemaStep& step) {
+  // The other steps neither fire, rewrite nor drop a pending trigger.
+  const bool needs_triggers =
+      step.kind() == SchemaStep::COPY_ROWS || step.kind() == SchemaStep::RENAME_TABLE ||
+      step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_REBUILT_TABLE;
+  return database
+      .ExecuteScript(step.sql(), {.is_replay = true, .may_skip_triggers = !needs_triggers})
+      .status;
+}
+
+Status DropTrigger(Database& database, const SchemaStep& step) {
+  bool was_pending = false;
+  RETURN_IF_ERROR(ChangeFile(database, [&](sqlite3* handle) {
+    return RemovePendingTrigger(handle, step.name(), &was_pending);
+  }));
+  return was_pending ? Status() : RunSql(database, step);
+}
+
+Status AddEntries(Database& database, const SchemaStep& step) {
+  ExecuteResult selected;
+  if (!step.sql().empty()) {
+    rpc::Statement query;
+    query.set_sql(step.sql());
+    selected = database.Execute(query, {.is_read_only = true});
+    // The leader has run the query. It fails only where earlier writes are left out: in an old
+    // snapshot or a restore, neither of which uses the index.
+    if (selected.outcome != ExecuteOutcome::kUserError) RETURN_IF_ERROR(selected.status);
+  }
+  const std::string& entries = step.sql().empty() ? step.entries() : selected.rows;
+  return ChangeFile(
+      database, [&](sqlite3* handle) { return AddIndexEntries(handle, step.name(), entries); },
+      entries.size());
+}
+
+Status PublishIndex(Database& database, const SchemaStep& step) {
+  ASSIGN_OR_RETURN(const auto state, ReadHiddenIndexState(database, step.hidden_index().name()));
+  // The shard had no rows, or an operator has accepted the loss of the build's entries.
+  if (state != HiddenIndexState::kComplete) return RunSql(database, step);
+  return ChangeFile(database, [&](sqlite3* handle) { return PublishHiddenIndex(handle, step); });
+}
+
+Status DropHiddenIndexIfExists(Database& database, const std::string& name) {
+  ASSIGN_OR_RETURN(const auto state, ReadHiddenIndexState(database, name));
+  if (state == HiddenIndexState::kAbsent) return {};
+  return ChangeFile(database, [&](sqlite3* handle) { return DropHiddenIndex(handle, name); });
+}
+
+Status ApplyStep(Database& database, const SchemaStep& step) {
+  const std::string& name = step.name();
+  switch (step.kind()) {
+    case SchemaStep::CREATE_TRIGGER:
+      if (database.connection().vfs().writer() == nullptr) return RunSql(database, step);
+      return ChangeFile(
+          database, [&](sqlite3* handle) { return AddPendingTrigger(handle, name, step.sql()); });
+    case SchemaStep::DROP_TRIGGER:
+      return DropTrigger(database, step);
+    case SchemaStep::DECLARE_HIDDEN_INDEX:
+      return {};
+    case SchemaStep::CREATE_HIDDEN_INDEX:
+      return ChangeFile(database, [&](sqlite3* handle) {
+        return CreateHiddenIndex(handle, step.hidden_index());
+      });
+    case SchemaStep::ADD_INDEX_ENTRIES:
+      return AddEntries(database, step);
+    case SchemaStep::COMPLETE_HIDDEN_INDEX:
+      return ChangeFile(database,
+                        [&](sqlite3* handle) { return CompleteHiddenIndex(handle, name); });
+    case SchemaStep::PUBLISH_INDEX:
+      return PublishIndex(database, step);
+    case SchemaStep::DROP_HIDDEN_INDEX:
+      return DropHiddenIndexIfExists(database, name);
+    default:
+      return RunSql(database, step);
+  }
+}
+
+}  // namespace
+
+Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps) {
+  for (const SchemaStep& step : steps) RETURN_IF_ERROR(ApplyStep(database, step));
+  const bool adds_triggers =
+      std::ranges::count(steps, SchemaStep::CREATE_TRIGGER, &SchemaStep::kind) != 0;
+  return adds_triggers && database.connection().vfs().writer() != nullptr
+             ? ChangeFile(database, CreateCostlyPendingTriggers)
+             : Status();
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,70 @@
+#include "storage/execution/statement_cache.h"
+
+#include "common/shrinkable_limit.h"
+
+namespace kintsugi::storage {
+namespace {
+
+const ShrinkableLimit<size_t> kMaxEntryCount("statement_cache.max_entry_count", 256, 2);
+// A prepared statement takes about 20 times the memory of its text.
+constexpr size_t kMaxSqlBytes = 128 << 10;
+
+}  // namespace
+
+void StatementCache::Lease::Release() {
+  owned_.reset();
+  if (entry_ == nullptr) return;
+  sqlite3_reset(entry_->handle.get());
+  entry_->is_leased = false;
+  entry_ = nullptr;
+}
+
+int StatementCache::AcquireUncached(sqlite3* connection, std::string_view* sql, Lease* lease) {
+  lease->Release();
+  if (sql->empty()) return SQLITE_OK;
+  if (sql->size() > INT32_MAX) return SQLITE_TOOBIG;
+  sqlite3_stmt* statement = nullptr;
+  const char* tail = nullptr;
+  const int code = sqlite3_prepare_v2(connection, sql->data(), sql->size(), &statement, &tail);
+  lease->owned_.reset(statement);
+  if (code != SQLITE_OK) return code;
+  // SQLite stops at a zero byte, and would never get past it.
+  if (tail == sql->data()) return SQLITE_MISUSE;
+  sql->remove_prefix(tail - sql->data());
+  return SQLITE_OK;
+}
+
+int StatementCache::Acquire(sqlite3* connection, std::string_view sql, Lease* lease) {
+  lease->Release();
+  const auto found = entries_by_sql_.find(sql);
+  if (found != entries_by_sql_.end() && !found->second->is_leased) {
+    entries_.splice(entries_.begin(), entries_, found->second);
+  } else {
+    std::string_view tail = sql;
+    if (const int code = AcquireUncached(connection, &tail, lease); code != SQLITE_OK) return code;
+    if (tail.find_first_not_of(" \t\r\n;") != std::string_view::npos) return SQLITE_MISUSE;
+    if (found != entries_by_sql_.end() || !lease->owned_ || sql.size() > kMaxSqlBytes) {
+      return SQLITE_OK;
+    }
+    entries_.push_front({std::string(sql), std::move(lease->owned_)});
+    entries_by_sql_.emplace(entries_.front().sql, entries_.begin());
+    sql_bytes_ += sql.size();
+  }
+  lease->entry_ = &entries_.front();
+  lease->entry_->is_leased = true;
+  EvictExcess();
+  return SQLITE_OK;
+}
+
+void StatementCache::EvictExcess() {
+  auto entry = entries_.end();
+  while ((entries_.size() > kMaxEntryCount || sql_bytes_ > kMaxSqlBytes) &&
+         entry != entries_.begin()) {
+    if ((--entry)->is_leased) continue;
+    sql_bytes_ -= entry->sql.size();
+    entries_by_sql_.erase(entry->sql);
+    entry = entries_.erase(entry);
+  }
+}
+
+}  // namespace kintsugi::storage

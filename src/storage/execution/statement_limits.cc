@@ -1,0 +1,156 @@
+#include "storage/execution/statement_limits.h"
+
+#include <malloc.h>
+
+#include "common/probe.h"
+#include "common/work_meter.h"
+#include "storage/execution/sqlite_connection.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// Filling more memory would hold an event loop for milliseconds.
+constexpr int64_t kMaxBudgetedMemoryBytes = 8 << 20;
+// Undoing a statement allocates only smaller blocks, and must not fail.
+constexpr int kMinRefusedAllocationBytes = 32 << 10;
+// A row's text form must fit in a message of PostgreSQL's protocol, and the row in one of ours.
+constexpr size_t kMaxRowBytes = 512 << 20;
+constexpr size_t kMaxValueHeaderBytes = 16;
+// A smaller write is judged only at its end, because an interrupt undoes the whole SQLite
+// transaction. It always succeeds unless it enlarges the shard.
+constexpr int64_t kMaxSmallWriteBytes = 1 << 20;
+
+constinit thread_local StatementLimits* current_limits = nullptr;
+constinit sqlite3_mem_methods system_allocator{};
+
+bool AdmitAllocation(int size_bytes, void* old_block) {
+  if (current_limits == nullptr) return true;
+  if (size_bytes < kMinRefusedAllocationBytes && !current_limits->is_compiling()) return true;
+  // SQLite 3.40 calls no progress handler while it compiles.
+  if (current_limits->is_compiling() && !current_limits->CheckCompilation()) return false;
+  const int old_size_bytes = old_block == nullptr ? 0 : system_allocator.xSize(old_block);
+  return AdmitMemory(std::max(size_bytes - old_size_bytes, 0)).ok();
+}
+
+}  // namespace
+
+void InstallLimitedAllocator() {
+  if (sqlite3_config(SQLITE_CONFIG_GETMALLOC, &system_allocator) != SQLITE_OK) return;
+  sqlite3_mem_methods allocator = system_allocator;
+  allocator.xMalloc = [](int size_bytes) {
+    return AdmitAllocation(size_bytes, nullptr) ? system_allocator.xMalloc(size_bytes) : nullptr;
+  };
+  allocator.xRealloc = [](void* block, int size_bytes) {
+    return AdmitAllocation(size_bytes, block) ? system_allocator.xRealloc(block, size_bytes)
+                                              : nullptr;
+  };
+  sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator);
+}
+
+StatementLimits::StatementLimits(SqliteConnection& connection, const rpc::Statement& statement,
+                                 const ExecuteOptions& options)
+    : connection_(connection),
+      statement_(statement),
+      options_(options),
+      is_enforced_(statement.has_context() && !options.is_replay),
+      memory_(options.work_budget != 0 ? kMaxBudgetedMemoryBytes : INT64_MAX) {}
+
+StatementLimits* StatementLimits::GetCurrent() { return current_limits; }
+
+void StatementLimits::Attach() {
+  if (!is_enforced_ || current_limits == this) return;
+  KINTSUGI_CHECK(current_limits == nullptr);
+  current_limits = this;
+  memory_.Attach();
+}
+
+void StatementLimits::Detach(const std::string& rows) {
+  if (is_writing_) connection_.uncommitted_pages().Update();
+  if (current_limits != this) return;
+  if (rows.capacity() > std::string().capacity()) {
+    MemoryAccount::Exempt(static_cast<int64_t>(malloc_usable_size(const_cast<char*>(rows.data()))));
+  }
+  memory_.Detach();
+  current_limits = nullptr;
+}
+
+void StatementLimits::BeginWrite() {
+  UncommittedPages& pages = connection_.uncommitted_pages();
+  pages.BeginWrite(/*is_new=*/is_enforced_);
+  is_writing_ = true;
+  initial_added_bytes_ = pages.added_bytes();
+  initial_changed_bytes_ = pages.changed_bytes();
+}
+
+// A refused allocation may roll back the shard's transaction, which only a cancellation is worth.
+bool StatementLimits::CheckCompilation() {
+  if (options_.work_budget != 0) return true;
+  const Status status = AdmitWork(0);
+  if (!status.ok() && failure().ok()) failure_ = status;
+  return status.ok();
+}
+
+bool StatementLimits::CheckProgress() {
+  return current_limits != this ||
+         (failure_.ok() && memory_.Admit() && CheckDisk(/*is_complete=*/false));
+}
+
+bool StatementLimits::CheckCompletion() {
+  return !is_enforced_ || (failure().ok() && CheckDisk(/*is_complete=*/true));
+}
+
+bool StatementLimits::ReserveLargeResult(std::string& rows, size_t size_bytes) {
+  if (current_limits != this) return true;
+  const size_t needed_bytes = rows.size() + size_bytes + kMaxValueHeaderBytes;
+  if (needed_bytes > kMaxRowBytes) {
+    Fail(MakeError(sqlstate::kProgramLimitExceeded, "a result row exceeds the limit of {} bytes",
+                   kMaxRowBytes));
+    return false;
+  }
+  if (needed_bytes <= rows.capacity()) return true;
+  const size_t capacity = std::max(needed_bytes, 2 * rows.capacity());
+  if (!memory_.Admit(capacity - rows.capacity())) return false;
+  rows.reserve(capacity);
+  return true;
+}
+
+bool StatementLimits::CheckDisk(bool is_complete) {
+  if (!is_writing_) return true;
+  UncommittedPages& pages = connection_.uncommitted_pages();
+  pages.Update();
+  const int64_t added_bytes = pages.added_bytes() - initial_added_bytes_;
+  const int64_t changed_bytes = pages.changed_bytes() - initial_changed_bytes_;
+  // Rebalancing a tree after a deletion may take a new page.
+  const bool enlarges_shard = added_bytes > 0 && !statement_.sql().starts_with("DELETE");
+  const bool is_small = added_bytes + changed_bytes <= kMaxSmallWriteBytes;
+  if (is_small && !(is_complete && enlarges_shard)) return true;
+  const DiskBudget& budget = connection_.vfs().pool()->disk_budget();
+  // The follower will hold the new rows in its log and in its file.
+  const int64_t follower_bytes =
+      options_.follower_available_disk_bytes - 2 * pages.added_bytes() - pages.changed_bytes();
+  const Status status =
+      budget.CheckWrite(std::min(budget.GetAvailableBytes(), follower_bytes), enlarges_shard);
+  if (!status.ok()) Fail(status);
+  return status.ok();
+}
+
+const std::shared_ptr<TemporarySpaceAccount>& StatementLimits::GetTemporarySpace() {
+  if (!temporary_space_) {
+    temporary_space_ =
+        std::make_shared<TemporarySpaceAccount>(connection_.vfs().pool()->disk_budget());
+  }
+  return temporary_space_;
+}
+
+void StatementLimits::Fail(const Status& status) {
+  KINTSUGI_PROBE("storage.limit_exceeded");
+  if (failure().ok()) failure_ = status;
+}
+
+ExecuteOutcome StatementLimits::GetFailureOutcome() const {
+  if (failure_.HasCode(sqlstate::kQueryCanceled)) return ExecuteOutcome::kCancelled;
+  return failure_.ok() && options_.work_budget != 0 ? ExecuteOutcome::kBudgetExceeded
+                                                    : ExecuteOutcome::kUserError;
+}
+
+}  // namespace kintsugi::storage

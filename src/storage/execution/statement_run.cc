@@ -1,0 +1,453 @@
+#include "storage/execution/statement_run.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/probe.h"
+#include "storage/execution/row_identity.h"
+#include "storage/execution/sqlite_optimizations.h"
+#include "types/postponed_checks.h"
+#include "types/row.h"
+#include "types/sqlite_functions.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// The work of these steps, in SQLite instructions.
+constexpr int64_t kWorkPerRow = 50;
+constexpr int64_t kWorkPerPageRead = 100;
+constexpr int64_t kWorkPerSqlByte = 5;
+// Shorter text is compiled whatever the budget is, so that its next execution finds it cached.
+constexpr size_t kMaxUnchargedSqlBytes = 64 << 10;
+// Factoring constants out of loops takes quadratic time in their number.
+constexpr size_t kMaxFactoredSqlBytes = 16 << 10;
+// An interrupt of a write rolls back the shard's whole SQLite transaction. A write therefore gets
+// this much beyond its budget to reach a callback that can fail it.
+constexpr int64_t kMaxExcessWriteWork = 300'000;
+
+// A statement that reads more pages is a scan, whose further pages are not worth caching.
+constexpr int64_t kMaxCachedPageReadCount = 64;
+
+constexpr uint64_t kMaxDeferredBytes = 256 << 20;
+constexpr uint64_t kDeferredStatementOverheadBytes = 128;
+
+}  // namespace
+
+StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& statement,
+                           const ExecuteOptions& options)
+    : connection_(connection),
+      statement_(statement),
+      options_(options),
+      row_sources_(statement, options),
+      random_state_(statement.context().random_seed()),
+      ignores_triggers_(options.is_replay && statement.is_replay_safe()),
+      digests_row_ids_(statement.is_replay_safe() || (options.is_logged && IsResolved(statement))),
+      resolves_changes_(options.is_logged && IsResolved(statement)) {
+  if (options.random_salt != 0) {
+    random_state_ = HashStoredValue(random_state_, types::ValueView::Integer(options.random_salt));
+  }
+}
+
+void StatementRun::Execute(ExecuteResult* result, bool uses_insert_checks) {
+  const bool is_large =
+      !statement_.inputs().empty() && statement_.inputs(0).row_count() >= kMinLargeInputRowCount;
+  if (Activate(result) && PrepareConstraints(uses_insert_checks) &&
+      Prepare(statement_.sql(), statement_.parameters())) {
+    if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
+      ReadRows(UINT64_MAX, UINT64_MAX);
+    } else if (const int64_t old_change_count = sqlite3_total_changes64(connection_.handle());
+               BeginWrite(is_large) && ReadRows(UINT64_MAX, UINT64_MAX)) {
+      // A schema statement leaves the count of the last data statement.
+      if (sqlite3_total_changes64(connection_.handle()) != old_change_count) {
+        result->changed_row_count = sqlite3_changes64(connection_.handle());
+      }
+      // Only the statement itself is replay-safe, and not its cascades.
+      resolves_changes_ |= options_.is_logged && statement_.is_replay_safe();
+      if (RunInsertChecks() && RunDeferredStatements()) EndWrite();
+    }
+  }
+  Deactivate();
+}
+
+void StatementRun::ExecuteResolved(const rpc::ResolvedStatements& resolved, bool is_large,
+                                   ExecuteResult* result) {
+  ignores_triggers_ = digests_row_ids_ = true;
+  if (Activate(result) && BeginWrite(is_large) && RunResolvedStatements(resolved)) EndWrite();
+  Deactivate();
+}
+
+void StatementRun::ExecuteScript(std::string_view sql, ExecuteResult* result) {
+  bool is_ok = Activate(result) && PrepareConstraints(/*uses_insert_checks=*/false) &&
+               BeginWrite(/*is_large=*/false);
+  while (is_ok && !sql.empty()) {
+    const int code = StatementCache::AcquireUncached(connection_.handle(), &sql, &prepared_);
+    is_ok = code == SQLITE_OK ? StepToEnd() && RunDeferredStatements() : FailWithCode(code);
+  }
+  if (is_ok) EndWrite();
+  connection_.NoteSchemaChange();
+  Deactivate();
+}
+
+void StatementRun::FetchRows(uint64_t max_bytes, uint64_t max_row_count, ExecuteResult* result) {
+  const bool is_first_fetch = !is_started_;
+  limits_.Attach();
+  if (Activate(result) && (!is_first_fetch || Prepare(statement_.sql(), statement_.parameters()))) {
+    if (sqlite3_stmt_readonly(prepared_.get()) != 0) {
+      ReadRows(max_bytes, max_row_count);
+    } else {
+      Fail(ExecuteOutcome::kUserError,
+           MakeError(sqlstate::kReadOnlySqlTransaction, "a cursor cannot write"));
+    }
+  }
+  Deactivate();
+}
+
+bool StatementRun::Activate(ExecuteResult* result) {
+  result_ = result;
+  // The first check may come after any number of instructions, because SQLite counts across runs.
+  meter_.Attach(kInstructionsPerCheck);
+  was_in_transaction_ = sqlite3_get_autocommit(connection_.handle()) == 0;
+  if (!CheckControlStatus(connection_.PrepareHiddenIndexes())) return false;
+  const rpc::StatementContext& statement_context = statement_.context();
+  if (!std::exchange(is_started_, true) && !statement_context.time_zone().empty()) {
+    Result<types::TimeZone> time_zone = types::FindTimeZone(statement_context.time_zone());
+    if (!time_zone.ok()) return Fail(ExecuteOutcome::kUserError, time_zone.status());
+    time_zone_ = *time_zone;
+  }
+  types::EvaluationContext& context = connection_.context();
+  context.transaction_timestamp = statement_context.transaction_timestamp_us();
+  context.statement_timestamp = statement_context.statement_timestamp_us();
+  context.time_zone = time_zone_;
+  context.random_state = random_state_;
+  context.extra_float_digits =
+      statement_context.has_extra_float_digits() ? statement_context.extra_float_digits() : 1;
+  context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
+  context.host_functions = options_.host_functions;
+  context.error = {};
+  const unsigned skipped_optimizations =
+      statement_.sql().size() > kMaxFactoredSqlBytes ? sqlite_optimization::kFactorOutConstants : 0;
+  connection_.AllowOptimizations(options_.is_replay && !ignores_triggers_
+                                     ? sqlite_optimization::kAllowedInVersion03
+                                     : sqlite_optimization::kAllowed & ~skipped_optimizations);
+  connection_.set_current_run(this);
+  return !ChargeWork(0) || FailWithStopReason();
+}
+
+void StatementRun::Deactivate() {
+  connection_.set_current_run(nullptr);
+  if (options_.skips_undo) connection_.vfs().set_discards_statement_journal(false);
+  result_->may_skip_triggers = MaySkipTriggers();
+  random_state_ = connection_.context().random_state;
+  Vfs& vfs = connection_.vfs();
+  if (vfs.has_missing_page()) missing_page_number_ = vfs.TakeMissingPageNumber();
+  if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
+  limits_.Detach(result_->rows);
+  meter_.Detach();
+  if (result_->ok()) {
+    result_->effect_digest = effect_digest_;
+    if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
+    return;
+  }
+  *result_ = {.outcome = result_->outcome,
+              .status = result_->status,
+              .missing_page_number = missing_page_number_};
+  if (sqlite3_get_autocommit(connection_.handle()) != 0) {
+    result_->is_transaction_rolled_back = was_in_transaction_;
+    if (connection_.vfs().writer() != nullptr) {
+      connection_.written_row_bytes = 0;
+      CheckControlStatus(connection_.RunControlStatement("BEGIN"));
+    }
+  } else if (has_savepoint_ &&
+             CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
+    CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+  }
+  // Closing is all that is left to do with such a connection, and that discards the transaction.
+  if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
+}
+
+// Without triggers, SQLite may update or delete several rows in another order.
+bool StatementRun::MaySkipTriggers() const {
+  return change_count_ == result_->changed_row_count &&
+         (has_only_inserted_ || change_count_ == 1) &&
+         random_state_ == connection_.context().random_state;
+}
+
+bool StatementRun::PrepareConstraints(bool uses_insert_checks) {
+  if (options_.is_read_only || options_.may_skip_triggers) return true;
+  if (!CheckControlStatus(connection_.CreatePendingTriggers())) return false;
+  if (!uses_insert_checks) return true;
+  insert_checker_ = InsertChecker::Create(connection_.handle(), statement_.insert_checks());
+  if (connection_.vfs().has_missing_page()) return FailWithCode(SQLITE_PROTOCOL);
+  // An I/O error ends the transaction.
+  const bool is_in_transaction = sqlite3_get_autocommit(connection_.handle()) == 0;
+  return is_in_transaction == was_in_transaction_ || FailWithCode(SQLITE_IOERR);
+}
+
+bool StatementRun::Prepare(std::string_view sql, std::string_view parameters) {
+  types::RowReader reader(parameters);
+  return AcquireStatement(sql) && BindParameters(reader);
+}
+
+bool StatementRun::AcquireStatement(std::string_view sql) {
+  StatementCache& cache =
+      ignores_triggers_ ? connection_.replay_statement_cache() : connection_.statement_cache();
+  if (sql.size() > kMaxUnchargedSqlBytes && !meter_.Admit(std::ssize(sql) * kWorkPerSqlByte)) {
+    return FailWithStopReason();
+  }
+  limits_.Attach();
+  limits_.set_is_compiling(true);
+  int code = cache.Acquire(connection_.handle(), sql, &prepared_);
+  limits_.set_is_compiling(false);
+  if (code == SQLITE_OK && prepared_.get() == nullptr) code = SQLITE_MISUSE;
+  return code == SQLITE_OK || FailWithCode(code);
+}
+
+// Every parameter is bound anew, because the previous run's values are dangling.
+bool StatementRun::BindParameters(types::RowReader& reader) {
+  const int parameter_count = sqlite3_bind_parameter_count(prepared_.get());
+  for (int index = 1; index <= parameter_count; ++index) {
+    types::ValueView value;
+    if (!reader.ReadValue(&value)) {
+      return Fail(ExecuteOutcome::kUserError,
+                  MakeError(sqlstate::kInternalError, "parameter {} of {} is missing or malformed",
+                            index, parameter_count));
+    }
+    const int code = types::BindValue(prepared_.get(), index, value);
+    if (code != SQLITE_OK) return FailWithCode(code);
+  }
+  return true;
+}
+
+// SQLite's own statement journal does not cover our limits, virtual tables or deferred statements.
+bool StatementRun::BeginWrite(bool is_large) {
+  if (options_.is_read_only) {
+    return Fail(ExecuteOutcome::kUserError,
+                MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
+  }
+  is_writing_ = true;
+  limits_.BeginWrite();
+  connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
+  connection_.vfs().set_discards_statement_journal(options_.skips_undo);
+  if (options_.skips_undo) return true;
+  has_savepoint_ = CheckControlStatus(connection_.RunControlStatement("SAVEPOINT w"));
+  return has_savepoint_;
+}
+
+bool StatementRun::EndWrite() {
+  prepared_.Release();
+  if (!row_hook_status_.ok() || !limits_.CheckCompletion()) return FailWithStopReason();
+  if (missing_page_number_ != 0) {
+    return Fail(ExecuteOutcome::kPageNotInMemory, MakeError(kNotCachedCode, "not cached"));
+  }
+  if (change_resolver_) {
+    Result<LoggedWrite> write = change_resolver_->Finish();
+    if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());
+    result_->resolved_write = std::make_shared<LoggedWrite>(*std::move(write));
+  }
+  return !has_savepoint_ || CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+}
+
+bool StatementRun::ReadRows(uint64_t max_bytes, uint64_t max_row_count) {
+  sqlite3_stmt* prepared = prepared_.get();
+  do {
+    const int code = sqlite3_step(prepared);
+    // Stepping may prepare the statement again, for a changed schema.
+    const int column_count = sqlite3_column_count(prepared);
+    result_->column_count = column_count;
+    if (code == SQLITE_DONE) return limits_.failure().ok() || FailWithStopReason();
+    if (code != SQLITE_ROW) return FailWithCode(code);
+    for (int column = 0; column < column_count; ++column) {
+      const types::ValueView value = types::GetColumnValue(prepared, column);
+      if (!limits_.ReserveResult(result_->rows, value.bytes().size())) return FailWithStopReason();
+      types::AppendValue(value, &result_->rows);
+    }
+    ++result_->row_count;
+    if (result_->rows.size() > options_.max_result_bytes) {
+      return Fail(ExecuteOutcome::kResultTooLarge,
+                  MakeError(sqlstate::kProgramLimitExceeded, "the result exceeds {} bytes",
+                            options_.max_result_bytes));
+    }
+    if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
+  } while (result_->rows.size() < max_bytes && result_->row_count < max_row_count);
+  result_->has_more_rows = true;
+  return true;
+}
+
+bool StatementRun::StepToEnd() {
+  if (prepared_.get() == nullptr) return true;
+  int code = SQLITE_ROW;
+  while (code == SQLITE_ROW) code = sqlite3_step(prepared_.get());
+  return code == SQLITE_DONE || FailWithCode(code);
+}
+
+bool StatementRun::RunResolvedStatements(const rpc::ResolvedStatements& resolved) {
+  int64_t prepared_index = -1;
+  for (types::RowReader reader(resolved.executions()); !reader.at_end();) {
+    types::ValueView index;
+    if (!reader.ReadValue(&index) || index.integer() < 0 ||
+        index.integer() >= resolved.sql_size()) {
+      return Fail(ExecuteOutcome::kUserError,
+                  MakeError(sqlstate::kDataCorrupted,
+                            "a resolved statement has a malformed index, expected one below {}",
+                            resolved.sql_size()));
+    }
+    if (std::exchange(prepared_index, index.integer()) == index.integer()) {
+      sqlite3_reset(prepared_.get());
+    } else if (!AcquireStatement(resolved.sql(static_cast<int>(prepared_index)))) {
+      return false;
+    }
+    if (!BindParameters(reader) || !StepToEnd()) return false;
+  }
+  return true;
+}
+
+std::optional<int64_t> StatementRun::AllocateRowId() {
+  if (options_.last_row_id == nullptr || !KINTSUGI_SAFETY_RULE("stable_row_ids")) {
+    return std::nullopt;
+  }
+  const int64_t previous_row_id =
+      std::max(options_.last_row_id->load(std::memory_order_relaxed), kFirstReplicatedRowId - 1);
+  if (result_->previous_row_id == 0) result_->previous_row_id = previous_row_id;
+  options_.last_row_id->store(previous_row_id + 1, std::memory_order_relaxed);
+  return previous_row_id + 1;
+}
+
+Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
+  if (arguments.empty() || !is_writing_) {
+    return MakeError(sqlstate::kInternalError, "kintsugi_defer needs SQL text and a write");
+  }
+  DeferredStatement& deferred = deferred_statements_.emplace_back();
+  deferred.sql = types::GetValue(arguments[0]).bytes();
+  for (sqlite3_value* argument : arguments.subspan(1)) {
+    types::AppendValue(types::GetValue(argument), &deferred.parameters);
+  }
+  // The total is never lowered, so that it also ends an endless cascade.
+  deferred_bytes_ +=
+      deferred.sql.size() + deferred.parameters.size() + kDeferredStatementOverheadBytes;
+  if (deferred_bytes_ <= kMaxDeferredBytes) return {};
+  return MakeError(sqlstate::kProgramLimitExceeded,
+                   "the statement's foreign key checks and actions exceed {} bytes",
+                   kMaxDeferredBytes);
+}
+
+void StatementRun::NoteKey(std::span<sqlite3_value*> values) {
+  noted_key_.clear();
+  for (sqlite3_value* value : values) types::AppendValue(types::GetValue(value), &noted_key_);
+}
+
+bool StatementRun::RunInsertChecks() {
+  if (!insert_checker_) return true;
+  if (insert_checker_->has_forbidden_null() || !has_only_inserted_) {
+    return Fail(ExecuteOutcome::kUserError,
+                MakeError(sqlstate::kInternalError, "a row has failed the insert checks"));
+  }
+  for (const InsertChecker::KeyCheck& check : insert_checker_->key_checks()) {
+    for (const std::string& key : check.keys) {
+      if (!Prepare(check.sql, key) || !StepToEnd()) return false;
+    }
+  }
+  return true;
+}
+
+bool StatementRun::RunDeferredStatements() {
+  for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
+    if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
+    const DeferredStatement& deferred = deferred_statements_.front();
+    if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
+      if (!types::IsPostponedViolation(statement_.sql(), result_->status)) return false;
+      result_->outcome = ExecuteOutcome::kOk;
+      result_->status = {};
+    }
+    prepared_.Release();
+  }
+  return true;
+}
+
+bool StatementRun::ChargeWork(int64_t instruction_count) {
+  if (!row_hook_status_.ok() || !limits_.failure().ok()) return true;
+  if (meter_.Charge(instruction_count)) return false;
+  return !is_writing_ || meter_.state() == WorkMeter::State::kCancelled ||
+         meter_.GetExcessWork() > kMaxExcessWriteWork;
+}
+
+bool StatementRun::HandleProgress() {
+  return ChargeWork(kInstructionsPerCheck) || !limits_.CheckProgress();
+}
+
+// count(*) walks a whole table in one instruction, which only an interrupt can stop. An interrupt
+// would also stop the other cursors of the connection.
+ReadMode StatementRun::HandlePageRead() {
+  if (ChargeWork(kWorkPerPageRead) && connection_.open_cursor_count == 0) {
+    sqlite3_interrupt(connection_.handle());
+  }
+  return ++page_read_count_ > kMaxCachedPageReadCount ? ReadMode::kScan : ReadMode::kCached;
+}
+
+void StatementRun::HandleRowChange(RowChange& change) {
+  if (!row_hook_status_.ok() || missing_page_number_ != 0) return;
+  row_hook_status_ = RecordRowChange(change);
+}
+
+Status StatementRun::RecordRowChange(RowChange& change) {
+  const int code = change.ReadValues(connection_.handle());
+  // The hook cannot stop the statement, so EndWrite fails it.
+  if (const PageNumber page_number = connection_.vfs().TakeMissingPageNumber(); page_number != 0) {
+    if (KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) missing_page_number_ = page_number;
+    return {};
+  }
+  if (ExecuteOutcome outcome{}; code != SQLITE_OK) {
+    return connection_.TranslateError(code, &outcome);
+  }
+  if (change.new_row_id != 0 && digests_row_ids_) {
+    const int64_t replicated_row_id = std::max(change.new_row_id, kFirstReplicatedRowId - 1);
+    change.digest = HashStoredValue(change.digest, types::ValueView::Integer(replicated_row_id));
+  }
+  if (insert_checker_ && change.new_values.size() == insert_checker_->row().size()) {
+    std::ranges::copy(change.new_values, insert_checker_->row().begin());
+    insert_checker_->AddRow();
+  }
+  if (connection_.changed_row_filter) connection_.changed_row_filter->AddChange(change);
+  connection_.written_row_bytes += change.size_bytes;
+  effect_digest_ += change.digest;
+  ++change_count_;
+  has_only_inserted_ &= change.operation == SQLITE_INSERT;
+  meter_.Charge(kWorkPerRow);
+  if (!resolves_changes_) return {};
+  if (!change_resolver_) change_resolver_ = std::make_unique<ChangeResolver>(connection_);
+  return change_resolver_->AddChange(change);
+}
+
+bool StatementRun::CheckControlStatus(Status status) {
+  if (status.HasCode(kNotCachedCode)) return Fail(ExecuteOutcome::kPageNotInMemory, status);
+  return status.ok() || Fail(ExecuteOutcome::kStorageFault, std::move(status));
+}
+
+bool StatementRun::Fail(ExecuteOutcome outcome, Status status) {
+  result_->outcome = outcome;
+  result_->status = std::move(status);
+  return false;
+}
+
+bool StatementRun::FailWithCode(int code) {
+  ExecuteOutcome outcome{};
+  Status status = connection_.TranslateError(code, &outcome);
+  if (outcome == ExecuteOutcome::kUserError && (MustStop() || !row_hook_status_.ok())) {
+    return FailWithStopReason();
+  }
+  if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty()) {
+    Error error = status.error();
+    error.detail += "\n" + absl::BytesToHexString(noted_key_);
+    status = std::move(error);
+  }
+  return Fail(outcome, std::move(status));
+}
+
+bool StatementRun::FailWithStopReason() {
+  if (!CheckControlStatus(connection_.permanent_fault())) return false;
+  if (!limits_.failure().ok()) return Fail(limits_.GetFailureOutcome(), limits_.failure());
+  if (!row_hook_status_.ok()) return Fail(ExecuteOutcome::kUserError, row_hook_status_);
+  return Fail(meter_.state() == WorkMeter::State::kCancelled ? ExecuteOutcome::kCancelled
+                                                             : ExecuteOutcome::kBudgetExceeded,
+              meter_.GetFailure());
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,1 @@
+kintsugi_library(storage_log kintsugi_storage_base)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "common/status.h"
+#include "io/file_system.h"
+#include "storage/log/log_format.h"
+#include "storage/log/log_index.h"
+
+namespace kintsugi::storage {
+
+struct LogSegment {
+  uint64_t number = 0;
+  LogOffset start_offset = 0;
+  uint64_t size_bytes = 0;  // Of the file, preallocated space included.
+  std::shared_ptr<File> file;
+};
+
+// The content of a log directory.
+struct RecoveredLog {
+  std::deque<LogSegment> segments;
+  LogIndex index;
+  LogOffset end_offset = 0;
+  BatchHeader last_batch;  // The disk id is zero if there is none.
+  uint64_t next_segment_number = 1;
+};
+
+// Reads the directory, makes what it found durable, and removes the segments that are empty, or
+// damaged but not required. Fails with XX001 if a required batch is damaged or missing.
+Result<RecoveredLog> RecoverLog(FileSystem& file_system, const std::string& directory);
+
+// Durably creates a segment of zeros. Overwriting those changes no file metadata, which keeps the
+// syncs of the commit path out of the file system's journal.
+Result<LogSegment> CreateSegment(FileSystem& file_system, const std::string& directory,
+                                 uint64_t number, uint64_t size_bytes);
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,430 @@
+#include "storage/log/statement_log.h"
+
+#include <algorithm>
+
+#include "common/function.h"
+#include "common/log.h"
+#include "common/probe.h"
+#include "io/event_loop.h"
+#include "storage/base/read_mode.h"
+#include "storage/log/log_recovery.h"
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr uint64_t kMinSegmentBytes = 4 << 10;
+constexpr uint64_t kFirstSegmentBytes = 256 << 10;
+constexpr uint64_t kLargeBatchBytes = 128 << 10;
+constexpr uint64_t kMaxGrowthFactor = 2;
+// Each segment holds a descriptor.
+constexpr size_t kMaxRetainedSegmentCount = 128;
+// Reading this many cached records takes about as long as a hand-off to another thread.
+constexpr int kMaxQuickReadCount = 32;
+constexpr int kIncarnationShift = 40;
+
+// One sync's work. While it runs, the loop reads only the records in `bytes`.
+struct BatchWrite {
+  void Run() {
+    SealBatch(header, segment_number, file_offset, &bytes);
+    status = file->Write(file_offset, bytes);
+    if (status.ok() && KINTSUGI_SAFETY_RULE("log_sync")) status = file->Sync();
+  }
+
+  BatchHeader header;
+  std::string bytes;
+  LogOffset start_offset = 0;
+  uint64_t segment_number = 0;
+  uint64_t file_offset = 0;
+  std::shared_ptr<File> file;
+  Status status;
+};
+
+// Records to read. Those without a file were not on disk yet, and have their payload already.
+struct RecordReads {
+  struct Location {
+    std::shared_ptr<File> file;
+    uint64_t file_offset;
+    uint32_t payload_size_bytes;
+  };
+
+  Result<std::vector<LogRecord>> Run(ReadMode mode) {
+    const auto is_in_file = [](const Location& location) { return location.file != nullptr; };
+    if (mode == ReadMode::kOnlyCached &&
+        std::ranges::count_if(locations, is_in_file) > kMaxQuickReadCount) {
+      return MakeError(kNotCachedCode, "over {} records are only in files", kMaxQuickReadCount);
+    }
+    for (size_t i = 0; i < records.size(); ++i) {
+      if (!locations[i].file) continue;
+      std::string& bytes = records[i].payload;
+      bytes.resize(sizeof(RecordHeader) + locations[i].payload_size_bytes);
+      RETURN_IF_ERROR(
+          ReadWithMode(*locations[i].file, locations[i].file_offset, bytes, mode).status());
+      const std::optional<RecordHeader> header = ParseRecord(bytes);
+      if (!header || header->shard_id != shard_id || header->lsn != records[i].lsn) {
+        return MakeError(sqlstate::kDataCorrupted, "log record {} of shard {} is damaged",
+                         records[i].lsn, shard_id);
+      }
+      bytes.erase(0, sizeof(RecordHeader));
+    }
+    return std::move(records);
+  }
+
+  ShardId shard_id = 0;
+  std::vector<LogRecord> records;
+  std::vector<Location> locations;
+};
+
+class SegmentedLog : public StatementLog {
+ public:
+  SegmentedLog(EventLoop* loop, FileSystem* file_system, Options options)
+      : loop_(loop), file_system_(file_system), options_(std::move(options)) {}
+
+  Status Recover();
+
+  Status GetRecoveryDamage() const override { return recovery_damage_; }
+  uint64_t GetDiskId() const override { return durable_batch_.disk_id; }
+  uint64_t GetDurablePosition() const override { return durable_batch_.durable_position; }
+  SyncSequence GetDurableSequence() const override { return durable_sequence_; }
+  SyncSequence GetLastSequence() const override {
+    return durable_sequence_ + (running_write_ ? 1 : 0) + (open_batch_.empty() ? 0 : 1);
+  }
+  uint64_t GetUnsyncedBytes() const override {
+    return open_batch_.size() + (running_write_ ? running_write_->bytes.size() : 0);
+  }
+  uint64_t GetSizeBytes() const override;
+
+  SyncSequence Append(ShardId shard_id, Lsn lsn, Epoch epoch, std::string_view payload) override {
+    KINTSUGI_CHECK(lsn != 0);
+    return AddRecord(RecordType::kAppend, shard_id, lsn, epoch, payload);
+  }
+  SyncSequence Reset(ShardId shard_id, Lsn lsn, Epoch epoch) override {
+    return AddRecord(RecordType::kReset, shard_id, lsn, epoch, {});
+  }
+  SyncSequence Truncate(ShardId shard_id, Lsn lsn) override {
+    const std::optional<LogRange> range = GetRange(shard_id);
+    if (!range || range->last_lsn <= lsn) return GetLastSequence();
+    return AddRecord(RecordType::kTruncate, shard_id, lsn, GetEpoch(shard_id, lsn).value_or(0), {});
+  }
+  SyncSequence Remove(ShardId shard_id) override {
+    return AddRecord(RecordType::kRemove, shard_id, 0, 0, {});
+  }
+  SyncSequence SetIncarnation(Incarnation incarnation) override {
+    min_position_ = std::max(min_position_, incarnation << kIncarnationShift);
+    return RequestSync();
+  }
+  SyncSequence RequestSync() override;
+
+  std::optional<LogRange> GetRange(ShardId shard_id) const override {
+    return index_.GetRange(shard_id);
+  }
+  std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const override {
+    return index_.GetEpoch(shard_id, lsn);
+  }
+  std::vector<ShardId> ListShards() const override { return index_.ListShards(); }
+  Result<std::vector<LogRecord>> Read(ShardId shard_id, Lsn from_lsn,
+                                      uint64_t max_bytes) const override {
+    return PrepareRead(shard_id, from_lsn, max_bytes)();
+  }
+  Result<std::vector<LogRecord>> ReadIfCached(ShardId shard_id, Lsn from_lsn,
+                                              uint64_t max_bytes) const override {
+    ASSIGN_OR_RETURN(RecordReads reads, SelectRecords(shard_id, from_lsn, max_bytes));
+    return reads.Run(ReadMode::kOnlyCached);
+  }
+  std::function<Result<std::vector<LogRecord>>()> PrepareRead(ShardId shard_id, Lsn from_lsn,
+                                                              uint64_t max_bytes) const override;
+
+  void SetTrimLsn(ShardId shard_id, Lsn lsn) override { index_.SetTrimLsn(shard_id, lsn); }
+  void SetRetentionBytes(uint64_t size_bytes) override { options_.retention_bytes = size_bytes; }
+  std::vector<ShardId> Trim() override;
+
+ private:
+  Result<RecoveredLog> RecoverOrReplaceDirectory(uint64_t new_disk_id);
+  SyncSequence AddRecord(RecordType type, ShardId shard_id, Lsn lsn, Epoch epoch,
+                         std::string_view payload);
+  Result<RecordReads> SelectRecords(ShardId shard_id, Lsn from_lsn, uint64_t max_bytes) const;
+  void ScheduleWrite();
+  std::shared_ptr<BatchWrite> TakeOpenBatch();
+  void StartWrite();
+  void FinishWrite();
+  void PrepareSpareSegment();
+  const LogSegment& FindSegment(LogOffset offset) const;
+  bool ExceedsRetention() const;
+  void DeleteSegments(std::vector<LogSegment> segments);
+
+  EventLoop* const loop_;
+  FileSystem* const file_system_;
+  Options options_;
+  Status recovery_damage_;
+  LogIndex index_;
+
+  std::deque<LogSegment> segments_;  // The last one is being written.
+  std::optional<LogSegment> spare_segment_;
+  // The number of the next spare segment.
+  uint64_t next_segment_number_ = 0;
+  // No spare segment is started before the log reaches this offset.
+  LogOffset next_spare_offset_ = 0;
+  uint64_t first_required_segment_ = 0;
+
+  BatchHeader durable_batch_;
+  SyncSequence durable_sequence_ = 0;
+  uint64_t min_position_ = 0;
+  // Stays set after a failure, which prevents all later writes.
+  std::shared_ptr<BatchWrite> running_write_;
+  // Empty, or room for a BatchHeader and then the records of the next write.
+  std::string open_batch_;
+  LogOffset open_batch_offset_ = 0;
+  Lifetime lifetime_;
+};
+
+Result<RecoveredLog> SegmentedLog::RecoverOrReplaceDirectory(uint64_t new_disk_id) {
+  const std::string& directory = options_.directory;
+  RETURN_IF_ERROR(file_system_->CreateDirectories(directory));
+  Result<RecoveredLog> log = RecoverLog(*file_system_, directory);
+  if (!log.status().HasCode(sqlstate::kDataCorrupted)) return log;
+  KINTSUGI_PROBE("log.damage_detected");
+  recovery_damage_ = log.status();
+  const std::string new_path = fmt::format("{}.damaged-{:016x}", directory, new_disk_id);
+  LOG_ERROR("statement log is damaged", "error", recovery_damage_.ToString(), "moved_to", new_path);
+  RETURN_IF_ERROR(file_system_->Rename(directory, new_path));
+  RETURN_IF_ERROR(file_system_->CreateDirectories(directory));
+  return RecoveredLog();
+}
+
+Status SegmentedLog::Recover() {
+  uint64_t new_disk_id = 0;
+  while (new_disk_id == 0) {
+    loop_->FillSecureRandom({reinterpret_cast<char*>(&new_disk_id), sizeof(new_disk_id)});
+  }
+  ASSIGN_OR_RETURN(RecoveredLog log, RecoverOrReplaceDirectory(new_disk_id));
+  ASSIGN_OR_RETURN(LogSegment segment,
+                   CreateSegment(*file_system_, options_.directory, log.next_segment_number,
+                                 std::min(kFirstSegmentBytes, options_.segment_bytes)));
+  if (log.last_batch.disk_id == 0) {
+    log.last_batch = {.disk_id = new_disk_id, .first_required_segment = segment.number};
+  }
+  index_ = std::move(log.index);
+  durable_batch_ = log.last_batch;
+  first_required_segment_ = durable_batch_.first_required_segment;
+  open_batch_offset_ = segment.start_offset = log.end_offset;
+  next_spare_offset_ = segment.start_offset + segment.size_bytes / 2;
+  next_segment_number_ = segment.number + 1;
+  segments_ = std::move(log.segments);
+  segments_.push_back(std::move(segment));
+
+  // The first batch stores the disk id. It keeps the position, or else a node with an old disk
+  // could reach its former position by restarting.
+  open_batch_.resize(sizeof(BatchHeader));
+  const std::shared_ptr<BatchWrite> write = TakeOpenBatch();
+  write->header.durable_position = durable_batch_.durable_position;
+  write->Run();
+  durable_batch_ = write->header;
+  return write->status;
+}
+
+uint64_t SegmentedLog::GetSizeBytes() const {
+  uint64_t size_bytes = 0;
+  for (const LogSegment& segment : segments_) size_bytes += segment.size_bytes;
+  return size_bytes;
+}
+
+SyncSequence SegmentedLog::RequestSync() {
+  if (open_batch_.empty()) {
+    open_batch_.resize(sizeof(BatchHeader));
+    if (!running_write_) ScheduleWrite();
+  }
+  return GetLastSequence();
+}
+
+SyncSequence SegmentedLog::AddRecord(RecordType type, ShardId shard_id, Lsn lsn, Epoch epoch,
+                                     std::string_view payload) {
+  const SyncSequence sequence = RequestSync();
+  const RecordHeader header{.payload_size_bytes = static_cast<uint32_t>(payload.size()),
+                            .type = type,
+                            .shard_id = shard_id,
+                            .lsn = lsn,
+                            .epoch = epoch};
+  index_.ApplyRecord(header, open_batch_offset_ + open_batch_.size());
+  AppendRecord(header, payload, &open_batch_);
+  return sequence;
+}
+
+void SegmentedLog::ScheduleWrite() {
+  loop_->Defer(lifetime_.Guard([this] { StartWrite(); }));
+}
+
+std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
+  auto write = std::make_shared<BatchWrite>();
+  write->header = durable_batch_;
+  write->header.records_size_bytes = open_batch_.size() - sizeof(BatchHeader);
+  write->header.batch_number += 1;
+  write->header.durable_position = std::max(durable_batch_.durable_position, min_position_) + 1;
+  write->header.first_required_segment = first_required_segment_;
+  write->bytes = std::exchange(open_batch_, {});
+  write->bytes.resize(AlignBatchSize(write->bytes.size()));
+  write->start_offset = open_batch_offset_;
+  open_batch_offset_ += write->bytes.size();
+
+  // Without a spare, the current segment simply grows.
+  if (spare_segment_ &&
+      open_batch_offset_ > segments_.back().start_offset + segments_.back().size_bytes) {
+    spare_segment_->start_offset = write->start_offset;
+    next_spare_offset_ = write->start_offset + spare_segment_->size_bytes / 2;
+    segments_.push_back(*std::exchange(spare_segment_, std::nullopt));
+  }
+  LogSegment& segment = segments_.back();
+  segment.size_bytes = std::max(segment.size_bytes, open_batch_offset_ - segment.start_offset);
+  write->segment_number = segment.number;
+  write->file_offset = write->start_offset - segment.start_offset;
+  write->file = segment.file;
+  return write;
+}
+
+void SegmentedLog::StartWrite() {
+  running_write_ = TakeOpenBatch();
+  loop_->RunLogSync(
+      running_write_->bytes.size(), [write = running_write_] { write->Run(); },
+      lifetime_.Guard([this] { FinishWrite(); }));
+  // Zeros spare each sync a change of the file's size, but halve the bandwidth for large batches.
+  const bool is_large = running_write_->bytes.size() >= kLargeBatchBytes;
+  const uint64_t growth_bytes = is_large ? kMaxGrowthFactor * options_.segment_bytes : 0;
+  if (open_batch_offset_ - std::min(open_batch_offset_, growth_bytes) >= next_spare_offset_) {
+    PrepareSpareSegment();
+  }
+}
+
+void SegmentedLog::FinishWrite() {
+  if (!running_write_->status.ok()) {
+    const Status failure = running_write_->status;
+    if (options_.on_failure) options_.on_failure(failure);
+    return;
+  }
+  durable_batch_ = running_write_->header;
+  ++durable_sequence_;
+  running_write_.reset();
+  if (!open_batch_.empty()) ScheduleWrite();
+  if (options_.on_durable) options_.on_durable(durable_sequence_);
+}
+
+void SegmentedLog::PrepareSpareSegment() {
+  next_spare_offset_ = UINT64_MAX;
+  const uint64_t size_bytes = std::min(options_.segment_bytes, 2 * segments_.back().size_bytes);
+  auto created = std::make_shared<std::optional<LogSegment>>();
+  auto create = [created, size_bytes, file_system = file_system_, directory = options_.directory,
+                 number = next_segment_number_++] {
+    Result<LogSegment> segment = CreateSegment(*file_system, directory, number, size_bytes);
+    if (segment.ok()) {
+      *created = *std::move(segment);
+    } else {
+      LOG_WARNING("cannot create a log segment", "error", segment.status().ToString());
+      std::ignore = file_system->Remove(FormatSegmentPath(directory, number));
+    }
+  };
+  loop_->RunInBackground(Lane::kGeneral, std::move(create),
+                         lifetime_.Guard([this, created, size_bytes] {
+                           spare_segment_ = std::move(*created);
+                           if (!spare_segment_)
+                             next_spare_offset_ = open_batch_offset_ + size_bytes / 8;
+                         }));
+}
+
+const LogSegment& SegmentedLog::FindSegment(LogOffset offset) const {
+  return *std::prev(std::partition_point(
+      segments_.begin(), segments_.end(),
+      [offset](const LogSegment& segment) { return segment.start_offset <= offset; }));
+}
+
+std::function<Result<std::vector<LogRecord>>()> SegmentedLog::PrepareRead(
+    ShardId shard_id, Lsn from_lsn, uint64_t max_bytes) const {
+  return [reads = SelectRecords(shard_id, from_lsn, max_bytes)]() mutable {
+    return reads.ok() ? reads->Run(ReadMode::kCached) : reads.status();
+  };
+}
+
+Result<RecordReads> SegmentedLog::SelectRecords(ShardId shard_id, Lsn from_lsn,
+                                                uint64_t max_bytes) const {
+  const LogRange range = GetRange(shard_id).value_or(LogRange());
+  if (from_lsn < range.first_lsn) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "the log of shard {} starts at LSN {}, after {}", shard_id, range.first_lsn,
+                     from_lsn);
+  }
+  RecordReads reads{.shard_id = shard_id};
+  uint64_t size_bytes = 0;
+  for (Lsn lsn = from_lsn; lsn <= range.last_lsn && (lsn == from_lsn || size_bytes < max_bytes);
+       ++lsn) {
+    const LogIndex::Entry entry = index_.GetEntry(shard_id, lsn);
+    size_bytes += entry.payload_size_bytes;
+    LogRecord& record = reads.records.emplace_back(LogRecord{.lsn = lsn, .epoch = entry.epoch});
+    RecordReads::Location& location = reads.locations.emplace_back();
+    const LogOffset payload_offset = entry.offset + sizeof(RecordHeader);
+    if (entry.offset >= open_batch_offset_) {
+      record.payload.assign(open_batch_, payload_offset - open_batch_offset_,
+                            entry.payload_size_bytes);
+    } else if (running_write_ && entry.offset >= running_write_->start_offset) {
+      record.payload.assign(running_write_->bytes, payload_offset - running_write_->start_offset,
+                            entry.payload_size_bytes);
+    } else {
+      const LogSegment& segment = FindSegment(entry.offset);
+      location = {segment.file, entry.offset - segment.start_offset, entry.payload_size_bytes};
+    }
+  }
+  return reads;
+}
+
+bool SegmentedLog::ExceedsRetention() const {
+  return segments_.size() > kMaxRetainedSegmentCount ||
+         (segments_.size() > 1 && GetSizeBytes() > options_.retention_bytes);
+}
+
+std::vector<ShardId> SegmentedLog::Trim() {
+  if (segments_.size() == 1) return {};
+  // A segment whose first write is running may not hold a batch after a crash.
+  const LogOffset durable_end_offset =
+      running_write_ ? running_write_->start_offset : open_batch_offset_;
+  const uint64_t first_required_segment =
+      FindSegment(std::min(index_.FindFirstRequiredOffset(), durable_end_offset - 1)).number;
+  first_required_segment_ = std::max(first_required_segment_, first_required_segment);
+
+  // Recovery takes a missing segment for damage unless a durable batch has released it.
+  const uint64_t first_kept_segment =
+      std::min(first_required_segment, durable_batch_.first_required_segment);
+  std::vector<LogSegment> obsolete_segments;
+  while (ExceedsRetention() && segments_.front().number < first_kept_segment) {
+    obsolete_segments.push_back(std::move(segments_.front()));
+    segments_.pop_front();
+  }
+  if (!obsolete_segments.empty()) {
+    index_.DropRecordsBefore(segments_.front().start_offset);
+    DeleteSegments(std::move(obsolete_segments));
+  }
+  if (!ExceedsRetention()) return {};
+  if (first_required_segment_ > durable_batch_.first_required_segment) RequestSync();
+  return index_.ListShardsRequiredBefore(segments_[1].start_offset);
+}
+
+// A segment that survives or reappears is harmless: recovery drops what precedes a gap.
+void SegmentedLog::DeleteSegments(std::vector<LogSegment> segments) {
+  KINTSUGI_PROBE("log.segment_deleted");
+  auto remove = [segments = std::move(segments), file_system = file_system_,
+                 directory = options_.directory]() mutable {
+    for (LogSegment& segment : segments) {
+      const Status status = file_system->Remove(FormatSegmentPath(directory, segment.number));
+      if (!status.ok()) LOG_WARNING("cannot remove a log segment", "error", status.ToString());
+      segment.file.reset();
+    }
+  };
+  loop_->RunInBackground(Lane::kBulk, std::move(remove), [] {});
+}
+
+}  // namespace
+
+Result<std::unique_ptr<StatementLog>> StatementLog::Open(EventLoop* loop, FileSystem* file_system,
+                                                         Options options) {
+  options.segment_bytes =
+      std::min(options.segment_bytes, std::max(kMinSegmentBytes, options.retention_bytes / 4));
+  auto log = std::make_unique<SegmentedLog>(loop, file_system, std::move(options));
+  RETURN_IF_ERROR(log->Recover());
+  return std::unique_ptr<StatementLog>(std::move(log));
+}
+
+}  // namespace kintsugi::storage

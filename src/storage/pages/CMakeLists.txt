@@ -1,0 +1,1 @@
+kintsugi_library(storage_pages kintsugi_storage_base third_party::sqlite)

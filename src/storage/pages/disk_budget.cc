@@ -1,0 +1,105 @@
+#include "storage/pages/disk_budget.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr int64_t kMaxUnmeasuredBytes = 2 << 20;
+// A volume that is far below a large min_free_disk_bytes must still be able to recover.
+constexpr int64_t kMaxRecoveryReserveBytes = 1 << 30;
+
+int64_t GetRecoveryReserveBytes(const DiskLimits& limits) {
+  return std::min(limits.min_free_disk_bytes, kMaxRecoveryReserveBytes);
+}
+
+}  // namespace
+
+DiskLimits DiskLimits::FromConfig(const NodeConfig& config) {
+  return {config.min_free_disk_bytes, config.max_statement_temporary_bytes,
+          config.max_node_temporary_bytes};
+}
+
+DiskBudget::DiskBudget(FileSystem* file_system, std::string directory, const DiskLimits& limits)
+    : file_system_(file_system), directory_(std::move(directory)), limits_(limits) {
+  Refresh();
+}
+
+void DiskBudget::Refresh() {
+  if (file_system_ == nullptr) return;
+  unmeasured_bytes_ = 0;
+  if (const Result<DiskSpace> space = file_system_->GetDiskSpace(directory_); space.ok()) {
+    free_bytes_ = static_cast<int64_t>(space->free_bytes);
+    total_bytes_ = static_cast<int64_t>(space->total_bytes);
+  }
+}
+
+Status DiskBudget::CheckWrite(int64_t available_bytes, bool enlarges_shard) const {
+  const int64_t kept_bytes =
+      enlarges_shard ? limits_.min_free_disk_bytes : GetRecoveryReserveBytes(limits_) / 4;
+  if (available_bytes >= kept_bytes - limits_.min_free_disk_bytes) return {};
+  return Error{.sqlstate = std::string(sqlstate::kDiskFull),
+               .message = fmt::format("disk is nearly full: the write would leave a worker of the "
+                                      "shard less than min_free_disk_bytes ({})",
+                                      limits_.min_free_disk_bytes),
+               .hint = enlarges_shard ? "Delete rows, drop a table, or add disk space."
+                                      : "Change fewer rows in each transaction."};
+}
+
+Status DiskBudget::CheckTemporaryWrite(int64_t size_bytes) {
+  NoteChange(size_bytes);
+  const auto fits = [&] { return GetAvailableBytes() - size_bytes >= limits_.min_free_disk_bytes; };
+  if (!fits()) Refresh();
+  if (fits()) return {};
+  return MakeError(sqlstate::kDiskFull,
+                   "disk is nearly full: the statement's temporary files would leave less than "
+                   "twice min_free_disk_bytes ({})",
+                   limits_.min_free_disk_bytes);
+}
+
+int64_t DiskBudget::MeasureCheckpointLimitBytes() {
+  Refresh();
+  return std::max(free_bytes_ - GetRecoveryReserveBytes(limits_) / 8, free_bytes_ / 4);
+}
+
+void DiskBudget::NoteChange(int64_t size_bytes) {
+  if ((unmeasured_bytes_ += std::abs(size_bytes)) >= kMaxUnmeasuredBytes) Refresh();
+}
+
+void DiskReservation::Resize(int64_t size_bytes) {
+  const int64_t growth_bytes = size_bytes - std::exchange(size_bytes_, size_bytes);
+  if (growth_bytes == 0) return;
+  // Pages that were written must show in the free space before they leave the reservation.
+  budget_.NoteChange(growth_bytes);
+  budget_.reserved_bytes_ += growth_bytes;
+}
+
+Status TemporarySpaceAccount::Add(int64_t size_bytes) {
+  const DiskLimits& limits = budget_.limits_;
+  const int64_t statement_limit_bytes = limits.max_statement_temporary_bytes != 0
+                                            ? limits.max_statement_temporary_bytes
+                                            : budget_.total_bytes_ / 2;
+  const bool exceeds_statement_limit =
+      (size_bytes_ += size_bytes) > statement_limit_bytes && has_statement_limit_;
+  const bool exceeds_node_limit =
+      (budget_.temporary_bytes_ += size_bytes) > limits.max_node_temporary_bytes &&
+      limits.max_node_temporary_bytes != 0;
+  if (!exceeds_statement_limit && !exceeds_node_limit) return {};
+  Subtract(size_bytes);
+  if (exceeds_statement_limit) {
+    return MakeError(sqlstate::kConfigurationLimitExceeded,
+                     "the statement's temporary files exceed max_statement_temporary_bytes ({})",
+                     statement_limit_bytes);
+  }
+  return MakeError(sqlstate::kConfigurationLimitExceeded,
+                   "the node's temporary files exceed max_node_temporary_bytes ({})",
+                   limits.max_node_temporary_bytes);
+}
+
+void TemporarySpaceAccount::Subtract(int64_t size_bytes) {
+  KINTSUGI_CHECK(size_bytes_.fetch_sub(size_bytes) >= size_bytes);
+  budget_.temporary_bytes_ -= size_bytes;
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "common/status.h"
+#include "io/file_system.h"
+#include "storage/pages/page_checksum.h"
+#include "storage/pages/page_pool.h"
+
+namespace kintsugi::storage {
+
+using PageMap = absl::btree_map<PageNumber, PageHandle>;
+
+// The file names of one shard.
+struct ShardPaths {
+  explicit ShardPaths(std::string path_prefix) : prefix(std::move(path_prefix)) {}
+
+  std::string GetDirectory() const { return prefix.substr(0, prefix.rfind('/')); }
+  std::string GetDatabase() const { return prefix + ".db"; }
+  std::string GetRedo() const { return prefix + ".redo"; }
+  std::string GetTemporary() const { return prefix + ".tmp"; }
+  std::string GetQuarantine() const { return prefix + ".quarantined"; }
+
+  std::string prefix;
+};
+
+// A shard's database file, with crash-atomic updates of many pages. Reads are thread-safe and may
+// run beside one update, but the pages being updated are then undefined.
+//
+// A PageFileUpdate writes the pages beyond the old end in place, where nothing refers to them yet,
+// and the others to a redo file. That file gets its name only when it is complete and synced, so
+// recovery either finds none or must be able to read all of it. Then the pages are overwritten, and
+// the redo file is removed. Applying it twice is harmless. Its format, in little-endian:
+//
+//   header   "KREDO001", entry count (8 bytes)
+//   entry    page number (8 bytes), page (with its checksum, which covers the page number)
+class PageFile {
+ public:
+  static constexpr std::string_view kRedoMagic = "KREDO001";
+
+  // Finishes an interrupted update. Returns null if the shard has no file.
+  static Result<std::unique_ptr<PageFile>> Open(FileSystem* file_system, const ShardPaths& paths);
+  // Creates a file without pages, which gets its name when its first update finishes.
+  static Result<std::unique_ptr<PageFile>> Create(FileSystem* file_system, const ShardPaths& paths);
+  // Atomically renames the file to `new_path`, or removes it if that is empty.
+  static Status Remove(FileSystem* file_system, const ShardPaths& paths,
+                       const std::string& new_path);
+  // Atomically replaces the file with the synced file `source_path`.
+  static Status Replace(FileSystem* file_system, const ShardPaths& paths,
+                        const std::string& source_path);
+
+  PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file);
+
+  // Reads whole pages without verifying them. What lies beyond the end of the file reads as zeros.
+  Status ReadPages(PageNumber first_page_number, std::span<char> output,
+                   ReadMode mode = ReadMode::kCached) const;
+  bool IsCached(uint64_t offset, uint64_t size_bytes) const {
+    return file_->IsCached(offset, size_bytes);
+  }
+  // For reads.
+  const std::shared_ptr<File>& file() const { return file_; }
+
+  // These are not safe beside an update.
+  PageNumber page_count() const { return page_count_; }
+  // Frees the disk space after `kept_page_count` pages, which is at least page_count().
+  Status Truncate(PageNumber kept_page_count);
+
+ private:
+  friend class PageFileUpdate;
+
+  Status ApplyRedoFile();
+
+  FileSystem* const file_system_;
+  const ShardPaths paths_;
+  const std::shared_ptr<File> file_;
+  PageNumber page_count_ = 0;
+  Status failure_;
+};
+
+}  // namespace kintsugi::storage

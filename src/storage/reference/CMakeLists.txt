@@ -1,0 +1,1 @@
+kintsugi_library(storage_reference kintsugi_storage_base)

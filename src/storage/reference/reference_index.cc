@@ -1,0 +1,93 @@
+#include "storage/reference/reference_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "common/shrinkable_limit.h"
+#include "common/work_meter.h"
+#include "types/row.h"
+
+namespace kintsugi::storage {
+namespace {
+
+// Each version of the table copies them.
+const ShrinkableLimit<size_t> kMaxAdditionCount("reference_index.max_addition_count", 8192, 2);
+constexpr uint64_t kBuildWorkPerRow = 2;
+
+// May return false for equal keys.
+bool HaveEqualPrefix(const RowView& left, const RowView& right, size_t value_count) {
+  types::RowReader reader(left.values);
+  return reader.SkipValues(value_count) && right.values.starts_with(left.values.substr(
+                                               0, left.values.size() - reader.remaining().size()));
+}
+
+}  // namespace
+
+uint64_t ReferenceIndex::Candidates::TakeRowId() {
+  const uint64_t row_id = std::min(row_ids.empty() ? UINT64_MAX : row_ids[0],
+                                   additions.empty() ? UINT64_MAX : additions[0].second);
+  if (!row_ids.empty() && row_ids[0] == row_id) row_ids = row_ids.subspan(1);
+  if (!additions.empty() && additions[0].second == row_id) additions = additions.subspan(1);
+  return row_id;
+}
+
+ReferenceIndex::ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t row_count) {
+  base_->columns = std::move(columns);
+  base_->chunks = std::move(chunks);
+  base_->row_count = row_count;
+}
+
+// A counting sort by bucket, which keeps the order of the rows.
+void ReferenceIndex::Base::Build() {
+  const std::lock_guard lock(mutex);
+  if (is_built) return;
+  bucket_mask = std::bit_ceil(row_count) - 1;
+  std::vector<uint32_t> buckets;
+  buckets.reserve(row_count);
+  for (const auto& chunk : chunks) {
+    for (const RowView& row : chunk->rows)
+      buckets.push_back(HashRowKey(row, columns) & bucket_mask);
+  }
+  bucket_offsets.resize(bucket_mask + 3);
+  for (const uint32_t bucket : buckets) ++bucket_offsets[bucket + 2];
+  std::partial_sum(bucket_offsets.begin(), bucket_offsets.end(), bucket_offsets.begin());
+  row_ids.resize(row_count);
+  auto bucket = buckets.begin();
+  for (const auto& chunk : std::exchange(chunks, {})) {
+    for (const RowView& row : chunk->rows) row_ids[bucket_offsets[*bucket++ + 1]++] = row.row_id;
+  }
+  MemoryAccount::Exempt(static_cast<int64_t>(std::span(row_ids).size_bytes() +
+                                             std::span(bucket_offsets).size_bytes()));
+  is_built = true;
+}
+
+Result<ReferenceIndex::Candidates> ReferenceIndex::FindCandidates(uint64_t key_hash) const {
+  if (!base_->is_built) {
+    RETURN_IF_ERROR(AdmitWork(base_->row_count * kBuildWorkPerRow));
+    base_->Build();
+  }
+  const uint32_t* offsets = &base_->bucket_offsets[key_hash & base_->bucket_mask];
+  return Candidates{
+      std::span(base_->row_ids).subspan(offsets[0], offsets[1] - offsets[0]),
+      {std::lower_bound(additions_.begin(), additions_.end(), Addition(key_hash, 0)),
+       std::upper_bound(additions_.begin(), additions_.end(), Addition(key_hash, UINT64_MAX))}};
+}
+
+void ReferenceIndex::NoteChangedRow(const RowView* old_row, const RowView& new_row) {
+  if (additions_.size() > kMaxAdditionCount) return;
+  if (old_row != nullptr && HaveEqualPrefix(new_row, *old_row, columns().back() + 1)) return;
+  const uint64_t key_hash = HashRowKey(new_row, columns());
+  if (old_row == nullptr || HashRowKey(*old_row, columns()) != key_hash) {
+    additions_.emplace_back(key_hash, new_row.row_id);
+  }
+}
+
+bool ReferenceIndex::FinishChanges() {
+  if (additions_.size() > kMaxAdditionCount) return false;
+  std::ranges::sort(additions_);
+  additions_.erase(std::unique(additions_.begin(), additions_.end()), additions_.end());
+  return true;
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/reference/row_list.h"
+
+namespace kintsugi::storage {
+
+// Consecutive rows of a reference table. Immutable, and shared by the versions that have them all.
+struct RowChunk {
+  std::string values;
+  std::vector<RowView> rows;  // Not empty. They point into `values`.
+};
+using RowChunks = std::vector<std::shared_ptr<const RowChunk>>;
+
+// Maps the hash of a key to a superset of the ids of its rows. It is built on first use for one
+// version of a table, and later versions copy it and add only the rows that got a new key.
+class ReferenceIndex {
+ public:
+  using Addition = std::pair<uint64_t, uint64_t>;  // The key's hash and the row id.
+
+  // Both are in row id order, and may have ids in common.
+  struct Candidates {
+    // Removes the lowest id. Requires !IsEmpty().
+    uint64_t TakeRowId();
+    bool IsEmpty() const { return row_ids.empty() && additions.empty(); }
+
+    std::span<const uint64_t> row_ids;
+    std::span<const Addition> additions;
+  };
+
+  ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t row_count);
+
+  const ColumnIndexes& columns() const { return base_->columns; }
+
+  // Thread-safe. Fails if the index is not built, and building it exceeds the thread's work budget.
+  Result<Candidates> FindCandidates(uint64_t key_hash) const;
+
+  // For a copy that is not shared yet. `old_row` is null for an insert.
+  void NoteChangedRow(const RowView* old_row, const RowView& new_row);
+  // Call it after the last change. Returns false if so many keys changed that it must be dropped.
+  bool FinishChanges();
+
+ private:
+  struct Base {
+    void Build();
+
+    ColumnIndexes columns;
+    RowChunks chunks;  // Until it is built.
+    uint64_t row_count = 0;
+    std::mutex mutex;
+    std::atomic<bool> is_built = false;
+    // Bucket b has the `row_ids` from bucket_offsets[b] up to bucket_offsets[b + 1].
+    uint64_t bucket_mask = 0;
+    std::vector<uint32_t> bucket_offsets;
+    std::vector<uint64_t> row_ids;
+  };
+
+  std::shared_ptr<Base> base_ = std::make_shared<Base>();
+  std::vector<Addition> additions_;  // Sorted.
+};
+
+}  // namespace kintsugi::storage

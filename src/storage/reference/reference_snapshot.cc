@@ -1,0 +1,82 @@
+#include "storage/reference/reference_snapshot.h"
+
+#include <algorithm>
+
+#include "storage/reference/reference_table.h"
+
+namespace kintsugi::storage {
+
+std::shared_ptr<const ReferenceSnapshot> ReferenceSnapshot::Apply(
+    const ReferenceChangeView& change) const {
+  using Change = ReferenceTable::Change;
+  auto snapshot = std::make_shared<ReferenceSnapshot>(*this);
+  for (const TableId table_id : change.cleared_table_ids) snapshot->tables_.erase(table_id);
+
+  std::vector<Change> changes;
+  changes.reserve(change.deleted_rows.size() + change.upserted_rows.size());
+  for (const RowView& row : change.deleted_rows) changes.push_back({&row, true});
+  for (const RowView& row : change.upserted_rows) changes.push_back({&row, false});
+  const auto get_key = [](const Change& item) {
+    return std::pair(item.row->table_id, item.row->row_id);
+  };
+  if (!std::ranges::is_sorted(changes, {}, get_key)) std::ranges::stable_sort(changes, {}, get_key);
+
+  for (auto begin = changes.begin(), end = begin; begin != changes.end(); begin = end) {
+    const TableId table_id = begin->row->table_id;
+    end = std::partition_point(begin, changes.end(), [table_id](const Change& item) {
+      return item.row->table_id == table_id;
+    });
+    std::shared_ptr<const ReferenceTable>& table = snapshot->tables_[table_id];
+    table = table ? table->Apply({begin, end}) : ReferenceTable().Apply({begin, end});
+    if (table->row_count() == 0) snapshot->tables_.erase(table_id);
+  }
+  return snapshot;
+}
+
+std::string ReferenceSnapshot::Export() const {
+  constexpr size_t kTypicalRowOverheadBytes = 16;
+  std::string change;
+  for (const auto& [table_id, table] : tables_) {
+    change.reserve(change.size() + table->size_bytes() +
+                   table->row_count() * kTypicalRowOverheadBytes);
+    VisitRows(table_id, [&change](const RowView& row) { AppendUpsertedRow(row, &change); });
+  }
+  return change;
+}
+
+const ReferenceTable* ReferenceSnapshot::FindTable(TableId table_id) const {
+  const auto entry = tables_.find(table_id);
+  return entry == tables_.end() ? nullptr : entry->second.get();
+}
+
+const RowView* ReferenceSnapshot::FindRow(TableId table_id, uint64_t row_id) const {
+  const ReferenceTable* table = FindTable(table_id);
+  return table == nullptr ? nullptr : table->FindRow(row_id);
+}
+
+void ReferenceSnapshot::VisitRows(TableId table_id,
+                                  const std::function<void(const RowView&)>& visitor) const {
+  const ReferenceTable* table = FindTable(table_id);
+  if (table == nullptr) return;
+  for (const auto& chunk : table->chunks()) {
+    for (const RowView& row : chunk->rows) visitor(row);
+  }
+}
+
+uint64_t ReferenceSnapshot::GetRowCount(TableId table_id) const {
+  const ReferenceTable* table = FindTable(table_id);
+  return table == nullptr ? 0 : table->row_count();
+}
+
+uint64_t ReferenceSnapshot::GetMaxRowId(TableId table_id) const {
+  const ReferenceTable* table = FindTable(table_id);
+  return table == nullptr ? 0 : table->GetMaxRowId();
+}
+
+uint64_t ReferenceSnapshot::GetSizeBytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& [table_id, table] : tables_) size_bytes += table->size_bytes();
+  return size_bytes;
+}
+
+}  // namespace kintsugi::storage
