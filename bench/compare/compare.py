@@ -7,6 +7,7 @@ Example: compare.py --system kintsugi=build/kintsugi --system postgres=postgres 
 import argparse
 import json
 import os
+import shutil
 import sys
 import traceback
 from collections import defaultdict
@@ -43,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="the binary whose `bench` command drives every system")
     parser.add_argument("--port", type=int, default=5540)
     parser.add_argument("--output-directory", type=Path, default=Path("build/compare"),
-                        help="receives figures.json and the load generator's reports")
+                        help="receives figures.json, and each run's reports and server logs")
     return parser.parse_args()
 
 
@@ -62,6 +63,10 @@ def measure_system(arguments: argparse.Namespace, specification: str,
         for measure in [measure_load] + [SCENARIOS[name] for name in arguments.scenarios]:
             yield from measure(run).items()
     finally:
+        log_directory = arguments.output_directory / f"{run_name}-logs"
+        log_directory.mkdir(exist_ok=True)
+        for log_file in system.list_log_files():
+            shutil.copy(log_file, log_directory)
         system.destroy()
 
 
@@ -88,7 +93,8 @@ def main() -> None:
         cells = [" / ".join(map(format_figure, values[label])) or "-" for label in systems]
         print(f"| {name} | " + " | ".join(cells) + " |")
     if failed_runs:
-        sys.exit(f"These runs failed, so their figures are incomplete: {', '.join(failed_runs)}")
+        sys.exit(f"These runs failed, so their figures are incomplete: {', '.join(failed_runs)}. "
+                 f"The server logs are in {arguments.output_directory}.")
 
 
 if __name__ == "__main__":

@@ -84,6 +84,9 @@ class System:
         """Restarts the server with its data, and with more KEY=VALUE settings."""
         print(f"Not restarting an external server, which must already have {settings}")
 
+    def list_log_files(self) -> list[Path]:
+        return []
+
     def destroy(self) -> None:
         run_sql(self.urls[0], DROP_PARCEL_TABLES)
 
@@ -128,6 +131,9 @@ class Postgres(System):
 
     def _read_pid(self) -> int:
         return int((self._directory / "data/postmaster.pid").read_text().split()[0])
+
+    def list_log_files(self) -> list[Path]:
+        return [self._directory / "log"]
 
     def destroy(self) -> None:
         run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._data, "--mode=immediate",
@@ -183,6 +189,9 @@ class Kintsugi(System):
             if time.monotonic() > deadline:
                 raise RuntimeError("some placements stayed inactive after the restart")
             time.sleep(0.2)
+
+    def list_log_files(self) -> list[Path]:
+        return list(self.directory.glob("logs/*"))
 
     def destroy(self) -> None:
         for pid in [node["pid"] for node in self.read_nodes()]:

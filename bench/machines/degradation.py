@@ -6,11 +6,15 @@ import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from functools import partial
+from pathlib import Path
 
+from local_nodes import find_nodes
 from machine import Machine
+from packet_delay import delay_packets
 from packet_filter import accept_node_packets, drop_node_packets
 
 BUSY_PROCESSES_PER_CORE = 16
+BLOCK_CGROUP = Path("/sys/fs/cgroup/blkio/kintsugi-bench")
 
 
 @contextlib.contextmanager
@@ -33,6 +37,21 @@ def starve_cpu(_machine: Machine) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def throttle_disk(machine: Machine, limit_name: str, limit: int) -> Iterator[None]:
+    """Needs version 1 of cgroups, and a file system on a whole disk."""
+    device = machine.directory.stat().st_dev
+    limit_file = BLOCK_CGROUP / f"blkio.throttle.{limit_name}_device"
+    BLOCK_CGROUP.mkdir(exist_ok=True)
+    for node in find_nodes(machine.directory):
+        (BLOCK_CGROUP / "cgroup.procs").write_text(str(node.get_pid()))
+    limit_file.write_text(f"{os.major(device)}:{os.minor(device)} {limit}")
+    try:
+        yield
+    finally:
+        limit_file.write_text(f"{os.major(device)}:{os.minor(device)} 0")
+
+
+@contextlib.contextmanager
 def run_fault_commands(_machine: Machine) -> Iterator[None]:
     subprocess.run(os.environ["KINTSUGI_DEGRADE_COMMAND"], shell=True, check=True)
     try:
@@ -45,6 +64,9 @@ CONDITIONS: dict[str, Callable[[Machine], AbstractContextManager[None]]] = {
     "loss": partial(lose_packets, percent=10, hooks=("input", "output")),
     "inbound-loss": partial(lose_packets, percent=10, hooks=("input",)),
     "inbound-cut": partial(lose_packets, percent=100, hooks=("input",)),
+    "delay": partial(delay_packets, delay_seconds=0.15),
+    "slow-disk": partial(throttle_disk, limit_name="write_iops", limit=20),
+    "stuck-disk": partial(throttle_disk, limit_name="write_bps", limit=1),
     "cpu": starve_cpu,
     "command": run_fault_commands,
 }

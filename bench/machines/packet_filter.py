@@ -12,9 +12,13 @@ def run_nft(rules: str) -> None:
     subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
 
 
+def format_node_ports(machine: Machine) -> str:
+    return f"{machine.port + SQL_PORT_OFFSET}-{machine.port + METRICS_PORT_OFFSET}"
+
+
 def drop_node_packets(machine: Machine, percent: int = 100,
                       hooks: tuple[str, ...] = ("input", "output")) -> None:
-    ports = f"{machine.port + SQL_PORT_OFFSET}-{machine.port + METRICS_PORT_OFFSET}"
+    ports = format_node_ports(machine)
     selection = f"numgen random mod 100 < {percent} " if percent < 100 else ""
     rules = "".join(f"meta l4proto {{ tcp, udp }} th {field} {ports} {selection}drop; "
                     for field in ["sport", "dport"])

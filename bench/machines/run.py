@@ -14,6 +14,7 @@ from pathlib import Path
 
 from data_set import fill_shards, load_parcels
 from deployment import erase_cluster, rebalance_cluster, start_cluster, stop_cluster
+from detection import compare_false_suspicion, compare_faults
 from hardware import measure_hardware
 from machine import Machine, Report
 from memory_limit import limit_memory
@@ -26,6 +27,7 @@ STEPS: dict[str, Callable[..., Report | None]] = {
     "fill": fill_shards, "placements": check_placements, "traffic": run_traffic,
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
     "limit-memory": limit_memory, "reference": run_reference_scenario,
+    "faults": compare_faults, "false-suspicion": compare_false_suspicion,
 }
 
 

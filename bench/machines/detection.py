@@ -1,0 +1,145 @@
+"""Steps that compare the failure detection of two binaries, which take turns on the machines."""
+
+import copy
+import json
+import re
+import time
+import urllib.request
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from data_set import load_parcels
+from degradation import CONDITIONS
+from deployment import erase_cluster, rebalance_cluster, start_cluster
+from machine import COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, Machine, Report
+from traffic import run_traffic
+
+SHARD_COUNT = 240
+RACK_COUNT = 6
+LOAD_FRACTION = 0.65
+CLIENT_OPTIONS = {"connections": "1024", "threads": "3"}
+FAULT_TIMES = {"warmup": "3", "fault_at": "5", "duration": "12", "restore_timeout": "20"}
+VICTIMS = {"worker": "worker-{number}", "rack": "rack-{number}", "primary": "primary"}
+FAULTS = {
+    "silent-rack": {"cut": "rack-{number}"},
+    "silent-rack-and-primary": {"cut": "rack-{number}+primary"},
+    **{f"{victim}-{condition}": {"degrade": names, "condition": condition}
+       for victim, names in VICTIMS.items() for condition in CONDITIONS},
+}
+DEFAULT_FAULTS = ("silent-rack+silent-rack-and-primary+worker-delay+worker-loss+worker-inbound-loss"
+                  "+worker-slow-disk+worker-stuck-disk+worker-cpu+rack-delay+rack-slow-disk"
+                  "+primary-delay+primary-stuck-disk")
+METRICS = {"suspicions": "kintsugi_agreed_suspicions_total",
+           "deactivated_placements": "kintsugi_placements_deactivated_total",
+           "degraded_shard_ms": "kintsugi_degraded_shard_milliseconds_total"}
+
+# Gets the offered rate and the number of the round. Returns figures on the client.
+Measurement = Callable[[Machine, str, int], Report]
+
+
+def read_metrics(machine: Machine) -> Counter[str]:
+    """Returns the sums over the coordinators, without the metrics that the binary lacks."""
+    texts = []
+    for index, host in enumerate(machine.coordinator_hosts):
+        if host == machine.host:
+            port = machine.port + COORDINATOR_PORT_OFFSET + index + METRICS_PORT_OFFSET
+            with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as response:
+                texts.append(response.read().decode())
+    text = "".join(machine.barrier.gather_values("".join(texts)).values())
+    return Counter({name: sum(map(int, values)) for name, metric in METRICS.items()
+                    if (values := re.findall(rf"^{metric} (\d+)$", text, re.MULTILINE))})
+
+
+def summarize_requests(report: Report) -> Report:
+    requests = report["windows"].get("incident", report["windows"]["whole_run"])["all"]
+    return {"throughput": round(report["throughput"]),
+            "disruption_seconds": round(report["disruption_seconds"], 4),
+            "slowest_request_ms": round(requests["max_ms"]),
+            "failed_requests": report["windows"]["whole_run"]["all"]["failed_count"]}
+
+
+def measure_fault(name: str, options: dict[str, str], machine: Machine, rate: str,
+                  round_index: int) -> Report:
+    fault = {key: value.format(number=round_index % RACK_COUNT + 1)
+             for key, value in FAULTS[name].items()}
+    report = run_traffic(machine, avoid="primary" if "primary" in name else "", rate=rate,
+                         **(CLIENT_OPTIONS | FAULT_TIMES | fault | options))
+    machine.barrier.gather_values()
+    start_cluster(machine, racks=str(RACK_COUNT))
+    rebalance_cluster(machine)
+    if report is None:
+        return {}
+    # The incident ends with the restore, but a slow node stays slow until the end of the run.
+    windows = {window: groups["all"] for window, groups in report["windows"].items()}
+    slow_count = windows["whole_run"]["slow_count"] - windows["before_fault"]["slow_count"]
+    return summarize_requests(report) | {
+        "disruption_seconds": round(max(slow_count / float(rate), report["disruption_seconds"]), 4),
+        "healthy_disruption_seconds": round(windows["before_fault"]["slow_count"] / float(rate), 4),
+        "report_file": report["report_file"]}
+
+
+def measure_false_suspicion(seconds: str, is_overload: bool, machine: Machine, rate: str,
+                            _round_index: int) -> Report:
+    initial_metrics = read_metrics(machine)
+    load_options = {"connections": "3072"} if is_overload else {"rate": rate}
+    report = run_traffic(machine, duration=seconds, **(CLIENT_OPTIONS | load_options))
+    metrics = read_metrics(machine)
+    metrics.subtract(initial_metrics)
+    if report is None:
+        return {}
+    figures = {**summarize_requests(report), **metrics,
+               "copied_bytes": report["repairs"]["bytes_copied"]}
+    if "degraded_shard_ms" in metrics:
+        figures["degraded_percent"] = round(
+            100 * metrics["degraded_shard_ms"] / 1000 / (SHARD_COUNT * int(seconds)), 5)
+    return figures
+
+
+def compare_binaries(machine: Machine, measurements: dict[str, Measurement], baseline: str,
+                     rounds: str, rate: str) -> Report:
+    """Each turn has a new cluster. The client prints each result at once, and returns all."""
+    machines = {"baseline": copy.copy(machine)} if baseline else {}
+    if baseline and not machine.is_client:
+        machines["baseline"].binary = Path(baseline).resolve()
+    machines["kintsugi"] = machine
+    results: Report = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
+    for round_index in range(int(rounds)):
+        for label, turn in machines.items():
+            erase_cluster(turn)
+            machine.barrier.gather_values()
+            start_cluster(turn, racks=str(RACK_COUNT))
+            load_parcels(turn, shards=str(SHARD_COUNT), parcels="400000")
+            if not rate:
+                report = run_traffic(turn, duration="10", **CLIENT_OPTIONS)
+                rates = machine.barrier.gather_values(report and report["throughput"])
+                rate = f"{LOAD_FRACTION * rates[machine.client_host]:.0f}"
+            for name, measure in measurements.items():
+                figures = measure(turn, rate, round_index)
+                if figures:
+                    print(json.dumps({"time": time.strftime("%X"), label: name, **figures}),
+                          flush=True)
+                for figure, value in figures.items():
+                    results[name][figure][label].append(value)
+    return {"rate": int(rate), **results}
+
+
+def compare_faults(machine: Machine, names: str = DEFAULT_FAULTS, baseline: str = "",
+                   rounds: str = "3", rate: str = "", **options: str) -> Report:
+    """Erases the cluster. Measures the disruption by each fault of `names`, joined by +:
+    silent-rack, silent-rack-and-primary, or worker-, rack- or primary- and a condition of
+    `traffic`. The binary alternates with the one at `baseline`. The default `rate` is 65% of the
+    first turn's saturation. It needs 12 workers. Other options go to `traffic`."""
+    return compare_binaries(machine, {name: partial(measure_fault, name, options)
+                                      for name in names.split("+")}, baseline, rounds, rate)
+
+
+def compare_false_suspicion(machine: Machine, seconds: str = "1800", overload_seconds: str = "1200",
+                            baseline: str = "", rounds: str = "3", rate: str = "") -> Report:
+    """Like `faults`, but without one: runs at `rate` for `seconds`, and then saturates the cluster
+    with 3,072 connections. Reports the share of the time that shards have one placement."""
+    durations = {"load": seconds, "overload": overload_seconds}
+    return compare_binaries(
+        machine, {name: partial(measure_false_suspicion, duration, name == "overload")
+                  for name, duration in durations.items() if int(duration)}, baseline, rounds, rate)
