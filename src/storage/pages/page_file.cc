@@ -85,7 +85,6 @@ Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
 
 Status PageFile::Truncate(PageNumber kept_page_count) {
   KINTSUGI_CHECK(kept_page_count >= page_count_);
-  RETURN_IF_ERROR(failure_);
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file_->GetSize());
   const uint64_t kept_bytes = uint64_t{kept_page_count} * kPageSize;
   return size_bytes > kept_bytes ? file_->Truncate(kept_bytes) : Status();

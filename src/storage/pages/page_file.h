@@ -77,8 +77,8 @@ class PageFile {
   FileSystem* const file_system_;
   const ShardPaths paths_;
   const std::shared_ptr<File> file_;
+  // No state that recovery may choose refers to a later page.
   PageNumber page_count_ = 0;
-  Status failure_;
 };
 
 }  // namespace kintsugi::storage

@@ -35,18 +35,11 @@ PageFileUpdate::PageFileUpdate(PageFile& file, const PageMap& pages, PageNumber 
       next_page_(first_new_page_) {}
 
 Status PageFileUpdate::RunStep(int64_t size_bytes) {
-  RETURN_IF_ERROR(file_.failure_);
   for (budget_bytes_ = size_bytes; budget_bytes_ > 0 && !is_finished();) {
     Status status = RunPhase();
     if (status.ok()) continue;
     if (phase_ == Phase::kWriteRedo) {
       std::ignore = file_.file_system_->Remove(file_.paths_.GetTemporary());
-    } else if (phase_ == Phase::kOverwrite) {
-      // Free space would not repair a half-updated file.
-      if (status.HasCode(sqlstate::kDiskFull)) {
-        status = MakeError(sqlstate::kIoError, "{}", status.error().message);
-      }
-      file_.failure_ = status;
     }
     return status;
   }
@@ -84,6 +77,9 @@ Status PageFileUpdate::WriteRedoFile() {
   const ShardPaths& paths = file_.paths_;
   buffer_.clear();
   if (!redo_file_) {
+    // A failed update's file may be the redo file again after a crash, so it must stay intact.
+    ASSIGN_OR_RETURN(const bool has_old_file, file_.file_system_->Exists(paths.GetTemporary()));
+    if (has_old_file) RETURN_IF_ERROR(file_.file_system_->Remove(paths.GetTemporary()));
     ASSIGN_OR_RETURN(redo_file_,
                      file_.file_system_->Open(paths.GetTemporary(), OpenMode::kTruncate));
     buffer_ = PageFile::kRedoMagic;
@@ -103,6 +99,8 @@ Status PageFileUpdate::WriteRedoFile() {
   if (next_page_ != first_new_page_) return {};
   phase_ = Phase::kOverwrite;
   next_page_ = pages_.begin();
+  // If this update fails, recovery may still finish it, and then needs its new pages unchanged.
+  file_.page_count_ = std::max(file_.page_count_, page_count_);
   if (!KINTSUGI_SAFETY_RULE("redo_before_overwrite")) return {};
   return RenameDurably(paths.GetTemporary(), paths.GetRedo());
 }

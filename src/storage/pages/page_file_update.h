@@ -14,7 +14,8 @@ class PageFileUpdate {
  public:
   // Replaces or adds `pages`, which leaves `page_count` pages in use. The arguments must outlive
   // the update. After a failure, the next update must include the same page numbers, as far as
-  // they are in use; it fails too if the file may be half updated.
+  // they are in use. It writes all of them again, because the operating system may drop the dirty
+  // pages of a failed sync, and its redo file atomically replaces that of the failed update.
   PageFileUpdate(PageFile& file, const PageMap& pages, PageNumber page_count);
 
   // Writes about `size_bytes`. Requires !is_finished(), and that no step has failed.

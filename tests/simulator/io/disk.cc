@@ -12,6 +12,7 @@ std::string GetParentPath(const std::string& path) { return path.substr(0, path.
 void Inode::SaveDurableSectors(uint64_t start_offset, uint64_t end_offset) {
   for (uint64_t offset = start_offset / kSectorSize * kSectorSize; offset < end_offset;
        offset += kSectorSize) {
+    failed_sector_offsets_.erase(offset);
     auto [sector, is_new] = durable_sectors_.try_emplace(offset);
     if (is_new && offset < std::min<uint64_t>(durable_size_bytes_, content_.size())) {
       sector->second.assign(content_, offset, std::min(kSectorSize, durable_size_bytes_ - offset));
@@ -30,8 +31,14 @@ void Inode::Resize(uint64_t size_bytes) {
   content_.resize(size_bytes);
 }
 
+void Inode::FailSync() {
+  for (const auto& [offset, bytes] : durable_sectors_) failed_sector_offsets_.insert(offset);
+}
+
 void Inode::Sync() {
-  durable_sectors_.clear();
+  std::erase_if(durable_sectors_, [this](const auto& sector) {
+    return !failed_sector_offsets_.contains(sector.first);
+  });
   durable_size_bytes_ = content_.size();
 }
 
@@ -42,6 +49,7 @@ void Inode::LosePower(Random& random, int survival_percent) {
     bytes.resize(std::min<uint64_t>(kSectorSize, content_.size() - offset));
     bytes.copy(content_.data() + offset, bytes.size());
   }
+  failed_sector_offsets_.clear();
   Sync();
 }
 

@@ -20,6 +20,9 @@ class Inode {
   void Write(uint64_t offset, std::string_view bytes);
   void Resize(uint64_t size_bytes);
   void Sync();
+  // As on Linux, the unsynced sectors stay readable, but a later Sync() skips those that were not
+  // written again.
+  void FailSync();
   // Each unsynced 512-byte sector, and the size, keeps its new value with this probability.
   void LosePower(Random& random, int survival_percent);
   void FlipBit(uint64_t bit_index) { content_[bit_index / 8] ^= 1 << (bit_index % 8); }
@@ -34,6 +37,7 @@ class Inode {
   uint64_t durable_size_bytes_ = 0;
   // By offset. Empty for a sector beyond the durable size.
   std::map<uint64_t, std::string> durable_sectors_;
+  std::set<uint64_t> failed_sector_offsets_;
   std::set<uint64_t> hidden_damage_offsets_;
 };
 

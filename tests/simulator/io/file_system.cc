@@ -56,7 +56,11 @@ class SimulatedFile : public File {
 
   Status Sync() override {
     Status status = file_system_->CheckChange(path_, /*needs_space=*/false);
-    if (status.ok()) inode_->Sync();
+    if (status.ok()) {
+      inode_->Sync();
+    } else if (file_system_->is_connected()) {
+      inode_->FailSync();
+    }
     return status;
   }
 

@@ -425,6 +425,33 @@ TEST_F(ShardFileTest, CheckpointIsRetriedAfterAFullDisk) {
   EXPECT_TRUE(HoldsRound(restarted.shard.database(), 2));
 }
 
+// After each attempt, a power loss must leave a whole commit that includes the last checkpoint.
+TEST(ShardCrashTest, CheckpointIsRetriedAfterIoErrors) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    simulator::Random random(seed);
+    simulator::Disk disk;
+    Node node(&disk, seed);
+    ASSERT_OK(node.shard.Open());
+    ASSERT_OK(CommitRound(node.shard, 0));
+    ASSERT_OK(node.shard.Checkpoint());
+    for (int round = 1, durable_round = 0; round <= 12; ++round) {
+      ASSERT_OK(CommitRound(node.shard, round));
+      const bool has_errors = round % 4 != 0;
+      node.file_system.set_error_percent(has_errors ? 10 : 0);
+      const Status status = node.shard.Checkpoint();
+      node.file_system.set_error_percent(0);
+      ASSERT_TRUE(status.ok() || has_errors) << seed << ": " << status.ToString();
+      if (status.ok()) durable_round = round;
+      simulator::Disk restarted_disk = disk.CreateBackup(random);
+      Node restarted(&restarted_disk);
+      ASSERT_OK(restarted.shard.Open());
+      const int restarted_round = std::stoi(restarted.shard.state());
+      ASSERT_GE(restarted_round, durable_round) << seed;
+      ASSERT_TRUE(HoldsRound(restarted.shard.database(), restarted_round)) << seed;
+    }
+  }
+}
+
 // Leaves round `round` + 1 committed and round `round` in the file, with 5 MB of changed pages.
 void PrepareLargeCheckpoint(ShardFile& shard, int round) {
   ASSERT_OK(CommitRound(shard, round));
