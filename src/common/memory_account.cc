@@ -77,6 +77,10 @@ void MemoryAccount::Detach() {
 
 bool MemoryAccount::Admit(size_t size_bytes) {
   if (!failure_.ok()) return false;
+  if (process_limits.should_refuse != nullptr && process_limits.should_refuse(size_bytes)) {
+    failure_ = MakeError(sqlstate::kOutOfMemory, "out of memory: injected failure");
+    return false;
+  }
   const int64_t used_bytes = std::max<int64_t>(offset_bytes_ + thread_state.GetNetBytes(), 0) +
                              static_cast<int64_t>(std::min<size_t>(size_bytes, INT64_MAX / 4));
   return SetUsage(used_bytes);

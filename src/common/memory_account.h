@@ -21,6 +21,8 @@ struct MemoryLimits {
   int64_t node_bytes = INT64_MAX;
   // Returns the counters of the calling thread. If it is null, only estimates count.
   AllocationCounters (*get_counters)() = nullptr;
+  // For fault injection. If it returns true, a request for `size_bytes` exceeds the limit.
+  bool (*should_refuse)(size_t size_bytes) = nullptr;
 };
 
 // Applies to the whole process. Call it before other threads use an account.

@@ -161,7 +161,8 @@ storage::Database* ShardStore::GetDatabase() {
   was_used_ = true;
   first_use_deadline_us_ = 0;
   is_idle_ = false;
-  if (is_open_ && core_->file.database().has_lost_transaction()) {
+  if (is_open_ && core_->file.database().has_lost_transaction() &&
+      KINTSUGI_SAFETY_RULE("revert_after_failed_read")) {
     ReportFault(MakeError(sqlstate::kInternalError, "a rolled back connection was not reverted"));
     return nullptr;
   }

@@ -148,7 +148,7 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
   if (NeedsPage(result)) return queues_.WaitForPage(request, result);
   if (NeedsBackground(result)) {
     // A refused allocation makes SQLite roll back the transaction, even in a read.
-    scheduler_.HandleFailure(result);
+    if (KINTSUGI_SAFETY_RULE("revert_after_failed_read")) scheduler_.HandleFailure(result);
     request->is_long = true;
     if (request->key_hashes().empty()) host_.budget_overruns().AddOverrun(GetStatementId(*request));
     host_.SchedulePoll(store_.shard_id());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "simulator/allocation_fault.h"
 
 namespace kintsugi::simulator {
 namespace {
@@ -150,6 +151,11 @@ Callback InjectClockJump(Cluster& cluster, Machine& victim) {
   return [] {};
 }
 
+Callback InjectOutOfMemory(Cluster& cluster, Machine& victim) {
+  auto fault = std::make_unique<AllocationFault>(&cluster.scheduler(), victim.name());
+  return [fault = std::move(fault)]() mutable { fault.reset(); };
+}
+
 Callback InjectBitFlip(Cluster& cluster, Machine& victim) {
   Random& random = GetRandom(cluster);
   std::vector<std::string> paths;
@@ -201,6 +207,7 @@ const std::vector<Fault>& GetFaults() {
       {"slow_disk", 4, false, InjectCondition<&Conditions::slow_disk_count>},
       {"full_disk", 3, false, InjectCondition<&Conditions::full_disk_count>},
       {"io_error", 4, false, InjectCondition<&Conditions::failing_disk_count>},
+      {"out_of_memory", 6, false, InjectOutOfMemory},
       {"bit_flip", 4, true, InjectBitFlip},
       {"old_disk", 5, true, InjectOldDisk},
       {"empty_disk", 5, true, InjectEmptyDisk},

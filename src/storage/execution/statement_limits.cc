@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "storage/execution/sqlite_connection.h"
 
@@ -12,7 +13,8 @@ namespace {
 // Filling more memory would hold an event loop for milliseconds.
 constexpr int64_t kMaxBudgetedMemoryBytes = 8 << 20;
 // Undoing a statement allocates only smaller blocks, and must not fail.
-constexpr int kMinRefusedAllocationBytes = 32 << 10;
+const ShrinkableLimit<int> kMinRefusedAllocationBytes("limits.min_refused_allocation_bytes",
+                                                      32 << 10, 1 << 10);
 // A row's text form must fit in a message of PostgreSQL's protocol, and the row in one of ours.
 constexpr size_t kMaxRowBytes = 512 << 20;
 constexpr size_t kMaxValueHeaderBytes = 16;
