@@ -89,8 +89,14 @@ the first. The driver now checks its ownership before each write, not only befor
 Seed 6098097 at `ef9f7c7` made no progress. Every scrub pass found a sole placement's damaged page and restarted its leader, which
 abandoned a catch-up that needed only the log, 26 times, with a reason that lacked `XX001`. The catch-up now resumes if the target
 has made progress or has the whole log, and the shard heals without loss. Otherwise the reason names the fault.
-Two seeds with that symptom are not fixed. In 6018791 a sole placement stays faulty after a transient I/O error in a checkpoint,
-probably because `PageFile::failure_` lasts until the file is reopened. The cause of 6092364 is unknown.
+Two more seeds had that symptom. In 6018791 a sole placement stays faulty after a transient I/O error in a checkpoint,
+probably because `PageFile::failure_` lasts until the file is reopened.
+
+Seed 6092364 was no deadlock, although the log showed nothing for 90 s. Sampling the cutover's input in a debugger showed a target
+that replayed 270 entries per second, because its batches were shrunk to one entry, behind writers that logged 210. The throttle
+paused the writers for half of the time, which only lowered their rate to 150, because requests queue up during a pause and run
+together after it. A duty cycle bounds no rate, so with more clients the catch-up would never have ended. Throttled writers now get
+one entry for every four that the target replays (`SlowTargetCatchesUpWithWritersThatBurstAfterEachPause`).
 
 Seed 6069161 at `ef9f7c7` got `DELETE 1` for a row that was already deleted. A transaction's write without `RETURNING` skipped
 the read proof, since a deposed leader cannot commit it, but its row count is a read too. It now takes the proof

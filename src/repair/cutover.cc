@@ -10,11 +10,16 @@ namespace {
 const ShrinkableLimit<uint64_t> kMaxUndurableEntryCount("repair.max_undurable_entry_count", 256, 4);
 const ShrinkableLimit<uint64_t> kMaxUnappliedEntryCount("repair.max_unapplied_entry_count", 2048,
                                                         8);
-// If the target's lag does not fall to this share within one interval, the shard's writers run only
-// half of the time from then on.
+// If the target's lag does not fall to this share within one interval, the shard's writers are
+// throttled from then on.
 constexpr double kMaxRemainingLagShare = 0.8;
 constexpr int64_t kLagCheckIntervalUs = 10 * kMicrosecondsPerSecond;
-constexpr int64_t kThrottlePeriodUs = 20 * kMicrosecondsPerMillisecond;
+// Throttled writers log one entry for this many that the target replays. A duty cycle would not
+// bound their rate, because requests queue up during each pause.
+constexpr uint64_t kReplayedEntriesPerWrite = 4;
+// A target that replays nothing must not stop the shard, so a pause is followed by a short run.
+constexpr int64_t kMaxPauseUs = 500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMinRunUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -47,9 +52,10 @@ Cutover::Action Cutover::CatchUp(const Input& input, const replication::Replica&
   if (target.is_established && input.now_us >= next_lag_check_time_us_) {
     const uint64_t lag = input.last_lsn - target.applied_lsn;
     needs_throttling_ |= lag > kMaxRemainingLagShare * std::exchange(checked_lag_, lag);
+    checked_applied_lsn_ = target.applied_lsn;
     next_lag_check_time_us_ = input.now_us + kLagCheckIntervalUs;
   }
-  is_throttled_ = !is_lag_small && needs_throttling_ && input.now_us / kThrottlePeriodUs % 2 == 0;
+  is_throttled_ = !is_lag_small && needs_throttling_ && ShouldPauseWriters(input, target);
   // A few entries of a bulk load take seconds to replay, and an active target may be made leader.
   const bool is_ready = is_lag_small && target.applied_lsn >= min_applied_lsn_;
   if (!is_ready && KINTSUGI_SAFETY_RULE("catch_up_before_activation")) return Action::kWait;
@@ -61,6 +67,21 @@ Cutover::Action Cutover::CatchUp(const Input& input, const replication::Replica&
   stage_ = Stage::kCuttingOver;
   cutover_lsn_ = input.last_lsn;
   return Action::kRequireTarget;
+}
+
+bool Cutover::ShouldPauseWriters(const Input& input, const replication::Replica& target) {
+  const uint64_t replayed_count =
+      std::max(target.applied_lsn, checked_applied_lsn_) - checked_applied_lsn_;
+  const Lsn max_lsn =
+      checked_applied_lsn_ + checked_lag_ + replayed_count / kReplayedEntriesPerWrite;
+  if (input.last_lsn < max_lsn) {
+    pause_start_time_us_ = input.now_us;
+    return false;
+  }
+  if (input.now_us - pause_start_time_us_ >= kMaxPauseUs) {
+    pause_start_time_us_ = input.now_us + kMinRunUs;
+  }
+  return input.now_us >= pause_start_time_us_;
 }
 
 }  // namespace kintsugi::repair

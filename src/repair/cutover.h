@@ -51,6 +51,7 @@ class Cutover {
   enum class Stage { kCatchingUp, kReady, kCuttingOver, kProposed };
 
   Action CatchUp(const Input& input, const replication::Replica& target);
+  bool ShouldPauseWriters(const Input& input, const replication::Replica& target);
 
   Stage stage_ = Stage::kCatchingUp;
   Lsn start_lsn_;
@@ -60,6 +61,8 @@ class Cutover {
   Lsn cutover_lsn_ = 0;
 
   uint64_t checked_lag_ = UINT64_MAX;
+  Lsn checked_applied_lsn_ = 0;
+  int64_t pause_start_time_us_ = 0;
   int64_t next_lag_check_time_us_ = 0;
   bool needs_throttling_ = false;
   bool is_throttled_ = false;

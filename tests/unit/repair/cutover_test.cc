@@ -77,12 +77,28 @@ TEST_F(CutoverTest, DoesNotProposeBesideAnotherProposal) {
   EXPECT_EQ(Step(), Action::kWait);
 }
 
-TEST_F(CutoverTest, ThrottlesHalfOfTheTimeUntilALaggingTargetHasCaughtUp) {
+TEST_F(CutoverTest, WritersStillRunTwiceASecondWhileTheTargetReplaysNothing) {
   EXPECT_EQ(CountThrottledMilliseconds(), 0);
   input_.now_us = 10 * kMicrosecondsPerSecond;
-  EXPECT_EQ(CountThrottledMilliseconds(), 500);
+  EXPECT_EQ(CountThrottledMilliseconds(), 960);
   CatchUp();
   EXPECT_EQ(CountThrottledMilliseconds(), 0);
+}
+
+TEST_F(CutoverTest, SlowTargetCatchesUpWithWritersThatBurstAfterEachPause) {
+  // The target replays 250 entries per second. Eight writers each take 10 ms to send a request.
+  int64_t request_time_us = 0;
+  for (int step = 0; Step() == Action::kWait; ++step) {
+    input_.now_us += kMicrosecondsPerMillisecond;
+    ASSERT_LT(input_.now_us, 90 * kMicrosecondsPerSecond);
+    if (!cutover_.is_throttled() && input_.now_us >= request_time_us) {
+      input_.last_lsn += 8;
+      request_time_us = input_.now_us + 10 * kMicrosecondsPerMillisecond;
+    }
+    target_.durable_lsn = input_.last_lsn;
+    target_.applied_lsn += step % 4 == 0;
+  }
+  EXPECT_GT(input_.last_lsn, 20'000);
 }
 
 TEST_F(CutoverTest, DoesNotThrottleWhileTheTargetGains) {
