@@ -14,6 +14,7 @@ from degradation import CONDITIONS
 from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
 from packet_filter import accept_node_packets, drop_node_packets
+from timeline import Timeline, record_timeline
 from usage import Counters, UsageSample, summarize_rates
 
 DEFAULT_OPTIONS = {"reference_writes": "4", "schema_change_interval": "10"}
@@ -89,7 +90,8 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     The fault `degrade` imposes a `condition` until the run ends: loss or inbound-loss (10%),
     inbound-cut, cpu, or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
     Clients do not use the coordinators of `avoid`.
-    Reports the mean and maximum usage of the machines in each role."""
+    Reports the mean and maximum usage of the machines in each role, and writes a file for
+    timeline.py."""
     nodes = [node for node in find_nodes(machine.directory) if node.role != "ballast"]
     victims = find_nodes(machine.directory, resolve_names(machine, kill or pause or cut))
     is_degraded = bool(find_nodes(machine.directory, resolve_names(machine, degrade)))
@@ -105,12 +107,15 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
         prefixes, windows = [FIRST_SECOND_LINE, FAULT_LINE, END_LINE], ["before_fault", "incident"]
 
     samples = []
+    timelines: dict[str, Timeline] = {}
     conditions = contextlib.ExitStack()
     try:
         for prefix in (run_bench(client, options, report_file.with_suffix(".log"), prefixes)
                        if machine.is_client else prefixes):
             machine.barrier.gather_values()
-            if prefix == FAULT_LINE and cut and victims:
+            if prefix == FIRST_SECOND_LINE:
+                timelines = conditions.enter_context(record_timeline(nodes))
+            elif prefix == FAULT_LINE and cut and victims:
                 drop_node_packets(machine)
                 if heal_after:
                     threading.Timer(float(heal_after), accept_node_packets).start()
@@ -128,8 +133,11 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     usage = {
         window: summarize_usage(machine, machine.barrier.gather_values(end.compute_rates(start)))
         for window, start, end in zip(windows, samples, samples[1:])}
+    for values in machine.barrier.gather_values(timelines).values():
+        timelines |= values
     if not machine.is_client:
         return None
+    report_file.with_suffix(".timeline").write_text(json.dumps(timelines))
     report: Report = json.loads(report_file.read_text())
     del report["seconds"]
     report["repairs"].update(describe_repairs(machine, start_time))

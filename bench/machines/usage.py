@@ -21,25 +21,29 @@ def subtract_counters(later: Counters, earlier: Counters) -> Counters:
     return {key: value - earlier.get(key, value) for key, value in later.items()}
 
 
+def read_machine_counters() -> Counters:
+    user, nice, system, _, _, irq, soft_irq, steal = (
+        int(field) / process_status.TICKS_PER_SECOND
+        for field in Path("/proc/stat").read_text().split()[1:9])
+    disks = [(path.parent / "stat").read_text().split()
+             for path in Path("/sys/block").glob("*/device")]
+    return {
+        "busy_cores": user + nice + system + irq + soft_irq,
+        "stolen_cores": steal,
+        "read_mb_per_second": sum(int(disk[2]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
+        "write_mb_per_second": sum(int(disk[6]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
+        "disk_reads_per_second": sum(int(disk[0]) for disk in disks),
+        "disk_operations_per_second": sum(int(disk[0]) + int(disk[4]) for disk in disks),
+        "sent_mb_per_second": read_network_counter("tx_bytes") / 1e6,
+        "sent_packets_per_second": read_network_counter("tx_packets"),
+        "received_packets_per_second": read_network_counter("rx_packets"),
+    }
+
+
 class UsageSample:
     def __init__(self, nodes: list[LocalNode]):
         self.time = time.monotonic()
-        user, nice, system, _, _, irq, soft_irq, steal = (
-            int(field) / process_status.TICKS_PER_SECOND
-            for field in Path("/proc/stat").read_text().split()[1:9])
-        disks = [(path.parent / "stat").read_text().split()
-                 for path in Path("/sys/block").glob("*/device")]
-        self.counters: Counters = {
-            "busy_cores": user + nice + system + irq + soft_irq,
-            "stolen_cores": steal,
-            "read_mb_per_second": sum(int(disk[2]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
-            "write_mb_per_second": sum(int(disk[6]) for disk in disks) * SECTOR_SIZE_BYTES / 1e6,
-            "disk_reads_per_second": sum(int(disk[0]) for disk in disks),
-            "disk_operations_per_second": sum(int(disk[0]) + int(disk[4]) for disk in disks),
-            "sent_mb_per_second": read_network_counter("tx_bytes") / 1e6,
-            "sent_packets_per_second": read_network_counter("tx_packets"),
-            "received_packets_per_second": read_network_counter("rx_packets"),
-        }
+        self.counters = read_machine_counters()
         self.thread_seconds: Counters = {}
         self.other_process_seconds: Counters = {}  # Such as those of a virtual network.
         node_pids = {str(node.get_pid()) for node in nodes}
