@@ -245,6 +245,7 @@ void SqliteConnection::ApplyCacheLimit() {
 
 Status SqliteConnection::RunControlStatement(std::string_view sql) {
   RETURN_IF_ERROR(permanent_fault_);
+  const StatementLimits::Suspension suspension;
   StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
   is_running_control_statement_ = true;
   StatementCache::Lease statement;
@@ -270,6 +271,7 @@ Status SqliteConnection::RunControlStatement(std::string_view sql) {
 
 Status SqliteConnection::RunInternally(absl::FunctionRef<int(sqlite3*)> work) {
   RETURN_IF_ERROR(permanent_fault_);
+  const StatementLimits::Suspension suspension;
   StatementRun* const suspended_run = std::exchange(current_run_, nullptr);
   const int code = work(handle());
   current_run_ = suspended_run;

@@ -49,6 +49,10 @@ void InstallLimitedAllocator() {
   sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator);
 }
 
+StatementLimits::Suspension::Suspension() : limits_(std::exchange(current_limits, nullptr)) {}
+
+StatementLimits::Suspension::~Suspension() { current_limits = limits_; }
+
 StatementLimits::StatementLimits(SqliteConnection& connection, const rpc::Statement& statement,
                                  const ExecuteOptions& options)
     : connection_(connection),

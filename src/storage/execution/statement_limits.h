@@ -20,6 +20,18 @@ void InstallLimitedAllocator();
 // statements. The first failure is final, and is the statement's error whatever SQLite reports.
 class StatementLimits {
  public:
+  // Lifts the calling thread's limits, for work whose failure would be a storage fault.
+  class Suspension {
+   public:
+    Suspension();
+    Suspension(const Suspension&) = delete;
+    Suspension& operator=(const Suspension&) = delete;
+    ~Suspension();
+
+   private:
+    StatementLimits* const limits_;
+  };
+
   // The arguments must outlive the object.
   StatementLimits(SqliteConnection& connection, const rpc::Statement& statement,
                   const ExecuteOptions& options);
