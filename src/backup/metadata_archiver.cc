@@ -61,11 +61,12 @@ class MetadataArchiver::SegmentWriter {
 };
 
 MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_system,
-                                   SharedProgress& progress)
+                                   SharedProgress& progress, int64_t session_lease_ms)
     : metadata_(metadata),
       loop_(metadata.loop()),
       file_system_(file_system),
       shared_progress_(progress),
+      session_lease_us_(session_lease_ms * kMicrosecondsPerMillisecond),
       lag_ms_(loop_.metrics().AddGauge("kintsugi_backup_lag_ms",
                                        "Age of the latest state that the backups can restore.")),
       pending_shard_count_(loop_.metrics().AddGauge(
@@ -113,6 +114,8 @@ void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
   pending.backup_id = snapshot->backup_settings.backup_id();
   pending.point.set_index(state_.last_point_index = snapshot->index);
   pending.point.set_time_us(snapshot->wall_time_us);
+  pending.point.set_commit_time_us(snapshot->commit_time_us);
+  pending.point.set_session_lease_us(session_lease_us_);
   pending.point.set_content_version(metadata::ComputeContentVersion(*snapshot));
   const uint64_t hash = pending.point.content_version() + metadata::HashSequenceValues(*snapshot);
   if (std::exchange(state_.last_content_hash, hash) == hash) return;

@@ -17,7 +17,8 @@ namespace kintsugi::backup {
 class MetadataArchiver {
  public:
   // It runs on the loop of `metadata`. The references outlive it.
-  MetadataArchiver(metadata::Client& metadata, FileSystem& file_system, SharedProgress& progress);
+  MetadataArchiver(metadata::Client& metadata, FileSystem& file_system, SharedProgress& progress,
+                   int64_t session_lease_ms);
 
  private:
   struct PendingPoint {
@@ -42,6 +43,7 @@ class MetadataArchiver {
   EventLoop& loop_;
   FileSystem& file_system_;
   SharedProgress& shared_progress_;
+  const int64_t session_lease_us_;
   Metric& lag_ms_;
   Metric& pending_shard_count_;
 

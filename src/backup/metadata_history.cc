@@ -9,9 +9,10 @@
 namespace kintsugi::backup {
 namespace {
 
-// However far a worker's clock is ahead, a restore has the writes that precede its time by this
-// much. It is also the longest time without a point that a restore may skip.
-constexpr int64_t kMaxTimeErrorUs = 5 * kMicrosecondsPerSecond;
+// Between two primaries, or a primary and the clock that the time of a restore was read from.
+constexpr int64_t kMaxClockSkewUs = 2 * kMicrosecondsPerSecond;
+// The longest time without a point that a restore may skip.
+constexpr int64_t kMaxGapUs = 5 * kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -84,8 +85,9 @@ Status MetadataHistory::LoadSegment(const std::string& path) {
     ASSIGN_OR_RETURN(const bool has_point, reader.ReadNext(point));
     if (!has_point) return {};
     if (reader.has_payload()) content_offset = reader.offset();
-    points_.push_back(
-        {point.index(), point.time_us(), point.content_version(), shared_path, content_offset});
+    points_.push_back({point.index(), point.time_us(), point.commit_time_us(),
+                       point.session_lease_us(), point.content_version(), shared_path,
+                       content_offset});
     restorable_index_ = std::max(restorable_index_, point.restorable_index());
     const auto completed = completed_indexes_.find(point.complete_backup_id());
     if (completed == completed_indexes_.end()) continue;
@@ -97,7 +99,7 @@ MetadataHistory::PointIterator MetadataHistory::FindPointAfter(uint64_t index) c
   return std::ranges::upper_bound(points_, index, {}, &Point::index);
 }
 
-Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
+Result<MetadataHistory::PointIterator> MetadataHistory::FindEnclosingPoint(int64_t time_us) const {
   // If the primary's clock has jumped, several pairs of points enclose the time. The closest
   // counts.
   auto after = points_.end();
@@ -116,25 +118,50 @@ Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
                      FormatTime(time_us), FormatTime(GetTimeUs(first_restorable_index_)),
                      FormatTime(GetTimeUs(restorable_index_)));
   }
-  const auto before = after - 1;
-  const bool is_unchanged = before->content_version == after->content_version;
-  const bool includes_after = is_unchanged || time_us == after->time_us;
-  const bool is_exact = includes_after || before->index + 1 == after->index;
-  if (!is_exact && time_us - before->time_us > kMaxTimeErrorUs) {
+  return after;
+}
+
+MetadataHistory::PointIterator MetadataHistory::FindCompletePoint(PointIterator last,
+                                                                  int64_t time_us) const {
+  for (auto point = last;; --point) {
+    if (point->time_us + point->session_lease_us + kMaxClockSkewUs <= time_us) return point;
+    if (point == points_.begin()) return points_.end();
+  }
+}
+
+// Metadata changes follow the rule of rpc.RestoreCut, as writes do. Indexes and commit times both
+// rise along every dependency, so whatever the rule includes has its dependencies included.
+Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
+  ASSIGN_OR_RETURN(const PointIterator after, FindEnclosingPoint(time_us));
+  const bool is_unchanged = after[-1].content_version == after->content_version;
+  auto last = is_unchanged || time_us == after->time_us ? after : after - 1;
+  // What precedes this point is restored however far a worker's clock is ahead.
+  const auto complete = FindCompletePoint(last, time_us);
+  const auto has_dependencies = [&](const Point& point) {
+    return point.commit_time_us <= time_us ||
+           (complete != points_.end() && point.content_version == complete->content_version) ||
+           !KINTSUGI_SAFETY_RULE("metadata_follows_commit_times");
+  };
+  for (; !has_dependencies(*last); --last) {
+    if (last != points_.begin()) continue;
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "cannot restore to {}: by a worker's clock, the backups begin at {}",
+                     FormatTime(time_us), FormatTime(last->commit_time_us));
+  }
+  const bool is_exact = last == after || last->index + 1 == last[1].index;
+  if (!is_exact && std::min(time_us, last[1].time_us) - last->time_us > kMaxGapUs) {
     return MakeError(sqlstate::kInvalidParameterValue,
                      "cannot restore to {}: no metadata was archived between {} and {}",
-                     FormatTime(time_us), FormatTime(before->time_us), FormatTime(after->time_us));
+                     FormatTime(time_us), FormatTime(last->time_us), FormatTime(last[1].time_us));
   }
-  auto first = includes_after ? after : before;
-  ASSIGN_OR_RETURN(RestorePoint point, ReadRestorePoint(*first));
-  // The last change of the content may depend on every write before it, as a new constraint does.
-  while (first != points_.begin() && first[-1].content_version == first->content_version &&
-         first->time_us > time_us - kMaxTimeErrorUs) {
-    --first;
+  ASSIGN_OR_RETURN(RestorePoint point, ReadRestorePoint(*last));
+  // Every leader had applied the first backup's index before any point became restorable.
+  point.cut.set_complete_index(complete != points_.end() ? complete->index : backups_.front().id);
+  if (!KINTSUGI_SAFETY_RULE("restore_excludes_stale_writes")) {
+    point.cut.set_complete_index(last->index);
   }
-  point.cut.set_complete_index(first->index);
   point.cut.set_max_commit_time_us(time_us);
-  point.time_us = is_exact ? time_us : before->time_us;
+  point.time_us = is_exact ? time_us : last->time_us;
   return point;
 }
 

@@ -45,6 +45,8 @@ class MetadataHistory {
   struct Point {
     uint64_t index = 0;
     int64_t time_us = 0;
+    int64_t commit_time_us = 0;
+    int64_t session_lease_us = 0;
     uint64_t content_version = 0;
     std::shared_ptr<const std::string> path;
     uint64_t content_offset = 0;
@@ -56,6 +58,11 @@ class MetadataHistory {
   Status LoadSegment(const std::string& path);
   PointIterator FindPointAfter(uint64_t index) const;
   Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
+  // Returns the first restorable point whose time is not before `time_us`.
+  Result<PointIterator> FindEnclosingPoint(int64_t time_us) const;
+  // Returns the latest point up to `last` that every coordinator had applied when it started a
+  // statement after `time_us`, or end().
+  PointIterator FindCompletePoint(PointIterator last, int64_t time_us) const;
   // With all writes up to the index of `point`.
   Result<RestorePoint> ReadRestorePoint(const Point& point) const;
 

@@ -24,7 +24,7 @@
 // All calls block.
 namespace kintsugi::backup {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // It holds no descriptor between calls, so an event loop may destroy it: close() can block too.
 class RecordWriter {

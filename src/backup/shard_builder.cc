@@ -88,13 +88,18 @@ class ShardBuilder {
   }
 
   // Removes the effect of an entry that is beyond the cut.
-  void ApplyCut(rpc::LogEntry& entry) const {
+  void ApplyCut(rpc::LogEntry& entry) {
     const rpc::RestoreCut& cut = *build_.cut;
-    if (IncludesWrite(cut, entry.timestamp_index(), entry.commit_time_us()) &&
+    // A slice of an index build has no timestamp, but depends on all earlier entries.
+    const bool is_index_slice = entry.kind() == rpc::LogEntry::SCHEMA_CHANGE &&
+                                entry.schema_version() == state_.schema_version();
+    if (!(is_index_slice && has_excluded_entry_) &&
+        IncludesWrite(cut, entry.timestamp_index(), entry.commit_time_us()) &&
         entry.schema_version() <= GetSchemaVersion(cut, build_.colocation_id)) {
       return;
     }
     KINTSUGI_PROBE("restore.entry_excluded");
+    has_excluded_entry_ = true;
     entry.set_kind(entry.kind() == rpc::LogEntry::COMMIT_PREPARED ? rpc::LogEntry::ABORT_PREPARED
                                                                   : rpc::LogEntry::NO_OPERATION);
   }
@@ -110,6 +115,7 @@ class ShardBuilder {
   storage::ShardDirectory& directory_;
   storage::ShardFile file_;
   ShardState state_;
+  bool has_excluded_entry_ = false;
 };
 
 }  // namespace

@@ -67,8 +67,9 @@ class Coordinator::Implementation {
           std::make_unique<LoopContext>(resources_, metadata_.GetClient(index), index));
       contexts.push_back(contexts_.back().get());
     }
-    archiver_ = std::make_unique<backup::MetadataArchiver>(
-        contexts.back()->metadata(), resources_.file_system, backup_progress_);
+    archiver_ = std::make_unique<backup::MetadataArchiver>(contexts.back()->metadata(),
+                                                           resources_.file_system, backup_progress_,
+                                                           config_.session_lease_ms);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     RETURN_IF_ERROR(metadata_.Start());
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts));

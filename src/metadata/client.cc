@@ -171,6 +171,9 @@ Task<Result<CommandResult>> Client::Propose(Command command) {
   const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
   if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
   command.set_session_id(session_id_);
+  if (commit_time_source_ && (command.has_schema_change() || command.has_sequence_reset())) {
+    command.set_commit_time_us(commit_time_source_());
+  }
   co_return co_await Submit(std::move(command), loop_.GetMonotonicTimeUs() + timeout_us);
 }
 

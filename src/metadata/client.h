@@ -87,6 +87,10 @@ class Client {
   // Fails after `timeout_us` with 40001 and a message that says what the coordinator waits for.
   Task<Status> WaitForLease(int64_t timeout_us);
 
+  // `source` returns the highest commit time that a worker has sent to this loop.
+  void set_commit_time_source(Function<int64_t()> source) {
+    commit_time_source_ = std::move(source);
+  }
   Task<Result<CommandResult>> Propose(Command command);
   // Ends when every SQL loop of every coordinator with a live session has applied `index`. Fails
   // with 08007 after request_timeout_ms.
@@ -156,6 +160,7 @@ class Client {
   std::vector<LockId> acknowledged_lock_ids_;
   std::vector<NodeId> probed_worker_ids_;
 
+  Function<int64_t()> commit_time_source_;
   std::vector<Callback> listeners_;
   std::map<uint64_t, Promise<>> change_waiters_;
   uint32_t lock_count_ = 0;

@@ -246,6 +246,8 @@ struct Snapshot {
   LogIndex index = 0;
   int64_t wall_time_us = 0;  // The primary's, when it proposed the last commands.
   uint64_t cluster_id = 0;   // Random.
+  // The highest Command.commit_time_us. A restore to an earlier time cannot use this content.
+  int64_t commit_time_us = 0;
   NodeId primary_node_id = 0;
   // Never null. Until the cluster is bootstrapped, an empty catalog of version 0.
   catalog::CatalogPtr catalog;

@@ -215,6 +215,7 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_backup_settings() = state.backup_settings;
   *output.mutable_restore_order() = state.restore_order;
   output.set_wall_time_us(state.wall_time_us);
+  output.set_commit_time_us(state.commit_time_us);
   state.nodes.Visit([&](const Node& node) { Encode(node, *output.add_nodes()); });
   state.groups.Visit([&](const Group& group) { EncodeGroup(state, group, *output.add_groups()); });
   state.repairs.Visit([&](const Repair& repair) { Encode(repair, *output.add_repairs()); });
@@ -249,6 +250,7 @@ Status StateMachine::Restore(const std::string& image) {
   state_.backup_settings = input.backup_settings();
   state_.restore_order = input.restore_order();
   state_.wall_time_us = input.wall_time_us();
+  state_.commit_time_us = input.commit_time_us();
   for (const image::Node& node : input.nodes()) state_.nodes.Edit(node.id()) = Decode(node);
   for (const image::Group& group : input.groups()) DecodeGroup(group, state_);
   for (const image::Repair& repair : input.repairs()) {

@@ -52,6 +52,8 @@ void StateMachine::ApplyCommand(const Command& command) {
   if (Status status = Dispatch(command, result); !status.ok()) {
     result.set_sqlstate(status.error().sqlstate);
     result.set_message(status.error().message);
+  } else {
+    state_.commit_time_us = std::max(state_.commit_time_us, command.commit_time_us());
   }
   if (command.session_id() != 0) {
     changes_.results.push_back({command.session_id(), command.sequence(), std::move(result)});

@@ -223,6 +223,8 @@ bool Leader::PrepareState() {
   if (!std::exchange(has_loaded_transactions_, true)) {
     participant_.LoadPreparedTransactions();
     context_.history.LoadState();
+    // The answer to a read carries a commit time of at least every write that it has seen.
+    host_.snapshots().RaiseCommitTime(store_.state().max_commit_time_us());
   }
   if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
     if (store_.GetDatabase() == nullptr) return false;

@@ -32,8 +32,11 @@ void BackupWorkload::RunDestructiveChecks(bool has_clock_jumps) {
   const bool has_gaps = GetProbes().at("backup.chain_broken")->hit_count() != initial_gap_count_;
   RestoreCluster("NULL");
   RequireTables(expected, "cluster");
+  for (const int64_t time_us : requested_times_us_) {
+    RestoreToTime(kStartWallTimeUs + time_us, has_clock_jumps, has_gaps);
+  }
   for (int count = 0; count < kTimedRestoreCount && !context_.verdict->has_violation(); ++count) {
-    RestoreToRandomTime(has_clock_jumps, has_gaps);
+    RestoreToTime(std::nullopt, has_clock_jumps, has_gaps);
   }
 }
 
@@ -105,7 +108,8 @@ void BackupWorkload::RestoreCluster(const std::string& target_time) {
   RequireSuccess("SELECT 1 FROM kintsugi.shards WHERE NOT is_available", /*expects_no_rows=*/true);
 }
 
-void BackupWorkload::RestoreToRandomTime(bool has_clock_jumps, bool has_gaps) {
+void BackupWorkload::RestoreToTime(std::optional<int64_t> requested_time_us, bool has_clock_jumps,
+                                   bool has_gaps) {
   SimulatedFileSystem file_system(&context_.cluster->shared_disk(), /*seed=*/0);
   const Result<backup::Archive> archive =
       backup::Archive::Open(file_system, std::string(kSharedDirectory));
@@ -119,7 +123,8 @@ void BackupWorkload::RestoreToRandomTime(bool has_clock_jumps, bool has_gaps) {
       2 * kMaxWallClockSkewUs;
   const int64_t max_time_us = history->GetTimeUs(history->restorable_index());
   if (min_time_us >= max_time_us) return;
-  const int64_t time_us = random_.DrawBetween(min_time_us, max_time_us);
+  const int64_t time_us = requested_time_us.value_or(random_.DrawBetween(min_time_us, max_time_us));
+  if (time_us < min_time_us || time_us > max_time_us) return;
   const Result<backup::Verification> verified = backup::VerifyArchive(*archive, time_us);
   if (!verified.ok()) {
     const std::string& message = verified.status().error().message;

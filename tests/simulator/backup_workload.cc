@@ -30,6 +30,10 @@ std::vector<std::string> BackupWorkload::ListSetupStatements() const {
       "SELECT create_distributed_table('backup_ledger', 'key', colocate_with => 'lists')",
       "CREATE TABLE backup_marks (write_id bigint PRIMARY KEY)",
       "SELECT create_reference_table('backup_marks')",
+      "CREATE TABLE backup_parents (parent_id bigint PRIMARY KEY)",
+      "SELECT create_reference_table('backup_parents')",
+      "CREATE TABLE backup_children (key bigint, parent_id bigint REFERENCES backup_parents)",
+      "SELECT create_distributed_table('backup_children', 'key', colocate_with => 'lists')",
       ("CREATE TABLE backup_notes (write_id bigint, at timestamptz) "
        "WITH (expire_column = at, expire_after = '1 minute')"),
       fmt::format("INSERT INTO backup_accounts SELECT generate_series({}, {}), 0", kFirstKey,
@@ -54,12 +58,24 @@ Task<> BackupWorkload::WriteSequence(Session& session) {
     writes_.push_back({.start_time_us = scheduler_.now_us(), .predecessor_id = predecessor_id});
     Task<QueryResult> query = session.Query(DrawWriteStatement(write_id));
     const QueryResult result = co_await query;
-    if (result.is_outcome_unknown()) co_return;
-    writes_[write_id].state = result.ok() ? WriteState::kAcknowledged : WriteState::kRefused;
-    writes_[write_id].end_time_us = scheduler_.now_us();
+    RecordResult(write_id, result);
     if (!result.ok()) co_return;
     predecessor_id = write_id;
   }
+}
+
+void BackupWorkload::WriteToFirstShard(Session& session) {
+  const auto write_id = static_cast<int64_t>(writes_.size());
+  writes_.push_back({.start_time_us = scheduler_.now_us()});
+  // An explicit serial needs no metadata command.
+  RecordResult(write_id, session.QueryBlocking(fmt::format(
+                             "INSERT INTO backup_ledger VALUES ({}, 0, 0, 0)", write_id)));
+}
+
+void BackupWorkload::RecordResult(int64_t write_id, const QueryResult& result) {
+  if (result.is_outcome_unknown()) return;
+  writes_[write_id].state = result.ok() ? WriteState::kAcknowledged : WriteState::kRefused;
+  writes_[write_id].end_time_us = scheduler_.now_us();
 }
 
 std::string BackupWorkload::DrawWriteStatement(int64_t write_id) {
@@ -86,6 +102,11 @@ void BackupWorkload::CheckRestoredWrites(const Tables& tables, int64_t min_time_
   std::set<int64_t> present_ids;
   for (const char* name : {"backup_ledger", "backup_marks", "backup_notes"}) {
     for (const auto& row : tables.at(name)) present_ids.insert(std::stoll(row[0]));
+  }
+  for (const auto& row : tables.at("backup_children")) {
+    if (!std::ranges::binary_search(tables.at("backup_parents"), std::vector{row[1]})) {
+      report("missing referenced key", std::stoll(row[1]));
+    }
   }
   std::map<int64_t, int64_t> sums_by_write;
   std::map<std::string, int64_t> sums_by_key;

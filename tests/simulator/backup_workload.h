@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,6 +21,11 @@ class BackupWorkload : public WorkloadModule {
   bool AuditData(Session& session) override;
   void RunDestructiveChecks(bool has_clock_jumps) override;
 
+  // For scenarios. Writes to the shard of key 0, and runs the simulation until that ends.
+  void WriteToFirstShard(Session& session);
+  // Adds a restore to the scheduler's `time_us`, if the backups still cover it at the end.
+  void RequestRestore(int64_t time_us) { requested_times_us_.push_back(time_us); }
+
  private:
   // Times are the scheduler's.
   struct Write {
@@ -32,6 +38,7 @@ class BackupWorkload : public WorkloadModule {
   using Tables = std::map<std::string, Rows>;
 
   Task<> WriteSequence(Session& session);
+  void RecordResult(int64_t write_id, const QueryResult& result);
   std::string DrawWriteStatement(int64_t write_id);
   void CheckRestoredWrites(const Tables& tables, int64_t min_time_us, int64_t max_time_us);
 
@@ -44,7 +51,8 @@ class BackupWorkload : public WorkloadModule {
   void ScheduleCrash();
   void RestoreShards();
   void RestoreCluster(const std::string& target_time);
-  void RestoreToRandomTime(bool has_clock_jumps, bool has_gaps);
+  // Without `requested_time_us`, it draws a time.
+  void RestoreToTime(std::optional<int64_t> requested_time_us, bool has_clock_jumps, bool has_gaps);
 
   const WorkloadContext context_;
   Random& random_;
@@ -52,6 +60,7 @@ class BackupWorkload : public WorkloadModule {
   Session operator_session_;
   const std::string start_statement_;
   std::vector<Write> writes_;
+  std::vector<int64_t> requested_times_us_;
   uint64_t initial_gap_count_ = 0;
 };
 

@@ -60,6 +60,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
       {"stall_commits_during_backup", &Simulation::StallCommitsDuringBackup},
+      {"write_with_stale_metadata", &Simulation::WriteWithStaleMetadata},
+      {"remove_key_after_clock_jump", &Simulation::RemoveKeyAfterClockJump},
       {"lose_uncommitted_decision", &Simulation::LoseUncommittedDecision},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;

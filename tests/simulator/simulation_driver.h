@@ -101,6 +101,10 @@ class Simulation {
   void LoseUncommittedDecision(const Cast& cast);
   void StallCommitsDuringBackup(const Cast& cast);
 
+  // In restore_scenarios.cc.
+  void WriteWithStaleMetadata(const Cast& cast);
+  void RemoveKeyAfterClockJump(const Cast& cast);
+
   // In snapshot_scenarios.cc.
   void RunUnderSnapshotLoad(Callback inject_faults);
   void DelaySnapshotReads(const Cast& cast);

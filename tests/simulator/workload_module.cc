@@ -33,7 +33,9 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
         "commit_on_deposed_leader", "lose_uncommitted_decision"}},
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
-      {CreateModule<BackupWorkload>, 25, {"stall_commits_during_backup"}},
+      {CreateModule<BackupWorkload>,
+       25,
+       {"stall_commits_during_backup", "write_with_stale_metadata", "remove_key_after_clock_jump"}},
       {CreateModule<CostlyWorkload>, 30, {}},
   };
   return definitions;

@@ -96,12 +96,13 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       shard_runner_(MakeShardRunner(*this)) {
   shard_client_->set_requests_confirmations(config().read_proof ==
                                             ReadProof::kParallelConfirmation);
+  metadata.set_commit_time_source([this] { return shard_client_->commit_time_us(); });
   // This listener comes first, so that the others can send requests under the new session.
   metadata.AddListener(lifetime_.Guard([this] { OnMetadataChanged(); }));
   schema_service_ = std::make_unique<SchemaService>(loop(), metadata, *shard_runner_, config());
 }
 
-LoopContext::~LoopContext() = default;
+LoopContext::~LoopContext() { metadata_.set_commit_time_source(nullptr); }
 
 Task<Status> LoopContext::WaitForMetadataChange(Cancellation* cancellation) {
   co_await metadata_.WaitForChange(kCancellationPollIntervalUs);
