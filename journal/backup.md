@@ -15,13 +15,24 @@ were rejected by reasoning.
 | A Raft index alone | Consistent and free, since timestamps start with it. But workers learn an index up to 400 ms late, so it cannot separate a mistake from the write just before it. |
 | **A Raft index, trimmed by a commit time** | Chosen. The time travels with the logical clock and only rises. It costs 10 bytes in each entry and a clock read for each batch. Without that propagation the simulator's restores fail with digest mismatches. |
 
-A clock that jumps ahead raises every commit time. So a restore always includes the indexes of 5 s earlier, and everything before the
-last metadata change, which may depend on it.
+A clock that jumps ahead raises every commit time. So a restore always includes the indexes that were proposed a session lease plus 2 s
+earlier. No statement can start on such an index after the restore's time, because its coordinator would have no lease.
 
-That rule has an open fault: it also includes a later write whose nodes still have an index from before the change. The archive cannot
-tell it from an earlier write on a clock that is ahead, and excluding that one could restore rows that violate a new constraint. A fix
-needs each metadata change to carry the highest commit time that its validation saw, and so each read to return its shard's commit
-time, also after a failover. That changes the Raft command, the metadata image, the archive and the cut, and is not implemented.
+## Metadata changes in a restore to a time
+
+A new constraint or a deleted reference key depends on the writes that its validation saw. The first design therefore included every write
+with an index before the last metadata change. Simulator seed 6082866 at `ef9f7c7` showed the fault: partitioned nodes stamp later writes
+with such an index too, so a restore had a write that began after its time. The margin was also a fixed 5 s, which a longer lease exceeded.
+
+| option | result |
+|---|---|
+| Trim those writes by time anyway | A write on a clock that is ahead is dropped, and the restored rows violate the new constraint. |
+| Record the highest commit time that the change saw, and raise the cut to it | Consistent, but the fastest clock then adds writes that began after the time. Adding the mistake is worse than missing a write within the skew. |
+| **Record that time, and treat the change as a write that committed then** | Chosen. One rule now cuts writes and metadata, and it is closed under dependencies. It costs one integer in the Raft command, the image and each archived point. |
+
+The coordinator's loop already merged the commit time of every response. Two gaps were left. A leader that had logged nothing since a restart or
+handover answered reads with a time below its shard's, so it now inherits that time. Slices of an index build have no timestamp and were replayed
+after the writes that they had read were cut, so they are now cut with them. We found the second by reading, and have no failing seed for it.
 
 ## Where the log goes
 

@@ -64,8 +64,8 @@ chose one that could never serve. The log is now reset durably first. Treating t
 really missing. A process test kills a worker at that step.
 
 Seed 6082866 at `ef9f7c7` restored to 7.48 s and had a write that began at 7.69 s. A partitioned coordinator and worker stamped it with
-Raft index 321, the metadata changed at index 325 during a `CREATE INDEX`, and a restore includes every write before the last change.
-The check is right and unchanged. The fault is **not fixed**; [the backup entry](backup.md) says what a fix needs.
+Raft index 321, the metadata changed at index 325 during a `CREATE INDEX`, and a restore included every write before the last change.
+The check is right and unchanged. Metadata changes now have commit times, as [the backup entry](backup.md#metadata-changes-in-a-restore-to-a-time) explains.
 
 Seed 6077814 at `ef9f7c7` refused a restore to a time that the archive claimed to cover. A lagging coordinator had created the
 directory of a removed backup again, so it counted as complete without its images. A durable marker now precedes each removal, and
