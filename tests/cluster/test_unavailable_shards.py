@@ -9,13 +9,13 @@ from single_shard import create_one_shard, read_from_each_placement
 
 def wait_until_unavailable(cluster, shard_id, expected_text):
     """Waits until the view, the gauge and `kintsugi status` all show the shard as unavailable."""
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_shards_unavailable"] > 0,
+               description="the gauge")
     wait_until(lambda: expected_text in (cluster.query_value(
         "SELECT unavailable_reason FROM kintsugi.shards WHERE shard_id = %s", [shard_id]) or ""),
         description=f"the reason {expected_text!r}")
     assert cluster.query("SELECT node_name FROM kintsugi.placements "
                          "WHERE shard_id = %s AND is_available", [shard_id]) == []
-    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_shards_unavailable"] > 0,
-               description="the gauge")
     status = run_kintsugi("status", "--dir", cluster.directory).stdout
     assert "UNAVAILABLE" in status and expected_text in status
 
