@@ -5,6 +5,8 @@ import shutil
 import psycopg
 import pytest
 
+from harness import wait_until
+
 LOCAL_TIME = "(at AT TIME ZONE 'Europe/Berlin')"
 
 
@@ -14,7 +16,7 @@ def test_an_index_on_a_local_time_survives_an_update_of_the_zone(
     zone_file.parent.mkdir()
     shutil.copy("/usr/share/zoneinfo/Europe/Berlin", zone_file)
     monkeypatch.setenv("TZDIR", str(tmp_path))
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(coordinators=1, workers=2, log_retention_bytes=16 << 10)
     cluster.query("CREATE TABLE scans (id int PRIMARY KEY, at timestamptz, divisor int)")
     cluster.query(f"CREATE INDEX ON scans ({LOCAL_TIME})")
     cluster.query("INSERT INTO scans SELECT i, '2026-01-01Z'::timestamptz + i * interval '1 hour',"
@@ -23,6 +25,14 @@ def test_an_index_on_a_local_time_survives_an_update_of_the_zone(
     # A scan of the table would divide by zero.
     assert cluster.query(query.replace("WHERE", "WHERE 100 / divisor > 0 AND")) == [(11,)]
 
+    # A replay of the log would compute the index again, under the new rules.
+    def fill_logs_until_checkpoint():
+        cluster.query("INSERT INTO padding VALUES (%s)", ["marker" * 30000])
+        return sum(b"marker" in path.read_bytes()
+                   for path in cluster.directory.glob("worker-*/shards/*.db")) == 2
+
+    cluster.query("CREATE TABLE padding (content text)")
+    wait_until(fill_logs_until_checkpoint)
     cluster.kill(*cluster.get_node_names())
     shutil.copy("/usr/share/zoneinfo/Asia/Tokyo", zone_file)
     cluster.start()

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg import errors
 
 from accounts import (INITIAL_BALANCE, create_accounts, find_accounts_on_distinct_shards,
                       get_placement_nodes, get_shard_id)
@@ -38,15 +39,20 @@ def test_rows_without_a_primary_key_keep_their_identity_through_an_eviction(pair
     create_colocated_table(pair, "marks", "id bigint, value int")
     pair.query("CREATE TABLE removed (value int)")
     pair.query("INSERT INTO removed VALUES (7)")
+    aborted_count = 0
     with (Repeater(pair, lambda other: other.execute("INSERT INTO marks VALUES (2, 0)")) as writer,
           pair.connect() as connection):
         for _ in range(300):
-            with connection.transaction():
-                connection.execute("INSERT INTO marks VALUES (1, 7)")
-                connection.execute("DELETE FROM marks WHERE id = 1 AND EXISTS "
-                                   "(SELECT FROM removed WHERE removed.value = marks.value)")
+            try:
+                with connection.transaction():
+                    connection.execute("INSERT INTO marks VALUES (1, 7)")
+                    connection.execute("DELETE FROM marks WHERE id = 1 AND EXISTS "
+                                       "(SELECT FROM removed WHERE removed.value = marks.value)")
+            except errors.SerializationFailure:
+                aborted_count += 1
     rows = read_from_each_placement(pair, "SELECT id, count(*) FROM marks GROUP BY id")
     assert rows == [(2, writer.success_count)]
+    assert aborted_count == 0
 
 
 def test_rows_without_a_primary_key_are_stored_in_insertion_order(pair):

@@ -21,12 +21,13 @@ def wait_until_unavailable(cluster, shard_id, expected_text):
 
 
 def test_a_restarted_placement_without_its_peer_is_unavailable(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=3)
+    cluster = start_cluster(coordinators=1, workers=2)
     shard_id = create_one_shard(cluster, 10)
     names = get_placement_nodes(cluster, 1)
     cluster.pause(*names)
     cluster.kill(*names)
     cluster.start_node(names[1])
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_workers_down"] == 1)
     wait_until_unavailable(cluster, shard_id, f"{names[1]} has restarted")
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, names[1]])
     assert cluster.query_value("SELECT count(*) FROM padding") == 10
