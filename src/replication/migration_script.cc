@@ -51,7 +51,7 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
 bool MayFreePages(const rpc::SchemaChange& change) {
   return std::any_of(change.steps().begin(), change.steps().end(), [](const SchemaStep& step) {
     return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_REBUILT_TABLE ||
-           step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
+           step.kind() == SchemaStep::DROP_INDEX || step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
   });
 }
 
@@ -66,22 +66,6 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
     }
   }
   return nullptr;
-}
-
-bool OnlyDropsObjects(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
-                      uint64_t new_version) {
-  const auto is_drop = [](const SchemaStep& step) {
-    return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_INDEX ||
-           step.kind() == SchemaStep::DROP_TRIGGER || step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
-  };
-  if (new_version - old_version > kMaxDeferredVersionCount) return false;
-  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
-    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
-    if (change == nullptr || change->steps().empty() ||
-        !std::ranges::all_of(change->steps(), is_drop))
-      return false;
-  }
-  return true;
 }
 
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,

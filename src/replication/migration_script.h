@@ -27,7 +27,7 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version);
 
-// Whether `change` drops, truncates or rebuilds a table, or drops a hidden index.
+// Whether `change` drops, truncates or rebuilds a table, or drops an index.
 bool MayFreePages(const rpc::SchemaChange& change);
 
 // Returns the hidden index `name` if it is declared at `version`, which must have arrived.
@@ -38,9 +38,5 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
 // it must run again after the migration.
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql);
-
-// Whether the changes after `old_version` up to `new_version` have arrived, and only drop objects.
-bool OnlyDropsObjects(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
-                      uint64_t new_version);
 
 }  // namespace kintsugi::replication

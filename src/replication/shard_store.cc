@@ -160,7 +160,6 @@ storage::Database* ShardStore::GetDatabase() {
   }
   was_used_ = true;
   first_use_deadline_us_ = 0;
-  is_idle_ = false;
   if (is_open_ && core_->file.database().has_lost_transaction() &&
       KINTSUGI_SAFETY_RULE("revert_after_failed_read")) {
     ReportFault(MakeError(sqlstate::kInternalError, "a rolled back connection was not reverted"));
@@ -182,6 +181,7 @@ void ShardStore::StartOpen() {
            if (!status.ok()) return ReportFault(status);
            is_open_ = true;
            first_use_deadline_us_ = host_.GetRunningTimeUs() + kFirstUseTimeoutUs;
+           PlanReclamation();
            host_.NoteFileOpened(shard_id_);
          });
 }
@@ -287,7 +287,7 @@ void ShardStore::Revert() {
 }
 
 int ShardStore::GetCommitUrgency() {
-  if (due_compaction_ != DueCompaction::kNone && applied_lsn_ == file_lsn_ && !is_busy()) return 1;
+  if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && !is_busy()) return 1;
   if (applied_lsn_ == file_lsn_ || is_busy() || !is_open_ || needs_revert_) return 0;
   if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
   if (std::exchange(measured_lsn_, applied_lsn_) != applied_lsn_) {
@@ -300,9 +300,8 @@ int ShardStore::GetCommitUrgency() {
 }
 
 void ShardStore::Commit() {
-  if (due_compaction_ != DueCompaction::kNone && applied_lsn_ == file_lsn_ &&
-      GetDatabase() != nullptr) {
-    return StartCompaction(/*is_bounded=*/due_compaction_ == DueCompaction::kBounded);
+  if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && GetDatabase() != nullptr) {
+    return StartReclamationJob();
   }
   if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
   RetainLastCommit();
@@ -474,6 +473,7 @@ void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> don
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
                              Function<void(Status)> done, Lsn kept_lsn) {
   file_lifetime_.Reset();
+  EndReclamation();
   pinned_commit_lsns_.clear();
   is_open_ = false;
   checkpointed_lsn_ = file_lsn_;
@@ -567,9 +567,8 @@ void ShardStore::NoteCommitted() {
   if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
   file_lsn_ = applied_lsn_;
   file_timestamp_ = core_->state.max_timestamp();
-  if (core_->file.needs_compaction() || due_compaction_ != DueCompaction::kNone) {
-    StartCompaction(/*is_bounded=*/true);
-  }
+  PlanReclamation();
+  if (is_reclamation_job_due_) StartReclamationJob();
   host_.NoteCommit(shard_id_);
 }
 

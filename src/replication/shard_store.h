@@ -119,6 +119,8 @@ class ShardStore {
   int GetCommitUrgency();
   // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
   void Commit();
+  // Makes a running compaction give the connection back soon.
+  void NoteWaitingWork();
   // Returns the last commit, or null if it is not accessible now.
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
   // The same, with the log that follows it.
@@ -187,6 +189,9 @@ class ShardStore {
     std::atomic<int64_t> last_row_id = 0;
   };
 
+  // The progress of freeing dropped trees, or of a compaction.
+  struct Reclamation;
+
   // An Erase() that waits for the reset of the log to be durable.
   struct Erasure {
     storage::SyncSequence reset_sequence;
@@ -215,8 +220,12 @@ class ShardStore {
   void RetainLastCommit();
   void NoteCommitted();
   // shard_store_compaction.cc.
-  void StartCompaction(bool is_bounded);
-  void ScheduleCompaction(bool is_bounded);
+  void PlanReclamation();
+  void EndReclamation();
+  void ScanDroppedTrees();
+  void ScheduleReclamationJob(int64_t delay_us);
+  void StartReclamationJob();
+  void StartCompactionRound();
   void UpdateTrimLsn();
 
   Host& host_;
@@ -238,11 +247,8 @@ class ShardStore {
   bool was_used_ = false;
   bool needs_revert_ = false;
   bool is_checkpointing_ = false;
-  // The next round of an unfinished compaction, which starts with the next Commit().
-  enum class DueCompaction : uint8_t { kNone, kBounded, kUnbounded };
-  DueCompaction due_compaction_ = DueCompaction::kNone;
-  Timer compaction_timer_{host_.loop()};
-  bool is_idle_ = false;  // The connection was not used since that timer started.
+  bool is_reclamation_job_due_ = false;  // It starts with the next Commit().
+  std::shared_ptr<Reclamation> reclamation_;
 
   Lsn last_lsn_ = 0;
   Epoch last_epoch_ = 0;

@@ -35,13 +35,6 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
     KINTSUGI_PROBE("leader.migration_deferred");
     return std::nullopt;
   }
-  // A drop reads all its pages. A read that was compiled after it names none of them.
-  if (request.IsPlainRead() && store_.is_busy() &&
-      replication::OnlyDropsObjects(host_.cluster(), context_.colocation_id, schema_version,
-                                    message.schema_version())) {
-    KINTSUGI_PROBE("leader.read_passes_drop");
-    return std::nullopt;
-  }
   request.needs_migration = true;
   return UpgradeSchema(message.schema_version(), &request);
 }
@@ -114,8 +107,7 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
   }
   entry->add_statements()->mutable_schema_steps()->Swap(&script->steps);
   const bool is_long =
-      store_.GetSizeBytes() >= kMinLongMigrationShardBytes &&
-      !(script->dropped_table_names.empty() && script->rebuilt_table_names.empty());
+      store_.GetSizeBytes() >= kMinLongMigrationShardBytes && !script->rebuilt_table_names.empty();
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status](auto& connection) {

@@ -7,12 +7,14 @@
 #include "common/work_meter.h"
 #include "io/file_system.h"
 #include "storage/cache_budget.h"
+#include "storage/execution/dropped_trees.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/pages/compaction.h"
 #include "storage/pages/database_header.h"
 #include "storage/pages/non_blocking_scope.h"
 #include "storage/pages/page_store.h"
+#include "storage/pages/tree_scan.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
@@ -28,8 +30,6 @@ constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 constexpr double kMinFreeShare = 1.0 / 64;
 constexpr double kMinFreeShareForScan = 1.0 / 4;
 const ShrinkableLimit<uint32_t> kMinFreePageCount("compaction.min_free_page_count", 16, 1);
-const ShrinkableLimit<uint64_t> kMovesPerRound("compaction.moves_per_round", 1024, 2);
-constexpr uint64_t kWorkPerRound = 1'000'000;
 const ShrinkableLimit<uint32_t> kMaxQuickScanPageCount("compaction.max_quick_scan_page_count",
                                                        (256 << 20) / kPageSize, 16);
 
@@ -209,8 +209,9 @@ Status ShardFile::InspectHeader() {
   const uint32_t cookie = GetHeaderField(page, HeaderField::kSchemaCookie);
   const bool has_new_schema = std::exchange(schema_cookie_, cookie) != cookie;
   const bool is_under_pressure = pool()->disk_budget().IsUnderPressure();
-  needs_compaction_ = (has_new_schema || is_under_pressure) && free_count >= kMinFreePageCount &&
-                      free_count >= kMinFreeShare * page_count;
+  has_dropped_trees_ = HasDroppedTrees(database_->connection().handle());
+  needs_compaction_ = (has_new_schema || is_under_pressure) && !has_dropped_trees_ &&
+                      free_count >= kMinFreePageCount && free_count >= kMinFreeShare * page_count;
   may_scan_leaves_ = is_under_pressure || page_count <= kMaxQuickScanPageCount ||
                      free_count >= kMinFreeShareForScan * page_count;
   return {};
@@ -218,7 +219,6 @@ Status ShardFile::InspectHeader() {
 
 Status ShardFile::Compact() {
   const std::shared_ptr<PageStore> store = GetStore();
-  Close();
   // On a nearly full disk, each round's checkpoint makes room for the next round.
   while (true) {
     // A moved page may need a slot in the spill file, and needs an entry in the redo file.
@@ -235,12 +235,30 @@ Status ShardFile::Compact() {
   return Open();
 }
 
-Result<bool> ShardFile::RunCompactionRound() {
-  const std::shared_ptr<PageStore> store = GetStore();
+Status ShardFile::FreeDroppedTrees(const TreeScan& scan) {
+  KINTSUGI_CHECK(scan.is_complete());
+  {
+    SqliteConnection& connection = database_->connection();
+    const SqliteConnection::Use use(connection);
+    RETURN_IF_ERROR(connection.RunInternally(
+        [&](sqlite3* handle) { return ForgetDroppedTrees(handle, scan.root_page_numbers()); }));
+    RETURN_IF_ERROR(connection.RunControlStatement("COMMIT"));
+    PageWriter& writer = *connection.vfs().writer();
+    RETURN_IF_ERROR(AddFreePages(writer, scan.is_found()).status());
+    RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
+  }
   Close();
-  WorkMeter meter(kWorkPerRound, nullptr);
+  RETURN_IF_ERROR(Open());
+  schema_cookie_ = 0;
+  const SqliteConnection::Use use(database_->connection());
+  return InspectHeader();
+}
+
+Result<bool> ShardFile::RunCompactionRound(uint64_t max_move_count,
+                                           const std::atomic<bool>& is_cancelled) {
+  WorkMeter meter(/*budget=*/0, &is_cancelled);
   meter.Attach();
-  Result<bool> has_ended = MovePages(store, kMovesPerRound);
+  Result<bool> has_ended = MovePages(GetStore(), max_move_count);
   meter.Detach();
   RETURN_IF_ERROR(Open());
   return has_ended;
@@ -250,6 +268,7 @@ Result<bool> ShardFile::MovePages(const std::shared_ptr<PageStore>& store, uint6
   PageWriter writer(store);
   ASSIGN_OR_RETURN(const CompactionOutcome outcome,
                    CompactPages(writer, max_count, may_scan_leaves_));
+  Close();
   RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
   const std::lock_guard lock(mutex_);
   store_ = store;

@@ -106,9 +106,13 @@ class ShardFile {
   // is no uncommitted change. It opens the connection anew, and may leave it closed after a
   // failure.
   Status Compact();
-  // The same for some of the free pages, in about 20 ms. Returns whether the compaction has ended.
-  // After kWorkBudgetExceededCode nothing has changed, and the connection is open.
-  Result<bool> RunCompactionRound();
+  // The same for `max_move_count` pages. Returns whether the compaction has ended. After 57014
+  // nothing has changed, and the connection is open.
+  Result<bool> RunCompactionRound(uint64_t max_move_count, const std::atomic<bool>& is_cancelled);
+  // Whether the last commit has trees that wait to be freed: see dropped_trees.h.
+  bool has_dropped_trees() const { return has_dropped_trees_; }
+  // Blocking. Frees the trees of a complete `scan`, under the same conditions as Compact().
+  Status FreeDroppedTrees(const TreeScan& scan);
 
   // Thread-safe methods.
 
@@ -170,6 +174,7 @@ class ShardFile {
   std::unique_ptr<Database> database_;
   uint32_t schema_cookie_ = 0;
   bool needs_compaction_ = false;
+  bool has_dropped_trees_ = false;
   bool may_scan_leaves_ = false;
 
   // Serializes the blocking methods.

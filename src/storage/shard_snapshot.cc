@@ -3,10 +3,12 @@
 #include <absl/strings/str_replace.h>
 
 #include "io/file_system.h"
+#include "storage/execution/dropped_trees.h"
 #include "storage/execution/logged_write.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/pages/page_store.h"
+#include "storage/pages/tree_scan.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
@@ -41,7 +43,8 @@ Result<uint64_t> HashRows(Database& database, const std::string& sql, uint64_t s
 Result<uint64_t> HashSchema(Database& database, const ExecuteOptions& options) {
   std::string sql = "SELECT type, name, sql FROM sqlite_schema";
   const uint64_t seed = ComputeChecksum(sql, 0);
-  sql += fmt::format(" WHERE name NOT GLOB '{}*'", kPreparedTablePrefix);
+  sql += fmt::format(" WHERE name NOT GLOB '{}*' AND name <> '{}'", kPreparedTablePrefix,
+                     kDroppedTreeTable);
   if (HasPendingTriggers(database.connection().handle())) {
     sql += fmt::format(" AND name <> '{0}' UNION ALL SELECT 'trigger', name, sql FROM {0}",
                        kPendingTriggerTable);
@@ -109,8 +112,8 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
   rpc::Statement list_tables;
   list_tables.set_sql(
       fmt::format("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN "
-                  "('kintsugi_state', '{}') AND name NOT GLOB '{}*'",
-                  kPendingTriggerTable, kPreparedTablePrefix));
+                  "('kintsugi_state', '{}', '{}') AND name NOT GLOB '{}*'",
+                  kPendingTriggerTable, kDroppedTreeTable, kPreparedTablePrefix));
   const ExecuteResult tables = database->Execute(list_tables, options);
   RETURN_IF_ERROR(tables.status);
   types::RowReader reader(tables.rows);
@@ -123,6 +126,23 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
     digest += table_digest;
   }
   return digest;
+}
+
+Status ShardSnapshot::ScanDroppedTrees(std::unique_ptr<TreeScan>& scan,
+                                       uint64_t max_page_count) const {
+  if (!scan) {
+    ASSIGN_OR_RETURN(const auto database, OpenReader());
+    rpc::Statement query;
+    query.set_sql(fmt::format("SELECT root_page FROM {}", kDroppedTreeTable));
+    const ExecuteResult roots = database->Execute(query);
+    RETURN_IF_ERROR(roots.status);
+    std::vector<PageNumber> root_page_numbers;
+    types::RowReader reader(roots.rows);
+    for (types::ValueView root; reader.ReadValue(&root);)
+      root_page_numbers.push_back(root.integer());
+    scan = std::make_unique<TreeScan>(std::move(root_page_numbers));
+  }
+  return scan->ReadNextPages(*pages_, max_page_count);
 }
 
 ImageWriter::ImageWriter(std::shared_ptr<PagePool> pool, std::string path,

@@ -13,6 +13,7 @@
 namespace kintsugi::storage {
 
 class PageSnapshot;
+class TreeScan;
 
 // A shard as of one commit. It delays neither commits nor checkpoints, which copy a page for it
 // before they overwrite that page, and it stays readable after the file is closed, replaced or
@@ -50,6 +51,10 @@ class ShardSnapshot {
 
   // Blocking. Hashes the schema and the rows of all tables, but not the state, rowids or layout.
   Result<uint64_t> ComputeContentDigest(const std::atomic<bool>* is_cancelled = nullptr) const;
+
+  // Blocking. Continues `scan` by `max_page_count` pages. If it is null, starts one of all the
+  // trees that wait to be freed.
+  Status ScanDroppedTrees(std::unique_ptr<TreeScan>& scan, uint64_t max_page_count) const;
 
  private:
   std::shared_ptr<PageSnapshot> pages_;

@@ -1,6 +1,7 @@
 #include "simulator/file_audit.h"
 
 #include "simulator/io/file_system.h"
+#include "storage/pages/tree_scan.h"
 #include "storage/shard_file.h"
 #include "types/row.h"
 
@@ -18,6 +19,11 @@ Status AuditShardFiles(Disk& disk, const std::string& directory_path) {
   for (const ShardId shard_id : directory->initial_shard_ids()) {
     storage::ShardFile file(directory, shard_id);
     RETURN_IF_ERROR(file.Open());
+    if (file.has_dropped_trees()) {
+      std::unique_ptr<storage::TreeScan> scan;
+      RETURN_IF_ERROR(file.CreateSnapshot()->ScanDroppedTrees(scan, UINT64_MAX));
+      RETURN_IF_ERROR(file.FreeDroppedTrees(*scan));
+    }
     const storage::ExecuteResult result = file.database().Execute(check, {});
     RETURN_IF_ERROR(result.status);
     types::ValueView finding;

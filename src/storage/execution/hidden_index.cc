@@ -20,26 +20,9 @@ constexpr const char* kHiddenIndexTable = "kintsugi_hidden_indexes";
 // Gives the B-tree of the index `old_name` another definition.
 int RedefineIndex(sqlite3* connection, const std::string& old_name, const std::string& new_name,
                   const std::string& table_name, const std::string& sql) {
-  sqlite3_db_config(connection, SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
-  const int code = RunStatement(
-      connection, "UPDATE sqlite_schema SET name = ?, tbl_name = ?, sql = ? WHERE name = ?",
-      {new_name, table_name, sql, old_name});
-  if (code != SQLITE_OK) return code;
-  // The view changes the schema cookie, and makes a rollback reload the schema.
-  return RunScript(connection,
-                   "PRAGMA writable_schema=RESET;"
-                   "CREATE VIEW kintsugi_cookie AS SELECT 1; DROP VIEW kintsugi_cookie");
-}
-
-int UnregisterIndex(sqlite3* connection, const std::string& name) {
-  std::string other_name;
-  int code = RunStatement(connection,
-                          fmt::format("DELETE FROM {} WHERE name = ?", kHiddenIndexTable), {name});
-  if (code != SQLITE_OK) return code;
-  code = RunStatement(connection, fmt::format("SELECT name FROM {}", kHiddenIndexTable), {},
-                      &other_name);
-  if (code != SQLITE_OK || !other_name.empty()) return code;
-  return RunScript(connection, fmt::format("DROP TABLE {}", kHiddenIndexTable));
+  return EditSchema(connection,
+                    "UPDATE sqlite_schema SET name = ?, tbl_name = ?, sql = ? WHERE name = ?",
+                    {new_name, table_name, sql, old_name});
 }
 
 // Makes the B-tree of an index accessible as a table, until the connection reloads its schema.
@@ -155,12 +138,13 @@ int PublishHiddenIndex(sqlite3* connection, const rpc::SchemaStep& step) {
   if (code == SQLITE_OK) {
     code = RedefineIndex(connection, hidden_name, step.name(), table_name, step.sql());
   }
-  return code == SQLITE_OK ? UnregisterIndex(connection, hidden_name) : code;
+  return code == SQLITE_OK ? UnregisterHiddenIndex(connection, hidden_name) : code;
 }
 
-int DropHiddenIndex(sqlite3* connection, const std::string& name) {
-  const int code = RunScript(connection, "DROP INDEX " + name);
-  return code == SQLITE_OK ? UnregisterIndex(connection, name) : code;
+int UnregisterHiddenIndex(sqlite3* connection, const std::string& name) {
+  const int code = RunStatement(
+      connection, fmt::format("DELETE FROM {} WHERE name = ?", kHiddenIndexTable), {name});
+  return code == SQLITE_OK ? DropTableIfEmpty(connection, kHiddenIndexTable) : code;
 }
 
 }  // namespace kintsugi::storage

@@ -33,7 +33,7 @@ int AddIndexEntries(sqlite3* connection, const std::string& name, std::string_vi
 int CompleteHiddenIndex(sqlite3* connection, const std::string& name);
 // Requires a PUBLISH_INDEX step whose hidden index is complete.
 int PublishHiddenIndex(sqlite3* connection, const rpc::SchemaStep& step);
-// Requires that it exists.
-int DropHiddenIndex(sqlite3* connection, const std::string& name);
+// Call it after dropping the index.
+int UnregisterHiddenIndex(sqlite3* connection, const std::string& name);
 
 }  // namespace kintsugi::storage

@@ -25,4 +25,22 @@ int RunStatement(sqlite3* connection, std::string_view sql,
   return code == SQLITE_DONE || code == SQLITE_ROW ? SQLITE_OK : code;
 }
 
+int EditSchema(sqlite3* connection, std::string_view sql,
+               std::initializer_list<std::string_view> parameters) {
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
+  const int code = RunStatement(connection, sql, parameters);
+  if (code != SQLITE_OK) return code;
+  // The view changes the schema cookie, and makes a rollback reload the schema.
+  return RunScript(connection,
+                   "PRAGMA writable_schema=RESET;"
+                   "CREATE VIEW kintsugi_cookie AS SELECT 1; DROP VIEW kintsugi_cookie");
+}
+
+int DropTableIfEmpty(sqlite3* connection, const std::string& table_name) {
+  std::string first_value;
+  const int code = RunStatement(connection, "SELECT 1 FROM " + table_name, {}, &first_value);
+  if (code != SQLITE_OK || !first_value.empty()) return code;
+  return RunScript(connection, "DROP TABLE " + table_name);
+}
+
 }  // namespace kintsugi::storage

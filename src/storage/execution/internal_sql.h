@@ -15,5 +15,9 @@ int RunScript(sqlite3* connection, const std::string& script);
 int RunStatement(sqlite3* connection, std::string_view sql,
                  std::initializer_list<std::string_view> parameters,
                  std::string* first_value = nullptr);
+// Runs a statement that changes sqlite_schema, and reloads the schema.
+int EditSchema(sqlite3* connection, std::string_view sql,
+               std::initializer_list<std::string_view> parameters);
+int DropTableIfEmpty(sqlite3* connection, const std::string& table_name);
 
 }  // namespace kintsugi::storage

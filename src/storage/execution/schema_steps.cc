@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "storage/execution/dropped_trees.h"
 #include "storage/execution/hidden_index.h"
+#include "storage/execution/internal_sql.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/sqlite_connection.h"
 
@@ -40,6 +42,25 @@ Status DropTrigger(Database& database, const SchemaStep& step) {
   return was_pending ? Status() : RunSql(database, step);
 }
 
+// Returns false, and changes nothing, if the table or index `name` is small or absent.
+Result<bool> DetachIfLarge(Database& database, const std::string& name) {
+  if (database.connection().vfs().writer() == nullptr) return false;
+  bool is_large = false;
+  RETURN_IF_ERROR(ChangeFile(database, [&](sqlite3* handle) {
+    int code = MeasureTree(handle, name, &is_large);
+    if (code != SQLITE_OK || !is_large) return code;
+    // No pending trigger may outlive its table.
+    code = CreatePendingTriggers(handle);
+    return code == SQLITE_OK ? DetachTrees(handle, name) : code;
+  }));
+  return is_large;
+}
+
+Status DropTableOrIndex(Database& database, const SchemaStep& step) {
+  ASSIGN_OR_RETURN(const bool is_detached, DetachIfLarge(database, step.name()));
+  return is_detached ? Status() : RunSql(database, step);
+}
+
 Status AddEntries(Database& database, const SchemaStep& step) {
   ExecuteResult selected;
   if (!step.sql().empty()) {
@@ -66,7 +87,11 @@ Status PublishIndex(Database& database, const SchemaStep& step) {
 Status DropHiddenIndexIfExists(Database& database, const std::string& name) {
   ASSIGN_OR_RETURN(const auto state, ReadHiddenIndexState(database, name));
   if (state == HiddenIndexState::kAbsent) return {};
-  return ChangeFile(database, [&](sqlite3* handle) { return DropHiddenIndex(handle, name); });
+  ASSIGN_OR_RETURN(const bool is_detached, DetachIfLarge(database, name));
+  return ChangeFile(database, [&](sqlite3* handle) {
+    const int code = is_detached ? SQLITE_OK : RunScript(handle, "DROP INDEX " + name);
+    return code == SQLITE_OK ? UnregisterHiddenIndex(handle, name) : code;
+  });
 }
 
 Status ApplyStep(Database& database, const SchemaStep& step) {
@@ -78,6 +103,9 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
           database, [&](sqlite3* handle) { return AddPendingTrigger(handle, name, step.sql()); });
     case SchemaStep::DROP_TRIGGER:
       return DropTrigger(database, step);
+    case SchemaStep::DROP_TABLE:
+    case SchemaStep::DROP_INDEX:
+      return DropTableOrIndex(database, step);
     case SchemaStep::DECLARE_HIDDEN_INDEX:
       return {};
     case SchemaStep::CREATE_HIDDEN_INDEX:

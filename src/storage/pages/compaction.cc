@@ -179,27 +179,14 @@ class Compaction {
   }
 
   Result<CompactionOutcome> WriteFreelist() {
-    uint32_t free_page_count = 0;
-    PageNumber first_trunk = 0;
-    for (PageNumber page_number = new_page_count_; page_number > 1;) {
-      const PageNumber trunk = page_number--;
-      if (!is_free_[trunk]) continue;
-      Page page{};
-      uint32_t leaf_count = 0;
-      for (; page_number > 1 && leaf_count < kMaxTrunkLeafCount; --page_number) {
-        if (is_free_[page_number]) StoreSlot(page, 2 + leaf_count++, page_number);
-      }
-      StoreSlot(page, 0, std::exchange(first_trunk, trunk));
-      StoreSlot(page, 1, leaf_count);
-      RETURN_IF_ERROR(writer_.WritePage(trunk, page.data()));
-      free_page_count += 1 + leaf_count;
-    }
     Page page;
     RETURN_IF_ERROR(ReadPage(1, page));
     SetHeaderField(page.data(), HeaderField::kPageCount, new_page_count_);
-    SetHeaderField(page.data(), HeaderField::kFirstFreelistTrunk, first_trunk);
-    SetHeaderField(page.data(), HeaderField::kFreePageCount, free_page_count);
+    SetHeaderField(page.data(), HeaderField::kFirstFreelistTrunk, 0);
+    SetHeaderField(page.data(), HeaderField::kFreePageCount, 0);
     RETURN_IF_ERROR(writer_.WritePage(1, page.data()));
+    is_free_.resize(new_page_count_ + 1);
+    ASSIGN_OR_RETURN(const uint32_t free_page_count, AddFreePages(writer_, is_free_));
     return free_page_count == 0 ? CompactionOutcome::kComplete : CompactionOutcome::kPartial;
   }
 
@@ -216,6 +203,31 @@ class Compaction {
 };
 
 }  // namespace
+
+Result<uint32_t> AddFreePages(PageWriter& writer, const std::vector<bool>& is_free) {
+  Page header;
+  RETURN_IF_ERROR(writer.ReadPage(1, header.data(), ReadMode::kCached));
+  PageNumber first_trunk = GetHeaderField(header.data(), HeaderField::kFirstFreelistTrunk);
+  uint32_t added_count = 0;
+  for (PageNumber page_number = is_free.size() - 1; page_number > 1;) {
+    const PageNumber trunk = page_number--;
+    if (!is_free[trunk]) continue;
+    Page page{};
+    uint32_t leaf_count = 0;
+    for (; page_number > 1 && leaf_count < kMaxTrunkLeafCount; --page_number) {
+      if (is_free[page_number]) StoreSlot(page, 2 + leaf_count++, page_number);
+    }
+    StoreSlot(page, 0, std::exchange(first_trunk, trunk));
+    StoreSlot(page, 1, leaf_count);
+    RETURN_IF_ERROR(writer.WritePage(trunk, page.data()));
+    added_count += 1 + leaf_count;
+  }
+  SetHeaderField(header.data(), HeaderField::kFirstFreelistTrunk, first_trunk);
+  SetHeaderField(header.data(), HeaderField::kFreePageCount,
+                 GetHeaderField(header.data(), HeaderField::kFreePageCount) + added_count);
+  RETURN_IF_ERROR(writer.WritePage(1, header.data()));
+  return added_count;
+}
 
 Result<CompactionOutcome> CompactPages(PageWriter& writer, uint64_t max_move_count,
                                        bool may_scan_leaves) {

@@ -1,6 +1,8 @@
 #include "storage/pages/compaction.h"
 
 #include "simulator/io/file_system.h"
+#include "storage/execution/schema_steps.h"
+#include "storage/pages/tree_scan.h"
 #include "storage/shard_file.h"
 #include "unit/storage/test_support.h"
 
@@ -30,6 +32,13 @@ struct Process {
           index, GenerateSeries(row_count), index % 2 == 0 ? "WITHOUT ROWID" : "",
           std::string(size_t{500} * index, 'd')));
     }
+  }
+
+  void Drop(rpc::SchemaStep::Kind kind, const std::string& name) {
+    rpc::SchemaSteps steps;
+    rpc::AddSchemaStep(steps, kind, name, "a large tree needs no SQL");
+    ASSERT_OK(ApplySchemaSteps(shard.database(), steps));
+    ASSERT_OK(shard.Commit("state"));
   }
 
   uint64_t ComputeDigest() { return Unwrap(shard.CreateSnapshot()->ComputeContentDigest()); }
@@ -63,6 +72,51 @@ TEST(CompactionTest, RemovesAllFreePagesAndKeepsRows) {
     EXPECT_EQ(process.ComputeDigest(), digest);
     EXPECT_EQ(shard.state(), "state");
   }
+}
+
+TEST(CompactionTest, DroppedTreesAreFreedBesideWritesAndLaterDrops) {
+  simulator::Disk disk;
+  Process process(&disk);
+  ShardFile& shard = process.shard;
+  process.CreateTables(200);
+  const std::string free_count = Query(shard.database(), "PRAGMA freelist_count");
+  process.Drop(rpc::SchemaStep::DROP_TABLE, "t10");
+  process.Drop(rpc::SchemaStep::DROP_INDEX, "i11");
+  EXPECT_LE(std::stoi(Query(shard.database(), "PRAGMA freelist_count")), std::stoi(free_count) + 4);
+  int step_count = 0;
+  int scan_count = 0;
+  for (; shard.has_dropped_trees(); ++scan_count) {
+    EXPECT_FALSE(shard.needs_compaction());
+    std::unique_ptr<TreeScan> scan;
+    while (!scan || !scan->is_complete()) {
+      ASSERT_OK(shard.CreateSnapshot()->ScanDroppedTrees(scan, 100));
+      process.Run(fmt::format("INSERT INTO t11 VALUES (-{}, zeroblob(9000))", ++step_count));
+      if (step_count == 2) process.Drop(rpc::SchemaStep::DROP_TABLE, "dropped");
+      if (step_count == 3) ASSERT_OK(shard.Checkpoint());
+    }
+    const uint64_t digest = process.ComputeDigest();
+    ASSERT_OK(shard.FreeDroppedTrees(*scan));
+    EXPECT_EQ(process.ComputeDigest(), digest);
+  }
+  EXPECT_EQ(scan_count, 2);
+  EXPECT_TRUE(shard.needs_compaction());
+  // The check also reports each page that is neither free nor in a tree.
+  EXPECT_EQ(Query(shard.database(), "PRAGMA integrity_check"), "ok");
+  EXPECT_EQ(Query(shard.database(), "SELECT count(*) FROM sqlite_schema WHERE name GLOB '*10*'"),
+            "0");
+}
+
+TEST(CompactionTest, CancelledRoundChangesNothing) {
+  simulator::Disk disk;
+  Process process(&disk);
+  process.CreateTables(20);
+  process.Run("DROP TABLE dropped");
+  const uint64_t size_bytes = process.shard.GetSizeBytes();
+  EXPECT_TRUE(process.shard.RunCompactionRound(1000, /*is_cancelled=*/true)
+                  .status()
+                  .HasCode(sqlstate::kQueryCanceled));
+  EXPECT_EQ(process.shard.GetSizeBytes(), size_bytes);
+  EXPECT_EQ(Query(process.shard.database(), "PRAGMA integrity_check"), "ok");
 }
 
 TEST(CompactionTest, EachPartialRoundLeavesAValidDatabase) {
