@@ -24,6 +24,13 @@ Metric& MetricRegistry::AddCell(std::string_view name, std::string_view help, bo
   return family.cells.emplace_back();
 }
 
+Histogram& MetricRegistry::AddHistogram(std::string_view name, std::string_view help) {
+  std::lock_guard lock(mutex_);
+  HistogramFamily& family = histograms_[std::string(name)];
+  family.help = help;
+  return family.cells.emplace_back();
+}
+
 int64_t MetricRegistry::GetValue(std::string_view name) const {
   std::lock_guard lock(mutex_);
   auto family = families_.find(name);
@@ -36,6 +43,23 @@ std::vector<MetricSample> MetricRegistry::Collect() const {
   samples.reserve(families_.size());
   for (const auto& [name, family] : families_) {
     samples.push_back({name, family.help, family.is_counter, family.ComputeSum()});
+  }
+  return samples;
+}
+
+std::vector<HistogramSample> MetricRegistry::CollectHistograms() const {
+  std::lock_guard lock(mutex_);
+  std::vector<HistogramSample> samples;
+  for (const auto& [name, family] : histograms_) {
+    HistogramSample& sample = samples.emplace_back(HistogramSample{name, family.help});
+    for (const Histogram& cell : family.cells) {
+      int64_t count = 0;
+      for (size_t index = 0; index < Histogram::kBucketCount; ++index) {
+        count += cell.GetCount(index);
+        sample.cumulative_counts[index] += count;
+      }
+      sample.sum_us += cell.sum_us();
+    }
   }
   return samples;
 }

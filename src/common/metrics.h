@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/histogram.h"
+
 namespace kintsugi {
 
 // One cell of a counter or gauge. One thread at a time writes it; any thread reads it.
@@ -29,6 +31,13 @@ struct MetricSample {
   int64_t value = 0;
 };
 
+struct HistogramSample {
+  std::string name;
+  std::string help;
+  std::array<int64_t, Histogram::kBucketCount> cumulative_counts{};
+  int64_t sum_us = 0;
+};
+
 // The metrics of one node, shared by its event loops. Thread-safe.
 class MetricRegistry {
  public:
@@ -37,11 +46,13 @@ class MetricRegistry {
   // off each other's cache lines. Names follow Prometheus: "kintsugi_repair_bytes_total".
   Metric& AddCounter(std::string_view name, std::string_view help);
   Metric& AddGauge(std::string_view name, std::string_view help);
+  Histogram& AddHistogram(std::string_view name, std::string_view help);
 
   // Returns the sum of the cells named `name`, or 0 if there are none.
   int64_t GetValue(std::string_view name) const;
-  // Returns all metrics, ordered by name.
+  // These return all counters and gauges, or all histograms, ordered by name.
   std::vector<MetricSample> Collect() const;
+  std::vector<HistogramSample> CollectHistograms() const;
 
   // Whether the node serves requests. The node sets it, and the health endpoint reports it.
   void set_ready(bool is_ready) { is_ready_ = is_ready; }
@@ -56,10 +67,16 @@ class MetricRegistry {
     std::deque<Metric> cells;
   };
 
+  struct HistogramFamily {
+    std::string help;
+    std::deque<Histogram> cells;
+  };
+
   Metric& AddCell(std::string_view name, std::string_view help, bool is_counter);
 
   mutable std::mutex mutex_;
   std::map<std::string, Family, std::less<>> families_;
+  std::map<std::string, HistogramFamily> histograms_;
   std::atomic<bool> is_ready_ = false;
 };
 

@@ -29,6 +29,7 @@ class Replica {
   // Call it when a SQL loop has changed its SharedState::LoopState.
   void ReportApplied(bool is_forced = false);
   void WaiveCoordinator(NodeId node_id);
+  rpc::ChannelServer& channel_server() { return *server_; }
 
  private:
   void Tick(bool is_heartbeat_due);

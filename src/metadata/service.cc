@@ -26,6 +26,8 @@ Status Service::Start() { return replica_->Start(); }
 
 void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
 
+rpc::ChannelServer& Service::GetChannelServer() { return replica_->channel_server(); }
+
 void Service::NotifyClients() {
   for (size_t index = 0; index < clients_.size(); ++index) {
     if (shared_state_->loops[index].is_refresh_posted.exchange(true)) continue;

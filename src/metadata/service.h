@@ -10,6 +10,7 @@
 #include "io/file_system.h"
 #include "metadata/admin_password.h"
 #include "metadata/client.h"
+#include "rpc/channel.h"
 
 namespace kintsugi::metadata {
 
@@ -32,6 +33,8 @@ class Service {
 
   // The client of sql_loops[loop_index]. Valid from construction on.
   Client& GetClient(size_t loop_index) { return *clients_[loop_index]; }
+  // The node port. Requires a successful Start().
+  rpc::ChannelServer& GetChannelServer();
 
  private:
   friend class Client;

@@ -15,7 +15,7 @@
 namespace kintsugi::rpc {
 
 // What a connection to a node's port is for.
-enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft };
+enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kSessions };
 
 // Limit on a message plus its payload. A peer that exceeds it is disconnected.
 constexpr size_t kMaxFrameSizeBytes = size_t{1} << 30;
@@ -90,7 +90,7 @@ class ChannelServer {
   ~ChannelServer();
 
   // A channel for a service without a handler is closed. With `loop`, the service's channels and
-  // `on_accept` run on that loop. Call it before Listen().
+  // `on_accept` run on that loop. Call it before the server's loop runs.
   void SetHandler(Service service, AcceptHandler on_accept, EventLoop* loop = nullptr);
   Status Listen(const std::string& address);
   // The bound address. Requires a successful Listen().

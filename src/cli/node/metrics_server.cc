@@ -16,6 +16,22 @@ std::string FormatMetric(std::string_view name, std::string_view help, bool is_c
                      is_counter ? "counter" : "gauge", value);
 }
 
+std::string FormatHistogram(const HistogramSample& sample) {
+  const auto format_seconds = [](int64_t duration_us) {
+    return fmt::format("{:.6f}", static_cast<double>(duration_us) / kMicrosecondsPerSecond);
+  };
+  std::string text =
+      fmt::format("# HELP {0} {1}\n# TYPE {0} histogram\n", sample.name, sample.help);
+  for (size_t index = 0; index < Histogram::kBucketCount; ++index) {
+    const bool is_last = index + 1 == Histogram::kBucketCount;
+    text += fmt::format("{}_bucket{{le=\"{}\"}} {}\n", sample.name,
+                        is_last ? "+Inf" : format_seconds(Histogram::GetUpperBoundUs(index)),
+                        sample.cumulative_counts[index]);
+  }
+  return text + fmt::format("{0}_sum {1}\n{0}_count {2}\n", sample.name,
+                            format_seconds(sample.sum_us), sample.cumulative_counts.back());
+}
+
 std::string FormatMetrics(const MetricRegistry& registry) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -30,6 +46,7 @@ std::string FormatMetrics(const MetricRegistry& registry) {
   for (const MetricSample& sample : registry.Collect()) {
     text += FormatMetric(sample.name, sample.help, sample.is_counter, sample.value);
   }
+  for (const auto& sample : registry.CollectHistograms()) text += FormatHistogram(sample);
   return text;
 }
 

@@ -29,6 +29,7 @@ class ClusterView;
 class LocalEngine;
 class SchemaService;
 class SequenceCache;
+class SessionDirectory;
 class ShardClient;
 class ShardRunner;
 class TableLocks;
@@ -42,6 +43,7 @@ struct NodeResources {
   std::string spill_directory;
   std::shared_ptr<storage::PagePool> page_pool;
   const backup::SharedProgress* backup_progress = nullptr;
+  SessionDirectory* session_directory = nullptr;
 };
 
 // What the sessions of one event loop share. Used only on that loop, and outlives its sessions.
@@ -54,6 +56,7 @@ class LoopContext {
   const NodeConfig& config() const { return node_.config; }
   FileSystem& file_system() const { return node_.file_system; }
   const backup::SharedProgress& backup_progress() const { return *node_.backup_progress; }
+  SessionDirectory& session_directory() const { return *node_.session_directory; }
   // Zero-based among the coordinator's SQL loops.
   size_t loop_index() const { return loop_index_; }
 

@@ -23,6 +23,8 @@ class StatementHost {
                                              std::span<const types::ValueView> arguments) = 0;
   // Whether a plan that calls the routine runs even without a session lease.
   virtual bool RunsWithoutLease(uint32_t /*routine_id*/) const { return false; }
+  // Runs after each step but the last, and again if the statement restarts.
+  virtual void NoteStepEnd(size_t /*step_index*/, uint64_t /*row_count*/) {}
   // A long step calls these on a background thread, while the session awaits the statement, and
   // never after the statement's task has ended or been destroyed.
   virtual types::HostFunctions* GetHostFunctions() = 0;

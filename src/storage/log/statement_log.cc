@@ -173,6 +173,8 @@ class SegmentedLog : public StatementLog {
   // Empty, or room for a BatchHeader and then the records of the next write.
   std::string open_batch_;
   LogOffset open_batch_offset_ = 0;
+  Histogram& sync_durations_ = loop_->metrics().AddHistogram(
+      "kintsugi_log_sync_duration_seconds", "Time to write and sync a batch of log entries.");
   Lifetime lifetime_;
 };
 
@@ -281,9 +283,13 @@ std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
 
 void SegmentedLog::StartWrite() {
   running_write_ = TakeOpenBatch();
+  const int64_t start_time_us = loop_->GetMonotonicTimeUs();
   loop_->RunLogSync(
       running_write_->bytes.size(), [write = running_write_] { write->Run(); },
-      lifetime_.Guard([this] { FinishWrite(); }));
+      lifetime_.Guard([this, start_time_us] {
+        sync_durations_.Record(loop_->GetMonotonicTimeUs() - start_time_us);
+        FinishWrite();
+      }));
   // Zeros spare each sync a change of the file's size, but halve the bandwidth for large batches.
   const bool is_large = running_write_->bytes.size() >= kLargeBatchBytes;
   const uint64_t growth_bytes = is_large ? kMaxGrowthFactor * options_.segment_bytes : 0;

@@ -25,6 +25,19 @@ TEST(MetricsTest, SumsCellsOfTheSameName) {
   EXPECT_EQ(registry.Collect().size(), 1);
 }
 
+TEST(MetricsTest, HistogramBucketsAreCumulativeAndIncludeTheirUpperBounds) {
+  MetricRegistry registry;
+  for (const int64_t duration_us : {-5, 64, 65, 128, 129, 1'000'000'000}) {
+    registry.AddHistogram("duration_seconds", "").Record(duration_us);
+  }
+  const HistogramSample sample = registry.CollectHistograms().at(0);
+  EXPECT_EQ(sample.cumulative_counts[0], 2);
+  EXPECT_EQ(sample.cumulative_counts[1], 4);
+  EXPECT_EQ(sample.cumulative_counts[Histogram::kBucketCount - 2], 5);
+  EXPECT_EQ(sample.cumulative_counts.back(), 6);
+  EXPECT_EQ(sample.sum_us, 1'000'000'386);
+}
+
 TEST(ProbeTest, ProbesAndRulesAreListedBeforeTheyAreReached) {
   EXPECT_EQ(GetProbes().at("test.probe")->hit_count(), 0);
   KINTSUGI_PROBE("test.probe");
