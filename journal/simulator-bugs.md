@@ -89,8 +89,12 @@ the first. The driver now checks its ownership before each write, not only befor
 Seed 6098097 at `ef9f7c7` made no progress. Every scrub pass found a sole placement's damaged page and restarted its leader, which
 abandoned a catch-up that needed only the log, 26 times, with a reason that lacked `XX001`. The catch-up now resumes if the target
 has made progress or has the whole log, and the shard heals without loss. Otherwise the reason names the fault.
-Two more seeds had that symptom. In 6018791 a sole placement stays faulty after a transient I/O error in a checkpoint,
-probably because `PageFile::failure_` lasts until the file is reopened.
+Two more seeds had that symptom. In 6018791 a sole placement stayed faulty after a transient I/O error in a checkpoint,
+because an error after the redo file was named lasted until the process restarted. The next checkpoint now writes all of
+those pages again from memory, under a new redo file, so it trusts nothing that a failed sync left in the page cache. Two details
+make that safe. Pages that the failed attempt appended now go through the redo file too, since recovery may still finish that
+attempt. A leftover temporary file is removed and not truncated, since a crash may give it the redo file's name back.
+Simulated disks now also drop the dirty sectors of a failed sync, as Linux does.
 
 Seed 6092364 was no deadlock, although the log showed nothing for 90 s. Sampling the cutover's input in a debugger showed a target
 that replayed 270 entries per second, because its batches were shrunk to one entry, behind writers that logged 210. The throttle

@@ -54,6 +54,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"resolve_unsafe_writes", "restart_with_cold_caches"},
       {"restart_on_later_changes", "delay_snapshot_reads"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
+      {"revert_after_failed_read", "exceed_memory_limits"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
       {"restore_excludes_stale_writes", "write_with_stale_metadata"},
       {"restore_skips_later_images", "stall_commits_during_backup"},

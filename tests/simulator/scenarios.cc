@@ -39,6 +39,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"cancel_read_before_takeover", &Simulation::CancelReadBeforeTakeover},
       {"queue_writes_behind_lock", &Simulation::QueueWritesBehindLock},
       {"restart_with_cold_caches", &Simulation::RestartWithColdCaches},
+      {"exceed_memory_limits", &Simulation::ExceedMemoryLimits},
       {"change_schema_while_prepared", &Simulation::ChangeSchemaWhilePrepared},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
       {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
@@ -297,6 +298,13 @@ void Simulation::RestartWithColdCaches(const Cast&) {
     for (Machine* worker : cluster_.workers()) worker->Crash(/*is_power_loss=*/false);
   }
   RunFor(2 * kSecondUs);
+}
+
+// A refused allocation makes SQLite roll back writes that are already acknowledged.
+void Simulation::ExceedMemoryLimits(const Cast&) {
+  workload_.set_suspended(false);
+  for (Machine* worker : cluster_.workers()) Impose("out_of_memory", *worker);
+  RunFor(4 * kSecondUs);
 }
 
 // A participant can learn the decision neither from the coordinator nor from the deciding shard.

@@ -72,6 +72,7 @@ class Simulation {
   void CancelReadBeforeTakeover(const Cast& cast);
   void QueueWritesBehindLock(const Cast& cast);
   void RestartWithColdCaches(const Cast& cast);
+  void ExceedMemoryLimits(const Cast& cast);
   void ChangeSchemaWhilePrepared(const Cast& cast);
   // Starts many appends to the cast's key, calls `script`, and waits for their answers.
   void RunBesideAppends(Callback script);
