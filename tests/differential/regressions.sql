@@ -194,3 +194,31 @@ SELECT id FROM t WHERE c IN (SELECT c FROM t)
 SELECT id FROM t WHERE c IN (' ', '', ' ')
 SELECT id FROM t WHERE c = ANY ('{" ",""," "}'::bpchar[])
 WITH RECURSIVE r(c) AS (SELECT c FROM t UNION SELECT c FROM r) SELECT count(*) FROM r
+
+-- join_within_one_key_on_an_unindexed_column
+CREATE TABLE a (k int, id int, x numeric, PRIMARY KEY (k, id))
+CREATE TABLE b (k int, id int, x numeric, PRIMARY KEY (k, id))
+INSERT INTO a SELECT i % 2, i, nullif(i % 5, 0) FROM generate_series(1, 20) i
+INSERT INTO b SELECT i % 3, i, nullif(i % 4, 0) * 1.0 FROM generate_series(1, 20) i
+SELECT * FROM a JOIN b USING (k, x) WHERE k = 1
+SELECT * FROM a LEFT JOIN b USING (k, x) WHERE a.k = 1
+SELECT * FROM b c LEFT JOIN a ON a.k = 1 AND a.id = c.id LEFT JOIN b ON b.k = a.k AND b.x = c.x
+SELECT * FROM (SELECT * FROM a WHERE k = 1) s FULL JOIN b USING (k, x)
+SELECT id, (SELECT count(*) FROM b WHERE b.k = a.k AND b.x = a.x) FROM a WHERE k = 0
+SELECT * FROM a JOIN b USING (id, x)
+DELETE FROM a USING b WHERE b.k = 1 AND a.k = b.k AND a.x = b.x RETURNING a.id
+
+-- row_membership_is_false_or_null
+CREATE TABLE t (k int, a int, b numeric)
+INSERT INTO t VALUES (1, 1, 1), (2, 2, NULL), (3, NULL, 3), (4, 1, 1.0), (5, 2, 5), (6, 6, 6), (7, NULL, NULL)
+SELECT k, (a, b) IN (SELECT a, b FROM t WHERE k < 3), (b, a) NOT IN (SELECT b, a FROM t WHERE k = 4) FROM t
+SELECT k FROM t WHERE (a, b) NOT IN (SELECT a, b FROM t WHERE k < 4)
+SELECT k FROM t WHERE (a, b) NOT IN (SELECT a, b FROM t WHERE k < 0)
+SELECT k FROM t WHERE (a, b) IN (SELECT a, b FROM t WHERE k < 4)
+SELECT k, b <> ALL ('{1,5}'), b <> ALL ('{1,NULL}'), a <> ALL ('{}'), a <> ALL (NULL::int[]), a = ANY ('{2,NULL}'), a = ANY (NULL::int[]) FROM t
+
+-- rows_leave_a_moving_frame
+CREATE TABLE t (k int, n numeric)
+INSERT INTO t SELECT k, n FROM unnest('{1.500,2,3.25,NULL,NULL,NULL,NaN,1,2.0,3.0,Infinity,-Infinity,4.125,5,6,7}'::numeric[]) WITH ORDINALITY u(n, k)
+SELECT k, sum(n) OVER w, avg(n) OVER w, variance(n) OVER w, bool_and(n > 2) OVER w, bool_or(n < 2) OVER w FROM t WINDOW w AS (ORDER BY k ROWS 2 PRECEDING)
+SELECT k, sum(k::bigint) FILTER (WHERE n > 2) OVER w, avg(k) OVER w, stddev(k) OVER w, sum(n) OVER w FROM t WINDOW w AS (ORDER BY k ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)

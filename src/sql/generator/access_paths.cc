@@ -55,32 +55,6 @@ bool HasIndexOn(const Relation& rows, VariableId variable) {
   return false;
 }
 
-// Whether SQLite can find the rows of `relation` that have a given `key` without a scan.
-bool IsSearchable(const Relation& relation, const ExpressionPtr& key) {
-  const Relation& source = SkipFilter(relation);
-  const VariableId variable = GetHashedVariable(key);
-  if (source.kind == Kind::kTable && source.table->kind() != catalog::TABLE_REFERENCE) {
-    return HasIndexOn(relation, variable);
-  }
-  if (IsRowSet(source)) {
-    // kintsugi_rows hashes the bytes of a column.
-    return variable != 0 && types::GetCollation(key->type.oid).empty();
-  }
-  if (source.kind == Kind::kCompute) {
-    const auto definition = std::ranges::find(source.definitions, variable, &Definition::variable);
-    return IsSearchable(*source.children[0],
-                        definition == source.definitions.end() ? key : definition->expression);
-  }
-  if (source.kind == Kind::kFilter) return IsSearchable(source, key);
-  if (source.kind == Kind::kInnerJoin || source.kind == Kind::kLeftJoin) {
-    return std::ranges::any_of(source.children, [&](const RelationPtr& child) {
-      return Includes(child->used_variables, GetFreeVariables(*key)) && IsSearchable(*child, key);
-    });
-  }
-  // SQLite merges a UNION ALL into the join, and uses its tables' indexes.
-  return source.kind == Kind::kUnion && source.keeps_duplicates && variable != 0;
-}
-
 // Only the conditions of a filter at the top of `relation` may refer to other relations.
 bool CanMaterialize(const Relation& relation) {
   return !IsCorrelated(SkipFilter(relation)) && !IsVolatile(relation) &&
@@ -110,7 +84,10 @@ AccessPath ChooseAccessPath(const Relation& relation, ExpressionList conditions,
     return node.kind == Expression::Kind::kVariable && SkipFilter(relation).kind == Kind::kTable &&
            HasIndexOn(relation, node.id);
   };
+  const ColumnConstants constants = FindColumnConstants(relation);
+  const bool is_input = IsRowSet(SkipFilter(relation)) && SkipFilter(relation).kind != Kind::kTable;
   bool has_key = false;
+  bool has_partial_search = false;
   int bound_count = 0;
   for (const ExpressionPtr& condition : conditions) {
     const VariableSet read_variables = GetFreeVariables(*condition);
@@ -119,7 +96,14 @@ AccessPath ChooseAccessPath(const Relation& relation, ExpressionList conditions,
     const types::Function* function =
         condition->kind == Expression::Kind::kCall ? condition->call.function : nullptr;
     if (key_index) {
-      if (IsSearchable(relation, condition->arguments[*key_index])) return AccessPath::kIndex;
+      const ExpressionPtr& key = condition->arguments[*key_index];
+      if (IsSearchable(relation, key)) {
+        // The search may return many rows that another key rejects. A copy is preferred only where
+        // it reads no more rows than one search does, or than the step that produced them.
+        if (!is_input && !constants.contains(GetHashedVariable(key))) return AccessPath::kIndex;
+        has_partial_search = true;
+        continue;
+      }
     } else if (ContainsNode(*condition, is_indexed_column)) {
       if (function == nullptr) return AccessPath::kIndex;
       if (function->comparison.empty() || function->comparison == "<>") continue;
@@ -128,7 +112,8 @@ AccessPath ChooseAccessPath(const Relation& relation, ExpressionList conditions,
     }
     has_key |= key_index && std::ranges::any_of(read_variables, is_varying);
   }
-  return has_key && CanMaterialize(relation) ? AccessPath::kTemporaryIndex : AccessPath::kScan;
+  if (has_key && CanMaterialize(relation)) return AccessPath::kTemporaryIndex;
+  return has_partial_search ? AccessPath::kIndex : AccessPath::kScan;
 }
 
 // The child `first_index` is the outer loop, and the cheapest remaining child always comes next.
@@ -176,6 +161,75 @@ std::vector<JoinLoop> PlanJoinOrder(const Relation& join, size_t first_index,
 }
 
 }  // namespace
+
+bool IsSearchable(const Relation& relation, const ExpressionPtr& key) {
+  const Relation& source = SkipFilter(relation);
+  const VariableId variable = GetHashedVariable(key);
+  if (source.kind == Kind::kTable && source.table->kind() != catalog::TABLE_REFERENCE) {
+    return HasIndexOn(relation, variable);
+  }
+  if (IsRowSet(source)) {
+    // kintsugi_rows hashes the bytes of a column.
+    return variable != 0 && types::GetCollation(key->type.oid).empty();
+  }
+  if (source.kind == Kind::kCompute) {
+    const auto definition = std::ranges::find(source.definitions, variable, &Definition::variable);
+    return IsSearchable(*source.children[0],
+                        definition == source.definitions.end() ? key : definition->expression);
+  }
+  if (source.kind == Kind::kFilter) return IsSearchable(source, key);
+  if (source.kind == Kind::kInnerJoin || source.kind == Kind::kLeftJoin) {
+    return std::ranges::any_of(source.children, [&](const RelationPtr& child) {
+      return Includes(child->used_variables, GetFreeVariables(*key)) && IsSearchable(*child, key);
+    });
+  }
+  // SQLite merges a UNION ALL into the join, and uses its tables' indexes.
+  return source.kind == Kind::kUnion && source.keeps_duplicates && variable != 0;
+}
+
+ColumnConstants FindColumnConstants(const Relation& relation) {
+  const Relation& scan = SkipFilter(relation);
+  ColumnConstants constants;
+  if (scan.kind != Kind::kTable) return constants;
+  for (const ExpressionPtr& condition : relation.conditions) {
+    for (size_t i = 0; i < 2 && IsNativeEquality(*condition); ++i) {
+      const Expression& column = *condition->arguments[i];
+      const ExpressionPtr& value = condition->arguments[1 - i];
+      if (column.kind == Expression::Kind::kVariable && scan.used_variables.contains(column.id) &&
+          GetFreeVariables(*value).empty() && !ContainsSubquery(*value) && !IsVolatile(*value)) {
+        constants.emplace(column.id, value);
+      }
+    }
+  }
+  return constants;
+}
+
+RelationPtr AddImpliedFilter(const Relation& relation, const ExpressionList& conditions,
+                             const ColumnConstants& constants) {
+  const Relation& scan = SkipFilter(relation);
+  if (constants.empty() || scan.kind != Kind::kTable) return nullptr;
+  ExpressionList filter = relation.conditions;
+  for (const ExpressionList* list : {&relation.conditions, &conditions}) {
+    for (const ExpressionPtr& condition : *list) {
+      for (size_t i = 0; i < 2 && IsNativeEquality(*condition); ++i) {
+        const ExpressionPtr& column = condition->arguments[i];
+        const Expression& other = *condition->arguments[1 - i];
+        if (column->kind == Expression::Kind::kVariable && other.kind == column->kind &&
+            column->type.oid == other.type.oid && scan.used_variables.contains(column->id) &&
+            !scan.used_variables.contains(other.id) && constants.contains(other.id)) {
+          filter.push_back(MakeOperatorCall("=", column, constants.at(other.id)));
+        }
+      }
+    }
+  }
+  if (filter.size() == relation.conditions.size()) return nullptr;
+  return std::make_shared<Relation>(
+      Relation{.kind = Kind::kFilter,
+               .children = {relation.kind == Kind::kFilter ? relation.children[0]
+                                                           : std::make_shared<Relation>(scan)},
+               .conditions = std::move(filter),
+               .used_variables = relation.used_variables});
+}
 
 std::optional<size_t> FindLookupKey(const Expression& condition, const VariableSet& variables) {
   const bool is_equality =

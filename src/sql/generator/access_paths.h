@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -19,6 +20,17 @@ std::optional<size_t> FindLookupKey(const Expression& condition, const VariableS
 // Whether `relation` filters a table by a whole unique key, whose values read no variables but
 // `fixed_variables`.
 bool IsUniqueLookup(const Relation& relation, const VariableSet& fixed_variables);
+
+// Columns of tables, with the value that a filter gives them in the whole statement.
+using ColumnConstants = std::map<VariableId, ExpressionPtr>;
+ColumnConstants FindColumnConstants(const Relation& relation);
+// If the table `relation`, in its filter or in `conditions`, equates columns with those of
+// `constants`, returns a copy that filters them by those values too. Otherwise returns null.
+RelationPtr AddImpliedFilter(const Relation& relation, const ExpressionList& conditions,
+                             const ColumnConstants& constants);
+
+// Whether SQLite can find the rows of `relation` that have a given `key` without a scan.
+bool IsSearchable(const Relation& relation, const ExpressionPtr& key);
 
 // Whether `conditions` look up rows of `relation` by an equality, and no index serves any of them.
 // `fixed_variables` have one value in the whole statement.

@@ -58,6 +58,14 @@ std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage u
     left.push_back(RenderCollated(argument));
   }
   const bool is_row = IsRowMembership(expression);
+  const bool is_row_lookup = is_row && !IsCorrelated(*expression.relation);
+  const auto is_repeatable = [this](const ExpressionPtr& item) {
+    return !ContainsSubquery(*item) && !HasCorrelatedSubquery(*item);
+  };
+  if (is_row_lookup && usage != Usage::kFilter && !IsVolatile(expression) &&
+      std::ranges::all_of(expression.arguments, is_repeatable)) {
+    return RenderRowLookup(expression, left);
+  }
   const std::string rows = RenderSubquery([&] {
     Block block = BuildSelect(*expression.relation, expression.outputs);
     // Without WHERE, SQLite probes an index of the table. It misses the NULLs of a descending
@@ -70,8 +78,35 @@ std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage u
     return RenderSelect(block, texts);
   });
   const std::string sql = fmt::format("(({}) IN {})", fmt::join(left, ", "), rows);
-  // The plus keeps SQLite from searching an index for each row of the subquery, which loses rows.
+  // Both keep SQLite from searching an index for each row of the subquery, which loses rows.
+  if (is_row_lookup && usage == Usage::kFilter) return fmt::format("CASE WHEN {} THEN 1 END", sql);
   return is_row ? fmt::format("(+{})", sql) : sql;
+}
+
+// To tell false from NULL, SQLite scans the whole set after each miss. For a row without NULLs,
+// this scans only the members that have one.
+std::string SqlGenerator::RenderRowLookup(const Expression& membership,
+                                          const std::vector<std::string>& row) {
+  const std::vector<VariableId>& outputs = membership.outputs;
+  const std::string name = AddStatementEntry([&] {
+    const std::string rows =
+        RenderSubquery([&] { return RenderSelect(*membership.relation, outputs); });
+    return AddWithEntry(rows.substr(1, rows.size() - 2), outputs.size(), "", "MATERIALIZED ");
+  });
+  std::vector<std::string> columns;
+  std::vector<std::string> null_members;
+  std::vector<std::string> null_fields;
+  for (size_t i = 0; i < row.size(); ++i) {
+    columns.push_back(fmt::format("{}.c{}", name, i + 1));
+    null_members.push_back(columns[i] + " IS NULL");
+    null_fields.push_back(fmt::format("({}) IS NULL", row[i]));
+  }
+  columns[0] = RenderSetMember(columns[0], context_->GetVariable(outputs[0]).type);
+  return fmt::format("CASE WHEN {0} 1) THEN 1 WHEN {1} THEN {0} 1) ELSE {0} {2}) END",
+                     fmt::format("({}) IN (SELECT {} FROM {} WHERE", fmt::join(row, ", "),
+                                 fmt::join(columns, ", "), name),
+                     JoinOperands(std::move(null_fields), "OR"),
+                     JoinOperands(std::move(null_members), "OR"));
 }
 
 // Lets an index of `block` serve a row's IN: joins the distinct rows of the subquery.
@@ -99,12 +134,14 @@ void SqlGenerator::JoinSubqueryRows(const Expression& membership, Block* block) 
 }
 
 SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
+  column_constants_.merge(FindColumnConstants(filter));
   if (IsUniqueLookup(filter, fixed_variables_)) {
     const VariableSet& columns = filter.children[0]->used_variables;
     fixed_variables_.insert(columns.begin(), columns.end());
-  } else if (!planned_relations_.contains(&filter) &&
-             NeedsTemporaryIndex(filter, {}, fixed_variables_)) {
-    return BuildRepeatedSearch(filter);
+  } else if (!planned_relations_.contains(&filter)) {
+    const RelationPtr filtered = AddImpliedFilter(filter, {}, column_constants_);
+    const Relation& rows = filtered ? *filtered : filter;
+    if (NeedsTemporaryIndex(rows, {}, fixed_variables_)) return BuildRepeatedSearch(rows);
   }
   const Relation& child = *filter.children[0];
   Block block = BuildOpen(child);
@@ -112,9 +149,12 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
     const auto contains_subquery = [](const ExpressionPtr& item) {
       return ContainsSubquery(*item);
     };
+    const auto is_searchable = [&](const ExpressionPtr& item) {
+      return IsSearchable(filter, item);
+    };
     if (IsRowMembership(*condition) && child.kind == Relation::Kind::kTable &&
-        !IsCorrelated(filter) && !IsVolatile(*condition) &&
-        std::ranges::none_of(condition->arguments, contains_subquery)) {
+        std::ranges::any_of(condition->arguments, is_searchable) && !IsCorrelated(filter) &&
+        !IsVolatile(*condition) && std::ranges::none_of(condition->arguments, contains_subquery)) {
       JoinSubqueryRows(*condition, &block);
     } else {
       AddConditions({condition}, &block.conditions);

@@ -287,12 +287,17 @@ std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Us
   };
   const std::string name = fmt::format("r{}", ++name_count_);
   const bool is_any = expression.kind == Kind::kAnyElement;
-  if (is_any && usage == Usage::kFilter && expression.call.function->comparison == "=" &&
+  const bool is_filter = is_any && usage == Usage::kFilter;
+  const bool is_fixed =
+      GetFreeVariables(*array).empty() && !ContainsSubquery(*array) && !IsVolatile(*array);
+  if (expression.call.function->comparison == (is_any ? "=" : "<>") && (is_filter || is_fixed) &&
       environment_ != nullptr) {
     const std::string left = RenderCollated(expression.arguments[0]);
-    return fmt::format("({} IN (SELECT {} FROM {} AS {}))", left,
-                       RenderSetMember(name + ".c1", {unnest->type.oid}),
-                       render_elements(Render(array)), name);
+    const std::string elements = Render(array);
+    const std::string sql = fmt::format(
+        "({} {}IN (SELECT {} FROM {} AS {}))", left, is_any ? "" : "NOT ",
+        RenderSetMember(name + ".c1", {unnest->type.oid}), render_elements(elements), name);
+    return is_filter ? sql : fmt::format("CASE WHEN {} IS NOT NULL THEN {} END", elements, sql);
   }
   // With false = 0, NULL = 1 and true = 2, ANY is the maximum and ALL the minimum.
   const std::string operands[] = {"tested", name + ".c1"};

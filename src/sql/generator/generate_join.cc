@@ -143,7 +143,10 @@ SqlGenerator::Block SqlGenerator::BuildJoinOperand(const Relation& operand,
                                                    bool needs_index,
                                                    ExpressionList* join_conditions) {
   if (NeedsPacking(operand, preceding_variables)) return BuildLateral(operand);
-  if (needs_index) return BuildTemporaryIndex(operand, join_conditions);
+  if (needs_index) {
+    const RelationPtr filtered = AddImpliedFilter(operand, *join_conditions, column_constants_);
+    return BuildTemporaryIndex(filtered ? *filtered : operand, join_conditions);
+  }
   planned_relations_.insert(&operand);
   return BuildOpen(operand);
 }
@@ -152,7 +155,14 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
   Block result;
   VariableSet preceding_variables;
   ExpressionList conditions = join.conditions;
-  std::vector<JoinLoop> loops = ChooseJoinOrder(join, fixed_variables_);
+  for (const RelationPtr& child : join.children)
+    column_constants_.merge(FindColumnConstants(*child));
+  Relation filtered_join = join;
+  for (RelationPtr& child : filtered_join.children) {
+    if (RelationPtr filtered = AddImpliedFilter(*child, conditions, column_constants_))
+      child = std::move(filtered);
+  }
+  std::vector<JoinLoop> loops = ChooseJoinOrder(filtered_join, fixed_variables_);
   std::vector<std::string> from_items;
   bool has_fixed_order = false;
   for (size_t i = 0; i < join.children.size(); ++i) {
@@ -194,9 +204,10 @@ SqlGenerator::Block SqlGenerator::BuildLeftJoin(const Relation& left, const Rela
                                                 ExpressionList conditions) {
   Block result = BuildOpen(left);
   if (result.from.empty()) result = Wrap(result, left.used_variables);
-  Block nullable =
-      BuildJoinOperand(right, left.used_variables,
-                       NeedsTemporaryIndex(right, conditions, fixed_variables_), &conditions);
+  const RelationPtr filtered = AddImpliedFilter(right, conditions, column_constants_);
+  Block nullable = BuildJoinOperand(
+      right, left.used_variables,
+      NeedsTemporaryIndex(filtered ? *filtered : right, conditions, fixed_variables_), &conditions);
   if (nullable.table_count != 1 || nullable.has_computed) {
     nullable = Wrap(nullable, right.used_variables);
   }

@@ -138,6 +138,7 @@ class SqlGenerator {
   void JoinSubqueryRows(const Expression& membership, Block* block);
   void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
   std::string RenderInSubquery(const Expression& expression, Usage usage);
+  std::string RenderRowLookup(const Expression& membership, const std::vector<std::string>& row);
   bool HasCorrelatedSubquery(const Expression& expression) const;
 
   // generate_join.cc
@@ -191,6 +192,7 @@ class SqlGenerator {
   std::vector<std::vector<std::string>> with_entries_{1};
   std::map<const CommonTable*, std::string> common_table_names_;
   std::map<VariableId, std::string> work_table_names_;
+  std::map<VariableId, ExpressionPtr> column_constants_;  // See FindColumnConstants().
   VariableSet fixed_variables_;  // Columns of scans that return at most one row in the statement.
   std::set<const Relation*> planned_relations_;  // A parent has chosen their access path.
   size_t name_count_ = 0;

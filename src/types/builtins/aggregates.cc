@@ -2,6 +2,7 @@
 
 #include "types/builtins/builtins.h"
 #include "types/row.h"
+#include "types/values/numeric_total.h"
 
 namespace kintsugi::types {
 namespace {
@@ -29,6 +30,10 @@ class IntegerSum : public Accumulator {
   explicit IntegerSum(Oid result_type) : result_type_(result_type) {}
 
   void Add(const Call& call) override { sum_ += call[0].integer(); }
+  bool Remove(ValueView argument) override {
+    sum_ -= argument.integer();
+    return true;
+  }
   Value Finish() const override {
     return result_type_ == kNumeric ? EncodeResult(Numeric::FromInt128(sum_))
                                     : Value::Integer(CheckIntegerRange<int64_t>(sum_));
@@ -41,11 +46,33 @@ class IntegerSum : public Accumulator {
 
 class NumericSum : public Accumulator {
  public:
-  void Add(const Call& call) override { sum_ += Numeric::Decode(call[0].bytes()); }
-  Value Finish() const override { return EncodeResult(sum_); }
+  void Add(const Call& call) override { total_.Add(Numeric::Decode(call[0].bytes())); }
+  bool Remove(ValueView argument) override {
+    return total_.Remove(Numeric::Decode(argument.bytes()));
+  }
+  Value Finish() const override { return EncodeResult(total_.sum()); }
 
  private:
-  Numeric sum_;
+  NumericTotal total_;
+};
+
+// Returns `deciding_value` if any value is that, and else its negation.
+class BooleanQuantifier : public Accumulator {
+ public:
+  explicit BooleanQuantifier(bool deciding_value) : deciding_value_(deciding_value ? 1 : 0) {}
+
+  void Add(const Call& call) override { deciding_count_ += call[0].integer() == deciding_value_; }
+  bool Remove(ValueView argument) override {
+    deciding_count_ -= argument.integer() == deciding_value_;
+    return true;
+  }
+  Value Finish() const override {
+    return Value::Integer(deciding_count_ != 0 ? deciding_value_ : 1 - deciding_value_);
+  }
+
+ private:
+  const int64_t deciding_value_;
+  int64_t deciding_count_ = 0;
 };
 
 // The state is an interval[] of the sum and of the count, as microseconds.
@@ -190,9 +217,11 @@ void RegisterAggregates(Registry& registry) {
   }
   const auto intersect_bits = [](int64_t a, int64_t b) { return a & b; };
   const auto unite_bits = [](int64_t a, int64_t b) { return a | b; };
-  AddFold(registry, "bool_and", kBool, intersect_bits);
-  AddFold(registry, "every", kBool, intersect_bits);
-  AddFold(registry, "bool_or", kBool, unite_bits);
+  for (const std::string_view name : {"bool_and", "every", "bool_or"}) {
+    Entry& entry = registry.AddAggregate(
+        name, {kBool}, kBool, MakeAccumulatorFactory<BooleanQuantifier>(name == "bool_or"));
+    entry.SetSplit(entry, entry);
+  }
   for (Oid type : {kInt2, kInt4, kInt8}) {
     AddFold(registry, "bit_and", type, intersect_bits);
     AddFold(registry, "bit_or", type, unite_bits);

@@ -5,6 +5,7 @@
 
 #include "types/builtins/builtins.h"
 #include "types/values/numeric_text.h"
+#include "types/values/numeric_total.h"
 
 namespace kintsugi::types {
 namespace {
@@ -47,6 +48,11 @@ Numeric DecodeSum(ValueView value) {
   return {mpz_class(text.substr(text.find(' ') + 1), 16), std::stoi(text)};
 }
 
+Numeric DecodeNumber(ValueView value) {
+  return value.storage_class() == StorageClass::kInteger ? Numeric(value.integer())
+                                                         : Numeric::Decode(value.bytes());
+}
+
 // The state is the count, the sum and the sum of squares.
 class ExactMoments : public Accumulator {
  public:
@@ -60,15 +66,26 @@ class ExactMoments : public Accumulator {
       integer_sum_ += call[0].integer();
       return;
     }
-    const Numeric value =
-        is_integer ? Numeric(call[0].integer()) : Numeric::Decode(call[0].bytes());
-    sum_ += value;
+    const Numeric value = DecodeNumber(call[0]);
+    total_.Add(value);
     if (statistic_.is_spread) sum_of_squares_ += ComputeExactSquare(value);
+  }
+
+  bool Remove(ValueView argument) override {
+    if (step_ == Step::kCombine) return false;
+    --count_;
+    if (argument.storage_class() == StorageClass::kInteger && !statistic_.is_spread) {
+      integer_sum_ -= argument.integer();
+      return true;
+    }
+    const Numeric value = DecodeNumber(argument);
+    if (statistic_.is_spread) sum_of_squares_ += -ComputeExactSquare(value);
+    return total_.Remove(value);
   }
 
   Value Finish() const override {
     const Numeric count(count_);
-    const Numeric sum = sum_ + Numeric::FromInt128(integer_sum_);
+    const Numeric sum = total_.sum() + Numeric::FromInt128(integer_sum_);
     if (step_ == Step::kPartial) {
       const Value state[] = {EncodeResult(count), EncodeSum(sum), EncodeSum(sum_of_squares_)};
       return MakeArray(kNumeric, state);
@@ -89,15 +106,15 @@ class ExactMoments : public Accumulator {
   void Merge(const std::vector<ValueView>& state) {
     if (state.size() != 3) return;
     count_ += Numeric::Decode(state[0].bytes()).coefficient().get_si();
-    sum_ += DecodeSum(state[1]);
+    total_.Add(DecodeSum(state[1]));
     sum_of_squares_ += DecodeSum(state[2]);
   }
 
   const Statistic statistic_;
   const Step step_;
   int64_t count_ = 0;
-  Int128 integer_sum_ = 0;  // A fast path; it adds to sum_.
-  Numeric sum_;
+  Int128 integer_sum_ = 0;  // A fast path; it adds to total_.
+  NumericTotal total_;
   Numeric sum_of_squares_;
 };
 

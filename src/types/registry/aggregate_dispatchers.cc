@@ -10,7 +10,7 @@ namespace kintsugi::types {
 namespace {
 
 // One group or window frame. Rows go straight to the accumulator, except that DISTINCT and ORDER BY
-// need them all first, and a window needs them again whenever its first row leaves the frame.
+// need them all first, and a window needs them again if the accumulator cannot remove a row.
 class Aggregation {
  public:
   Aggregation(Descriptor descriptor, size_t argument_count, bool is_window)
@@ -32,14 +32,15 @@ class Aggregation {
   void RemoveFirstRow() {
     if (rows_.empty()) return;
     buffered_bytes_ -= GetSizeBytes(rows_.front());
+    needs_replay_ = needs_replay_ || !Deaccumulate(rows_.front());
     rows_.pop_front();
-    needs_replay_ = true;
   }
 
   Value GetResult(EvaluationContext* context) {
     if (std::exchange(needs_replay_, false)) {
       if (is_sorted_) SortRows();
       accumulator_.reset();
+      accumulated_count_ = 0;
       for (const Row& row : rows_) {
         const ArgumentList arguments(row.begin(), row.begin() + argument_count_);
         Accumulate({arguments.data(), arguments.size()}, context);
@@ -95,6 +96,14 @@ class Aggregation {
     CheckArgumentWork(arguments);
     if (!accumulator_) accumulator_ = descriptor_.function->implementation->create_accumulator();
     accumulator_->Add(call);
+    ++accumulated_count_;
+  }
+
+  // Returns whether accumulator_ is still valid.
+  bool Deaccumulate(const Row& row) {
+    if (argument_count_ != 1) return false;
+    if (descriptor_.function->is_strict && row[0].is_null()) return true;
+    return --accumulated_count_ != 0 && accumulator_->Remove(row[0]);
   }
 
   const Descriptor descriptor_;
@@ -103,6 +112,7 @@ class Aggregation {
   const bool keeps_rows_;
   bool needs_replay_;  // Whether accumulator_ is out of date with respect to rows_.
   std::unique_ptr<Accumulator> accumulator_;
+  size_t accumulated_count_ = 0;
   std::deque<Row> rows_;
   size_t buffered_bytes_ = 0;
 };
@@ -131,7 +141,9 @@ void AddRow(sqlite3_context* call, int count, sqlite3_value** values) {
 }
 
 void RemoveRow(sqlite3_context* call, int /*count*/, sqlite3_value** /*values*/) {
-  if (Aggregation* aggregation = FindAggregation(call)) aggregation->RemoveFirstRow();
+  Aggregation* aggregation = FindAggregation(call);
+  if (aggregation == nullptr) return;
+  RunCallback(call, [&](EvaluationContext* /*context*/) { aggregation->RemoveFirstRow(); });
 }
 
 void ReturnResult(sqlite3_context* call) {

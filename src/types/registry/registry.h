@@ -36,6 +36,8 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
   virtual void Add(const Call& call) = 0;
+  // Undoes the earliest Add, if others remain. After false the state must be discarded.
+  virtual bool Remove(ValueView /*argument*/) { return false; }
   virtual Value Finish() const = 0;
 };
 

@@ -35,6 +35,9 @@ TEST_F(AccessPathsTest, EqualityWithoutAnIndexGetsATemporaryOne) {
            "SELECT EXISTS (SELECT FROM memos b WHERE body = a.body AND id <> a.id) FROM memos a",
            "SELECT 1 FROM memos LEFT JOIN (SELECT count(*) c FROM notes GROUP BY body) n ON c = id",
            "SELECT 1 FROM parcels a JOIN parcels b USING (weight)",
+           "SELECT 1 FROM parcels a JOIN parcels b USING (depot_id, weight)",
+           "SELECT 1 FROM events a JOIN events b USING (parcel_id, depot_id) WHERE parcel_id = 1",
+           "SELECT FROM events LEFT JOIN events b USING (parcel_id, depot_id) WHERE parcel_id = 1",
            "UPDATE notes n SET note_id = (SELECT count(*) FROM memos m WHERE m.body = n.body)",
        }) {
     EXPECT_THAT(ExplainLastStep(query), HasSubstr("AUTOMATIC")) << query;
