@@ -201,17 +201,32 @@ Task<Status> Client::CommitSchemaChange(SchemaChange change) {
   co_return co_await WaitUntilAppliedEverywhere(result.index());
 }
 
+Task<Result<LockHandle>> Client::AcquireAdvisoryLock(const AdvisoryLock& lock, bool waits,
+                                                     int64_t timeout_us) {
+  LockRequest request;
+  request.set_mode(LOCK_ADVISORY);
+  *request.mutable_advisory() = lock;
+  request.set_is_nowait(!waits);
+  return RequestLock(std::move(request),
+                     timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us);
+}
+
 Task<Result<LockHandle>> Client::RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                               int64_t deadline_us) {
+  LockRequest request;
+  request.set_mode(mode);
+  request.mutable_table_ids()->Add(table_ids.begin(), table_ids.end());
+  return RequestLock(std::move(request), deadline_us);
+}
+
+Task<Result<LockHandle>> Client::RequestLock(LockRequest request, int64_t deadline_us) {
   const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
   if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
   LockHandle handle(*this, LockId{session_id_} << 40 | LockId{loop_index_} << 32 | ++lock_count_);
   Command command;
   command.set_session_id(session_id_);
-  LockRequest& request = *command.mutable_lock_request();
   request.set_lock_id(handle.id());
-  request.set_mode(mode);
-  request.mutable_table_ids()->Add(table_ids.begin(), table_ids.end());
+  *command.mutable_lock_request() = std::move(request);
   Result<CommandResult> result =
       co_await Submit(std::move(command), loop_.GetMonotonicTimeUs() + timeout_us);
   // The handle releases a request whose outcome is unknown.

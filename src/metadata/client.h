@@ -107,6 +107,10 @@ class Client {
   // destroy the task.
   Task<Result<LockHandle>> AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t timeout_us);
+  // Likewise. Also fails with 55P03 if the lock is unavailable and `waits` is false, and with
+  // 40P01.
+  Task<Result<LockHandle>> AcquireAdvisoryLock(const AdvisoryLock& lock, bool waits,
+                                               int64_t timeout_us);
   // Says that this loop has ended the statements that an element of
   // snapshot()->draining_locks waits for. Idempotent.
   void AcknowledgeLock(LockId lock_id);
@@ -141,6 +145,7 @@ class Client {
   void PostReport();
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us);
+  Task<Result<LockHandle>> RequestLock(LockRequest request, int64_t deadline_us);
   Task<Status> WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us);
   // Returns false if `deadline_us` passes first.
   Task<Result<bool>> WaitUntilDrained(LockId lock_id, int64_t deadline_us);

@@ -137,7 +137,7 @@ struct Repair {
   std::string end_reason;
 };
 
-// One request for a whole set of table locks.
+// One request for a whole set of table locks, or for an advisory lock.
 struct Lock {
   LockId id = 0;
   SessionId session_id = 0;
@@ -146,6 +146,7 @@ struct Lock {
   LogIndex request_index = 0;
   LogIndex grant_index = 0;  // 0 while it waits.
   int64_t acquired_at_us = 0;
+  AdvisoryLock advisory;  // For LOCK_ADVISORY.
   std::optional<IndexBuildProgress> index_build;
 };
 

@@ -125,6 +125,7 @@ void Encode(const Lock& lock, image::Lock& output) {
   output.set_request_index(lock.request_index);
   output.set_grant_index(lock.grant_index);
   output.set_acquired_at_us(lock.acquired_at_us);
+  if (lock.mode == LOCK_ADVISORY) *output.mutable_advisory() = lock.advisory;
   output.mutable_table_ids()->Add(lock.table_ids.begin(), lock.table_ids.end());
 }
 
@@ -135,7 +136,8 @@ Lock Decode(const image::Lock& input) {
           .table_ids = {input.table_ids().begin(), input.table_ids().end()},
           .request_index = input.request_index(),
           .grant_index = input.grant_index(),
-          .acquired_at_us = input.acquired_at_us()};
+          .acquired_at_us = input.acquired_at_us(),
+          .advisory = input.advisory()};
 }
 
 void Encode(const Session& session, image::Session& output) {

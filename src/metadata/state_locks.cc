@@ -5,12 +5,27 @@
 #include <array>
 #include <span>
 
+#include "metadata/advisory_locks.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
 namespace {
 
 constexpr size_t kMaxLockCount = 16384;
+// Applications cannot fill the table, so schema changes always find room.
+constexpr size_t kMaxAdvisoryLockCount = 8192;
+
+Status CheckAdvisoryRequest(const State& state, const Lock& request, bool is_nowait) {
+  if (state.locks.size() >= kMaxAdvisoryLockCount) {
+    return MakeError(sqlstate::kOutOfMemory, "a cluster can have at most {} advisory locks",
+                     kMaxAdvisoryLockCount);
+  }
+  const AdvisoryLockQueues queues(state.locks);
+  if (!queues.MustWait(request)) return {};
+  if (is_nowait) return MakeError(sqlstate::kLockNotAvailable, "could not obtain advisory lock");
+  if (!queues.CausesDeadlock(request)) return {};
+  return MakeError(sqlstate::kDeadlockDetected, "deadlock detected");
+}
 
 bool ContainsAny(const std::set<TableId>& set, std::span<const TableId> ids) {
   return std::any_of(ids.begin(), ids.end(), [&](TableId id) { return set.contains(id); });
@@ -30,12 +45,16 @@ Status StateMachine::RequestLock(SessionId session_id, const LockRequest& reques
     return MakeError(sqlstate::kOutOfMemory, "the lock table is full ({} requests)", kMaxLockCount);
   }
   std::set<TableId> table_ids(request.table_ids().begin(), request.table_ids().end());
-  state_.locks.push_back(
-      std::make_shared<const Lock>(Lock{.id = request.lock_id(),
-                                        .session_id = session_id,
-                                        .mode = request.mode(),
-                                        .table_ids = {table_ids.begin(), table_ids.end()},
-                                        .request_index = state_.index}));
+  Lock lock{.id = request.lock_id(),
+            .session_id = session_id,
+            .mode = request.mode(),
+            .table_ids = {table_ids.begin(), table_ids.end()},
+            .request_index = state_.index,
+            .advisory = request.advisory()};
+  if (lock.mode == LOCK_ADVISORY) {
+    RETURN_IF_ERROR(CheckAdvisoryRequest(state_, lock, request.is_nowait()));
+  }
+  state_.locks.push_back(std::make_shared<const Lock>(std::move(lock)));
   are_locks_changed_ = true;
   return {};
 }
@@ -81,6 +100,7 @@ void StateMachine::GrantTableLocks() {
     InsertAll(unavailable_ids[LOCK_EXCLUSIVE], ListRepairTables(group_id));
     InsertAll(unavailable_ids[LOCK_SCHEMA], state_.catalog->GetReferencedReferenceTables(group_id));
   }
+  const AdvisoryLockQueues advisory_queues(state_.locks);
   auto waiting_repair = waiting_repairs_.begin();
   for (auto& lock : state_.locks) {
     if (lock->grant_index != 0) continue;
@@ -89,7 +109,10 @@ void StateMachine::GrantTableLocks() {
       InsertAll(unavailable_ids[LOCK_EXCLUSIVE],
                 ListRepairTables(state_.repairs.Find(waiting_repair->second)->colocation_id));
     }
-    if (!ContainsAny(unavailable_ids[lock->mode], lock->table_ids)) {
+    const bool must_wait = lock->mode == LOCK_ADVISORY
+                               ? advisory_queues.MustWait(*lock)
+                               : ContainsAny(unavailable_ids[lock->mode], lock->table_ids);
+    if (!must_wait) {
       auto granted = std::make_shared<Lock>(*lock);
       granted->grant_index = state_.index;
       granted->acquired_at_us = wall_time_us_;
@@ -137,7 +160,7 @@ void StateMachine::GrantRepairLocks() {
 void StateMachine::IndexLocks() {
   state_.draining_locks.clear();
   for (const auto& lock : state_.locks) {
-    if (lock->mode != LOCK_SCHEMA && lock->grant_index != 0) {
+    if ((lock->mode == LOCK_DRAIN || lock->mode == LOCK_EXCLUSIVE) && lock->grant_index != 0) {
       state_.draining_locks.push_back(lock);
     }
   }

@@ -68,7 +68,8 @@ Plan DescribeStatement(const BoundStatement& statement, const StatementContext& 
           .result_columns = DescribeColumns(statement.query, context),
           .tables = statement.tables,
           .checked_sequence_ids = statement.checked_sequence_ids,
-          .has_unconverted_literals = statement.has_unconverted_literals};
+          .has_unconverted_literals = statement.has_unconverted_literals,
+          .unqualified_relation_name = statement.unqualified_relation_name};
 }
 
 Result<Plan> PlanPreparedStatement(const BoundStatement& statement, StatementContext* context) {
@@ -147,7 +148,10 @@ Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
   ASSIGN_OR_RETURN(Plan plan, preparation_context != nullptr
                                   ? PlanPreparedStatement(bound, &context)
                                   : PlanStatement(bound, &context));
-  if (is_explain) return MakeExplainPlan(plan, catalogs.user, is_verbose);
+  if (is_explain) {
+    plan = MakeExplainPlan(plan, catalogs.user, is_verbose);
+    plan.unqualified_relation_name = bound.unqualified_relation_name;
+  }
   return plan;
 }
 

@@ -164,6 +164,8 @@ struct Plan {
   std::vector<uint32_t> checked_sequence_ids;
   // Each run converts a literal whose value depends on the time or the time zone.
   bool has_unconverted_literals = false;
+  // A relation that the statement names without its schema, public. Empty if there is none.
+  std::string unqualified_relation_name;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;
   // The write step whose changed rows, summed over its shards, are the count in the command tag.

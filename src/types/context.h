@@ -55,6 +55,9 @@ class HostFunctions {
   virtual Result<Value> Call(std::string_view name, std::span<const ValueView> arguments) = 0;
 };
 
+// The values are stored in rpc::StatementContext.
+enum class IntervalStyle : uint8_t { kPostgres, kPostgresVerbose, kSqlStandard, kIso8601 };
+
 // Everything besides its arguments that a function's result depends on.
 struct EvaluationContext {
   int64_t transaction_timestamp = 0;  // now()
@@ -65,6 +68,8 @@ struct EvaluationContext {
   // statement on different shards need different seeds, or they generate the same UUIDs.
   uint64_t random_state = 0;
   int extra_float_digits = 1;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
+  bool is_public_in_search_path = true;
   HostFunctions* host_functions = nullptr;  // If null, calls to them fail with 0A000.
 
   // A failing SQLite function stores PostgreSQL's error here before it returns SQLITE_ERROR. Reset

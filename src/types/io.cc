@@ -96,7 +96,8 @@ ValueView ParseTextValue(Type type, std::string_view input, const EvaluationCont
     case oid::kUuid:
       return ValueView::Blob(*scratch = ParseUuid(input));
     case oid::kInterval:
-      return ValueView::Text(*scratch = ParseInterval(input, type.typmod).Encode());
+      return ValueView::Text(
+          *scratch = ParseInterval(input, type.typmod, context.interval_style).Encode());
     case oid::kJson:
       ValidateJson(input);
       return ValueView::Text(input);
@@ -248,7 +249,7 @@ void AppendText(Oid type, ValueView value, const EvaluationContext& context, std
     case oid::kTimestamptz:
       return AppendTimestamp(value.integer(), &context.time_zone, output);
     case oid::kInterval:
-      return AppendInterval(Interval::Decode(value.bytes()), output);
+      return AppendInterval(Interval::Decode(value.bytes()), context.interval_style, output);
     case oid::kBytea:
       return AppendHex(value.bytes(), &output->append("\\x"));
     case oid::kUuid:
@@ -308,7 +309,7 @@ std::string FormatText(Oid type, ValueView value, const EvaluationContext& conte
 
 bool IsInputContextDependent(Oid type) {
   if (IsArray(type)) type = GetElementType(type);
-  return GetTypeInfo(type).category == Category::kDateTime ||
+  return GetTypeInfo(type).category == Category::kDateTime || type == oid::kInterval ||
          (IsObjectReference(type) && type != oid::kRegtype);
 }
 

@@ -9,7 +9,7 @@
 #include "types/value.h"
 
 // Conversions between values and PostgreSQL's wire formats, with DateStyle "ISO, MDY",
-// IntervalStyle "postgres", bytea_output "hex" and the UTF8 encoding. Callers handle NULL.
+// bytea_output "hex" and the UTF8 encoding. Callers handle NULL.
 namespace kintsugi::types {
 
 // The values are the protocol's format codes.

@@ -116,6 +116,8 @@ class Executor::Implementation {
     ddl.evaluation.statement_timestamp = ddl.statement.statement_timestamp_us();
     ddl.evaluation.random_state = ddl.statement.random_seed();
     ddl.evaluation.extra_float_digits = session.settings.extra_float_digits;
+    ddl.evaluation.interval_style = session.settings.interval_style;
+    ddl.evaluation.is_public_in_search_path = session.settings.is_public_in_search_path;
     ddl.evaluation.host_functions = session.host.GetHostFunctions();
     ASSIGN_OR_RETURN(ddl.evaluation.time_zone, types::FindTimeZone(session.settings.time_zone));
     return ddl;

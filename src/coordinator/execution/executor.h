@@ -30,6 +30,8 @@ inline constexpr std::string_view kCatalogChanged = "KS001";
 struct ExecutionSettings {
   std::string time_zone;  // Empty means UTC.
   int extra_float_digits = 1;
+  types::IntervalStyle interval_style = types::IntervalStyle::kPostgres;
+  bool is_public_in_search_path = true;
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
   bool is_repeatable_read = false;  // The session then runs no write.

@@ -31,6 +31,7 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   if (settings.extra_float_digits <= 0) {
     statement_context.set_extra_float_digits(settings.extra_float_digits);
   }
+  statement_context.set_interval_style(static_cast<uint32_t>(settings.interval_style));
   statement_context.set_random_seed(context.loop().GetRandom());
 }
 

@@ -90,6 +90,7 @@ Task<Result<PreparedStatement>> PrepareInSessionContext(SessionContext& session,
   auto context = std::make_shared<types::EvaluationContext>();
   context->transaction_timestamp = session.evaluation.transaction_timestamp;
   context->time_zone = session.evaluation.time_zone;
+  context->interval_style = session.evaluation.interval_style;
   auto task = CompileParsed(session, std::move(parsed), false, std::move(parameter_types), context);
   CO_ASSIGN_OR_RETURN(CompiledStatementPtr compiled, co_await task);
   co_return PreparedStatement{.compiled = std::move(compiled),

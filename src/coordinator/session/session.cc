@@ -53,7 +53,11 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
     : state_(context, stream, plan_cache, std::move(state), process_id),
       metrics_(metrics),
       handlers_(std::move(handlers)),
-      idle_timer_(context.loop()) {}
+      idle_timer_(context.loop()) {
+  // A statement that is cut off may still commit, so its client gets no error code.
+  state_.advisory_locks.SetLossHandler(
+      [this](const Status& reason) { handlers_.on_timeout(is_idle_ ? reason : Status()); });
+}
 
 Status Session::CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
                                 int32_t secret_key) {
@@ -130,6 +134,10 @@ Task<Status> Session::Run() {
     if (!status.ok()) ReportError(status);
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;
+    if (ends_request && state_.advisory_locks.is_in_use()) {
+      if (!state_.transaction.is_in_block()) state_.advisory_locks.ReleaseTransactionLocks();
+      co_await state_.advisory_locks.WaitForReleases();
+    }
     if (ends_request) SendReadyForQuery();
     stream.FlushIfLarge();
     if (IsBetweenTransactions() && handlers_.should_migrate()) {
@@ -140,10 +148,10 @@ Task<Status> Session::Run() {
 }
 
 bool Session::CanMigrate() const {
-  // The rows of a held cursor and the cached values of a sequence belong to the loop.
+  // Held cursors, advisory locks and the cached values of a sequence belong to the loop.
   const auto& values = state_.executor.sequence_values().current_values;
   return state_.context.loop().CanTransferActiveConnections() &&
-         !state_.portals.has_named_portals() &&
+         !state_.portals.has_named_portals() && !state_.advisory_locks.is_in_use() &&
          std::none_of(values.begin(), values.end(), [this](const auto& entry) {
            const catalog::Sequence* sequence = state_.catalog->FindSequence(entry.first);
            return sequence != nullptr && sequence->cache_size() > 1;

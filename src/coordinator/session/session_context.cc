@@ -13,9 +13,10 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
       process_id(session_process_id),
       settings(std::move(state.settings)),
       prepared_statements(std::move(state.prepared_statements)),
+      advisory_locks(loop_context.metadata(), session_process_id),
       host(*this),
       executor(loop_context, host),
-      transaction(executor, settings, portals) {
+      transaction(executor, settings, portals, advisory_locks) {
   evaluation.host_functions = &host;
   catalog = executor.GetCatalog();
   executor.ImportSequenceValues(std::move(state.sequences));
@@ -35,9 +36,13 @@ void SessionContext::ApplySettings() {
   const EffectiveSettings& effective = settings.effective();
   evaluation.time_zone = effective.time_zone;
   evaluation.extra_float_digits = effective.extra_float_digits;
+  evaluation.interval_style = effective.interval_style;
+  evaluation.is_public_in_search_path = effective.is_public_in_search_path;
   executor.settings() = {
       .time_zone = effective.time_zone_name == "UTC" ? "" : effective.time_zone_name,
       .extra_float_digits = effective.extra_float_digits,
+      .interval_style = effective.interval_style,
+      .is_public_in_search_path = effective.is_public_in_search_path,
       .statement_timeout_ms = effective.statement_timeout_ms,
       .lock_timeout_ms = effective.lock_timeout_ms,
       .is_repeatable_read = effective.is_repeatable_read,
@@ -68,6 +73,7 @@ void SessionContext::Cancel(const Status& reason) {
 }
 
 Status SessionContext::CheckTransactionUsable(const CompiledStatement* statement) const {
+  if (advisory_locks.is_in_use()) RETURN_IF_ERROR(advisory_locks.CheckLease());
   if (transaction.state() != TransactionBlock::State::kFailed ||
       (statement != nullptr && statement->IsTransactionExit())) {
     return {};

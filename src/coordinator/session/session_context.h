@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "coordinator/execution/executor.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/session/advisory_locks.h"
 #include "coordinator/session/client_stream.h"
 #include "coordinator/session/plan_cache.h"
 #include "coordinator/session/portal.h"
@@ -75,6 +76,7 @@ struct SessionContext {
   Cancellation preparation_cancellation;
   PreparedStatementTable prepared_statements;
   PortalTable portals;
+  AdvisoryLocks advisory_locks;
   SessionHost host;
   Executor executor;
   TransactionBlock transaction;

@@ -29,7 +29,8 @@ SystemContext SessionHost::GetSystemContext() const {
           .settings = *this,
           .role_id = session_.role_id(),
           .session_role_id = session_.settings.session_role_id(),
-          .process_id = session_.process_id};
+          .process_id = session_.process_id,
+          .is_public_in_search_path = session_.settings.effective().is_public_in_search_path};
 }
 
 Result<std::string> SessionHost::GetSetting(std::string_view name) const {
@@ -75,6 +76,10 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
 }
 
 Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Arguments arguments) {
+  constexpr auto kFirstAdvisoryId = static_cast<uint32_t>(SessionRoutine::kFirstAdvisoryFunction);
+  if (routine_id >= kFirstAdvisoryId) {
+    co_return co_await CallAdvisoryFunction(routine_id - kFirstAdvisoryId, arguments);
+  }
   switch (static_cast<SessionRoutine>(routine_id)) {
     case SessionRoutine::kDistributeTable: {
       co_return co_await DistributeTable(arguments);
@@ -91,6 +96,11 @@ Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Argument
     case SessionRoutine::kSleep: {
       co_return co_await SleepFor(arguments[0]);
     }
+    case SessionRoutine::kAdvisoryUnlockAll: {
+      session_.advisory_locks.ReleaseSessionLocks();
+      co_return MakeVoid();
+    }
+    case SessionRoutine::kFirstAdvisoryFunction:
     case SessionRoutine::kFirstAdminFunction:
       break;
   }
@@ -170,6 +180,31 @@ Result<Value> SessionHost::SetConfig(Arguments arguments) {
   RETURN_IF_ERROR(ChangeSetting(session_, arguments[0].bytes(), value, is_local));
   ASSIGN_OR_RETURN(std::string result, session_.settings.Get(arguments[0].bytes()));
   return Value::Text(std::move(result));
+}
+
+Task<Result<Value>> SessionHost::CallAdvisoryFunction(uint32_t flags, Arguments arguments) {
+  if (HasNull(arguments)) co_return Value::Null();
+  AdvisoryLocks::Key key{.value = arguments[0].integer(),
+                         .is_pair = arguments.size() == 2,
+                         .is_shared = (flags & advisory_flag::kShared) != 0};
+  if (key.is_pair) key.value = key.value << 32 | static_cast<uint32_t>(arguments[1].integer());
+  if ((flags & advisory_flag::kUnlock) != 0) {
+    const bool was_held = session_.advisory_locks.ReleaseSessionLock(key);
+    if (!was_held) {
+      session_.SendWarning("01000", fmt::format("you don't own a lock of type {}",
+                                                key.is_shared ? "ShareLock" : "ExclusiveLock"));
+    }
+    co_return Value::Boolean(was_held);
+  }
+  const AdvisoryLocks::Request request{
+      .key = key,
+      .is_transaction_level = (flags & advisory_flag::kTransactionLevel) != 0,
+      .waits = (flags & advisory_flag::kTry) == 0,
+      .timeout_us = session_.settings.effective().lock_timeout_ms * kMicrosecondsPerMillisecond,
+      .savepoint_count = session_.transaction.savepoint_count()};
+  CO_ASSIGN_OR_RETURN(const bool is_acquired, co_await session_.advisory_locks.Acquire(
+                                                  request, &session_.executor.cancellation()));
+  co_return request.waits ? MakeVoid() : Value::Boolean(is_acquired);
 }
 
 Task<Result<Value>> SessionHost::SleepFor(ValueView seconds) {

@@ -34,6 +34,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<types::Value>> CallScalarRoutine(uint32_t routine_id, Arguments arguments);
   Task<Result<types::Value>> DistributeTable(Arguments arguments);
   Task<Result<types::Value>> SetSequenceValue(Arguments arguments);
+  Task<Result<types::Value>> CallAdvisoryFunction(uint32_t flags, Arguments arguments);
   Task<Result<types::Value>> SleepFor(types::ValueView seconds);
   Result<types::Value> GetSequenceValue(Arguments arguments) const;
   Result<types::Value> SetConfig(Arguments arguments);

@@ -10,6 +10,7 @@
 #include <limits>
 #include <vector>
 
+#include "coordinator/system/object_names.h"
 #include "coordinator/system/version.h"
 #include "pgwire/encoding.h"
 #include "types/context.h"
@@ -117,13 +118,18 @@ Result<std::string> NormalizeClientEncoding(const Definition& definition, std::s
   return std::string(pgwire::NormalizeEncodingName(value) == "sqlascii" ? "SQL_ASCII" : "UTF8");
 }
 
-// Names resolve in pg_catalog and then in public, so only equivalent paths are accepted.
+Result<std::string> NormalizeIntervalStyle(const Definition&, std::string_view value) {
+  RETURN_IF_ERROR(ParseIntervalStyle(value).status());
+  return ConvertToLowerCase(value);
+}
+
+// Names resolve in pg_catalog and then, if the path has it, in public.
 Result<std::string> NormalizeSearchPath(const Definition& definition, std::string_view value) {
-  const std::vector<std::string> schemas = SplitList(value);
+  ASSIGN_OR_RETURN(const std::vector<std::string_view> schemas, ParseSearchPath(value));
   const auto contains = [&](std::string_view name) {
     return std::find(schemas.begin(), schemas.end(), name) != schemas.end();
   };
-  if (!contains("public") || contains("kintsugi") || contains("information_schema")) {
+  if (contains("kintsugi") || contains("information_schema")) {
     return MakeUnsupportedValueError(definition, value);
   }
   return std::string(value);
@@ -182,7 +188,7 @@ constexpr Definition kDefinitions[] = {
     {"idle_session_timeout", "0", NormalizeDuration},
     {"in_hot_standby", "off", nullptr, true},
     {"integer_datetimes", "on", nullptr, true},
-    {"IntervalStyle", "postgres", NormalizeFixed, true},
+    {"IntervalStyle", "postgres", NormalizeIntervalStyle, true},
     {"is_superuser", "off", nullptr, true},
     {"jit", "off", NormalizeBoolean},
     {"lc_collate", "C.UTF-8", nullptr},
@@ -238,6 +244,15 @@ Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value) 
   if (word == "off" || word == "0" || is_prefix_of("false") || is_prefix_of("no")) return false;
   return MakeError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
                    name);
+}
+
+Result<types::IntervalStyle> ParseIntervalStyle(std::string_view value) {
+  const std::string name = ConvertToLowerCase(value);
+  if (name == "postgres") return types::IntervalStyle::kPostgres;
+  if (name == "postgres_verbose") return types::IntervalStyle::kPostgresVerbose;
+  if (name == "sql_standard") return types::IntervalStyle::kSqlStandard;
+  if (name == "iso_8601") return types::IntervalStyle::kIso8601;
+  return MakeInvalidValueError("IntervalStyle", value);
 }
 
 Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "types/context.h"
 
 namespace kintsugi::coordinator {
 
@@ -24,8 +25,9 @@ std::span<const SettingDefinition> GetSettingDefinitions();
 // Ignores case. Returns null for an unknown name.
 const SettingDefinition* FindSettingDefinition(std::string_view name);
 
-// These fail with 22023 and a message that contains `name`.
+// These fail with 22023 and a message that names the parameter.
 Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value);
+Result<types::IntervalStyle> ParseIntervalStyle(std::string_view value);
 Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value);
 
 }  // namespace kintsugi::coordinator

@@ -1,11 +1,13 @@
 #include "coordinator/session/settings.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/object_names.h"
 #include "types/postgres_names.h"
 
 namespace kintsugi::coordinator {
@@ -193,6 +195,9 @@ void Settings::Publish(State state) {
       .time_zone_name = get_text("TimeZone"),
       .time_zone = *types::FindTimeZone(get_text("TimeZone")),
       .extra_float_digits = std::stoi(get_text("extra_float_digits")),
+      .interval_style = *ParseIntervalStyle(get_text("IntervalStyle")),
+      .is_public_in_search_path =
+          absl::c_linear_search(*ParseSearchPath(get_text("search_path")), catalog::kSchemaName),
       .statement_timeout_ms = get_duration("statement_timeout"),
       .lock_timeout_ms = get_duration("lock_timeout"),
       .idle_in_transaction_timeout_ms = get_duration("idle_in_transaction_session_timeout"),

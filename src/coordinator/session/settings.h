@@ -19,6 +19,8 @@ struct EffectiveSettings {
   std::string time_zone_name;
   types::TimeZone time_zone;
   int extra_float_digits = 1;
+  types::IntervalStyle interval_style = types::IntervalStyle::kPostgres;
+  bool is_public_in_search_path = true;
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
   int64_t idle_in_transaction_timeout_ms = 0;

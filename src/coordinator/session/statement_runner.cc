@@ -65,6 +65,7 @@ Result<CommandTag> ExecuteDiscard(SessionContext& session, const pg_query::Disca
   RETURN_IF_ERROR(ChangeSetting(session, "role", std::nullopt, /*is_local=*/false));
   session.settings.ResetAll();
   session.portals.CloseAll();
+  session.advisory_locks.ReleaseSessionLocks();
   session.prepared_statements.RemoveNamed();
   session.executor.DiscardSequenceValues();
   return CommandTag{"DISCARD ALL"};
@@ -150,6 +151,11 @@ Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledSta
 }
 
 Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement) {
+  // Sessions share plans, which are compiled as if the search path had the schema public.
+  const std::string& name = statement.plan().unqualified_relation_name;
+  if (!session.settings.effective().is_public_in_search_path && !name.empty()) {
+    return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
+  }
   if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
   session.transaction.MarkQueryRun();
   return CheckPrivileges(statement, *session.catalog, session.role_id());

@@ -49,6 +49,7 @@ void TransactionBlock::End(bool is_committed) {
     settings_.Rollback();
   }
   portals_.EndTransaction(is_committed);
+  if (advisory_locks_.is_in_use()) advisory_locks_.ReleaseTransactionLocks();
   savepoints_.clear();
   state_ = State::kNone;
   has_run_query_ = false;
@@ -62,6 +63,8 @@ void TransactionBlock::Fail() {
     Settings::Savepoint settings = GetOutermostSettings();
     Rollback();
     if (was_in_block) failed_settings_ = std::move(settings);
+  } else {
+    advisory_locks_.ReleaseTransactionLocks(savepoints_.size());
   }
   if (was_in_block) state_ = State::kFailed;
 }
@@ -88,6 +91,7 @@ Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
   ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
   executor_.ReleaseSavepoint(index);
   portals_.ReleaseSavepoint(index);
+  advisory_locks_.ReleaseSavepoint(index);
   settings_.Release(savepoints_[index].settings);
   savepoints_.resize(index);
   return {};
@@ -103,6 +107,7 @@ Task<Status> TransactionBlock::RollBackToSavepoint(std::string name) {
   savepoints_.resize(index + 1);
   settings_.RollBackTo(savepoints_.back().settings);
   portals_.RollBackToSavepoint(index);
+  advisory_locks_.ReleaseTransactionLocks(index + 1);
   state_ = State::kExplicit;
   co_return Status();
 }

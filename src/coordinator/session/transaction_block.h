@@ -6,6 +6,7 @@
 
 #include "common/status.h"
 #include "coordinator/execution/executor.h"
+#include "coordinator/session/advisory_locks.h"
 #include "coordinator/session/portal.h"
 #include "coordinator/session/settings.h"
 #include "pgwire/server_messages.h"
@@ -23,8 +24,12 @@ class TransactionBlock {
     kFailed,
   };
 
-  TransactionBlock(Executor& executor, Settings& settings, PortalTable& portals)
-      : executor_(executor), settings_(settings), portals_(portals) {}
+  TransactionBlock(Executor& executor, Settings& settings, PortalTable& portals,
+                   AdvisoryLocks& advisory_locks)
+      : executor_(executor),
+        settings_(settings),
+        portals_(portals),
+        advisory_locks_(advisory_locks) {}
 
   State state() const { return state_; }
   bool is_in_block() const { return state_ == State::kExplicit || state_ == State::kFailed; }
@@ -67,6 +72,7 @@ class TransactionBlock {
   Executor& executor_;
   Settings& settings_;
   PortalTable& portals_;
+  AdvisoryLocks& advisory_locks_;
   State state_ = State::kNone;
   bool has_run_query_ = false;
   Settings::Savepoint failed_settings_;  // Set if Fail() has rolled the settings back.

@@ -62,13 +62,23 @@ Result<Value> GetCurrentDatabase(Arguments, Context context) {
   return MakeText(context.config.database_name);
 }
 
-Result<Value> GetCurrentSchema(Arguments, Context) { return MakeText(kPublicSchema.name); }
+std::vector<std::string_view> GetSearchPath(Context context) {
+  return *ParseSearchPath(*context.settings.GetSetting("search_path"));
+}
 
-Result<Value> GetCurrentSchemas(Arguments arguments, Context) {
-  const ValueView path[] = {ValueView::Text(kCatalogSchema.name),
-                            ValueView::Text(kPublicSchema.name)};
-  return types::MakeArray(types::oid::kName,
-                          Arguments(path).subspan(GetFlag(arguments, 0) ? 0 : 1));
+Result<Value> GetCurrentSchema(Arguments, Context context) {
+  const std::vector<std::string_view> path = GetSearchPath(context);
+  return path.empty() ? Value::Null() : MakeText(path[0]);
+}
+
+Result<Value> GetCurrentSchemas(Arguments arguments, Context context) {
+  const std::vector<std::string_view> path = GetSearchPath(context);
+  std::vector<ValueView> names;
+  if (GetFlag(arguments, 0) && std::ranges::count(path, kCatalogSchema.name) == 0) {
+    names.push_back(ValueView::Text(kCatalogSchema.name));
+  }
+  for (const std::string_view name : path) names.push_back(ValueView::Text(name));
+  return types::MakeArray(types::oid::kName, names);
 }
 
 Result<Value> GetCurrentSetting(Arguments arguments, Context context) {
@@ -99,9 +109,6 @@ Result<Value> GetVersion(Arguments, Context) {
   return Value::Text(fmt::format("PostgreSQL {} on Linux, 64-bit", kServerVersion));
 }
 
-// No function takes an advisory lock, so none is ever held.
-Result<Value> UnlockAdvisoryLocks(Arguments, Context) { return MakeText(""); }
-
 // Definitions.
 
 Result<Value> FormatTypeName(Arguments arguments, Context) {
@@ -113,8 +120,9 @@ Result<Value> FormatTypeName(Arguments arguments, Context) {
 }
 
 // A pg_node_tree holds the expression's text.
-Result<Value> GetExpression(Arguments arguments, Context) {
-  return MakeText(FormatExpression(arguments[0].bytes(), GetFlag(arguments, 2)));
+Result<Value> GetExpression(Arguments arguments, Context context) {
+  return Value::Text(QualifySequenceDefault(
+      context, FormatExpression(arguments[0].bytes(), GetFlag(arguments, 2))));
 }
 
 Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
@@ -122,7 +130,7 @@ Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
   if (entry.index == nullptr) return Value::Null();
   const int64_t number = arguments.size() > 1 ? arguments[1].integer() : 0;
   if (number == 0)
-    return Value::Text(FormatIndex(*entry.table, *entry.index, GetFlag(arguments, 2)));
+    return Value::Text(FormatIndex(context, *entry.table, *entry.index, GetFlag(arguments, 2)));
   const int64_t included_number = number - entry.index->keys_size();
   if (number < 0 || included_number > entry.index->included_column_ids_size()) return MakeText("");
   if (included_number <= 0) {
@@ -136,7 +144,7 @@ Result<Value> GetConstraintDefinition(Arguments arguments, Context context) {
   const catalog::TableConstraint entry = context.catalog.FindConstraint(GetOid(arguments[0]));
   if (entry.constraint == nullptr) return Value::Null();
   return Value::Text(
-      FormatConstraint(context.catalog, *entry.table, *entry.constraint, GetFlag(arguments, 1)));
+      FormatConstraint(context, *entry.table, *entry.constraint, GetFlag(arguments, 1)));
 }
 
 Result<Value> GetUserById(Arguments arguments, Context context) {
@@ -146,7 +154,7 @@ Result<Value> GetUserById(Arguments arguments, Context context) {
 }
 
 Result<Value> GetSerialSequence(Arguments arguments, Context context) {
-  ASSIGN_OR_RETURN(const types::Oid id, ResolveRelationName(context.catalog, arguments[0].bytes()));
+  ASSIGN_OR_RETURN(const types::Oid id, ResolveRelationName(context, arguments[0].bytes()));
   const catalog::Table* table = context.catalog.FindTable(id);
   if (table == nullptr) return Value::Null();
   const catalog::Column* column = catalog::FindColumn(*table, arguments[1].bytes());
@@ -184,7 +192,8 @@ Result<Value> IsTableVisible(Arguments arguments, Context context) {
   if (const Relation* relation = FindSystemRelation(id)) {
     return Value::Boolean(relation->schema.oid == kCatalogSchema.oid);
   }
-  return FormatRelationName(context.catalog, id) ? Value::Boolean(true) : Value::Null();
+  return FormatRelationName(context, id) ? Value::Boolean(context.is_public_in_search_path)
+                                         : Value::Null();
 }
 
 Result<Value> IsTypeVisible(Arguments arguments, Context) {
@@ -213,7 +222,7 @@ Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
   }
   types::Oid id = GetOid(arguments[0]);
   if (arguments[0].storage_class() == types::StorageClass::kText) {
-    ASSIGN_OR_RETURN(id, ResolveRelationName(context.catalog, arguments[0].bytes()));
+    ASSIGN_OR_RETURN(id, ResolveRelationName(context, arguments[0].bytes()));
   }
   const catalog::Table* table = context.catalog.FindTable(id);
   if (table == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
@@ -231,7 +240,7 @@ Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
 // Conversions of the reg* types.
 
 Result<Value> ReadRegclass(Arguments arguments, Context context) {
-  return MakeOid(ResolveRelationName(context.catalog, arguments[0].bytes()));
+  return MakeOid(ResolveRelationName(context, arguments[0].bytes()));
 }
 
 Result<Value> ConvertToRegclass(Arguments arguments, Context context) {
@@ -241,7 +250,7 @@ Result<Value> ConvertToRegclass(Arguments arguments, Context context) {
 }
 
 Result<Value> WriteRegclass(Arguments arguments, Context context) {
-  return FormatOid(arguments[0], FormatRelationName(context.catalog, GetOid(arguments[0])));
+  return FormatOid(arguments[0], FormatRelationName(context, GetOid(arguments[0])));
 }
 
 Result<Value> ReadRegnamespace(Arguments arguments, Context) {
@@ -278,8 +287,7 @@ Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
   const std::string_view text = arguments[0].bytes();
   Result<Value> oid = types::ParseText(types::oid::kRegtype, text, {});
   if (!oid.status().HasCode(sqlstate::kUndefinedObject)) return oid;
-  const Result<types::Oid> id =
-      ResolveRelationName(context.catalog, text.substr(0, text.find('[')));
+  const Result<types::Oid> id = ResolveRelationName(context, text.substr(0, text.find('[')));
   const catalog::Table* table = id.ok() ? context.catalog.FindTable(*id) : nullptr;
   if (table != nullptr) return sql::MakeRowTypeError(table->name());
   return Value::Null();
@@ -297,7 +305,6 @@ constexpr CatalogFunction kFunctions[] = {
     {"has_table_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
      HasTablePrivilege},
     {"obj_description", "text oid;text oid name", GetObjectDescription},
-    {"pg_advisory_unlock_all", "void", UnlockAdvisoryLocks},
     {"pg_backend_pid", "int4", GetBackendPid},
     {"pg_client_encoding", "name", GetClientEncoding},
     {"pg_encoding_to_char", "name int4", GetEncodingName},

@@ -251,7 +251,8 @@ void ReadTableSummaries(const SystemContext& context, RowBuilder& rows) {
 void ReadIndexSummaries(const SystemContext& context, RowBuilder& rows) {
   for (const Table& table : context.catalog.data().tables()) {
     for (const catalog::Index& index : table.indexes()) {
-      rows.Add({table.name(), index.name(), FormatIndex(table, index, /*is_pretty=*/false)});
+      rows.Add(
+          {table.name(), index.name(), FormatIndex(context, table, index, /*is_pretty=*/false)});
     }
   }
 }

@@ -4,6 +4,7 @@
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
+#include "metadata/snapshot.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -63,6 +64,16 @@ void ReadSettings(const SystemContext& context, RowBuilder& rows) {
   }
 }
 
+void ReadAdvisoryLocks(const metadata::Snapshot& snapshot, RowBuilder& rows) {
+  for (const auto& lock : snapshot.locks) {
+    if (lock->mode != metadata::LOCK_ADVISORY) continue;
+    const metadata::AdvisoryLock& advisory = lock->advisory;
+    rows.Add({static_cast<uint32_t>(advisory.key() >> 32), static_cast<uint32_t>(advisory.key()),
+              advisory.is_key_pair() ? 2 : 1, advisory.process_id(),
+              advisory.is_shared() ? "ShareLock" : "ExclusiveLock", lock->grant_index != 0});
+  }
+}
+
 void ReadTablespaces(const SystemContext&, RowBuilder& rows) { rows.Add({}); }
 
 constexpr RelationDefinition kRelations[] = {
@@ -97,6 +108,11 @@ constexpr RelationDefinition kRelations[] = {
      ReadUsers},
     {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
      ReadMemberships},
+    {12073, "pg_locks",
+     "locktype text=advisory, database oid=5, relation oid=null, page int4=null, tuple int2=null, "
+     "virtualxid text=null, transactionid xid=null, classid oid, objid oid, objsubid int2, "
+     "pid int4, mode text, granted bool, fastpath bool=f",
+     nullptr, ReadAdvisoryLocks},
     {12104, "pg_settings", "name text, setting text", ReadSettings},
 
     {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},

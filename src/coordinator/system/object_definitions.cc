@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "coordinator/system/object_names.h"
 #include "sql/lexer.h"
 #include "types/io.h"
 
@@ -29,13 +30,13 @@ std::string FormatIncludedColumns(const catalog::Table& table, const catalog::In
   return " INCLUDE " + FormatColumns(table, index->included_column_ids());
 }
 
-std::string FormatForeignKey(const catalog::Catalog& catalog, const catalog::Table& table,
+std::string FormatForeignKey(const SystemContext& context, const catalog::Table& table,
                              const catalog::Constraint& constraint) {
-  const catalog::Table* referenced = catalog.FindTable(constraint.referenced_table_id());
+  const catalog::Table* referenced = context.catalog.FindTable(constraint.referenced_table_id());
   KINTSUGI_CHECK(referenced != nullptr);
   std::string text =
       fmt::format("FOREIGN KEY {} REFERENCES {}{}", FormatColumns(table, constraint.column_ids()),
-                  types::QuoteIdentifier(referenced->name()),
+                  FormatUserRelationName(context, referenced->name()),
                   FormatColumns(*referenced, constraint.referenced_column_ids()));
   if (constraint.is_match_full()) text.append(" MATCH FULL");
   if (constraint.on_update() != catalog::ACTION_NO_ACTION) {
@@ -66,6 +67,17 @@ std::string_view GetDefaultSource(const catalog::Column& column) {
   return column.default_value().source();
 }
 
+std::string QualifySequenceDefault(const SystemContext& context, std::string_view source) {
+  constexpr std::string_view kPrefix = "nextval(";
+  std::string text(source);
+  // nextval(('name'::text)::regclass) keeps the name as it was written.
+  if (!context.is_public_in_search_path && text.starts_with(kPrefix) &&
+      text[kPrefix.size()] != '(') {
+    text.insert(text.find('\'') + 1, "public.");
+  }
+  return text;
+}
+
 std::string_view FormatExpression(std::string_view source, bool is_pretty) {
   if (!is_pretty || !source.starts_with('(')) return source;
   sql::Lexer lexer(source);
@@ -87,7 +99,8 @@ std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey&
   return is_call ? source : fmt::format("({})", source);
 }
 
-std::string FormatIndex(const catalog::Table& table, const catalog::Index& index, bool is_pretty) {
+std::string FormatIndex(const SystemContext& context, const catalog::Table& table,
+                        const catalog::Index& index, bool is_pretty) {
   std::vector<std::string> keys;
   for (const catalog::IndexKey& key : index.keys()) {
     std::string& text = keys.emplace_back(FormatIndexKey(table, key));
@@ -99,20 +112,21 @@ std::string FormatIndex(const catalog::Table& table, const catalog::Index& index
   std::string text =
       fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
                   index.is_unique() ? "UNIQUE " : "", types::QuoteIdentifier(index.name()),
-                  is_pretty ? "" : "public.", types::QuoteIdentifier(table.name()),
-                  fmt::join(keys, ", "), FormatIncludedColumns(table, &index));
+                  is_pretty && context.is_public_in_search_path ? "" : "public.",
+                  types::QuoteIdentifier(table.name()), fmt::join(keys, ", "),
+                  FormatIncludedColumns(table, &index));
   const std::string& predicate = index.predicate().source();
   if (predicate.empty()) return text;
   return fmt::format("{} WHERE {}", text, FormatExpression(predicate, is_pretty));
 }
 
-std::string FormatConstraint(const catalog::Catalog& catalog, const catalog::Table& table,
+std::string FormatConstraint(const SystemContext& context, const catalog::Table& table,
                              const catalog::Constraint& constraint, bool is_pretty) {
   std::string text;
   if (constraint.kind() == catalog::CONSTRAINT_CHECK) {
     text = fmt::format("CHECK ({})", FormatExpression(constraint.check().source(), is_pretty));
   } else if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
-    text = FormatForeignKey(catalog, table, constraint);
+    text = FormatForeignKey(context, table, constraint);
   } else {
     text = fmt::format(
         "{} {}{}", constraint.kind() == catalog::CONSTRAINT_UNIQUE ? "UNIQUE" : "PRIMARY KEY",

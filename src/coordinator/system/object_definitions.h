@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
+#include "coordinator/system/system_context.h"
 #include "types/type.h"
 
 // Catalog objects as PostgreSQL prints them.
@@ -19,14 +20,17 @@ std::string_view GetStorageCode(types::Oid type);
 // Empty if the column has no default, or is an identity column.
 std::string_view GetDefaultSource(const catalog::Column& column);
 
+// Adds the schema to the sequence of a nextval default, unless the search path finds it.
+std::string QualifySequenceDefault(const SystemContext& context, std::string_view source);
 // pg_get_expr. The pretty form omits parentheses around the whole expression.
 std::string_view FormatExpression(std::string_view source, bool is_pretty);
 // The column name, or the expression.
 std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key);
-// pg_get_indexdef. The pretty form omits the schema.
-std::string FormatIndex(const catalog::Table& table, const catalog::Index& index, bool is_pretty);
+// pg_get_indexdef. The pretty form omits a schema of the search path.
+std::string FormatIndex(const SystemContext& context, const catalog::Table& table,
+                        const catalog::Index& index, bool is_pretty);
 // pg_get_constraintdef.
-std::string FormatConstraint(const catalog::Catalog& catalog, const catalog::Table& table,
+std::string FormatConstraint(const SystemContext& context, const catalog::Table& table,
                              const catalog::Constraint& constraint, bool is_pretty);
 // "NO ACTION", "CASCADE" and so on.
 std::string_view GetActionName(catalog::ReferentialAction action);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "coordinator/system/relation.h"
@@ -23,10 +24,10 @@ void SkipSpaces(std::string_view& text) {
 }
 
 // Returns "" if `text` does not start with an identifier.
-std::string ReadIdentifier(std::string_view& text) {
+std::string ReadIdentifier(std::string_view& text, char separator) {
   std::string name;
   if (!text.starts_with('"')) {
-    for (; !text.empty() && text[0] != '.' && !absl::ascii_isspace(text[0]);
+    for (; !text.empty() && text[0] != separator && !absl::ascii_isspace(text[0]);
          text.remove_prefix(1)) {
       name.push_back(absl::ascii_tolower(text[0]));
     }
@@ -55,13 +56,20 @@ std::optional<types::Oid> FindUserRelation(const catalog::Catalog& catalog, std:
   return std::nullopt;
 }
 
+std::string_view FindUserRelationName(const catalog::Catalog& catalog, types::Oid oid) {
+  if (const catalog::Table* table = catalog.FindTable(oid)) return table->name();
+  if (const catalog::Index* index = catalog.FindIndex(oid).index) return index->name();
+  if (const catalog::Sequence* sequence = catalog.FindSequence(oid)) return sequence->name();
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
   std::vector<std::string> names;
   while (true) {
     SkipSpaces(text);
-    if (names.emplace_back(ReadIdentifier(text)).empty()) break;
+    if (names.emplace_back(ReadIdentifier(text, '.')).empty()) break;
     SkipSpaces(text);
     if (text.empty()) return names;
     if (text[0] != '.') break;
@@ -70,15 +78,38 @@ Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
   return MakeError(sqlstate::kInvalidName, "invalid name syntax");
 }
 
-Result<types::Oid> ResolveRelationName(const catalog::Catalog& catalog, std::string_view text) {
+Result<std::vector<std::string_view>> ParseSearchPath(std::string_view text) {
+  std::vector<std::string_view> schemas;
+  std::string_view remainder = text;
+  SkipSpaces(remainder);
+  if (remainder.empty()) return schemas;
+  while (true) {
+    SkipSpaces(remainder);
+    const size_t previous_size = remainder.size();
+    const std::string name = ReadIdentifier(remainder, ',');
+    if (remainder.size() == previous_size) break;
+    const Schema* schema = std::ranges::find(kSchemas, name, &Schema::name);
+    if (schema != std::end(kSchemas) && std::ranges::count(schemas, name) == 0) {
+      schemas.push_back(schema->name);
+    }
+    SkipSpaces(remainder);
+    if (remainder.empty()) return schemas;
+    if (remainder[0] != ',') break;
+    remainder.remove_prefix(1);
+  }
+  return MakeError(sqlstate::kInvalidParameterValue,
+                   "invalid value for parameter \"search_path\": \"{}\"", text);
+}
+
+Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string_view text) {
   if (const auto oid = ParseOid(text)) return *oid;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, ParseQualifiedName(text));
   const std::string& name = names.back();
   const bool is_qualified = names.size() > 1;
   const std::string_view schema = is_qualified ? names[names.size() - 2] : kCatalogSchema.name;
   if (const Relation* relation = FindSystemRelation(schema, name)) return relation->definition.oid;
-  if (!is_qualified || schema == kPublicSchema.name) {
-    if (const auto oid = FindUserRelation(catalog, name)) return *oid;
+  if (is_qualified ? schema == kPublicSchema.name : context.is_public_in_search_path) {
+    if (const auto oid = FindUserRelation(context.catalog, name)) return *oid;
   }
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist",
                    is_qualified ? schema : "", is_qualified ? "." : "", name);
@@ -108,18 +139,18 @@ Result<types::Oid> ResolveFunctionName(std::string_view text) {
                    text);
 }
 
-std::optional<std::string> FormatRelationName(const catalog::Catalog& catalog, types::Oid oid) {
+std::optional<std::string> FormatRelationName(const SystemContext& context, types::Oid oid) {
   if (const Relation* relation = FindSystemRelation(oid)) {
     if (relation->schema.oid == kCatalogSchema.oid) return std::string(relation->definition.name);
     return fmt::format("{}.{}", relation->schema.name, relation->definition.name);
   }
-  if (const auto* table = catalog.FindTable(oid)) return types::QuoteIdentifier(table->name());
-  if (const auto* index = catalog.FindIndex(oid).index)
-    return types::QuoteIdentifier(index->name());
-  if (const auto* sequence = catalog.FindSequence(oid)) {
-    return types::QuoteIdentifier(sequence->name());
-  }
-  return std::nullopt;
+  const std::string_view name = FindUserRelationName(context.catalog, oid);
+  if (name.empty()) return std::nullopt;
+  return FormatUserRelationName(context, name);
+}
+
+std::string FormatUserRelationName(const SystemContext& context, std::string_view name) {
+  return (context.is_public_in_search_path ? "" : "public.") + types::QuoteIdentifier(name);
 }
 
 }  // namespace kintsugi::coordinator

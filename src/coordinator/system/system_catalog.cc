@@ -25,6 +25,7 @@ class BuiltInCatalog final : public sql::SystemCatalog {
   BuiltInCatalog() {
     for (const CatalogFunction& function : GetCatalogFunctions()) AddHostFunction(function);
     AddSessionRoutines();
+    AddAdvisoryRoutines();
     uint32_t routine_id = kFirstAdminRoutineId;
     for (const AdminFunction& function : GetAdminFunctions()) {
       Add(function.schema, function.name, function.declaration).routine_id = routine_id++;
@@ -108,6 +109,24 @@ class BuiltInCatalog final : public sql::SystemCatalog {
                SequenceAccess::kRead);
     AddRoutine("lastval", SessionRoutine::kGetSequenceValue, oid::kInt8, {}, SequenceAccess::kRead);
     AddRoutine("pg_sleep", SessionRoutine::kSleep, oid::kVoid, {{"", oid::kFloat8}});
+  }
+
+  void AddAdvisoryRoutines() {
+    AddRoutine("pg_advisory_unlock_all", SessionRoutine::kAdvisoryUnlockAll, oid::kVoid, {});
+    for (uint32_t flags = 0; flags <= (advisory_flag::kUnlock | advisory_flag::kShared); ++flags) {
+      const auto has_flag = [flags](uint32_t mask) { return (flags & mask) != 0; };
+      const std::string name =
+          fmt::format("pg_{}advisory_{}{}lock{}", has_flag(advisory_flag::kTry) ? "try_" : "",
+                      has_flag(advisory_flag::kTransactionLevel) ? "xact_" : "",
+                      has_flag(advisory_flag::kUnlock) ? "un" : "",
+                      has_flag(advisory_flag::kShared) ? "_shared" : "");
+      const auto routine = static_cast<SessionRoutine>(
+          static_cast<uint32_t>(SessionRoutine::kFirstAdvisoryFunction) + flags);
+      const types::Oid result_type =
+          has_flag(advisory_flag::kTry | advisory_flag::kUnlock) ? oid::kBool : oid::kVoid;
+      AddRoutine(name, routine, result_type, {{"", oid::kInt8}});
+      AddRoutine(name, routine, result_type, {{"", oid::kInt4}, {"", oid::kInt4}});
+    }
   }
 
   std::multimap<std::string, sql::SystemFunction> functions_;

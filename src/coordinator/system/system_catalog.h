@@ -25,8 +25,17 @@ enum class SessionRoutine : uint32_t {
   kSetSequenceValue,
   kGetSequenceValue,  // currval and lastval
   kSleep,
-  kFirstAdminFunction,
+  kAdvisoryUnlockAll,
+  kFirstAdvisoryFunction = 32,  // Plus a mask of advisory_flag.
+  kFirstAdminFunction = 48,
 };
+
+namespace advisory_flag {
+inline constexpr uint32_t kShared = 1;
+inline constexpr uint32_t kTransactionLevel = 2;
+inline constexpr uint32_t kTry = 4;
+inline constexpr uint32_t kUnlock = 8;
+}  // namespace advisory_flag
 
 // Immutable and thread-safe.
 const sql::SystemCatalog& GetSystemCatalog();

@@ -29,6 +29,7 @@ struct SystemContext {
   catalog::RoleId role_id = 0;
   catalog::RoleId session_role_id = 0;
   int32_t process_id = 0;
+  bool is_public_in_search_path = true;
 };
 
 }  // namespace kintsugi::coordinator

@@ -40,6 +40,10 @@ Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type
       return MakeRowTypeError(name);
     }
   }
+  return ConvertLiteral(cast);
+}
+
+Result<ExpressionPtr> Binder::ConvertLiteral(const ExpressionPtr& cast) {
   if (IsHostNode(*cast)) return FoldLiteralCast(cast, context_);
   if (options_.literal_context != nullptr)
     return FoldNode(cast, *options_.literal_context, context_);
@@ -53,7 +57,7 @@ Result<ExpressionPtr> Binder::Coerce(ExpressionPtr value, types::Type type,
   if (value->type.oid == oid::kUnknown && type.oid != oid::kUnknown) {
     // An interval's fields change how its literal is read: interval '1' day.
     if (type.oid == oid::kInterval && type.typmod >= 0 && value->kind == Kind::kConstant) {
-      return FoldLiteralCast(MakeCast(std::move(value), type, coercion), context_);
+      return ConvertLiteral(MakeCast(std::move(value), type, coercion));
     }
     ASSIGN_OR_RETURN(value, CoerceUnknown(std::move(value), type.oid));
   }

@@ -47,12 +47,13 @@ Status MakeUndefinedRelationError(std::string_view name) {
 }
 
 // Returns the name without its schema. The grammar is that of a column reference.
-Result<std::string> ParseRelationName(std::string_view text) {
+Result<std::string> ParseRelationName(std::string_view text, bool* is_qualified = nullptr) {
   const auto parsed = ParseExpression(text);
   if (!parsed.ok() || !(*parsed)->has_column_ref()) {
     return MakeError(sqlstate::kInvalidName, "invalid name syntax");
   }
   const std::vector<std::string> names = GetNames((*parsed)->column_ref().fields());
+  if (is_qualified != nullptr) *is_qualified = names.size() > 1;
   if (names.size() == 1 || (names.size() == 2 && names[0] == catalog::kSchemaName)) {
     return names.back();
   }
@@ -79,7 +80,9 @@ Result<ExpressionPtr> Binder::BindNextValue(const pg_query::FuncCall& node, cons
     return MakeUnsupportedError(fmt::format("nextval as a part of {}", clause.name));
   }
   if (!argument) return MakeUnsupportedError("nextval of anything but a string constant");
-  ASSIGN_OR_RETURN(const std::string name, ParseRelationName(*argument));
+  bool is_qualified = false;
+  ASSIGN_OR_RETURN(const std::string name, ParseRelationName(*argument, &is_qualified));
+  if (!is_qualified) RecordUnqualifiedName(name);
   if (const catalog::Sequence* sequence = options_.catalog->FindSequence(name)) {
     checked_sequence_ids_.insert(sequence->id());
     return DeferNextValue(sequence->id(), clause);

@@ -132,6 +132,7 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   statement.modifying_tables = modifying_tables_;
   statement.checked_sequence_ids.assign(checked_sequence_ids_.begin(), checked_sequence_ids_.end());
   statement.has_unconverted_literals = has_unconverted_literals_;
+  statement.unqualified_relation_name = unqualified_relation_name_;
   RETURN_IF_ERROR(CheckSequenceCallOrder());
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
@@ -148,9 +149,14 @@ const SystemRelation* Binder::FindSystemRelation(const pg_query::RangeVar& name)
                                                name.relname());
 }
 
-Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& name) const {
+void Binder::RecordUnqualifiedName(const std::string& name) {
+  if (unqualified_relation_name_.empty()) unqualified_relation_name_ = name;
+}
+
+Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& name) {
   if (!name.catalogname().empty()) return MakeUnsupportedError("a database name in a table name");
   const std::string& schema = name.schemaname();
+  if (schema.empty()) RecordUnqualifiedName(name.relname());
   if (schema.empty() || schema == catalog::kSchemaName) {
     if (const catalog::Table* table = options_.catalog->FindTable(name.relname())) return table;
     if (options_.catalog->FindSequence(name.relname()) != nullptr) {

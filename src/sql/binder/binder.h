@@ -36,6 +36,7 @@ struct BoundStatement {
   std::vector<TableAccess> tables;
   std::vector<uint32_t> checked_sequence_ids;
   bool has_unconverted_literals = false;
+  std::string unqualified_relation_name;
 };
 
 // The name of the result column of each scalar subquery.
@@ -100,7 +101,8 @@ class Binder {
     if (result.ok()) return result;
     return AddLocation(result.status(), location);
   }
-  Result<const catalog::Table*> FindUserTable(const pg_query::RangeVar& name) const;
+  Result<const catalog::Table*> FindUserTable(const pg_query::RangeVar& name);
+  void RecordUnqualifiedName(const std::string& name);
   const SystemRelation* FindSystemRelation(const pg_query::RangeVar& name) const;
   TableAccess& GetAccess(TableId table_id);
   void RecordColumnRead(const Expression& value);
@@ -114,6 +116,8 @@ class Binder {
   Result<ExpressionPtr> Coerce(ExpressionPtr value, types::Type type,
                                types::CoercionContext coercion = types::CoercionContext::kImplicit);
   Result<ExpressionPtr> CoerceUnknown(ExpressionPtr value, types::Oid type);
+  // `cast` converts a constant of unknown type.
+  Result<ExpressionPtr> ConvertLiteral(const ExpressionPtr& cast);
   Result<ExpressionPtr> CoerceExplicitly(ExpressionPtr value, types::Type type);
   Result<ExpressionPtr> CoerceArgument(ExpressionPtr value, types::Oid type,
                                        std::string_view construct);
@@ -305,6 +309,7 @@ class Binder {
   std::map<TableId, TableAccess> accesses_;
   std::set<size_t> bound_literals_;
   bool has_unconverted_literals_ = false;
+  std::string unqualified_relation_name_;
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
   SubqueryNames subquery_names_;

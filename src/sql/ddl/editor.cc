@@ -68,6 +68,7 @@ catalog::ObjectId Editor::AllocateId() {
 
 Relation Editor::FindRelation(const QualifiedName& name) {
   if (!IsPublicSchema(name.schema)) return {};
+  if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) return {};
   for (catalog::Table& table : *data().mutable_tables()) {
     if (table.name() == name.name) return {.table = &table};
     for (catalog::Index& index : *table.mutable_indexes()) {
@@ -159,6 +160,9 @@ Result<bool> Editor::CheckCreation(const pg_query::RangeVar& relation, bool if_n
   if (relation.relpersistence() == "t") return MakeUnsupportedError("a temporary relation");
   ASSIGN_OR_RETURN(QualifiedName name, GetQualifiedName(relation));
   RETURN_IF_ERROR(CheckSchema(name.schema));
+  if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) {
+    return MakeError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+  }
   if (!HasPrivileges(data().schema_access(), catalog::PRIVILEGE_CREATE)) {
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema public");
   }

@@ -51,7 +51,7 @@ class Editor {
 
   Relation FindRelation(const QualifiedName& name);
   Relation FindRelation(const std::string& name) {
-    return FindRelation(QualifiedName{.name = name});
+    return FindRelation(QualifiedName{std::string(catalog::kSchemaName), name});
   }
   catalog::Table* FindTable(TableId id);
   catalog::Sequence* FindSequence(catalog::ObjectId id);

@@ -200,6 +200,7 @@ Status CreateIndex(Editor& editor, const pg_query::IndexStmt& statement) {
   }
 
   pg_query::RangeVar relation;
+  relation.set_schemaname(std::string(catalog::kSchemaName));
   relation.set_relname(
       statement.idxname().empty()
           ? editor.ChooseName(table->name(), column_names, "idx", Editor::NameUse::kRelation)

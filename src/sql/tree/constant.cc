@@ -9,13 +9,15 @@
 namespace kintsugi::sql {
 namespace {
 
-// Differs from the default context in the date, the time of day and the time zone.
+// Differs from the default context in the date, the time of day, the time zone and the
+// interpretation of intervals.
 types::EvaluationContext MakeProbeContext() {
   constexpr int64_t kProbeTimestamp = 400'000'000'000'001;
   constexpr int kProbeOffsetSeconds = 3601;
   return {.transaction_timestamp = kProbeTimestamp,
           .statement_timestamp = kProbeTimestamp,
-          .time_zone = types::TimeZone(kProbeOffsetSeconds)};
+          .time_zone = types::TimeZone(kProbeOffsetSeconds),
+          .interval_style = types::IntervalStyle::kSqlStandard};
 }
 
 Result<types::Value> GetConstantValue(const Expression& constant) { return constant.value; }

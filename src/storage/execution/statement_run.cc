@@ -120,6 +120,7 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.random_state = random_state_;
   context.extra_float_digits =
       statement_context.has_extra_float_digits() ? statement_context.extra_float_digits() : 1;
+  context.interval_style = static_cast<types::IntervalStyle>(statement_context.interval_style());
   context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
   context.host_functions = options_.host_functions;
   context.error = {};

@@ -166,28 +166,4 @@ int64_t AddInterval(int64_t timestamp, Interval interval, const TimeZone& zone) 
   return CheckTimestampRange(Int128{timestamp} + interval.microseconds);
 }
 
-void AppendInterval(Interval interval, std::string* output) {
-  const size_t start = output->size();
-  bool follows_negative = false;
-  const auto begin_field = [&](int64_t value) {
-    if (output->size() > start) output->push_back(' ');
-    if (follows_negative && value > 0) output->push_back('+');
-    follows_negative = value < 0;
-  };
-  const auto append_field = [&](int value, std::string_view unit) {
-    if (value == 0) return;
-    begin_field(value);
-    AppendInteger(value, output);
-    output->append(unit).append(value == 1 ? "" : "s");
-  };
-  append_field(interval.months / 12, " year");
-  append_field(interval.months % 12, " mon");
-  append_field(interval.days, " day");
-  if (interval.microseconds == 0 && output->size() > start) return;
-  begin_field(interval.microseconds);
-  const auto bits = static_cast<uint64_t>(interval.microseconds);
-  if (interval.microseconds < 0) output->push_back('-');
-  AppendTime(interval.microseconds < 0 ? -bits : bits, output);
-}
-
 }  // namespace kintsugi::types

@@ -58,8 +58,9 @@ Interval ApplyIntervalTypmod(Interval interval, int32_t typmod);
 // Adds months and days in the local time of `zone`; pass UTC for a timestamp without time zone.
 int64_t AddInterval(int64_t timestamp, Interval interval, const TimeZone& zone);
 
-void AppendInterval(Interval interval, std::string* output);
+// Defined in interval_output.cc.
+void AppendInterval(Interval interval, IntervalStyle style, std::string* output);
 // Defined in interval_input.cc. Applies `typmod`.
-Interval ParseInterval(std::string_view input, int32_t typmod);
+Interval ParseInterval(std::string_view input, int32_t typmod, IntervalStyle style);
 
 }  // namespace kintsugi::types

@@ -1,5 +1,6 @@
 // Interval input: PostgreSQL's own format, the SQL standard's, and ISO 8601 with designators.
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -29,8 +30,8 @@ TimeUnit GetDefaultUnit(int fields) {
 
 class IntervalParser {
  public:
-  IntervalParser(std::string_view input, int fields)
-      : errors_("interval", input), fields_(fields), unit_(GetDefaultUnit(fields)) {}
+  IntervalParser(std::string_view input, int fields, IntervalStyle style)
+      : errors_("interval", input), fields_(fields), style_(style), unit_(GetDefaultUnit(fields)) {}
 
   Interval Parse() {
     if (errors_.input().starts_with('P')) {
@@ -111,6 +112,13 @@ class IntervalParser {
   void ParseTokens() {
     const std::optional<std::vector<DateToken>> tokens = SplitDateTokens(errors_.input());
     if (!tokens) errors_.FailSyntax();
+    // In the SQL standard, a leading minus applies to all fields.
+    const auto has_sign = [](const DateToken& token) {
+      return token.kind == DateTokenKind::kSignedNumber;
+    };
+    const bool negates_all = style_ == IntervalStyle::kSqlStandard && !tokens->empty() &&
+                             tokens->front().text.starts_with('-') &&
+                             std::none_of(tokens->begin() + 1, tokens->end(), has_sign);
     for (auto token = tokens->rbegin(); token != tokens->rend(); ++token) {
       std::string_view text = token->text;
       if (token->kind == DateTokenKind::kWord) {
@@ -119,7 +127,7 @@ class IntervalParser {
         if (!unit_) errors_.FailSyntax();
         continue;
       }
-      const int sign = text[0] == '-' ? -1 : 1;
+      const int sign = negates_all || text[0] == '-' ? -1 : 1;
       if (token->kind == DateTokenKind::kSignedNumber) text.remove_prefix(1);
       if (text.find(':') != std::string_view::npos) {
         ParseClock(sign, text);
@@ -186,6 +194,7 @@ class IntervalParser {
 
   const DateTimeErrors errors_;
   const int fields_;
+  const IntervalStyle style_;
   std::optional<TimeUnit> unit_;  // Of the next number to the left.
   unsigned seen_units_ = 0;
   bool is_ago_ = false;
@@ -197,8 +206,9 @@ class IntervalParser {
 
 }  // namespace
 
-Interval ParseInterval(std::string_view input, int32_t typmod) {
-  return ApplyIntervalTypmod(IntervalParser(input, GetIntervalFields(typmod)).Parse(), typmod);
+Interval ParseInterval(std::string_view input, int32_t typmod, IntervalStyle style) {
+  return ApplyIntervalTypmod(IntervalParser(input, GetIntervalFields(typmod), style).Parse(),
+                             typmod);
 }
 
 }  // namespace kintsugi::types

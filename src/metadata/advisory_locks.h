@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "metadata/snapshot.h"
+
+namespace kintsugi::metadata {
+
+// The advisory locks of a lock table, by key. A request waits for the conflicting holders of its
+// key and, unless its owner is a holder, for earlier conflicting requests.
+class AdvisoryLockQueues {
+ public:
+  // `locks` is in request order and must outlive this object. Its elements may be replaced.
+  explicit AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks);
+
+  // `request` is an advisory lock of the table, or else is taken to follow all of them.
+  bool MustWait(const Lock& request) const { return !FindBlockers(request, 1).empty(); }
+  // Whether `request` would wait, through other advisory locks, for its own owner.
+  bool CausesDeadlock(const Lock& request) const;
+
+ private:
+  using Key = std::pair<int64_t, bool>;
+  using Owner = std::pair<SessionId, int32_t>;
+  using Entry = const std::shared_ptr<const Lock>*;
+
+  static Key GetKey(const Lock& lock) { return {lock.advisory.key(), lock.advisory.is_key_pair()}; }
+  static Owner GetOwner(const Lock& lock) { return {lock.session_id, lock.advisory.process_id()}; }
+  std::vector<Owner> FindBlockers(const Lock& request, size_t max_count) const;
+
+  std::map<Key, std::vector<Entry>> queues_;
+  std::set<std::pair<Owner, Key>> held_keys_;
+  std::map<Owner, Entry> waiting_requests_;
+};
+
+}  // namespace kintsugi::metadata
