@@ -29,4 +29,11 @@ def measure_corners(run: Run) -> Figures:
     return figures | {label: run.time_query(sql) for label, sql in queries.items()}
 
 
-SCENARIOS: Scenarios = {"corners": measure_corners}
+def measure_multi_shard_updates(run: Run) -> Figures:
+    return {f"multi-shard updates/s, {client_count} clients": run.run_pgbench(
+        SCRIPTS / "multi_shard_update.sql", f"--client={client_count}", "--jobs=2")
+        for client_count in (1, 32, 256)}
+
+
+SCENARIOS: Scenarios = {"corners": measure_corners,
+                        "multi-shard-updates": measure_multi_shard_updates}

@@ -175,7 +175,10 @@ def measure_dropped_table(run: Run) -> Figures:
     """The rows of the later table must move for the files to shrink."""
     for name in ("earlier_archive", "later_archive"):
         load_tables(run, ARCHIVE.format(name=name, row_count=4_000_000))
-    return measure_scripts(run, {"drop of 4 million rows": "DROP TABLE earlier_archive"})
+    load_tables(run, "CREATE INDEX archived_notes ON later_archive (note)")
+    return measure_scripts(run, {"drop of 4 million rows": "DROP TABLE earlier_archive",
+                                 "drop of an index of 4 million rows": "DROP INDEX archived_notes",
+                                 "truncation of 4 million rows": "TRUNCATE later_archive"})
 
 
 SCENARIOS: Scenarios = {

@@ -74,6 +74,13 @@ UNINDEXED_QUERIES = {
     "NOT EXISTS across shards": """
         SELECT count(*) FROM payments p
         WHERE NOT EXISTS (SELECT FROM sales s WHERE s.receipt = p.receipt AND s.buyer_id > 99)""",
+    "join on an integer and a numeric":
+        "SELECT count(*) FROM sale_lines a JOIN sale_lines b USING (line, price) "
+        "WHERE a.quantity < 9 AND b.quantity < 9",
+    "NOT IN of a row": "SELECT count(*) FROM payments "
+                       "WHERE (receipt, amount) NOT IN (SELECT receipt, amount + 1 FROM payments)",
+    "moving sum": "SELECT max(total) FROM (SELECT sum(amount) OVER "
+                  "(ORDER BY receipt, payment_id ROWS 5000 PRECEDING) AS total FROM payments) s",
 }
 OFFSET_SCHEMA = """
 CREATE TABLE readings (reading_id bigint PRIMARY KEY, label text NOT NULL);

@@ -27,7 +27,8 @@ int EstimateCreation(sqlite3* connection, bool* is_costly) {
   return code;
 }
 
-// Stores the rows that CREATE TRIGGER would. A definition has its table's name after the first ON.
+// Stores the rows that CREATE TRIGGER would. The table of pending triggers has the layout of
+// version 0.3, in which only a definition has its table's name: after the first ON.
 int CopyTriggersToSchema(sqlite3* connection) {
   return RunScript(
       connection,
