@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kObserversPerSide = 2;
 constexpr int kMinReportCount = 2;
 constexpr size_t kWorkersPerExtraSuspect = 10;
+constexpr int64_t kFailureTimeoutsToConfirmSlowness = 10;
 
 // A worker that is slow only under load recovers as soon as it has lost its placements. So repeated
 // suspicions outlast their reports, by a time that doubles.
@@ -44,11 +45,13 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 void Arbiter::SetWorkers(const std::vector<Worker>& ring) {
   std::map<NodeId, Member> previous_members = std::exchange(members_, {});
   racks_with_down_workers_.clear();
+  ids_by_rack_.clear();
   for (size_t index = 0; index < ring.size(); ++index) {
     const Worker& worker = ring[index];
     Member& member = members_[worker.node_id] = std::move(previous_members[worker.node_id]);
     if (member.worker.incarnation != worker.incarnation) member = {};
     member.worker = worker;
+    ids_by_rack_[worker.rack].push_back(worker.node_id);
     if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
     std::set<NodeId> observer_ids;
     for (size_t distance = 1; distance <= std::min(kObserversPerSide, ring.size() - 1);
@@ -91,6 +94,7 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
       if (!admits_suspects) continue;
       member.is_secondary_suspect = CountsOnlySilence(member);
       suspects_[node_id] = symptom;
+      member.healthy_at_us = member.responsive_at_us = now_us;
       if (member.is_secondary_suspect) continue;
       if (now_us - member.suspected_until_us > kStablePeriodUs) {
         member.suspicion_count = 0;
@@ -102,6 +106,34 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
     }
     if (!member.is_secondary_suspect)
       member.suspected_until_us = now_us + member.ComputeExtensionUs();
+  }
+  ConfirmSuspects(agreed, now_us);
+}
+
+bool Arbiter::IsRackSilent(const Member& subject, const std::map<NodeId, Symptom>& agreed) const {
+  bool has_other_host = false;
+  for (const NodeId node_id : ids_by_rack_.at(subject.worker.rack)) {
+    const Worker& worker = members_.at(node_id).worker;
+    if (!worker.is_up) continue;
+    const auto symptom = agreed.find(node_id);
+    if (symptom == agreed.end() || symptom->second != SILENCE) return false;
+    has_other_host |= worker.host != subject.worker.host;
+  }
+  return has_other_host;
+}
+
+void Arbiter::ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us) {
+  std::erase_if(confirmed_ids_, [this](NodeId node_id) { return !suspects_.contains(node_id); });
+  for (const auto& [node_id, first_symptom] : suspects_) {
+    Member& member = members_.at(node_id);
+    const auto symptom = agreed.find(node_id);
+    if (symptom == agreed.end()) member.healthy_at_us = now_us;
+    if (symptom == agreed.end() || symptom->second != SILENCE) member.responsive_at_us = now_us;
+    if (now_us - member.responsive_at_us >= failure_timeout_us_ ||
+        now_us - member.healthy_at_us >= kFailureTimeoutsToConfirmSlowness * failure_timeout_us_ ||
+        IsRackSilent(member, agreed)) {
+      confirmed_ids_.insert(node_id);
+    }
   }
 }
 

@@ -14,6 +14,10 @@ namespace kintsugi::health {
 // The current Datagram with a nonempty report of each observer.
 using Reports = std::map<NodeId, Datagram>;
 
+inline std::string_view GetHost(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
 // Returns what `datagram` reports about that incarnation of the node.
 Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation);
 
@@ -25,6 +29,10 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 //
 // While shards wait for repair after a failure in another rack, only silence counts. The survivors
 // are then overloaded, and removing the slowest would add to their load.
+//
+// A suspicion is confirmed once the worker has been silent for the failure timeout, or has had any
+// symptom without a break for ten times as long. The silence of a whole rack of several machines is
+// no coincidence, and is confirmed at once.
 class Arbiter {
  public:
   struct Worker {
@@ -32,7 +40,10 @@ class Arbiter {
     Incarnation incarnation = 0;
     std::string rack;
     bool is_up = false;
+    std::string host;
   };
+
+  explicit Arbiter(int64_t failure_timeout_us) : failure_timeout_us_(failure_timeout_us) {}
 
   // Racks should alternate in `ring`.
   void SetWorkers(const std::vector<Worker>& ring);
@@ -43,6 +54,7 @@ class Arbiter {
 
   void set_has_degraded_shards(bool value) { has_degraded_shards_ = value; }
   const std::map<NodeId, Symptom>& suspects() const { return suspects_; }
+  const std::set<NodeId>& confirmed_ids() const { return confirmed_ids_; }
 
  private:
   struct Member {
@@ -55,15 +67,23 @@ class Arbiter {
     int suspicion_count = 0;
     int64_t slow_time_us = 0;
     int64_t suspected_until_us = 0;
+    // The last times at which a suspect was not agreed to have any symptom, and to be silent.
+    int64_t healthy_at_us = 0;
+    int64_t responsive_at_us = 0;
     bool is_secondary_suspect = false;  // The suspicion began during another rack's repair.
   };
 
   Symptom FindAgreedSymptom(const Member& subject, const Reports& reports) const;
   bool CountsOnlySilence(const Member& subject) const;
   bool IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const;
+  bool IsRackSilent(const Member& subject, const std::map<NodeId, Symptom>& agreed) const;
+  void ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us);
 
+  const int64_t failure_timeout_us_;
   std::map<NodeId, Member> members_;
   std::map<NodeId, Symptom> suspects_;
+  std::set<NodeId> confirmed_ids_;
+  std::map<std::string, std::vector<NodeId>> ids_by_rack_;
   std::set<std::string> racks_with_down_workers_;
   int64_t updated_at_us_ = 0;
   bool has_degraded_shards_ = false;

@@ -22,8 +22,6 @@ constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
 constexpr double kMaxMachineLoad = 0.8;
 
-std::string_view GetHost(std::string_view address) { return address.substr(0, address.rfind(':')); }
-
 bool AreEqual(const Report& left, const Report& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }

@@ -38,6 +38,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   may_defer_replay_ = !append.entries().empty() && !is_repair_target_;
   connection_id_ = connection_id;
   stream_id_ = append.stream_id();
+  min_takeover_lsn_ = static_cast<Lsn>(append.min_takeover_lsn());
   if (append.first_lsn() > store_.last_lsn() + 1) {
     KINTSUGI_PROBE("follower.missing_entries");
     return SendResult(rpc::AppendResult::MISSING_ENTRIES);

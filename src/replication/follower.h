@@ -12,6 +12,8 @@ class Follower {
   Follower(Host& host, ShardStore& store, Epoch leader_epoch);
 
   Epoch leader_epoch() const { return leader_epoch_; }
+  // Whether a takeover would abort a transaction that the leader has answered a write of.
+  bool HasLeaderTransactions() const { return store_.last_lsn() < min_takeover_lsn_; }
 
   void HandleAppend(ConnectionId connection_id, const rpc::Append& append);
   NextPoll Poll();
@@ -33,6 +35,7 @@ class Follower {
   ConnectionId connection_id_ = 0;
   uint64_t stream_id_ = 0;
   Lsn commit_lsn_ = 0;
+  Lsn min_takeover_lsn_ = 0;
   Lsn replay_lsn_ = 0;   // The replay in progress continues up to here.
   Lsn awaited_lsn_ = 0;  // The leader waits to hear that entries up to here are replayed.
   int64_t last_replay_time_us_ = 0;

@@ -207,6 +207,10 @@ NextPoll Replicator::Flush() {
   return next_poll;
 }
 
+void Replicator::SetHasOpenTransactions(bool value) {
+  if (value != has_open_transactions()) min_takeover_lsn_ = value ? UINT64_MAX : store_.last_lsn();
+}
+
 Lsn Replicator::LimitToStoredPosition(Lsn durable_lsn) {
   const uint64_t stored_position = host_.cluster().stored_position;
   if (requested_positions_.empty() || requested_positions_.back().second < durable_lsn) {
@@ -263,6 +267,10 @@ rpc::Append& Replicator::StartAppend(Replica& replica) {
     append.set_is_replay_awaited(true);
     replica.requested_replay_lsn = commit_lsn_;
   }
+  if (replica.sent_lsn < min_takeover_lsn_) {
+    append.set_min_takeover_lsn(static_cast<int64_t>(min_takeover_lsn_));
+  }
+  replica.knows_open_transactions = has_open_transactions();
   replica.is_stream_open = true;
   replica.last_send_time_us = host_.GetRunningTimeUs();
   return append;
@@ -355,6 +363,9 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
   const bool needs_replay =
       replica.requested_replay_lsn < awaited_lsn_ && awaited_lsn_ <= commit_lsn_;
   if (replica.is_established && (needs_replay || (has_update && is_update_due))) {
+    StartAppend(replica);
+  }
+  if (replica.is_stream_open && replica.knows_open_transactions != has_open_transactions()) {
     StartAppend(replica);
   }
   if (needs_proof && replica.confirmation_round < needed_round_) {

@@ -38,6 +38,7 @@ struct Replica {
   Lsn sent_lsn = 0;
   std::shared_ptr<LogRead> log_read;
   Lsn sent_commit_lsn = 0;
+  bool knows_open_transactions = false;
   Lsn requested_replay_lsn = 0;  // The last `sent_commit_lsn` with is_replay_awaited.
   std::vector<std::pair<Lsn, uint64_t>> unacknowledged_sizes;  // (last LSN, bytes) of each Append.
   uint64_t unacknowledged_bytes = 0;
@@ -95,6 +96,10 @@ class Replicator {
   NextPoll Flush();
   // Has the follower replay the last entry at once, and report that.
   void AwaitReplay() { awaited_lsn_ = store_.last_lsn(); }
+  // Tells the follower whether a takeover would abort a transaction. Call it before Flush(), so
+  // that the follower knows of a transaction before it confirms the answer to its first write.
+  void SetHasOpenTransactions(bool value);
+  bool has_open_transactions() const { return min_takeover_lsn_ == UINT64_MAX; }
 
  private:
   struct HeldResponse {
@@ -127,6 +132,7 @@ class Replicator {
   Epoch epoch_ = 0;
   std::vector<Replica> replicas_;
   Lsn awaited_lsn_ = 0;
+  Lsn min_takeover_lsn_ = 0;  // See rpc::Append.
   Lsn commit_lsn_;
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>

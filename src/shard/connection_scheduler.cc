@@ -112,7 +112,8 @@ bool ConnectionScheduler::Admit(storage::Database& database,
     if (status.ok() || transaction->writes.size() == 0) return CheckStatus(status);
     // Only a schema change can get past the transaction's locks.
     KINTSUGI_PROBE("transaction.repeat_failed");
-    transactions_.End(*transaction);
+    transactions_.Abort(
+        *transaction, "its writes could not be repeated after a schema change or a storage error");
     Revert();
     return false;
   };

@@ -79,6 +79,14 @@ void Leader::Drain(bool is_urgent) {
   context_.is_log_final = output.finalizes_log;
 }
 
+bool Leader::HoldNewTransactions(bool should_hold) {
+  if (handover_.holds_transactions() || context_.is_log_final) return false;
+  if (should_hold && !replicator_.HasFollower()) return false;
+  participant_.SetAdmission(should_hold ? Handover::Admission::kOlder : Handover::Admission::kAll);
+  queues_.RequestWake();
+  return true;
+}
+
 bool Leader::IsDrained() const {
   return context_.is_log_final && replicator_.commit_lsn() == store_.last_lsn();
 }
@@ -178,6 +186,9 @@ NextPoll Leader::Poll() {
   }
   reader_.CloseUnusedSnapshot();
   if (queues_.batch() && !store_.is_busy()) StartBatch();
+  // A large transaction has ended before all of its entry is written.
+  replicator_.SetHasOpenTransactions(participant_.HasOpenTransactions() ||
+                                     (replicator_.has_open_transactions() && writer_.is_busy()));
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
                 handover_.holds_transactions() || index_builder_.is_building();

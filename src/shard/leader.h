@@ -36,6 +36,9 @@ class Leader {
   // Steps the Handover, after which nothing is logged in this epoch. Requires a follower. Call it
   // on every tick until IsDrained().
   void Drain(bool is_urgent);
+  // Delays the transactions that start from now on, if there is a follower to take over. A handover
+  // has precedence. Returns whether the call had an effect, which needs a poll.
+  bool HoldNewTransactions(bool should_hold);
   bool is_log_final() const { return context_.is_log_final; }
   // Whether both logs are equal and final, so that the follower can take over as they are.
   bool IsDrained() const;

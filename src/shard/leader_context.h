@@ -24,7 +24,7 @@ struct LeaderContext {
   ShardHistory history{host.snapshots(), store};
   EntryWriter writer{host, store, replicator};
   RequestQueues queues{host, store, scheduler};
-  Responder responder{host, store, replicator, scheduler};
+  Responder responder{host, store, replicator, scheduler, transactions};
 
   // The leadership is being handed over, and nothing more is logged in this epoch.
   bool is_log_final = false;

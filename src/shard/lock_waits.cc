@@ -49,7 +49,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
     const int64_t idle_us = host_.GetRunningTimeUs() - blocker->last_active_time_us;
     if (blocker->is_prepared || idle_us < kIdleHolderTimeoutUs) return false;
     KINTSUGI_PROBE("transaction.idle_holder_aborted");
-    transactions_.End(*blocker);
+    transactions_.Abort(*blocker, "it was idle for 5 s while another request waited for its locks");
     return true;
   });
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();

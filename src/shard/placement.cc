@@ -67,11 +67,16 @@ void Placement::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& 
   protocol_.HandleReport(sender_node_id, report);
 }
 
-void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason) {
+void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence) {
   if (leader_) {
     leader_->replicator().HandleConnectionLoss(node_id, reason);
   } else if (follower_) {
-    protocol_.HandleLeaderFailure(node_id, reason);
+    protocol_.HandleLeaderFailure(node_id, reason, evidence);
+    // A reset must still be noticed while the takeover is deferred.
+    if (evidence == Evidence::kSuspicion && node_id == GetPeerNodeId() &&
+        follower_->HasLeaderTransactions()) {
+      host_.peers().WatchPeer(node_id);
+    }
   }
 }
 
@@ -172,7 +177,8 @@ bool Placement::StepProtocol() {
        .is_faulty = !store_.fault().ok(),
        .is_damaged = store_.fault().HasCode(sqlstate::kDataCorrupted),
        .peer_incarnation = host_.cluster().GetIncarnation(peer_node_id),
-       .follower_failure = follower != nullptr ? follower->failure : std::string_view()});
+       .follower_failure = follower != nullptr ? follower->failure : std::string_view(),
+       .has_leader_transactions = follower_ && follower_->HasLeaderTransactions()});
   if (output.report) host_.peers().SendReport(peer_node_id, *output.report);
   if (!output.proposal) return output.needs_tick;
   if (protocol_.is_removing_peer()) {

@@ -45,8 +45,11 @@ class Placement {
   void DropConnection(ConnectionId connection_id);
   void HandleAppend(NodeId sender_node_id, ConnectionId connection_id, const rpc::Append& append);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
-  // The connection to `node_id` was reset, or it has been silent for the failure timeout.
-  void HandlePeerFailure(NodeId node_id, const std::string& reason);
+  // The connection to `node_id` was reset or silent for the failure timeout, or the primary
+  // suspects that worker.
+  void HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence);
+  // The peer's worker is no longer suspected.
+  void HandlePeerRecovery() { protocol_.HandleLeaderRecovery(); }
 
   NextPoll Poll();
 

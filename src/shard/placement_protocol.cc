@@ -45,7 +45,7 @@ bool PlacementProtocol::MaySwap() const {
 
 void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
   if (config.epoch() != config_.epoch()) {
-    has_proposed_ = is_removing_peer_ = false;
+    has_proposed_ = is_removing_peer_ = is_leader_failure_confirmed_ = false;
     leader_failure_.clear();
     peer_report_.reset();
     next_report_time_us_ = 0;
@@ -57,8 +57,15 @@ void PlacementProtocol::HandleReport(NodeId sender_node_id, const rpc::Placement
   if (sender_node_id == GetPeerNodeId() && report.epoch() == config_.epoch()) peer_report_ = report;
 }
 
-void PlacementProtocol::HandleLeaderFailure(NodeId node_id, const std::string& reason) {
-  if (GetRole() == Role::kFollower && node_id == config_.leader_node_id()) leader_failure_ = reason;
+void PlacementProtocol::HandleLeaderFailure(NodeId node_id, const std::string& reason,
+                                            Evidence evidence) {
+  if (GetRole() != Role::kFollower || node_id != config_.leader_node_id()) return;
+  leader_failure_ = reason;
+  is_leader_failure_confirmed_ |= evidence == Evidence::kConfirmed;
+}
+
+void PlacementProtocol::HandleLeaderRecovery() {
+  if (!is_leader_failure_confirmed_) leader_failure_.clear();
 }
 
 PlacementProtocol::Output PlacementProtocol::Step(const Input& input) {
@@ -131,6 +138,9 @@ void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {
   } else if (config_.evicted_node_id() == peer_node_id) {
     RemovePeer("its removal was requested", /*is_cooperative=*/true, output);
   } else if (!leader_failure_.empty()) {
+    if (input.has_leader_transactions && !is_leader_failure_confirmed_) {
+      return KINTSUGI_PROBE("placement.defers_takeover");
+    }
     RemovePeer(leader_failure_, /*is_cooperative=*/false, output);
   } else if (!input.follower_failure.empty()) {
     RemovePeer(input.follower_failure, /*is_cooperative=*/false, output);

@@ -10,6 +10,9 @@
 
 namespace kintsugi::shard {
 
+// A suspicion may be false, so it must cost no more than time.
+enum class Evidence { kSuspicion, kConfirmed };
+
 // Decides a placement's role, when it seals its epoch, and what it proposes when its peer fails or
 // when both have restarted. It does no I/O and reads no clock: the owner passes events and
 // observations in, and carries out the Output.
@@ -23,9 +26,10 @@ class PlacementProtocol {
     Lsn last_lsn = 0;
     bool is_log_durable = true;
     bool is_faulty = false;
-    bool is_damaged = false;            // The fault is corruption.
-    Incarnation peer_incarnation = 0;   // The latest that the primary has announced.
-    std::string_view follower_failure;  // Of a leader's replication stream.
+    bool is_damaged = false;               // The fault is corruption.
+    Incarnation peer_incarnation = 0;      // The latest that the primary has announced.
+    std::string_view follower_failure;     // Of a leader's replication stream.
+    bool has_leader_transactions = false;  // A follower's takeover would abort one.
   };
   // Take the role of GetRole() before sending `proposal`: a follower must seal first.
   struct Output {
@@ -61,7 +65,10 @@ class PlacementProtocol {
 
   void Configure(const rpc::ShardConfig& config);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
-  void HandleLeaderFailure(NodeId node_id, const std::string& reason);
+  void HandleLeaderFailure(NodeId node_id, const std::string& reason,
+                           Evidence evidence = Evidence::kConfirmed);
+  // Withdraws a failure that was only suspected, unless the takeover has begun.
+  void HandleLeaderRecovery();
   Output Step(const Input& input);
 
   // Returns a proposal for the current epoch in which this placement leads.
@@ -94,6 +101,7 @@ class PlacementProtocol {
   bool has_proposed_ = false;
   bool is_removing_peer_ = false;
   std::string leader_failure_;
+  bool is_leader_failure_confirmed_ = false;
   std::optional<rpc::PlacementReport> peer_report_;
   int64_t next_report_time_us_ = 0;
 };

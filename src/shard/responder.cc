@@ -27,12 +27,9 @@ Step Responder::FailCancelled(const PendingRequest& request) {
 }
 
 Step Responder::FailLostTransaction(const PendingRequest& request) {
-  return Fail(request,
-              MakeError(sqlstate::kSerializationFailure,
-                        "the transaction was aborted on shard {}: its leader or schema changed, or "
-                        "it was idle for idle_transaction_timeout_ms or while other requests "
-                        "waited for its locks",
-                        store_.shard_id()));
+  return Fail(request, MakeError(sqlstate::kSerializationFailure,
+                                 "the transaction was aborted on shard {}: {}", store_.shard_id(),
+                                 transactions_.FindAbortCause(request.request.transaction())));
 }
 
 Step Responder::FailStatement(PendingRequest& request, const storage::ExecuteResult& result) {

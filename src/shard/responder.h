@@ -12,8 +12,13 @@ namespace kintsugi::shard {
 // until the log is committed and the leadership is confirmed. Every Step returned is kDone.
 class Responder {
  public:
-  Responder(Host& host, ShardStore& store, Replicator& replicator, ConnectionScheduler& scheduler)
-      : host_(host), store_(store), replicator_(replicator), scheduler_(scheduler) {}
+  Responder(Host& host, ShardStore& store, Replicator& replicator, ConnectionScheduler& scheduler,
+            const TransactionTable& transactions)
+      : host_(host),
+        store_(store),
+        replicator_(replicator),
+        scheduler_(scheduler),
+        transactions_(transactions) {}
 
   Step Answer(const PendingRequest& request, rpc::Response response);
   Step Succeed(const PendingRequest& request);
@@ -35,6 +40,7 @@ class Responder {
   ShardStore& store_;
   Replicator& replicator_;
   ConnectionScheduler& scheduler_;
+  const TransactionTable& transactions_;
   UnloggedAnswers unlogged_answers_;
 };
 

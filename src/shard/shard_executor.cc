@@ -178,7 +178,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
     if (const Status status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
         !status.ok()) {
-      participant_.EndTransaction(*transaction);
+      participant_.AbortTransaction(*transaction, "one of its writes could not be stored");
       return responder_.Fail(request, status);
     }
   }

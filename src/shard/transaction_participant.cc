@@ -125,6 +125,11 @@ void TransactionParticipant::EndTransaction(Transaction& transaction) {
   queues_.RequestWake();
 }
 
+void TransactionParticipant::AbortTransaction(Transaction& transaction, std::string_view cause) {
+  transactions_.Abort(transaction, cause);
+  queues_.RequestWake();
+}
+
 Step TransactionParticipant::RunCommit(const PendingRequest& request) {
   if (const auto step = responder_.AnswerRepeatedRequest(request)) return *step;
   const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
@@ -271,7 +276,10 @@ Step TransactionParticipant::RunAbort(const PendingRequest& request) {
 Step TransactionParticipant::RunResolve(const PendingRequest& request) {
   const rpc::TransactionId& id = request.request.transaction();
   const std::shared_ptr<Transaction> transaction = transactions_.Find(id);
-  if (transaction && !transaction->is_prepared) EndTransaction(*transaction);
+  if (transaction && !transaction->is_prepared) {
+    AbortTransaction(*transaction,
+                     "a shard that had prepared it lost contact with its coordinator");
+  }
   rpc::Response response = MakeResponse(request.request.sequence());
   responder_.AddDecision(request, response);
   return responder_.Answer(request, std::move(response));
@@ -295,7 +303,7 @@ Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
   const size_t statement_count = transaction->GetLastWriteEnd().statement_count;
   if (statement_count < transaction->writes.size()) scheduler_.Invalidate(*transaction);
   if (const Status status = transaction->writes.Truncate(statement_count); !status.ok()) {
-    EndTransaction(*transaction);
+    AbortTransaction(*transaction, "a rollback to a savepoint failed");
     return responder_.Fail(request, status);
   }
   host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
@@ -309,7 +317,8 @@ std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
   if (transaction->write_ends.size() == request.request.write_count()) {
     return transaction;
   }
-  EndTransaction(*transaction);
+  AbortTransaction(*transaction,
+                   "the shard has a different number of its writes than the coordinator");
   return nullptr;
 }
 
@@ -367,7 +376,8 @@ void TransactionParticipant::AbortIdleTransactions() {
   for (const auto& [key, transaction] : transactions_.transactions()) {
     const int64_t idle_us = host_.GetRunningTimeUs() - transaction->last_active_time_us;
     if (!transaction->is_prepared && idle_us >= timeout_us && !queues_.running()) {
-      return EndTransaction(*std::shared_ptr(transaction));
+      return AbortTransaction(*std::shared_ptr(transaction),
+                              "it was idle for idle_transaction_timeout_ms");
     }
   }
 }
@@ -382,7 +392,9 @@ void TransactionParticipant::DropConnection(ConnectionId connection_id) {
   for (const auto& [key, transaction] : transactions) {
     if (transaction->connection_id != connection_id) continue;
     transaction->connection_id = 0;
-    if (!transaction->is_prepared) EndTransaction(*transaction);
+    if (!transaction->is_prepared) {
+      AbortTransaction(*transaction, "the connection from its coordinator was closed");
+    }
   }
 }
 

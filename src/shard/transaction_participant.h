@@ -29,7 +29,8 @@ class TransactionParticipant {
 
   // Only `request_bytes`, the size of the statement as it was sent, counts against the limit.
   Status AddWrite(Transaction& transaction, storage::LoggedWrite write, uint64_t request_bytes);
-  void EndTransaction(Transaction& transaction);
+  // See TransactionTable::Abort().
+  void AbortTransaction(Transaction& transaction, std::string_view cause);
 
   Step RunCommit(const PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
@@ -63,6 +64,7 @@ class TransactionParticipant {
   bool PollResolver() { return resolver_.Poll(); }
 
  private:
+  void EndTransaction(Transaction& transaction);
   Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
                          const Status& replay_status);
   // Returns the request's transaction if it is open and has the expected number of writes.

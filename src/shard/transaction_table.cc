@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace kintsugi::shard {
+namespace {
+
+constexpr size_t kMaxAbortRecordCount = 256;
+
+}  // namespace
 
 std::shared_ptr<Transaction> TransactionTable::Find(const rpc::TransactionId& id) const {
   const auto found = transactions_.find(MakeTransactionKey(id));
@@ -23,6 +28,26 @@ void TransactionTable::End(Transaction& transaction) {
   for (const uint64_t key_hash : transaction.key_hashes) key_holders_.erase(key_hash);
   if (transaction.locks_shard) shard_holder_ = nullptr;
   transactions_.erase(transaction.key());
+}
+
+void TransactionTable::Abort(Transaction& transaction, std::string_view cause) {
+  if (transaction.has_ended) return;
+  if (recent_aborts_.size() == kMaxAbortRecordCount) {
+    max_discarded_start_time_us_ =
+        std::max(max_discarded_start_time_us_, recent_aborts_.front().start_time_us);
+    recent_aborts_.erase(recent_aborts_.begin());
+  }
+  recent_aborts_.push_back({transaction.key(), transaction.id.start_time_us(), cause});
+  End(transaction);
+}
+
+std::string_view TransactionTable::FindAbortCause(const rpc::TransactionId& id) const {
+  const auto record = std::ranges::find(recent_aborts_, MakeTransactionKey(id), &AbortRecord::key);
+  if (record != recent_aborts_.end()) return record->cause;
+  // A table lasts for one leadership.
+  return id.start_time_us() > max_discarded_start_time_us_
+             ? "the shard's leader changed or restarted"
+             : "the cause is no longer recorded";
 }
 
 std::vector<Transaction*> TransactionTable::FindBlockers(

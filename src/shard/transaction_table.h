@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "shard/replication_names.h"
@@ -61,6 +62,10 @@ class TransactionTable {
   std::shared_ptr<Transaction> Begin(const rpc::TransactionId& id, ConnectionId connection_id);
   // Releases the transaction's locks.
   void End(Transaction& transaction);
+  // Ends a transaction whose coordinator has not asked for that. `cause` must be a literal.
+  void Abort(Transaction& transaction, std::string_view cause);
+  // Explains why a transaction that has written to this shard is not in the table.
+  std::string_view FindAbortCause(const rpc::TransactionId& id) const;
 
   // Returns the transactions other than `requester` whose locks conflict with `key_hashes`. No keys
   // means the whole shard.
@@ -70,7 +75,15 @@ class TransactionTable {
   void Lock(Transaction& transaction, std::span<const uint64_t> key_hashes);
 
  private:
+  struct AbortRecord {
+    TransactionKey key;
+    int64_t start_time_us = 0;
+    std::string_view cause;
+  };
+
   Map transactions_;
+  std::vector<AbortRecord> recent_aborts_;
+  int64_t max_discarded_start_time_us_ = INT64_MIN;  // Of the older AbortRecords.
   absl::flat_hash_map<uint64_t, Transaction*> key_holders_;
   Transaction* shard_holder_ = nullptr;
 };

@@ -35,9 +35,9 @@ void PeerNetwork::HandleRestart(NodeId node_id) {
   link.reconnect_time_us = 0;
 }
 
-void PeerNetwork::FailPeer(NodeId node_id, const std::string& reason) {
+void PeerNetwork::FailPeer(NodeId node_id, const std::string& reason, shard::Evidence evidence) {
   if (const auto found = links_.find(node_id); found != links_.end())
-    FailLink(found->second, reason);
+    FailLink(found->second, reason, evidence);
 }
 
 void PeerNetwork::Suspect(NodeId node_id) {
@@ -241,7 +241,7 @@ void PeerNetwork::ResetLink(Link& link) {
   link.lease_expiry_us = 0;
 }
 
-void PeerNetwork::FailLink(Link& link, const std::string& reason) {
+void PeerNetwork::FailLink(Link& link, const std::string& reason, shard::Evidence evidence) {
   const bool was_opened = link.channel && link.channel->was_opened();
   if (was_opened) {
     LOG_WARNING("lost a peer", "peer", link.channel->peer_name(), "reason", reason);
@@ -251,7 +251,7 @@ void PeerNetwork::FailLink(Link& link, const std::string& reason) {
   // A peer that was only suspected rejoins at once, so only a failed attempt delays the next.
   link.reconnect_time_us = was_opened ? 0 : host_.GetRunningTimeUs() + kReconnectDelayUs;
   placements_.VisitAll([&](shard::Placement& placement) {
-    placement.HandlePeerFailure(link.node_id, cause);
+    placement.HandlePeerFailure(link.node_id, cause, evidence);
     return placement.GetPeerNodeId() == link.node_id ||
            placement.config().repair().target_node_id() == link.node_id;
   });

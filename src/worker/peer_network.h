@@ -35,7 +35,7 @@ class PeerNetwork : public replication::PeerTransport {
   // Drops the link to a process that has been replaced.
   void HandleRestart(NodeId node_id);
   // Removes `node_id` from the shards that it shares with this worker.
-  void FailPeer(NodeId node_id, const std::string& reason);
+  void FailPeer(NodeId node_id, const std::string& reason, shard::Evidence evidence);
   // Probes `node_id` if this worker has a link to it.
   void Suspect(NodeId node_id);
   // Call it repeatedly while the primary holds `node_id` to be down. It may have lost only its link
@@ -96,7 +96,8 @@ class PeerNetwork : public replication::PeerTransport {
   bool SendBatch(Link& link);
   void HandleReply(Link& link, std::string_view message);
   static void ResetLink(Link& link);
-  void FailLink(Link& link, const std::string& reason);
+  void FailLink(Link& link, const std::string& reason,
+                shard::Evidence evidence = shard::Evidence::kConfirmed);
   void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
   rpc::PeerReply* FindReply(replication::ConnectionId connection_id);
 

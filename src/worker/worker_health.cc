@@ -4,6 +4,7 @@ namespace kintsugi::worker {
 namespace {
 
 constexpr int64_t kDiskTestIntervalUs = 5 * kMicrosecondsPerMillisecond;
+constexpr int64_t kTransactionHoldTimeoutUs = kMicrosecondsPerSecond;
 constexpr const char* kSuspicionReason = "its worker is suspected";
 
 std::vector<health::Endpoint> MakeEndpoints(
@@ -28,27 +29,49 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, Contr
                       control.FollowPrimary(announcement.term(),
                                             {announcement.node_name(), announcement.address()});
                     }}),
+      hold_timer_(host.loop()),
       disk_test_timer_(host.loop()) {}
 
 void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.has_health() || !update.coordinators().empty()) UpdateTopology(update);
-  if (update.has_health()) {
-    // Of two suspected workers, neither removes the other.
-    const std::set<NodeId> handled_ids = IsSuspected() ? std::set<NodeId>() : suspected_ids_;
-    const auto& node_ids = update.health().suspected_node_ids();
-    suspected_ids_ = {node_ids.begin(), node_ids.end()};
-    TestDiskWhileSuspected();
-    for (const NodeId node_id : suspected_ids_) {
-      if (IsSuspected() || handled_ids.contains(node_id)) continue;
-      peers_.FailPeer(node_id, kSuspicionReason);
-    }
-  }
-  if (suspected_ids_.empty() || IsSuspected()) return;
+  if (update.has_health()) UpdateSuspects(update.health());
+  if (suspects_.empty() || IsSuspected()) return;
   for (const rpc::ShardConfig& config : update.shards()) {
     shard::Placement* placement = placements_.FindAndPoll(config.shard_id());
-    if (placement == nullptr || !suspected_ids_.contains(placement->GetPeerNodeId())) continue;
-    placement->HandlePeerFailure(placement->GetPeerNodeId(), kSuspicionReason);
+    if (placement == nullptr) continue;
+    const auto suspect = suspects_.find(placement->GetPeerNodeId());
+    if (suspect == suspects_.end()) continue;
+    placement->HandlePeerFailure(suspect->first, kSuspicionReason, suspect->second);
   }
+}
+
+void WorkerHealth::UpdateSuspects(const rpc::HealthConfig& config) {
+  // Of two suspected workers, neither removes the other.
+  const bool was_suspected = IsSuspected();
+  const Suspects previous = was_suspected ? Suspects() : suspects_;
+  suspects_.clear();
+  for (const NodeId id : config.suspected_node_ids()) suspects_[id] = shard::Evidence::kSuspicion;
+  for (const NodeId id : config.confirmed_node_ids()) suspects_[id] = shard::Evidence::kConfirmed;
+  const Suspects current = IsSuspected() ? Suspects() : suspects_;
+
+  TestDiskWhileSuspected();
+  if (IsSuspected() != was_suspected) HoldNewTransactions(IsSuspected());
+  placements_.VisitAll([&](shard::Placement& placement) {
+    if (!current.contains(placement.GetPeerNodeId())) placement.HandlePeerRecovery();
+    return false;
+  });
+  for (const auto& [node_id, evidence] : current) {
+    if (previous.contains(node_id) && previous.at(node_id) == evidence) continue;
+    peers_.FailPeer(node_id, kSuspicionReason, evidence);
+  }
+}
+
+void WorkerHealth::HoldNewTransactions(bool should_hold) {
+  placements_.VisitAll([&](shard::Placement& placement) {
+    return placement.leader() != nullptr && placement.leader()->HoldNewTransactions(should_hold);
+  });
+  if (!should_hold) return hold_timer_.Cancel();
+  hold_timer_.Start(kTransactionHoldTimeoutUs, [this] { HoldNewTransactions(false); });
 }
 
 void WorkerHealth::UpdateTopology(const rpc::PrimaryMessage& update) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "health/monitor.h"
@@ -24,17 +24,24 @@ class WorkerHealth {
   void ApplyUpdate(const rpc::PrimaryMessage& update);
 
  private:
+  using Suspects = std::map<NodeId, shard::Evidence>;
+
+  void UpdateSuspects(const rpc::HealthConfig& config);
+  // A follower takes over from a suspected leader once that has no open transaction. So the leaders
+  // delay new ones, for a limited time because the open ones may be long.
+  void HoldNewTransactions(bool should_hold);
   void UpdateTopology(const rpc::PrimaryMessage& update);
   // A suspected worker has no traffic that would show whether its disk has recovered.
   void TestDiskWhileSuspected();
-  bool IsSuspected() const { return suspected_ids_.contains(host_.cluster().own_node_id); }
+  bool IsSuspected() const { return suspects_.contains(host_.cluster().own_node_id); }
 
   replication::Host& host_;
   PeerNetwork& peers_;
   PlacementTable& placements_;
   health::Monitor monitor_;
   health::Monitor::Topology topology_;
-  std::set<NodeId> suspected_ids_;
+  Suspects suspects_;
+  Timer hold_timer_;
   Timer disk_test_timer_;
 };
 

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulator/session.h"
 
@@ -11,6 +11,9 @@ constexpr int64_t kStalledDiskSlowdown = 400'000;
 // A simulated cluster whose only shard holds one plain table.
 class FailureDetectionTest : public testing::Test {
  protected:
+  explicit FailureDetectionTest(bool tests_detector = false)
+      : cluster_(&scheduler_, &verdict_, tests_detector) {}
+
   void SetUp() override {
     scheduler_.RunFor(5 * kMicrosecondsPerSecond);
     ASSERT_TRUE(session_.QueryBlocking("CREATE TABLE items (id integer)").ok());
@@ -29,7 +32,7 @@ class FailureDetectionTest : public testing::Test {
 
   Scheduler scheduler_{1};
   Verdict verdict_;
-  Cluster cluster_{&scheduler_, &verdict_};
+  Cluster cluster_;
   Session session_{&cluster_, &verdict_, "client"};
   Machine* leader_ = nullptr;
   Machine* follower_ = nullptr;
@@ -60,6 +63,59 @@ TEST_F(FailureDetectionTest, LeaderKeepsTheFollowerIfItsOwnDiskStallsAfterItsLas
   scheduler_.RunFor(10 * kMicrosecondsPerSecond);
   session_.set_timeout_us(kMicrosecondsPerSecond);
   EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
+}
+
+// The shard's leader has an open transaction, and observers that report it within 100 ms.
+class SuspectedLeaderTest : public FailureDetectionTest {
+ protected:
+  SuspectedLeaderTest() : FailureDetectionTest(/*tests_detector=*/true) {}
+
+  void SetUp() override {
+    FailureDetectionTest::SetUp();
+    ASSERT_TRUE(transaction_.QueryBlocking("BEGIN").ok());
+    ASSERT_TRUE(transaction_.QueryBlocking("INSERT INTO items VALUES (2)").ok());
+  }
+
+  bool IsAnyWorkerSuspected() {
+    return std::ranges::any_of(cluster_.coordinators(), [](Machine* coordinator) {
+      return coordinator->process().loop().metrics().GetValue("kintsugi_workers_suspected") > 0;
+    });
+  }
+  void RunUntilSuspected() {
+    for (int time_ms = 0; time_ms < 1000 && !IsAnyWorkerSuspected(); ++time_ms) {
+      scheduler_.RunFor(kMicrosecondsPerMillisecond);
+    }
+    ASSERT_TRUE(IsAnyWorkerSuspected());
+    scheduler_.RunFor(20 * kMicrosecondsPerMillisecond);
+  }
+
+  Session transaction_{&cluster_, &verdict_, "transaction"};
+};
+
+TEST_F(SuspectedLeaderTest, ShortPauseAbortsNoTransaction) {
+  leader_->AdjustCondition(&Machine::Conditions::pause_count, 1);
+  RunUntilSuspected();
+  leader_->AdjustCondition(&Machine::Conditions::pause_count, -1);
+  scheduler_.RunFor(kMicrosecondsPerSecond);
+  EXPECT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
+}
+
+TEST_F(SuspectedLeaderTest, SlowLeaderIsRemovedAsSoonAsItsTransactionHasCommitted) {
+  cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
+  RunUntilSuspected();
+  EXPECT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  scheduler_.RunFor(100 * kMicrosecondsPerMillisecond);
+  EXPECT_THAT(ListActivePlacements().rows,
+              testing::Contains(testing::ElementsAre(follower_->name(), "t")));
+}
+
+TEST_F(SuspectedLeaderTest, IdleTransactionDoesNotKeepASlowLeader) {
+  cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
+  RunUntilSuspected();
+  scheduler_.RunFor(11 * leader_->config().failure_timeout_ms * kMicrosecondsPerMillisecond);
+  EXPECT_THAT(transaction_.QueryBlocking("INSERT INTO items VALUES (3)").message,
+              testing::HasSubstr("the shard's leader changed"));
 }
 
 }  // namespace

@@ -126,13 +126,11 @@ void Primary::LogPlacementEvents(const Changes& changes) {
 }
 
 void Primary::UpdateSuspicions() {
-  const std::vector<NodeId> changed_ids =
+  const SuspicionTracker::Outcome outcome =
       suspicions_.Update(!planner_ || planner_->degraded_count() > 0);
-  if (changed_ids.empty()) return;
-  workers_.SendHealthConfigs();
-  for (const NodeId id : changed_ids) {
-    if (planner_ && !context_.suspected_ids.contains(id)) planner_->HandleRecovery(id);
-  }
+  if (outcome.is_changed) workers_.SendHealthConfigs();
+  if (!planner_) return;
+  for (const NodeId id : outcome.recovered_ids) planner_->HandleRecovery(id);
 }
 
 void Primary::Tick() {

@@ -6,7 +6,9 @@
 namespace kintsugi::metadata {
 
 SuspicionTracker::SuspicionTracker(PrimaryContext& context, const health::Reports& reports)
-    : context_(context), reports_(reports) {
+    : context_(context),
+      reports_(reports),
+      arbiter_(context.config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
   UpdateWorkers();
   Update(/*has_degraded_shards=*/true);
 }
@@ -15,19 +17,22 @@ void SuspicionTracker::UpdateWorkers() {
   std::vector<health::Arbiter::Worker> ring;
   for (const NodeId id : context_.GetPolicy().worker_ids()) {
     const Node& node = *context_.state().FindNode(id);
-    ring.push_back({id, node.incarnation, node.rack, node.is_up});
+    ring.push_back(
+        {id, node.incarnation, node.rack, node.is_up, std::string(health::GetHost(node.address))});
   }
   arbiter_.SetWorkers(ring);
 }
 
-std::vector<NodeId> SuspicionTracker::Update(bool has_degraded_shards) {
+SuspicionTracker::Outcome SuspicionTracker::Update(bool has_degraded_shards) {
+  const std::set<NodeId> previously_confirmed_ids = arbiter_.confirmed_ids();
   arbiter_.set_has_degraded_shards(has_degraded_shards);
   arbiter_.Update(reports_, context_.GetTimeUs());
-  std::vector<NodeId> changed_ids;
+  Outcome outcome;
   std::erase_if(context_.suspected_ids, [&](NodeId id) {
     if (arbiter_.suspects().contains(id)) return false;
     LOG_INFO("worker is no longer suspected", "worker", context_.state().GetNodeName(id));
-    changed_ids.push_back(id);
+    outcome.recovered_ids.push_back(id);
+    outcome.is_changed = true;
     return true;
   });
   for (const auto& [id, symptom] : arbiter_.suspects()) {
@@ -36,11 +41,16 @@ std::vector<NodeId> SuspicionTracker::Update(bool has_degraded_shards) {
     LOG_INFO("worker is suspected", "worker", context_.state().GetNodeName(id), "symptom",
              health::Symptom_Name(symptom));
     context_.metrics.suspicions.Add();
-    changed_ids.push_back(id);
+    outcome.is_changed = true;
   }
-  if (!changed_ids.empty()) context_.policy.reset();
+  for (const NodeId id : arbiter_.confirmed_ids()) {
+    if (previously_confirmed_ids.contains(id)) continue;
+    LOG_INFO("suspicion is confirmed", "worker", context_.state().GetNodeName(id));
+    outcome.is_changed = true;
+  }
+  if (outcome.is_changed) context_.policy.reset();
   context_.metrics.workers_suspected.Set(std::ssize(context_.suspected_ids));
-  return changed_ids;
+  return outcome;
 }
 
 rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
@@ -54,6 +64,8 @@ rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
   }
   config.mutable_suspected_node_ids()->Add(context_.suspected_ids.begin(),
                                            context_.suspected_ids.end());
+  config.mutable_confirmed_node_ids()->Add(arbiter_.confirmed_ids().begin(),
+                                           arbiter_.confirmed_ids().end());
   return config;
 }
 

@@ -10,12 +10,16 @@ namespace kintsugi::metadata {
 // Runs the primary's health::Arbiter, and keeps PrimaryContext::suspected_ids current.
 class SuspicionTracker {
  public:
+  struct Outcome {
+    bool is_changed = false;  // The result of MakeHealthConfig().
+    std::vector<NodeId> recovered_ids;
+  };
+
   SuspicionTracker(PrimaryContext& context, const health::Reports& reports);
 
   // Call it after each change of a node, and then call Update().
   void UpdateWorkers();
-  // Returns the workers whose suspicion has begun or ended.
-  std::vector<NodeId> Update(bool has_degraded_shards);
+  Outcome Update(bool has_degraded_shards);
   rpc::HealthConfig MakeHealthConfig(NodeId worker_id) const;
 
  private:

@@ -13,16 +13,17 @@ using testing::Key;
 class ArbiterTest : public testing::Test {
  protected:
   ArbiterTest() {
-    for (NodeId id = 1; id <= 6; ++id) ring_.push_back({id, 1, std::to_string(id % 3), true});
+    for (NodeId id = 1; id <= 6; ++id)
+      ring_.push_back({id, 1, std::to_string(id % 3), true, std::to_string(id)});
     arbiter_.SetWorkers(ring_);
   }
 
-  void AddFinding(NodeId observer_id, NodeId subject_id) {
+  void AddFinding(NodeId observer_id, NodeId subject_id, Symptom symptom = PACKET_LOSS) {
     reports_[observer_id].set_sender_incarnation(1);
     Finding& finding = *reports_[observer_id].mutable_report()->add_findings();
     finding.set_node_id(subject_id);
     finding.set_incarnation(1);
-    finding.set_symptom(PACKET_LOSS);
+    finding.set_symptom(symptom);
   }
   // Both ends of each of the worker's links report it.
   void FailLinks(NodeId node_id) {
@@ -37,7 +38,7 @@ class ArbiterTest : public testing::Test {
   }
 
   std::vector<Arbiter::Worker> ring_;
-  Arbiter arbiter_;
+  Arbiter arbiter_{/*failure_timeout_us=*/300'000};
   Reports reports_;
   int64_t now_us_ = 0;
 };
@@ -55,6 +56,39 @@ TEST_F(ArbiterTest, SuspectsTheFaultyRackAndNotThoseThatItReports) {
   FailLinks(4);
   UpdateAfter(1);
   EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1), Key(4)));
+}
+
+TEST_F(ArbiterTest, ConfirmsSilenceAfterTheFailureTimeout) {
+  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 1, SILENCE);
+  UpdateAfter(1000);
+  UpdateAfter(299);
+  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
+  UpdateAfter(1);
+  EXPECT_THAT(arbiter_.confirmed_ids(), ElementsAre(1));
+  reports_.clear();
+  UpdateAfter(1);
+  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
+}
+
+TEST_F(ArbiterTest, ConfirmsTheSilenceOfARackAtOnceUnlessItIsOneMachine) {
+  for (const NodeId observer_id : {2, 3, 5}) {
+    for (const NodeId subject_id : {1, 4}) AddFinding(observer_id, subject_id, SILENCE);
+  }
+  for (const size_t expected_count : {0, 2}) {
+    ring_[3].host = expected_count == 0 ? ring_[0].host : "other";
+    arbiter_.SetWorkers(ring_);
+    UpdateAfter(1);
+    EXPECT_EQ(arbiter_.confirmed_ids().size(), expected_count);
+  }
+}
+
+TEST_F(ArbiterTest, ConfirmsSlownessAfterTenFailureTimeouts) {
+  FailLinks(1);
+  UpdateAfter(1000);
+  UpdateAfter(2999);
+  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
+  UpdateAfter(1);
+  EXPECT_THAT(arbiter_.confirmed_ids(), ElementsAre(1));
 }
 
 TEST_F(ArbiterTest, SuspectsNobodyForAGeneralFault) {

@@ -66,6 +66,21 @@ TEST(PlacementProtocolTest, FollowerSealsWhenItProposesToTakeOver) {
   EXPECT_EQ(StepForProposal(follower), kNoProposal);
 }
 
+TEST(PlacementProtocolTest, SuspicionDefersTheTakeoverWhileTransactionsAreOpen) {
+  PlacementProtocol follower = MakeProtocol(kFollowerId);
+  follower.HandleLeaderFailure(kLeaderId, "suspected", Evidence::kSuspicion);
+  EXPECT_EQ(StepForProposal(follower, {.has_leader_transactions = true}), kNoProposal);
+  PlacementProtocol recovered = follower;
+  PlacementProtocol confirmed = follower;
+  EXPECT_EQ(StepForProposal(follower), Placements(kFollowerId, 0));
+  recovered.HandleLeaderRecovery();
+  EXPECT_EQ(StepForProposal(recovered), kNoProposal);
+  confirmed.HandleLeaderFailure(kLeaderId, "reset");
+  confirmed.HandleLeaderRecovery();
+  EXPECT_EQ(StepForProposal(confirmed, {.has_leader_transactions = true}),
+            Placements(kFollowerId, 0));
+}
+
 TEST(PlacementProtocolTest, SealLastsUntilTheEpochChanges) {
   PlacementProtocol follower = MakeProtocol(kFollowerId);
   follower.HandleLeaderFailure(kLeaderId, "reset");
