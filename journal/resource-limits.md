@@ -69,7 +69,8 @@ reverts the shard like the write path. Because each caller had to remember that,
 connection that nobody reverted as a fault, so another omission costs a failover and no data.
 
 The simulator now has that fault: `out_of_memory` fails random checks of the memory limit, and some runs lower the
-smallest refused allocation from 32 KiB to 1 KiB. With both defences removed, 10 of 24 seeds of `exceed_memory_limits` fail,
-when the follower's replay differs from the leader's result. The fault found one more bug, in 11 of 400 seeds: a refused
+smallest refused allocation from 32 KiB to 1 KiB. With both defences removed, 10 of 24 seeds of `exceed_memory_limits` fail.
+The symptom in all ten is a placement fault and no lost write, because the connection notices its skipped rollback at the next write.
+The fault found one more bug, in 11 of 400 seeds: a refused
 allocation in the `SAVEPOINT` or `RELEASE` around a write counted as a storage fault, and caused a failover. Our own
 statements are now exempt from the limit. After that, 300 seeds in which this fault was 85% of all faults were clean.
