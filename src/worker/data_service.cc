@@ -84,8 +84,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
     }
     const bool is_scan = request.key_hashes().empty() && !request.statement().sql().empty() &&
                          request.shard_id() != metadata::kPlainShardId;
-    shard::Placement* placement = is_scan ? placements_.FindAndPollForScan(request.shard_id())
-                                          : placements_.FindAndPoll(request.shard_id());
+    shard::Placement* placement = placements_.FindAndPollForRequest(request.shard_id(), is_scan);
     if (placement == nullptr) {
       Respond(connection_id, replication::MakeResponse(request.sequence(), rpc::WRONG_LEADER));
       continue;

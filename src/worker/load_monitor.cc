@@ -10,6 +10,8 @@ constexpr int64_t kActivityIntervalUs = 500 * kMicrosecondsPerMillisecond;
 // Reading the disk's counters takes up to 0.1 ms.
 constexpr uint64_t kSamplesPerDiskSample = 3;
 constexpr int64_t kSmoothedSampleCount = 64;
+// A pause of the whole machine says little about its load.
+constexpr int64_t kMaxReportedDelayUs = 20 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -43,6 +45,11 @@ void LoadMonitor::NoteActivity(uint64_t activity_count) {
   ScheduleSample();
 }
 
+int64_t LoadMonitor::TakeMeanDelayUs() {
+  const uint64_t count = sample_count_ - std::exchange(reported_sample_count_, sample_count_);
+  return std::exchange(unreported_delay_us_, 0) / std::max<int64_t>(count, 1);
+}
+
 void LoadMonitor::ScheduleSample() {
   timer_.Start(kSampleIntervalUs,
                [this, due_time_us = loop_.GetMonotonicTimeUs() + kSampleIntervalUs] {
@@ -53,6 +60,7 @@ void LoadMonitor::ScheduleSample() {
 void LoadMonitor::TakeSample(int64_t due_time_us) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t delay_us = std::max<int64_t>(now_us - due_time_us, 0);
+  unreported_delay_us_ += std::min(delay_us, kMaxReportedDelayUs);
   const DiskCounters previous = disk_counters_;
   if (++sample_count_ % kSamplesPerDiskSample == 0) {
     disk_counters_ = file_system_.ReadDiskCounters(data_directory_);

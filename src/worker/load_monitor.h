@@ -15,6 +15,8 @@ class LoadMonitor {
 
   // `activity_count` is the number of requests and log syncs so far.
   void NoteActivity(uint64_t activity_count);
+  // Returns the mean queueing delay since the last call, or 0 without foreground work.
+  int64_t TakeMeanDelayUs();
 
  private:
   void ScheduleSample();
@@ -32,6 +34,8 @@ class LoadMonitor {
   uint64_t activity_count_ = 0;
   int64_t activity_time_us_ = 0;
   uint64_t sample_count_ = 0;
+  uint64_t reported_sample_count_ = 0;
+  int64_t unreported_delay_us_ = 0;
   bool is_sampling_ = false;
   DiskCounters disk_counters_;
   Timer timer_;

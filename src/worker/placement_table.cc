@@ -13,6 +13,9 @@ const ShrinkableLimit<size_t> kMaxPollsPerFlush("placement_table.max_polls_per_f
 constexpr int64_t kMaxPollingTimeUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxPollingWork = 200'000;
 constexpr size_t kMaxCloseAttemptCount = 16;
+constexpr double kRateWeight = 0.5;
+// The primary moves no leadership away from a worker with a shorter delay.
+constexpr uint32_t kMinShardReportDelayUs = 1000;
 
 }  // namespace
 
@@ -23,6 +26,8 @@ PlacementTable::PlacementTable(replication::Host& host, Scheduler& scheduler,
       scheduler_(scheduler),
       directory_(std::move(directory)),
       handlers_(std::move(handlers)),
+      leader_count_(host.loop().metrics().AddGauge("kintsugi_worker_leaders",
+                                                   "Shards that this worker leads.")),
       unclaimed_file_shard_ids_(directory_->initial_shard_ids().begin(),
                                 directory_->initial_shard_ids().end()) {}
 
@@ -36,10 +41,13 @@ shard::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
   return Find(shard_id);
 }
 
-shard::Placement* PlacementTable::FindAndPollForScan(ShardId shard_id) {
+shard::Placement* PlacementTable::FindAndPollForRequest(ShardId shard_id, bool is_scan) {
   Slot* slot = FindSlot(shard_id);
   if (slot == nullptr) return nullptr;
-  if (!std::exchange(slot->is_scan_scheduled, true)) scan_queue_.push_back(shard_id);
+  ++slot->request_count;
+  if (!std::exchange(is_scan ? slot->is_scan_scheduled : slot->is_poll_scheduled, true)) {
+    (is_scan ? scan_queue_ : poll_queue_).push_back(shard_id);
+  }
   scheduler_.RequestFlush();
   return &slot->placement;
 }
@@ -212,6 +220,24 @@ void PlacementTable::AddShardSizes(rpc::WorkerMessage& message) {
     }
     return true;
   });
+}
+
+void PlacementTable::AddRequestRates(rpc::LoadReport& report) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  const int64_t elapsed_us = std::max<int64_t>(now_us - std::exchange(rate_time_us_, now_us), 1);
+  int64_t leader_count = 0;
+  for (const auto& [shard_id, slot] : slots_) {
+    const double latest_rate = 1e6 * std::exchange(slot->request_count, 0) / elapsed_us;
+    slot->requests_per_second += (latest_rate - slot->requests_per_second) * kRateWeight;
+    if (slot->placement.leader() == nullptr) continue;
+    ++leader_count;
+    const auto rate = static_cast<uint32_t>(slot->requests_per_second);
+    report.set_requests_per_second(report.requests_per_second() + rate);
+    if (rate == 0 || report.loop_delay_us() < kMinShardReportDelayUs) continue;
+    report.add_shard_ids(shard_id);
+    report.add_shard_requests_per_second(rate);
+  }
+  leader_count_.Set(leader_count);
 }
 
 PlacementTable::Slot* PlacementTable::FindSlot(ShardId shard_id) {

@@ -30,9 +30,9 @@ class PlacementTable {
   shard::Placement* Find(ShardId shard_id);
   // Returns the placement, if there is one, and schedules its poll.
   shard::Placement* FindAndPoll(ShardId shard_id);
-  // The same for a request without keys. Hundreds may arrive together and each use its whole work
-  // budget, so their polls have their own queue.
-  shard::Placement* FindAndPollForScan(ShardId shard_id);
+  // The same, and counts a request. Hundreds of scans may arrive together and each use its whole
+  // work budget, so their polls have their own queue.
+  shard::Placement* FindAndPollForRequest(ShardId shard_id, bool is_scan);
   // Returns the placement with the lowest shard id above `shard_id`, or null.
   shard::Placement* FindNext(ShardId shard_id);
   size_t size() const { return slots_.size(); }
@@ -74,6 +74,8 @@ class PlacementTable {
   void AddFaults(rpc::WorkerFaults& faults) const;
   // Adds the sizes of led shards that may have changed since the last call.
   void AddShardSizes(rpc::WorkerMessage& message);
+  // Requires the report's loop_delay_us.
+  void AddRequestRates(rpc::LoadReport& report);
 
  private:
   struct Slot {
@@ -83,6 +85,8 @@ class PlacementTable {
 
     shard::Placement placement;
     std::unique_ptr<repair::Source> source;
+    uint32_t request_count = 0;  // Since the last AddRequestRates().
+    double requests_per_second = 0;
     bool is_poll_scheduled = false;
     bool is_scan_scheduled = false;
     bool is_tick_scheduled = false;
@@ -112,6 +116,7 @@ class PlacementTable {
   Scheduler& scheduler_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   Handlers handlers_;
+  Metric& leader_count_;
 
   std::map<ShardId, std::unique_ptr<Slot>> slots_;
   absl::flat_hash_map<ShardId, Slot*> slot_index_;
@@ -131,6 +136,7 @@ class PlacementTable {
   std::deque<ShardId> open_shard_ids_;
   std::set<ShardId> resized_shard_ids_;
   std::set<ShardId> source_shard_ids_;
+  int64_t rate_time_us_ = 0;
 };
 
 }  // namespace kintsugi::worker

@@ -222,6 +222,8 @@ void WorkerNode::SendHeartbeat() {
   message.set_free_disk_bytes(free_disk_bytes_.value());
   placements_.AddRepairReports(message);
   placements_.AddShardSizes(message);
+  message.mutable_load()->set_loop_delay_us(load_monitor_.TakeMeanDelayUs());
+  placements_.AddRequestRates(*message.mutable_load());
   archiver_.FillReport(*message.mutable_backup_report());
   restorer_.FillMessage(message);
   placements_.AddFaults(*message.mutable_faults());

@@ -146,6 +146,10 @@ void Balancer::RequestSwap(const Shard& shard) {
     has_postponed_swap_ = true;
     return;
   }
+  ProposeSwap(shard);
+}
+
+void Balancer::ProposeSwap(const Shard& shard) {
   Command command;
   command.mutable_swap_request()->set_shard_id(shard.id);
   command.mutable_swap_request()->set_node_id(shard.leader.node_id);
@@ -289,7 +293,8 @@ void Balancer::BalanceLeaders() {
       const Shard& shard = *state.FindShard(id);
       if (shard.leader.node_id == node_id &&
           loads_[node_id].leader_count >= loads_[shard.follower.node_id].leader_count + 2 &&
-          IsSettled(shard) && state.FindNode(shard.follower.node_id)->membership == MEMBER) {
+          IsSettled(shard) && state.FindNode(shard.follower.node_id)->membership == MEMBER &&
+          !load_model_.IsLoaded(shard.follower.node_id, context_.GetTimeUs())) {
         RequestSwap(shard);
         ++swap_count;
       }
@@ -297,9 +302,34 @@ void Balancer::BalanceLeaders() {
   }
 }
 
+void Balancer::HandleLoadReport(NodeId id, const rpc::LoadReport& report) {
+  const int64_t now_us = context_.GetTimeUs();
+  const bool was_loaded = load_model_.IsLoaded(id, now_us);
+  load_model_.RecordReport(id, report, now_us);
+  has_changes_ |= was_loaded && !load_model_.IsLoaded(id, now_us);
+}
+
+void Balancer::ShedLoad() {
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us - shed_at_us_ < kRoundIntervalUs || !context_.IsApplied(ticket_)) return;
+  shed_at_us_ = now_us;
+  decided_shard_ids_.clear();
+  const State& state = context_.state();
+  const auto find_follower = [&](NodeId leader_id, ShardId shard_id) -> NodeId {
+    const Shard* shard = state.FindShard(shard_id);
+    if (shard == nullptr || shard->leader.node_id != leader_id || !IsSettled(*shard)) return 0;
+    const NodeId id = shard->follower.node_id;
+    return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id : 0;
+  };
+  for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower)) {
+    ProposeSwap(*state.FindShard(id));
+  }
+}
+
 void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
+  if (context_.config.balance_leaders) ShedLoad();
   const bool has_work = has_changes_ || has_postponed_swap_;
   if (now_us - ran_at_us_ < (has_work ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
       !context_.IsApplied(ticket_)) {

@@ -6,19 +6,21 @@
 #include <vector>
 
 #include "metadata/primary/context.h"
+#include "metadata/primary/load_model.h"
 
 namespace kintsugi::metadata {
 
 // Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
 // gives returned workers their displaced placements back, separates placements that share a rack or
 // a machine, evens out placement counts while a rebalance lasts, and evens out leader counts. It
-// starts a rebalance itself if a returned worker stays short of placements. All but draining wait
-// until repairs have finished.
+// starts a rebalance itself if a returned worker stays short of placements. It moves leaderships
+// away from overloaded workers. All but that and draining wait until repairs have finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
 
   void OnApplied(const Changes& changes);
+  void HandleLoadReport(NodeId id, const rpc::LoadReport& report);
   void Tick(bool are_repairs_pending, bool are_moves_pending);
 
  private:
@@ -34,6 +36,7 @@ class Balancer {
   bool SeparateRacks();
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
+  void ShedLoad();
   void RecordAbsentWorkers();
   // Forgets the absent workers that are back, and returns whether one has too few placements.
   bool CheckReturnedWorkers();
@@ -52,6 +55,7 @@ class Balancer {
   // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
   // received its share of leaderships in this round.
   void RequestSwap(const Shard& shard);
+  void ProposeSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 
   PrimaryContext& context_;
@@ -60,6 +64,8 @@ class Balancer {
   std::set<ShardId> decided_shard_ids_;         // In this round.
   std::map<NodeId, int64_t> promotion_counts_;  // In this round.
   std::set<NodeId> absent_worker_ids_;          // Down or suspended since the last check.
+  LoadModel load_model_;
+  int64_t shed_at_us_ = 0;
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
   bool has_postponed_swap_ = false;

@@ -196,6 +196,7 @@ void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
 void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message) {
   const State& state = context_.state();
   if (planner_) planner_->HandleWorkerMessage(node_id);
+  if (balancer_ && message.has_load()) balancer_->HandleLoadReport(node_id, message.load());
   for (const rpc::ShardSize& size : message.shard_sizes()) {
     const Shard* shard = state.FindShard(size.shard_id());
     if (shard != nullptr && shard->IsActiveOn(node_id)) *new_observations_.add_shard_sizes() = size;
