@@ -56,6 +56,12 @@ placement, and repair the second. Shard ids are kept, because replay mixes them 
 - The workload's ledger showed half a transfer before any restore. A deciding leader delivered an uncommitted decision after 3 s without its follower and the primary. It now waits for the commit.
 - The first scenarios for that cut the coordinator's power as it sent `COMMIT`, which also dropped the packet, so they caught no mutation.
 
+## A trial from the docs
+
+We ran the procedures for a backup, an undone `DELETE` and expiry on two local clusters, with only the commands of the docs. All worked, and
+three things were missing. A restore to a time one second earlier was refused, and the docs said to choose another time, where waiting
+was enough. The directory has mode 0700, so machines that share it need one user id. Copying rows back had no command.
+
 ## Expiry
 
 | option | result |

@@ -15,6 +15,7 @@ from accounts import INITIAL_BALANCE, TransferLoad, create_accounts, find_violat
 from harness import run_kintsugi, wait_until
 
 ACCOUNT_COUNT = 200
+MAX_LOSS_INTERVAL = datetime.timedelta(seconds=5)
 
 
 def start_backup(cluster, directory, options=""):
@@ -130,17 +131,58 @@ def test_restore_under_load_through_a_rack_loss_conserves_totals(start_cluster, 
         source.kill("rack-1", primary)
         record_cut()
         source.wait_for_redundancy("rack-1", coordinator=survivor)
+    cuts.append((datetime.datetime.now(datetime.timezone.utc), load.outcomes))
+    source.query("DELETE FROM ledger", coordinator=survivor)
     wait_for_backup(source, survivor)
     source.stop()
     assert "All 13 shards can be restored" in run_kintsugi("backup", "verify", tmp_path).stdout
 
-    for target_time, outcomes in [*cuts, (None, load.outcomes)]:
+    for target_time, outcomes in cuts:
         target = start_cluster(coordinators=1, workers=2, racks=2)
         restore_cluster(target, tmp_path, target_time)
         balances = dict(target.query("SELECT id, balance FROM accounts"))
         assert find_violations(outcomes, balances, target.query("SELECT * FROM ledger")) == []
         assert sum(balances.values()) == ACCOUNT_COUNT * INITIAL_BALANCE
         target.stop()
+
+
+def destroy_placements(cluster, shard_id):
+    """Kills the shard's workers, deletes their data, and returns their names."""
+    names = [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s", [shard_id])]
+    cluster.kill(*names)
+    for name in names:
+        shutil.rmtree(cluster.get_node(name)["data_directory"])
+    return names
+
+
+def preview_shard_restore(cluster, shard_id):
+    """Returns the time before which the restore promises to keep every acknowledged write."""
+    description = cluster.query_value("SELECT kintsugi.restore_shard(%s)", [shard_id])
+    assert "Nothing was changed" in description and "may be lost" in description
+    return datetime.datetime.fromisoformat(
+        re.search(r"acknowledged before (.*?\+00)", description)[1])
+
+
+def test_shard_destroyed_under_writes_loses_only_its_last_seconds(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, racks=4)
+    create_notes(cluster, shard_count=1)
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('notes', 1)")
+    end_time = start_backup(cluster, tmp_path) + MAX_LOSS_INTERVAL * 1.5
+    acknowledgement_times = []
+    with cluster.connect() as connection:
+        while not acknowledgement_times or acknowledgement_times[-1] < end_time:
+            connection.execute("INSERT INTO notes VALUES (%s)", [-len(acknowledgement_times)])
+            acknowledgement_times.append(datetime.datetime.now(datetime.timezone.utc))
+    destroy_placements(cluster, shard_id)
+    wait_until(lambda: len(cluster.query("SELECT 1 FROM kintsugi.nodes WHERE NOT is_up")) == 2)
+
+    kept_until = preview_shard_restore(cluster, shard_id)
+    assert kept_until >= acknowledgement_times[-1] - MAX_LOSS_INTERVAL
+    query_with_timeout(cluster, "SELECT kintsugi.restore_shard(%s, confirm => true)", [shard_id])
+    indexes = [index for index, in cluster.query("SELECT -id FROM notes WHERE id <= 0 ORDER BY 1")]
+    assert indexes == list(range(len(indexes)))
+    assert all(lost_time >= kept_until for lost_time in acknowledgement_times[len(indexes):])
 
 
 @pytest.mark.parametrize("workers_return", [False, True])
@@ -155,19 +197,12 @@ def test_shard_whose_two_disks_were_destroyed_comes_back(start_cluster, tmp_path
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match="needs no restore"):
         cluster.query("SELECT kintsugi.restore_shard(%s, confirm => true)", [shard_id])
 
-    names = [name for name, in cluster.query(
-        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s", [shard_id])]
-    cluster.kill(*names)
-    for name in names:
-        shutil.rmtree(cluster.get_node(name)["data_directory"])
+    names = destroy_placements(cluster, shard_id)
     if workers_return:
         cluster.start_node(*names)
     wait_until(lambda: cluster.query_value(
         "SELECT count(*) FROM kintsugi.nodes WHERE NOT is_up") == (0 if workers_return else 2))
-    description = cluster.query_value("SELECT kintsugi.restore_shard(%s)", [shard_id])
-    assert "Nothing was changed" in description and "may be lost" in description
-    kept_until = re.search(r"acknowledged before (.*?\+00)", description)[1]
-    assert datetime.datetime.fromisoformat(kept_until) >= archived_time
+    assert preview_shard_restore(cluster, shard_id) >= archived_time
     assert not cluster.query_value("SELECT is_available FROM kintsugi.shards WHERE shard_id = %s",
                                    [shard_id])
 
