@@ -1,6 +1,7 @@
 // Catalog changes, co-location groups and sequences.
 #include <algorithm>
 
+#include "catalog/sequence_values.h"
 #include "metadata/client.h"
 #include "metadata/legacy_schema.h"
 #include "metadata/schema_history.h"
@@ -189,17 +190,9 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
   if (sequence == nullptr) return MakeUndefinedSequenceError(reservation.sequence_id());
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
   const __int128_t increment = sequence->increment();
-  const bool is_ascending = increment > 0;
-  const __int128_t limit = is_ascending ? sequence->maximum() : sequence->minimum();
-  __int128_t first = counter.last_value + (counter.is_called ? increment : 0);
-  if (is_ascending ? first > limit : first < limit) {
-    if (!sequence->is_cyclic()) {
-      return MakeError(
-          sqlstate::kSequenceLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
-          is_ascending ? "maximum" : "minimum", sequence->name(), static_cast<int64_t>(limit));
-    }
-    first = is_ascending ? sequence->minimum() : sequence->maximum();
-  }
+  const __int128_t limit = increment > 0 ? sequence->maximum() : sequence->minimum();
+  ASSIGN_OR_RETURN(const __int128_t first,
+                   catalog::GetNextValue(*sequence, counter.last_value, counter.is_called));
   __int128_t count =
       std::clamp<__int128_t>(reservation.value_count(), 1, (limit - first) / increment + 1);
   counter.last_value = static_cast<int64_t>(first + (count - 1) * increment);
@@ -214,11 +207,7 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
 Status StateMachine::ResetSequence(const SequenceReset& reset) {
   const catalog::Sequence* sequence = state_.catalog->FindSequence(reset.sequence_id());
   if (sequence == nullptr) return MakeUndefinedSequenceError(reset.sequence_id());
-  if (reset.value() < sequence->minimum() || reset.value() > sequence->maximum()) {
-    return MakeError(sqlstate::kNumericValueOutOfRange,
-                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})",
-                     reset.value(), sequence->name(), sequence->minimum(), sequence->maximum());
-  }
+  RETURN_IF_ERROR(catalog::CheckAssignedValue(*sequence, reset.value()));
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
   counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
   return {};

@@ -67,6 +67,25 @@ Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_
   return RunStatements(database, shard_id, statements, /*is_log_replay=*/false);
 }
 
+Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId shard_id,
+                                           const StatementList& statements,
+                                           const std::shared_ptr<storage::PagePool>& pool) {
+  StatementList new_statements;
+  RETURN_IF_ERROR(statements.VisitAll([&](rpc::LoggedStatement logged) -> Status {
+    if (logged.effect_digest() != 0) {
+      logged.clear_effect_digest();
+      const storage::ExecuteResult result = database.Replay(logged, {.random_salt = shard_id});
+      RETURN_IF_ERROR(result.status);
+      if (result.effect_digest == 0) {
+        return MakeError(sqlstate::kDataCorrupted, "a repeated write has changed no row");
+      }
+      logged.set_effect_digest(result.effect_digest);
+    }
+    return new_statements.Add(std::move(logged), pool);
+  }));
+  return new_statements;
+}
+
 Status ReplayPrepared(storage::Database& database, ShardId shard_id,
                       const PreparedTransaction& prepared) {
   return RunStatements(database, shard_id, prepared.statements, /*is_log_replay=*/false,

@@ -17,6 +17,12 @@ namespace kintsugi::replication {
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const StatementList& statements);
 
+// Runs `statements` without comparing their effect digests, which cover all columns and so change
+// when one is added. Returns them with their new digests.
+Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId shard_id,
+                                           const StatementList& statements,
+                                           const std::shared_ptr<storage::PagePool>& pool);
+
 // Runs the statements of `prepared`, as far as later migrations have left their tables.
 Status ReplayPrepared(storage::Database& database, ShardId shard_id,
                       const PreparedTransaction& prepared);

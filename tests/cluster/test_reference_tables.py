@@ -113,16 +113,14 @@ def test_reference_transactions_match_postgresql(cluster, postgres_url):
     """)
 
 
-def test_reference_and_shard_writes_do_not_mix(cluster):
-    writes = ["INSERT INTO depots VALUES (11, 'new')", "INSERT INTO parcels VALUES (1, 1)"]
+def test_reference_and_shard_writes_commit_together(cluster):
+    writes = ["INSERT INTO depots VALUES ({0}, 'new {0}')", "INSERT INTO parcels VALUES ({0}, 1)"]
     with cluster.connect() as connection:
         run_script(connection, SCHEMA.format(actions=""))
-        for first, second in (writes, writes[::-1]):
-            run_script(connection, f"BEGIN;\n {first};\n")
-            assert get_sqlstate(connection, second) == "0A000"
-            connection.execute("COMMIT")
+        for key, statements in ((11, writes), (12, writes[::-1])):
+            connection.execute("; ".join(statements).format(key))
     assert cluster.query("SELECT count(*) FROM depots UNION ALL SELECT count(*) FROM parcels "
-                         "ORDER BY 1") == [(0,), (10,)]
+                         "ORDER BY 1") == [(2,), (12,)]
 
 
 def test_concurrent_increments_are_all_applied(cluster):

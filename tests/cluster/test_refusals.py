@@ -102,7 +102,6 @@ def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
     ("DROP MATERIALIZED VIEW IF EXISTS routes", "materialized view"),
     ("ALTER TABLE depots ENABLE TRIGGER ALL", "ENABLE TRIGGER ALL"),
     ("ALTER TABLE depots FORCE ROW LEVEL SECURITY", "FORCE ROW LEVEL SECURITY"),
-    ("SET CONSTRAINTS ALL DEFERRED", "SET CONSTRAINTS"),
     ("CREATE FOREIGN DATA WRAPPER routes", "CREATE FOREIGN DATA WRAPPER"),
 ])
 def test_refusal_names_the_construct(kintsugi, reference, statement, construct):

@@ -318,12 +318,10 @@ def test_invalid_definitions_match_postgresql(cluster, postgres_url):
     "ALTER TABLE t DROP id",
     "ALTER TABLE t ADD b serial",
     "ALTER TABLE t ADD b float8 DEFAULT random()",
-    "ALTER TABLE t ALTER a TYPE text",
+    "ALTER TABLE t ALTER id TYPE text",
     "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
     "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t",
     "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES plain",
-    "BEGIN; INSERT INTO t VALUES (2); ALTER TABLE t ADD b int; COMMIT",
-    "BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2); COMMIT",
 ])
 def test_unsupported_statement_is_refused_without_effect(cluster, statement):
     with cluster.connect() as connection:

@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/shard_client.h"
+#include "coordinator/schema/pending_commit.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -186,19 +187,22 @@ Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,
     const metadata::Snapshot& metadata = *context_.snapshot();
     const bool is_behind =
         metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
-    const bool has_cascade =
-        HasCascade(*metadata.catalog, options.tables, CascadeStage::kCommitting) &&
-        KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
-    if (!is_behind && !has_cascade) co_return Status();
-    const int64_t timeout_ms = has_cascade && options.holds_shard_locks
+    // A statement's table locks exclude such a commit, but a transaction takes its locks later.
+    const bool has_commit = options.tables.empty() && HasPendingCommit(*metadata.catalog) &&
+                            KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
+    const bool is_half_committed =
+        has_commit || (HasCascade(*metadata.catalog, options.tables, CascadeStage::kCommitting) &&
+                       KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade"));
+    if (!is_behind && !is_half_committed) co_return Status();
+    const int64_t timeout_ms = is_half_committed && options.holds_shard_locks
                                    ? kLockHolderTimeoutMs
                                    : context_.config().request_timeout_ms;
     if (context_.loop().GetMonotonicTimeUs() - start_time_us >=
         timeout_ms * kMicrosecondsPerMillisecond) {
-      co_return MakeError(sqlstate::kSerializationFailure,
-                          "could not take a snapshot within {} ms: {}", timeout_ms,
-                          has_cascade ? "a cascade from a reference table has not been published"
-                                      : "this coordinator's metadata is behind the workers'");
+      co_return MakeError(
+          sqlstate::kSerializationFailure, "could not take a snapshot within {} ms: {}", timeout_ms,
+          is_half_committed ? "a reference write or schema change has not been published"
+                            : "this coordinator's metadata is behind the workers'");
     }
     CO_RETURN_IF_ERROR(co_await context_.WaitForMetadataChange(options.cancellation));
   }

@@ -258,6 +258,14 @@ Task<Status> Executor::Commit() {
   co_return co_await self.control.CommitTransaction();
 }
 
+Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_ids,
+                                      bool is_deferred) {
+  TransactionControl& control = implementation_->control;
+  const TransactionControl::StatementScope scope(control);
+  const Status status = co_await control.SetConstraints(std::move(constraint_ids), is_deferred);
+  co_return status.ok() ? status : control.FailStatement(status);
+}
+
 void Executor::Rollback() {
   implementation_->copy.reset();
   implementation_->control.EndTransaction();
@@ -303,8 +311,11 @@ Result<int64_t> Executor::GetLastSequenceValue() const {
 Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
                                         bool is_called) {
   SessionState& session = implementation_->session;
-  CO_RETURN_IF_ERROR(
-      co_await session.context.metadata().SetSequenceValue(sequence_id, value, is_called));
+  Task<Status> assignment =
+      session.schema_transaction.IsPrivateSequence(sequence_id)
+          ? session.schema_transaction.SetSequenceValue(sequence_id, value, is_called)
+          : session.context.metadata().SetSequenceValue(sequence_id, value, is_called);
+  CO_RETURN_IF_ERROR(co_await assignment);
   if (is_called) session.sequences.current_values[sequence_id] = value;
   co_return Status();
 }

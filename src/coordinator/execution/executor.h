@@ -98,6 +98,8 @@ class Executor {
   void Begin();
   // Ends the transaction whatever the result, which is 08007 if the outcome is unknown.
   Task<Status> Commit();
+  // SET CONSTRAINTS, for all deferrable constraints if `constraint_ids` is empty.
+  Task<Status> SetConstraints(std::vector<catalog::ObjectId> constraint_ids, bool is_deferred);
   // Returns at once; workers release the locks shortly afterwards. No effect outside a transaction.
   void Rollback();
   // Savepoints form a stack. The session maps names to the returned 0-based indexes.

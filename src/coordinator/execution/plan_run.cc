@@ -265,6 +265,14 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
     types::AppendValue(GetValue(source), parameters);
   }
   statement.clear_inputs();
+  statement.clear_transaction_state();
+  if (session_.constraint_modes != nullptr) {
+    *statement.mutable_transaction_state() = *session_.constraint_modes;
+  }
+  const SchemaTransaction& schema_transaction = session_.schema_transaction;
+  if (schema_transaction.is_active() && schema_transaction.ReadsPrivateReferences(step)) {
+    schema_transaction.AttachReferenceChange(statement);
+  }
   session_.FillContext(*statement.mutable_context());
   // A CHECK constraint must not see an earlier clock than the step that computed its row.
   const int64_t clock_offset_us =

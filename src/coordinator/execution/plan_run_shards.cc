@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/table_locks.h"
 #include "types/array.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -242,6 +243,11 @@ Status PlanRun::CheckSchema() {
     is_valid =
         is_valid && HaveSameDefinition(session_.published_catalog->FindTable(access.table_id),
                                        catalog->FindTable(access.table_id));
+  }
+  // The transaction that drains these tables may hold the row locks that this statement waits for.
+  if (std::ranges::any_of(plan_.steps, &sql::Step::TakesLocks)) {
+    is_valid = is_valid && !session_.context.table_locks().IsReserved(
+                               plan_.tables, {}, session_.schema_transaction.operation_id());
   }
   if (!is_valid) return MakeError(kCatalogChanged, "a table changed during the statement");
   session_.published_catalog = catalog;

@@ -38,8 +38,11 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
 Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::ObjectId sequence_id,
                                                                     uint64_t value_count) {
   if (value_count == 0) co_return std::vector<int64_t>();
-  Result<std::vector<int64_t>> values =
-      co_await context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
+  Task<Result<std::vector<int64_t>>> draw =
+      schema_transaction.IsPrivateSequence(sequence_id)
+          ? schema_transaction.DrawSequenceValues(sequence_id, value_count)
+          : context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
+  Result<std::vector<int64_t>> values = co_await draw;
   if (values.ok() && !values->empty()) {
     sequences.current_values[sequence_id] = values->back();
     sequences.last_sequence_id = sequence_id;

@@ -40,7 +40,8 @@ struct SessionState {
   int64_t transaction_start_time_us = 0;
   int64_t statement_start_time_us = 0;
   SchemaTransaction schema_transaction;
-  std::unique_ptr<ShardTransaction> shard_transaction;  // Null before the first write.
+  std::unique_ptr<ShardTransaction> shard_transaction;            // Null before the first write.
+  std::shared_ptr<const rpc::TransactionState> constraint_modes;  // Null before SET CONSTRAINTS.
   // Of a REPEATABLE READ transaction, from its first query on.
   std::unique_ptr<ClusterSnapshot> transaction_snapshot;
   // The metadata session under which the transaction took its table locks.

@@ -14,14 +14,6 @@ namespace {
 
 constexpr size_t kMaxResponseSizeBytes = 64 << 20;
 
-rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
-  rpc::Request request;
-  request.set_operation(operation);
-  request.set_shard_id(shard_id);
-  *request.mutable_statement() = std::move(statement);
-  return request;
-}
-
 // The state that the tasks of CallShards() share.
 struct FanOutState {
   std::vector<ShardId> shard_ids;
@@ -55,15 +47,10 @@ class RunnerTransaction final : public ShardRunner::Transaction {
       transaction_ = std::make_unique<ShardTransaction>(
           context_.shard_client(), context_.background_tasks(), context_.loop().GetWallTimeUs());
     }
-    ShardCall call(context_.shard_client());
-    call.request() = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
-    FillMissingContext(context_.loop(), call.request());
-    CO_RETURN_IF_ERROR(transaction_->AttachWrite(call.request()));
-    call.Start({});
-    const Status status = co_await call.Wait();
-    transaction_->RecordWrite(call);
-    CO_RETURN_IF_ERROR(status);
-    co_return std::move(*call.response().mutable_rows());
+    // No later statement could repair a violation.
+    statement.mutable_transaction_state()->set_defers_all(false);
+    rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+    co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request));
   }
 
   Task<Status> Commit() override {
@@ -115,6 +102,28 @@ class LoopShardRunner final : public ShardRunner {
 };
 
 }  // namespace
+
+rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
+  rpc::Request request;
+  request.set_operation(operation);
+  request.set_shard_id(shard_id);
+  *request.mutable_statement() = std::move(statement);
+  return request;
+}
+
+Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
+                                                 ShardTransaction& transaction,
+                                                 rpc::Request request) {
+  ShardCall call(context.shard_client());
+  FillMissingContext(context.loop(), request);
+  call.request() = std::move(request);
+  CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
+  call.Start({});
+  const Status status = co_await call.Wait();
+  transaction.RecordWrite(call);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(*call.response().mutable_rows());
+}
 
 void FillMissingContext(EventLoop& loop, rpc::Request& request) {
   if (!request.has_statement() || request.statement().has_context()) return;

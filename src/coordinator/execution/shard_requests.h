@@ -26,7 +26,15 @@ namespace kintsugi::coordinator {
 // fan-out.
 using ResponseHandler = Function<Status(ShardId shard_id, rpc::Response& response)>;
 
+class ShardTransaction;
+
+rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement);
 void FillMissingContext(EventLoop& loop, rpc::Request& request);
+
+// Runs a WRITE of `transaction`, and returns its rows.
+Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
+                                                 ShardTransaction& transaction,
+                                                 rpc::Request request);
 
 // Runs a READ, a VERIFY, or a WRITE that commits by itself, on request.shard_id().
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,

@@ -172,6 +172,11 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   --pending_write_count_;
   if (call.status().ok()) {
     ++participant.write_count;
+    for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
+      participant.size_bytes += check.ByteSizeLong();
+      pending_checks_.push_back(
+          {call.request().shard_id(), participant.write_count, std::move(check)});
+    }
   } else if (call.may_be_applied() && failure_.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
                          call.status().error().message);
@@ -195,6 +200,7 @@ Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
       co_await SendToParticipants(client_, std::move(request), std::move(shards), options);
   if (status.ok()) {
     for (const ShardId shard_id : shard_ids) participants_.erase(shard_id);
+    DropUndoneChecks();
   } else if (failure_.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
                          status.error().message);
@@ -232,7 +238,14 @@ Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellati
     co_return status;
   }
   for (const auto& entry : shortened) participants_.at(entry.first).write_count = entry.second;
+  DropUndoneChecks();
   co_return Status();
+}
+
+void ShardTransaction::DropUndoneChecks() {
+  std::erase_if(pending_checks_, [this](const PendingCheck& pending) {
+    return pending.write_count > GetWriteCount(pending.shard_id);
+  });
 }
 
 Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transaction,
@@ -278,7 +291,8 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
   *request.mutable_commit_timestamp() = transaction->commit_timestamp_;
   const CallOptions options;
-  const bool skips_sync = prepared.size() <= kMaxUnsyncedParticipantCount;
+  const bool skips_sync =
+      !transaction->requires_durable_commit_ && prepared.size() <= kMaxUnsyncedParticipantCount;
   request.set_skips_sync(skips_sync);
   status = co_await SendToParticipants(client, request, prepared, options);
   // Until every participant has committed, a later read could miss the writes.

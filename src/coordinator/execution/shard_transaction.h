@@ -52,6 +52,15 @@ class ShardTransaction {
   void RecordWrite(ShardCall& call);
   uint32_t GetWriteCount(ShardId shard_id) const;
 
+  // The violations of deferred foreign keys that writes have reported, and that the caller must
+  // check again before Commit().
+  struct PendingCheck {
+    ShardId shard_id = 0;
+    uint32_t write_count = 0;  // Of the shard, up to the write that reported it.
+    rpc::DeferredCheck check;
+  };
+  const std::vector<PendingCheck>& pending_checks() const { return pending_checks_; }
+
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
   Task<Status> AbortParticipants(std::vector<ShardId> shard_ids, Cancellation* cancellation);
@@ -59,6 +68,8 @@ class ShardTransaction {
   Savepoint CreateSavepoint() const;
   Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
 
+  // Makes Commit() wait until no participant's next leader can find the transaction prepared.
+  void RequireDurableCommit() { requires_durable_commit_ = true; }
   // Returns once every participant has committed, or with 08007 if that is unknown. Any other error
   // means that none ever will. The protocol continues in the background if the task is destroyed,
   // or if `cancellation` ends the wait.
@@ -86,11 +97,14 @@ class ShardTransaction {
   rpc::Request MakeRequest(rpc::Operation operation) const;
   void AbortInBackground(Savepoint shards);
   void SendKeepAlives();
+  void DropUndoneChecks();
 
   ShardClient& client_;
   TaskScope& background_tasks_;
   const rpc::TransactionId id_;
   std::map<ShardId, Participant> participants_;
+  std::vector<PendingCheck> pending_checks_;
+  bool requires_durable_commit_ = false;
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;  // Set by Decide().

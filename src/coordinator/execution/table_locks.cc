@@ -1,5 +1,7 @@
 #include "coordinator/execution/table_locks.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 namespace kintsugi::coordinator {
@@ -9,9 +11,17 @@ bool Includes(const metadata::Lock& lock, TableId table_id) {
   return std::binary_search(lock.table_ids.begin(), lock.table_ids.end(), table_id);
 }
 
+bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Holder& holder) {
+  return std::ranges::any_of(holder, [&](TableLocks::HeldTable held) {
+    return absl::c_linear_search(operation.draining_table_ids(), held.table_id);
+  });
+}
+
 }  // namespace
 
-bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder) {
+bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
+                            uint64_t own_operation_id) {
+  if (IsReserved(tables, holder, own_operation_id)) return false;
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (!snapshot.draining_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
     for (const sql::TableAccess& access : tables) {
@@ -24,6 +34,26 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
     ++counts_[access.table_id];
   }
   return true;
+}
+
+bool TableLocks::IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
+                            uint64_t own_operation_id) const {
+  for (const auto& operation : metadata_.snapshot()->catalog->data().pending_operations()) {
+    if (operation.id() == own_operation_id) continue;
+    for (const sql::TableAccess& access : tables) {
+      if (absl::c_linear_search(operation.locked_table_ids(), access.table_id) ||
+          (absl::c_linear_search(operation.draining_table_ids(), access.table_id) &&
+           !WaitsFor(operation, holder))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool TableLocks::IsAwaited(const Holder& holder) const {
+  return std::ranges::any_of(metadata_.snapshot()->catalog->data().pending_operations(),
+                             [&](const auto& operation) { return WaitsFor(operation, holder); });
 }
 
 bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder) const {

@@ -27,7 +27,13 @@ class TableLocks {
   explicit TableLocks(metadata::Client& metadata) : metadata_(metadata) {}
 
   // Takes all of `tables` or none. After a failure, try again when the metadata has changed.
-  bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder);
+  bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
+                  uint64_t own_operation_id);
+  // Whether the pending operation of another transaction keeps `holder` off one of `tables`.
+  bool IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
+                  uint64_t own_operation_id) const;
+  // Whether a pending operation waits for one of the holder's tables.
+  bool IsAwaited(const Holder& holder) const;
   // Releases all but the first `retained_count` tables.
   void Release(Holder& holder, size_t retained_count);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
 #include "io/future.h"
 
@@ -13,6 +14,8 @@ namespace {
 // How often a statement outside a transaction block runs again after losing a leader or a deadlock.
 constexpr int kMaxRetryCount = 10;
 constexpr int64_t kRetryDelayUs = 2 * kMicrosecondsPerMillisecond;
+// A transaction that has locked tables waits between one and two times this for another one's.
+constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
 Status MakeCatalogChangedError() { return MakeError(kCatalogChanged, "the catalog has changed"); }
 
@@ -46,7 +49,8 @@ Task<Status> TransactionControl::Admit(const sql::Plan& plan, uint64_t catalog_v
   if (catalog == nullptr) catalog = session_.context.snapshot()->catalog;
   if (session_.schema_transaction.NeedsAdmission(plan, *catalog)) {
     CO_ASSIGN_OR_RETURN(const SchemaTransaction::Admission admission,
-                        co_await session_.schema_transaction.AdmitPlan(&plan, catalog_version));
+                        co_await session_.schema_transaction.AdmitPlan(
+                            &plan, catalog_version, session_.UsesTransactionSnapshot()));
     for (const sql::Plan& preceding_plan : admission.preceding_plans) {
       const Status status = co_await RunPrecedingPlan(preceding_plan);
       if (!status.ok()) co_return ConvertCatalogChange(status);
@@ -67,14 +71,38 @@ Task<Status> TransactionControl::CommitTransaction() {
       CO_RETURN_IF_ERROR(co_await session_.context.WaitUntilServing(&session_.cancellation));
     }
     CO_RETURN_IF_ERROR(CheckTableLocks());
+  }
+  const bool is_joint_commit = session_.schema_transaction.CommitsShards();
+  if (is_joint_commit || (session_.shard_transaction != nullptr &&
+                          !session_.shard_transaction->pending_checks().empty() &&
+                          KINTSUGI_SAFETY_RULE("deferred_constraints_checked"))) {
+    Task<Status> checks = SetConstraints({}, /*is_deferred=*/false);
+    CO_RETURN_IF_ERROR(co_await checks);
+  }
+  if (session_.shard_transaction != nullptr && !is_joint_commit) {
     Task<Status> commit =
         ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);
     CO_RETURN_IF_ERROR(co_await commit);
   }
   if (!session_.schema_transaction.is_active()) co_return Status();
   CO_RETURN_IF_ERROR(session_.cancellation.reason());
-  ReleaseTables(0);
+  if (!is_joint_commit) ReleaseTables(0);
   co_return co_await session_.schema_transaction.Commit();
+}
+
+Task<Status> TransactionControl::SetConstraints(std::vector<catalog::ObjectId> constraint_ids,
+                                                bool is_deferred) {
+  session_.constraint_modes =
+      ChangeConstraintModes(session_.constraint_modes.get(), constraint_ids, is_deferred);
+  if (is_deferred) co_return Status();
+  co_return co_await CheckDeferredConstraints(session_, std::move(constraint_ids));
+}
+
+Status TransactionControl::ReleaseAllTables() {
+  RETURN_IF_ERROR(CheckTableLocks());
+  ReleaseTables(0);
+  for (Savepoint& savepoint : savepoints_) savepoint.table_count = 0;
+  return {};
 }
 
 void TransactionControl::EndTransaction() {
@@ -82,6 +110,7 @@ void TransactionControl::EndTransaction() {
   session_.shard_transaction.reset();
   session_.transaction_snapshot.reset();
   session_.schema_transaction.Reset();
+  session_.constraint_modes = nullptr;
   savepoints_.clear();
   ReleaseTables(0);
 }
@@ -89,6 +118,7 @@ void TransactionControl::EndTransaction() {
 Status TransactionControl::FailStatement(Status status) {
   if (savepoints_.empty() && !status.HasCode(kCatalogChanged)) {
     session_.shard_transaction.reset();
+    session_.schema_transaction.Reset();
     ReleaseTables(0);
   }
   return status;
@@ -122,6 +152,7 @@ size_t TransactionControl::CreateSavepoint() {
     savepoint.shards = session_.shard_transaction->CreateSavepoint();
   }
   savepoint.schema = session_.schema_transaction.CreateSavepoint();
+  savepoint.constraint_modes = session_.constraint_modes;
   savepoint.table_count = retained_table_count_;
   return savepoints_.size() - 1;
 }
@@ -143,6 +174,7 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
         co_await session_.shard_transaction->RollBackTo(savepoint.shards, &session_.cancellation));
   }
   session_.schema_transaction.RollBackTo(savepoint.schema);
+  session_.constraint_modes = savepoint.constraint_modes;
   ReleaseTables(savepoint.table_count);
   co_return Status();
 }
@@ -201,7 +233,9 @@ Status TransactionControl::CheckTableLocks() const {
 }
 
 bool TransactionControl::TryLockTables(const sql::Plan& plan) {
-  if (!CheckTableLocks().ok() || !session_.context.table_locks().TryAcquire(plan.tables, tables_)) {
+  if (!CheckTableLocks().ok() ||
+      !session_.context.table_locks().TryAcquire(plan.tables, tables_,
+                                                 session_.schema_transaction.operation_id())) {
     return false;
   }
   session_.lock_session_id = session_.context.metadata().session_id();
@@ -217,7 +251,11 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
   const int64_t start_us = loop.GetMonotonicTimeUs();
   const int64_t timeout_us = session_.settings.lock_timeout_ms * kMicrosecondsPerMillisecond;
   while (true) {
+    if (IsReserved(plan)) CO_RETURN_IF_ERROR(co_await WaitWhileReserved(plan));
     CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
+    if (catalog_version && !session_.schema_transaction.IsCatalogCurrent()) {
+      co_return MakeCatalogChangedError();
+    }
     if (TryLockTables(plan)) co_return Status();
     KINTSUGI_PROBE("coordinator.table_lock_wait");
     if (timeout_us > 0 && loop.GetMonotonicTimeUs() - start_us >= timeout_us) {
@@ -227,8 +265,42 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
   }
 }
 
+bool TransactionControl::IsReserved(const sql::Plan& plan) const {
+  return session_.context.table_locks().IsReserved(plan.tables, tables_,
+                                                   session_.schema_transaction.operation_id());
+}
+
+Task<Status> TransactionControl::WaitWhileReserved(const sql::Plan& plan) {
+  KINTSUGI_PROBE("coordinator.staged_table_wait");
+  EventLoop& loop = session_.context.loop();
+  const int64_t start_us = loop.GetMonotonicTimeUs();
+  const int64_t timeout_us = session_.settings.lock_timeout_ms * kMicrosecondsPerMillisecond;
+  const int64_t deadlock_timeout_us = kDeadlockTimeoutUs + loop.GetRandom() % kDeadlockTimeoutUs;
+  // Workers abort this transaction if the other one waits for its row locks.
+  shards_.SetBusy(false);
+  while (IsReserved(plan)) {
+    const int64_t elapsed_us = loop.GetMonotonicTimeUs() - start_us;
+    if (timeout_us > 0 && elapsed_us >= timeout_us) co_return MakeLockTimeoutError();
+    if (session_.context.table_locks().IsAwaited(tables_) ||
+        (session_.schema_transaction.operation_id() != 0 && elapsed_us >= deadlock_timeout_us)) {
+      co_return MakeError(sqlstate::kDeadlockDetected,
+                          "deadlock suspected: the transaction holds table locks, and waits for a "
+                          "table that a schema change has locked");
+    }
+    const std::optional<uint64_t> any_catalog_version;
+    CO_RETURN_IF_ERROR(co_await CheckCatalog(any_catalog_version));
+    CO_RETURN_IF_ERROR(co_await session_.context.WaitForMetadataChange(&session_.cancellation));
+  }
+  shards_.SetBusy(true);
+  co_return Status();
+}
+
 Task<Status> TransactionControl::RunPrecedingPlan(const sql::Plan& plan) {
   const std::optional<uint64_t> any_catalog_version;
+  const Result<SchemaTransaction::Admission> admission =
+      co_await session_.schema_transaction.AdmitPlan(&plan, any_catalog_version,
+                                                     session_.UsesTransactionSnapshot());
+  CO_RETURN_IF_ERROR(admission.status());
   CO_RETURN_IF_ERROR(co_await LockTables(plan, any_catalog_version));
   RetainTables();
   session_.GetShardTransaction();

@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/table_locks.h"
+#include "coordinator/execution/transaction_shards.h"
 #include "io/event_loop.h"
 #include "io/task.h"
 #include "sql/plan.h"
@@ -35,7 +36,9 @@ class TransactionControl {
   };
 
   explicit TransactionControl(SessionState& session)
-      : session_(session), timeout_timer_(session.context.loop()) {}
+      : session_(session), timeout_timer_(session.context.loop()), shards_(session, *this) {
+    session.schema_transaction.set_shards(shards_);
+  }
   ~TransactionControl() { EndTransaction(); }
 
   uint64_t GetCatalogVersion() const;
@@ -45,9 +48,16 @@ class TransactionControl {
   Task<Status> Admit(const sql::Plan& plan, uint64_t catalog_version);
   // Keeps the running statement's table locks until the transaction ends.
   void RetainTables() { retained_table_count_ = tables_.size(); }
+  const TableLocks::Holder& held_tables() const { return tables_; }
+  // Fails if the locks were lost before.
+  Status ReleaseAllTables();
+  bool is_running() const { return is_running_; }
   // Without a savepoint, a failed transaction can only be rolled back, so its locks go at once.
   Status FailStatement(Status status);
   void Cancel(Status reason);
+
+  // SET CONSTRAINTS, for all deferrable constraints if `constraint_ids` is empty.
+  Task<Status> SetConstraints(std::vector<catalog::ObjectId> constraint_ids, bool is_deferred);
 
   bool NeedsCommit() const;
   Task<Status> CommitTransaction();
@@ -69,6 +79,7 @@ class TransactionControl {
     ShardTransaction::Savepoint shards;
     SchemaTransaction::Savepoint schema;
     size_t table_count = 0;
+    std::shared_ptr<const rpc::TransactionState> constraint_modes;
   };
 
   void BeginStatement();
@@ -79,6 +90,8 @@ class TransactionControl {
   Status CheckTableLocks() const;
   bool TryLockTables(const sql::Plan& plan);
   Task<Status> LockTables(const sql::Plan& plan, std::optional<uint64_t> catalog_version);
+  bool IsReserved(const sql::Plan& plan) const;
+  Task<Status> WaitWhileReserved(const sql::Plan& plan);
   Task<Status> RunPrecedingPlan(const sql::Plan& plan);
   void ReleaseTables(size_t retained_count);
 
@@ -88,6 +101,7 @@ class TransactionControl {
   Timer timeout_timer_;
   TableLocks::Holder tables_;
   size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
+  TransactionShards shards_;
 };
 
 }  // namespace kintsugi::coordinator

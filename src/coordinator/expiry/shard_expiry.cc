@@ -81,9 +81,10 @@ class ShardExpiry final : private SchemaGuard {
   // A table that is being moved or rebuilt takes no write, and a delete may cascade to any table.
   Status CheckSchema() override {
     const metadata::Snapshot& snapshot = *context_.snapshot();
-    const bool has_blocked_tables = std::ranges::any_of(
-        catalog_->data().pending_operations(),
-        [](const auto& operation) { return !operation.blocked_table_ids().empty(); });
+    const bool has_blocked_tables =
+        std::ranges::any_of(catalog_->data().pending_operations(), [](const auto& operation) {
+          return !operation.blocked_table_ids().empty() || !operation.locked_table_ids().empty();
+        });
     if (context_.is_serving() && snapshot.catalog->version() == catalog_->version() &&
         !has_blocked_tables && snapshot.draining_locks.empty()) {
       return {};

@@ -11,7 +11,18 @@ namespace kintsugi::coordinator {
 
 namespace ddl = sql::ddl;
 
-RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+catalog::ReferentialAction GetAction(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  const catalog::Constraint& constraint = *catalog.FindConstraint(removal.constraint_id).constraint;
+  return removal.is_update ? constraint.on_update() : constraint.on_delete();
+}
+
+bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  const catalog::ReferentialAction action = GetAction(catalog, removal);
+  return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
+}
+
+RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemoval& removal,
+                                 const std::string& reference_change) {
   const catalog::TableConstraint entry = catalog.FindConstraint(removal.constraint_id);
   const ddl::ForeignKey foreign_key(catalog, *entry.table, *entry.constraint);
   const size_t column_count = foreign_key.column_count();
@@ -27,15 +38,17 @@ RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemov
   const std::string is_referencing =
       fmt::format("({}) IN (SELECT {} FROM {} AS k)", ddl::Join(child_key),
                   ddl::Join(ddl::RenderColumns(old_positions, "k.")), keys);
-  const catalog::ReferentialAction action =
-      removal.is_update ? entry.constraint->on_update() : entry.constraint->on_delete();
+  const catalog::ReferentialAction action = GetAction(catalog, removal);
 
   RemovalStatements statements;
   statements.colocation_id = foreign_key.child.colocation_id();
-  statements.is_cascading = action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
+  statements.is_cascading = IsCascading(catalog, removal);
   statements.writes_new_keys = action == catalog::ACTION_CASCADE && removal.is_update;
   *statements.probe.add_inputs() = removal.keys;
   statements.action = statements.probe;
+  if (!reference_change.empty() && (removal.is_deferred || statements.is_cascading)) {
+    statements.action.mutable_transaction_state()->set_reference_change(reference_change);
+  }
   statements.probe.set_sql(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", child, is_referencing));
   if (statements.writes_new_keys) {
     statements.action.set_sql(
@@ -49,9 +62,16 @@ RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemov
   } else if (action == catalog::ACTION_CASCADE) {
     statements.action.set_sql(fmt::format("DELETE FROM {} WHERE {}", child, is_referencing));
   } else {
+    std::string violation = is_referencing;
+    if (removal.is_deferred) {
+      const catalog::Table& parent = foreign_key.parent;
+      violation +=
+          " AND NOT " + foreign_key.RenderParentExists(
+                            sql::RenderRowSet(parent.id(), parent.last_column_id()), child_key);
+    }
     statements.action.set_sql(fmt::format("SELECT {} FROM {} WHERE {}",
                                           foreign_key.RenderStillReferencedError(child_key), child,
-                                          is_referencing));
+                                          violation));
   }
   return statements;
 }

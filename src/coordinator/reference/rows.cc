@@ -61,6 +61,15 @@ void PadRow(const catalog::Table& table, std::string* values) {
   }
 }
 
+void AppendPaddedRows(const catalog::Table& table, const storage::ReferenceSnapshot& references,
+                      std::string* change) {
+  references.VisitRows(table.id(), [&](const storage::RowView& row) {
+    std::string values(row.values);
+    PadRow(table, &values);
+    storage::AppendUpsertedRow({row.row_id, values, table.id(), row.is_retiring}, change);
+  });
+}
+
 rpc::RowSet ExportRows(const catalog::Table& table, const storage::ReferenceSnapshot& references) {
   rpc::RowSet rows;
   rows.set_column_count(table.last_column_id());

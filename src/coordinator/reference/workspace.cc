@@ -106,7 +106,8 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
     const catalog::Catalog& catalog, const std::set<TableId>& table_ids,
     const rpc::Statement& statement) {
   Outcome outcome;
-  outcome.result = database_->Execute(statement, {.reference_snapshot = content_.get()});
+  outcome.result = database_->Execute(
+      statement, {.reference_snapshot = content_.get(), .defers_constraints = true});
   if (outcome.result.outcome == storage::ExecuteOutcome::kUserError) return outcome.result.status;
   const ReferenceSnapshotPtr previous_content = std::exchange(content_, nullptr);
   RETURN_IF_ERROR(outcome.result.status);
@@ -117,6 +118,7 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
     }
   }
   const storage::ReferenceChangeView change(outcome.effect.change);
+  outcome.effect.deferred_checks = std::move(outcome.result.deferred_checks);
   outcome.effect.table_ids = change.ListTableIds();
   outcome.references = content_ = previous_content->Apply(change);
   return outcome;

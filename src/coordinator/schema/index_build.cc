@@ -78,6 +78,7 @@ class IndexBuildDriver {
       Task<Status> task = (this->*visit)(shard_id);
       const Status status = co_await task;
       if (!status.HasCode(sqlstate::kSerializationFailure) || !metadata.HasLease() ||
+          locks_.shard_runner().IsParticipant(shard_id) ||
           metadata.snapshot()->FindLock(progress_.lock_id()) == nullptr) {
         co_return status;
       }
@@ -100,7 +101,7 @@ class IndexBuildDriver {
     rpc::Statement statement;
     statement.set_sql(build_.uniqueness_check_sql);
     const Result<std::string> rows =
-        co_await service_.shard_runner().Read(shard_id, std::move(statement));
+        co_await locks_.shard_runner().Read(shard_id, std::move(statement));
     co_return rows.status();
   }
 

@@ -104,7 +104,8 @@ class ReferenceCommit {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
-        RemovalStatements statements = CompileRemoval(catalog, removal);
+        RemovalStatements statements =
+            CompileRemoval(catalog, removal, removal.is_deferred ? change_ : "");
         if (statements.is_cascading) cascading_ids.insert(removal.constraint_id);
         writes_new_keys_ |= statements.writes_new_keys;
         statements_[statements.colocation_id].push_back(std::move(statements));

@@ -9,12 +9,15 @@
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/reference/workspace.h"
+#include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/index_build.h"
+#include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"
 #include "io/long_work.h"
 #include "sql/ddl/change_plan.h"
+#include "sql/ddl/staged_tables.h"
 #include "storage/execution/database.h"
 
 namespace kintsugi::coordinator {
@@ -28,20 +31,6 @@ Status ValidateLocally(const std::string& sql, const storage::ReferenceSnapshot&
   rpc::Statement statement;
   statement.set_sql(sql);
   return database->Execute(statement, {.reference_snapshot = &references}).status;
-}
-
-Status ExecuteDryRuns(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-                      const ddl::MigrationOptions& options) {
-  for (const std::string& script : ddl::GenerateDryRuns(old_catalog, new_catalog, options)) {
-    ASSIGN_OR_RETURN(const auto database, storage::Database::OpenLocal());
-    const Status status = database->ExecuteScript(script).status;
-    if (status.ok()) continue;
-    if (!status.HasCode(sqlstate::kInternalError)) return status;
-    return MakeError(sqlstate::kFeatureNotSupported,
-                     "the definition is not supported by the storage engine: {}",
-                     status.error().message);
-  }
-  return {};
 }
 
 Task<Status> ValidateShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
@@ -80,9 +69,17 @@ class SchemaCommit {
   Task<Status> RunStep() {
     CO_RETURN_IF_ERROR(Replay());
     if (!locks_.Covers(lock_set_.schema_table_ids)) co_return co_await AcquireSchemaLocks();
+    if (HasPendingCommit(*snapshot_->catalog) &&
+        KINTSUGI_SAFETY_RULE("ddl_awaits_pending_commit")) {
+      co_return co_await interruption_.Run(locks_.WaitForCommits());
+    }
     CO_RETURN_IF_ERROR(ddl::CheckForeignKeyDistribution(*new_catalog_));
     CO_RETURN_IF_ERROR(CheckReferenceWrites());
-    plan_ = ddl::PlanChange(*snapshot_->catalog, *new_catalog_, draft_, written_table_ids_,
+    const catalog::CatalogPtr validated_catalog =
+        stage_ != nullptr
+            ? stage_->MakeValidatedCatalog(*new_catalog_, request_.written_shard_table_ids)
+            : snapshot_->catalog;
+    plan_ = ddl::PlanChange(*validated_catalog, *new_catalog_, draft_, changed_row_table_ids_,
                             operation_id_ != 0 ? operation_id_ : snapshot_->catalog->version());
     // The staged objects change if a table that was unwritten is written.
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
@@ -94,7 +91,13 @@ class SchemaCommit {
       if (finished_plan_.has_value()) co_return co_await RollBack();
       co_return co_await StageAndValidate();
     }
-    if (!locks_.CoversExclusively(lock_set_.exclusive_table_ids)) {
+    if (stage_ != nullptr) {
+      if (!stage_->HasLocked(lock_set_.exclusive_table_ids)) {
+        co_return co_await stage_->LockTables(lock_set_.exclusive_table_ids);
+      }
+      if (stage_->HasParticipants() && !stage_->has_record())
+        co_return co_await stage_->WriteRecord();
+    } else if (!locks_.CoversExclusively(lock_set_.exclusive_table_ids)) {
       co_return co_await interruption_.Run(locks_.AcquireExclusive(lock_set_.exclusive_table_ids));
     }
     co_return co_await Publish();
@@ -106,51 +109,71 @@ class SchemaCommit {
     draft_ = {.catalog = snapshot_->catalog->data(),
               .reserved_colocation_ids = reserved_group_ids_};
     RemoveOperation(operation_id_, &draft_.catalog);
+    if (stage_ != nullptr) {
+      RETURN_IF_ERROR(stage_->CheckIntact());
+      RemoveOperation(stage_->operation_id(), &draft_.catalog);
+    }
     ddl::RemoveUnusedGroups(&draft_.catalog);
-    RETURN_IF_ERROR(ReplayEdits(request_.edits, &draft_));
+    RETURN_IF_ERROR(ReplayEdits(request_.edits, &draft_).status());
     ddl::RemoveUnusedGroups(&draft_.catalog);
+    for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
+      if (request_.written_shard_table_ids.contains(table.id())) table.clear_is_unwritten();
+    }
     new_catalog_ = std::make_shared<const catalog::Catalog>(draft_.catalog);
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
+    changed_row_table_ids_ = written_table_ids_;
+    if (stage_ != nullptr && stage_->HasParticipants()) AddShardWrites();
     return {};
+  }
+
+  // Nobody may see the writes on shards between their commit and that of the catalog.
+  void AddShardWrites() {
+    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(snapshot_->catalog);
+    for (TableId id : ddl::FindInteractingTables(*stored_catalog, stage_->used_table_ids())) {
+      const catalog::Table* table = stored_catalog->FindTable(id);
+      if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) continue;
+      changed_row_table_ids_.insert(id);
+      if (snapshot_->catalog->FindTable(id) == nullptr) continue;
+      lock_set_.schema_table_ids.insert(id);
+      if (KINTSUGI_SAFETY_RULE("written_tables_locked")) lock_set_.exclusive_table_ids.insert(id);
+    }
   }
 
   Task<Status> AcquireSchemaLocks() {
     CO_RETURN_IF_ERROR(co_await RollBack());
     std::set<TableId> table_ids = lock_set_.schema_table_ids;
-    // Reference writes were computed under the locks that are held, so those must stay.
-    if (request_.effects.empty()) locks_.Release();
+    // Writes were computed under the locks that are held, so those must stay.
+    if (request_.effects.empty() && stage_ == nullptr) locks_.Release();
     co_return co_await interruption_.Run(locks_.Acquire(std::move(table_ids)));
   }
 
   Status CheckReferenceWrites() const {
-    if (RemovesReferencedKeys(*snapshot_->catalog, request_.effects)) {
-      return sql::MakeUnsupportedError(
-          "a transaction with both a schema change and a removal of referenced keys");
+    // Another transaction has since written a referencing table for the first time.
+    if (stage_ == nullptr && RemovesReferencedKeys(*snapshot_->catalog, request_.effects)) {
+      return MakeConcurrentSchemaChangeError();
     }
     for (TableId id : written_table_ids_) {
       const catalog::Table* expected = request_.private_catalog->FindTable(id);
       const catalog::Table* actual = new_catalog_->FindTable(id);
       if ((expected == nullptr) != (actual == nullptr) ||
           (actual != nullptr && actual->SerializeAsString() != expected->SerializeAsString())) {
-        return MakeError(sqlstate::kSerializationFailure,
-                         "could not serialize access due to a concurrent schema change");
+        return MakeConcurrentSchemaChangeError();
       }
     }
     return {};
   }
 
   Task<Status> DryRun() {
-    const catalog::CatalogPtr old_catalog = snapshot_->catalog;
-    const catalog::CatalogPtr staged_catalog =
-        plan_.is_staged() ? std::make_shared<const catalog::Catalog>(MakeStagedCatalog()) : nullptr;
-    auto work = [old_catalog, staged_catalog, new_catalog = new_catalog_,
-                 options = MakeMigrationOptions()]() -> Status {
-      if (staged_catalog == nullptr) return ExecuteDryRuns(*old_catalog, *new_catalog, options);
-      RETURN_IF_ERROR(ExecuteDryRuns(*old_catalog, *staged_catalog, {}));
-      return ExecuteDryRuns(*staged_catalog, *new_catalog, options);
-    };
-    const Future<Status> result = RunInBackground(service_.loop(), Lane::kGeneral, std::move(work));
-    CO_RETURN_IF_ERROR(co_await result);
+    catalog::CatalogPtr catalog = snapshot_->catalog;
+    if (plan_.is_staged()) {
+      const auto staged_catalog = std::make_shared<const catalog::Catalog>(MakeStagedCatalog());
+      Task<Status> staging = DryRunMigration(
+          service_.loop(), std::exchange(catalog, staged_catalog), staged_catalog, {});
+      CO_RETURN_IF_ERROR(co_await staging);
+    }
+    Task<Status> migration =
+        DryRunMigration(service_.loop(), catalog, new_catalog_, MakeMigrationOptions());
+    CO_RETURN_IF_ERROR(co_await migration);
     dry_run_object_count_ = plan_.operation.objects_size();
     co_return Status();
   }
@@ -195,7 +218,7 @@ class SchemaCommit {
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
     }
     for (const ddl::TableMove& move : plan_.moves) {
-      CO_RETURN_IF_ERROR(co_await MoveTable(service_, move, &moved_rows_));
+      CO_RETURN_IF_ERROR(co_await MoveTable(service_, locks_.shard_runner(), move, &moved_rows_));
     }
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : plan_.validations) {
@@ -222,7 +245,7 @@ class SchemaCommit {
     }
     Task<Status> visit = service_.VisitShards(
         service_.ListShards(validation.colocation_id),
-        [&](ShardId id) { return ValidateShard(&service_.shard_runner(), id, statement); });
+        [&](ShardId id) { return ValidateShard(&locks_.shard_runner(), id, statement); });
     co_return co_await visit;
   }
 
@@ -248,11 +271,7 @@ class SchemaCommit {
       storage::AppendClearedTable(id, &change);
       replaced_ids.insert(id);
       if (is_cleared) continue;
-      snapshot_->references->Apply(written_rows_)->VisitRows(id, [&](const storage::RowView& row) {
-        std::string values(row.values);
-        PadRow(*new_table, &values);
-        storage::AppendUpsertedRow({row.row_id, values, id, row.is_retiring}, &change);
-      });
+      AppendPaddedRows(*new_table, *snapshot_->references->Apply(written_rows_), &change);
     }
     std::string writes = written_rows_ + moved_rows_;
     if (replaced_ids.empty()) return writes;
@@ -267,7 +286,8 @@ class SchemaCommit {
   }
 
   ddl::MigrationOptions MakeMigrationOptions() const {
-    ddl::MigrationOptions options{.truncated_table_ids = draft_.truncated_table_ids};
+    ddl::MigrationOptions options{.truncated_table_ids = draft_.truncated_table_ids,
+                                  .conversions = draft_.conversions};
     for (const ddl::TableMove& move : plan_.moves) {
       if (move.colocation_id != 0)
         options.staged_table_names[move.table_id] = move.staged_table_name;
@@ -278,20 +298,42 @@ class SchemaCommit {
     return options;
   }
 
+  // Returns it without its shards and its catalog.
+  Result<catalog::PendingCommit> MakeCommit() const {
+    catalog::PendingCommit commit;
+    commit.set_reference_change(MakeReferenceChange());
+    RETURN_IF_ERROR(CheckReferenceChangeSize(commit.reference_change().size()));
+    *commit.mutable_row_migration() = SerializeMigrationOptions(MakeMigrationOptions());
+    std::map<catalog::ObjectId, PrivateSequence> counters;
+    for (const auto& [id, value] : draft_.sequence_restarts) counters[id] = {value};
+    for (const auto& [id, counter] : request_.sequences) counters[id] = *counter;
+    for (const auto& [id, counter] : counters) {
+      catalog::PendingCommit::SequenceValue& value = *commit.add_sequence_values();
+      value.set_sequence_id(id);
+      value.set_value(counter.last_value);
+      value.set_is_called(counter.is_called);
+    }
+    return commit;
+  }
+
+  Task<Status> CommitWithShards(catalog::PendingCommit commit) {
+    Task<Result<bool>> announcement = stage_->AnnounceCommit(snapshot_->catalog, draft_.catalog,
+                                                             std::move(commit), operation_id_);
+    CO_ASSIGN_OR_RETURN(is_published_, co_await announcement);
+    if (!is_published_) co_return Status();
+    operation_id_ = 0;
+    co_return co_await stage_->Commit();
+  }
+
   Task<Status> Publish() {
     KINTSUGI_PROBE("schema.locked");
+    CO_ASSIGN_OR_RETURN(catalog::PendingCommit commit, MakeCommit());
+    if (stage_ != nullptr && stage_->has_record()) {
+      co_return co_await CommitWithShards(std::move(commit));
+    }
     metadata::SchemaChange change =
         MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
-    std::string reference_change = MakeReferenceChange();
-    if (const size_t size_bytes = reference_change.size(); size_bytes > 0) {
-      CO_RETURN_IF_ERROR(CheckReferenceChangeSize(size_bytes));
-      *change.mutable_reference_change() = std::move(reference_change);
-    }
-    for (const auto& entry : draft_.sequence_restarts) {
-      metadata::SequenceReset& reset = *change.add_sequence_resets();
-      reset.set_sequence_id(entry.first);
-      reset.set_value(entry.second);
-    }
+    AddCommitEffects(commit, &change);
     locks_.AddTo(&change, true);
     const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
     is_published_ = status.ok();
@@ -325,6 +367,7 @@ class SchemaCommit {
   SchemaLocks& locks_;
   Interruption& interruption_;
   const SchemaCommitRequest request_;
+  TransactionStage* const stage_ = request_.stage;
   const std::string written_rows_;
   std::set<TableId> written_table_ids_;
 
@@ -333,6 +376,7 @@ class SchemaCommit {
   ddl::Draft draft_;
   catalog::CatalogPtr new_catalog_;
   ddl::LockSet lock_set_;
+  std::set<TableId> changed_row_table_ids_;
   ddl::ChangePlan plan_;
 
   // The work of step 2.

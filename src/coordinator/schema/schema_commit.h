@@ -9,6 +9,7 @@
 #include "coordinator/schema/schema_edit.h"
 #include "coordinator/schema/schema_locks.h"
 #include "coordinator/schema/schema_service.h"
+#include "coordinator/schema/transaction_stage.h"
 #include "io/task.h"
 
 namespace kintsugi::coordinator {
@@ -19,6 +20,10 @@ struct SchemaCommitRequest {
   std::span<const ReferenceEffect> effects;
   catalog::CatalogPtr private_catalog;
   rpc::StatementContext statement_context;  // For validation queries.
+  PrivateSequences sequences;
+  // Null unless the transaction has begun it. Its key removals are then already applied.
+  TransactionStage* stage = nullptr;
+  std::set<TableId> written_shard_table_ids;
 };
 
 // Publishes a transaction's schema edits in one command, by replaying them on the current catalog:
@@ -28,7 +33,8 @@ struct SchemaCommitRequest {
 // 2. If rows on shards must be validated or moved, a pending operation installs guard triggers. It
 //    fences the shards, and then moves, validates and builds indexes. Recovery rolls such an
 //    operation back.
-// 3. It takes the exclusive locks, and swaps the catalog.
+// 3. It takes the exclusive locks, and swaps the catalog. With writes on shards, the
+//    TransactionStage does that.
 //
 // Any concurrent catalog change causes another replay, which repeats step 2 only if the work
 // differs.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -11,12 +13,20 @@
 
 namespace kintsugi::coordinator {
 
+// The catalog's counters before an edit, and how many ids it drew from them.
+struct AllocatedIds {
+  bool operator==(const AllocatedIds&) const = default;
+
+  catalog::ObjectId previous_object_id = 0;
+  ColocationId previous_colocation_id = 0;
+  size_t object_count = 0;
+  size_t group_count = 0;
+};
+
 // A DDL statement or a distribution call, with all that is needed to apply it again.
 struct SchemaEdit {
-  Result<std::vector<Error>> ApplyTo(sql::ddl::Draft* draft) const {
-    return statement.has_value() ? sql::ddl::ApplyStatement(*statement, context, draft)
-                                 : sql::ddl::ApplyDistribution(distribution, context, draft);
-  }
+  // Returns the notices, and appends the ids that it drew to `*ids`.
+  Result<std::vector<Error>> ApplyTo(sql::ddl::Draft* draft, std::vector<AllocatedIds>* ids) const;
   bool IsTruncation() const {
     return statement.has_value() && statement->node->has_truncate_stmt();
   }
@@ -24,11 +34,16 @@ struct SchemaEdit {
   std::optional<sql::ParsedStatement> statement;
   sql::DistributionRequest distribution;
   sql::ddl::EditContext context;
+  // If set, it replaces the above: the transaction's own record of what it has done to rows.
+  std::function<void(sql::ddl::Draft*)> adjustment;
+  // Has a value once the catalog reserves these ids. All copies of the edit share it.
+  std::shared_ptr<std::optional<AllocatedIds>> pinned_ids =
+      std::make_shared<std::optional<AllocatedIds>>();
 };
 
-inline Status ReplayEdits(std::span<const SchemaEdit> edits, sql::ddl::Draft* draft) {
-  for (const SchemaEdit& edit : edits) RETURN_IF_ERROR(edit.ApplyTo(draft).status());
-  return {};
-}
+Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
+                                              sql::ddl::Draft* draft);
+
+Status MakeConcurrentSchemaChangeError();
 
 }  // namespace kintsugi::coordinator

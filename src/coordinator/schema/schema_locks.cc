@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "coordinator/schema/pending_commit.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -63,7 +65,7 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
     handles_.push_back(*std::move(handle));
     table_ids_.insert(missing_ids.begin(), missing_ids.end());
   }
-  co_return co_await service_.ResolveOperations(std::move(table_ids));
+  co_return co_await service_.ResolveOperations(std::move(table_ids), own_operation_id_);
 }
 
 Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids) {
@@ -79,8 +81,21 @@ Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids) {
 }
 
 Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
+  return WaitWhile([table_id](const auto& catalog) { return AreWritesBlocked(catalog, table_id); });
+}
+
+Task<Status> SchemaLocks::WaitForCommits() {
+  // The commit's resolver may be waiting for this transaction's row locks.
+  shards_.SetBusy(false);
+  Task<Status> wait = WaitWhile(HasPendingCommit);
+  const Status status = co_await wait;
+  shards_.SetBusy(true);
+  co_return status;
+}
+
+Task<Status> SchemaLocks::WaitWhile(std::function<bool(const catalog::Catalog&)> is_blocked) {
   const int64_t deadline_us = service_.loop().GetMonotonicTimeUs() + timeout_us_;
-  while (AreWritesBlocked(*service_.metadata().snapshot()->catalog, table_id)) {
+  while (is_blocked(*service_.metadata().snapshot()->catalog)) {
     const int64_t remaining_us = deadline_us - service_.loop().GetMonotonicTimeUs();
     if (timeout_us_ != 0 && remaining_us <= 0) co_return MakeLockTimeoutError();
     co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us
@@ -90,10 +105,10 @@ Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
 }
 
 Task<Status> SchemaLocks::FenceGroup(ColocationId group_id) {
-  if (timeout_us_ == 0) co_return co_await service_.FenceGroup(group_id);
+  if (timeout_us_ == 0) co_return co_await service_.FenceGroup(shards_, group_id);
   const Promise<Status> result(service_.loop());
   TaskScope scope;
-  scope.Spawn(ForwardResult(service_.FenceGroup(group_id), result));
+  scope.Spawn(ForwardResult(service_.FenceGroup(shards_, group_id), result));
   const Future<Status> future = result.GetFuture();
   const std::optional<Status> status = co_await future.WaitFor(timeout_us_);
   co_return status.value_or(MakeLockTimeoutError());

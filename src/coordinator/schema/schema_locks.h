@@ -6,6 +6,7 @@
 
 #include "common/status.h"
 #include "coordinator/schema/schema_service.h"
+#include "coordinator/schema/session_shards.h"
 #include "io/task.h"
 #include "metadata/client.h"
 
@@ -17,10 +18,15 @@ bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id);
 // The metadata locks of one transaction. It asks for its schema locks in one request while it holds
 // nothing, and for exclusive locks only on tables whose schema locks it holds, so transactions
 // cannot deadlock. The exception is a transaction that writes reference tables in several
-// statements, whose later requests time out with 40P01.
+// statements or has a TransactionStage, whose later requests time out with 40P01.
 class SchemaLocks {
  public:
-  explicit SchemaLocks(SchemaService& service) : service_(service) {}
+  SchemaLocks(SchemaService& service, SessionShards& shards) : service_(service), shards_(shards) {}
+
+  // For the requests that must see the transaction's writes, and not wait for its row locks.
+  ShardRunner& shard_runner() const { return shards_; }
+  // Acquire leaves this operation pending.
+  void set_own_operation_id(uint64_t operation_id) { own_operation_id_ = operation_id; }
 
   // A longer wait fails with 55P03. 0 means no limit.
   void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
@@ -39,6 +45,8 @@ class SchemaLocks {
   Task<Status> AcquireExclusive(std::set<TableId> table_ids);
   // Waits while AreWritesBlocked.
   Task<Status> WaitUntilWritable(TableId table_id);
+  // Waits while HasPendingCommit.
+  Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
   Task<Status> FenceGroup(ColocationId group_id);
 
@@ -48,7 +56,11 @@ class SchemaLocks {
   void Release();
 
  private:
+  Task<Status> WaitWhile(std::function<bool(const catalog::Catalog&)> is_blocked);
+
   SchemaService& service_;
+  SessionShards& shards_;
+  uint64_t own_operation_id_ = 0;
   int64_t timeout_us_ = 0;
   std::set<TableId> table_ids_;
   std::vector<metadata::LockHandle> handles_;

@@ -8,8 +8,10 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "coordinator/reference/workspace.h"
+#include "coordinator/schema/pending_commit.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
+#include "sql/ddl/staged_tables.h"
 #include "storage/execution/database.h"
 #include "types/row.h"
 
@@ -57,6 +59,23 @@ bool IsConflict(const Status& status) { return status.HasCode(metadata::kCatalog
 bool UsesAnyTable(const catalog::PendingOperation& operation, const std::set<TableId>& table_ids) {
   return std::any_of(operation.table_ids().begin(), operation.table_ids().end(),
                      [&](TableId id) { return table_ids.contains(id); });
+}
+
+metadata::SchemaChange MakeOperationEnd(const catalog::Catalog& catalog,
+                                        const catalog::PendingOperation& operation, bool commits) {
+  if (commits && operation.has_commit()) return MakeTransactionCommit(catalog, operation);
+  if (!operation.staged_tables().empty()) return MakeTransactionRollback(catalog, operation);
+  catalog::CatalogData data = catalog.data();
+  RemoveOperation(operation.id(), &data);
+  metadata::SchemaChange change = MakeSchemaChange(catalog, std::move(data));
+  const std::string& rows = commits ? operation.commit_changes() : operation.rollback_changes();
+  if (!rows.empty()) change.set_reference_change(rows);
+  return change;
+}
+
+// Recovery repeats a rollback that fails.
+Task<> RollBackOperation(SchemaService* service, uint64_t operation_id) {
+  std::ignore = co_await service->EndOperation(operation_id, false);
 }
 
 // Returns a table of a pending operation that has lost its driver, or 0.
@@ -152,24 +171,27 @@ std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
   return group != nullptr ? group->ListShardIds() : std::vector<ShardId>();
 }
 
-Task<Status> SchemaService::FenceGroup(ColocationId group_id) {
+Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id) {
   return VisitShards(ListShards(group_id),
-                     [this](ShardId shard_id) { return FenceShard(&shard_runner_, shard_id); });
+                     [&runner](ShardId shard_id) { return FenceShard(&runner, shard_id); });
 }
 
 Task<Status> SchemaService::EndOperation(uint64_t operation_id, bool commits) {
   while (true) {
     const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
     const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
-    if (operation == nullptr) co_return Status();
-    catalog::CatalogData data = catalog->data();
-    RemoveOperation(operation_id, &data);
-    metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
-    const std::string& rows = commits ? operation->commit_changes() : operation->rollback_changes();
-    if (!rows.empty()) change.set_reference_change(rows);
+    if (operation == nullptr) {
+      if (!commits) co_return Status();
+      co_return co_await metadata_.WaitUntilAppliedEverywhere(metadata_.snapshot()->index);
+    }
+    metadata::SchemaChange change = MakeOperationEnd(*catalog, *operation, commits);
     const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
     if (!IsConflict(status)) co_return status;
   }
+}
+
+void SchemaService::RollBackInBackground(uint64_t operation_id) {
+  tasks_.Spawn(RollBackOperation(this, operation_id));
 }
 
 Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
@@ -178,6 +200,13 @@ Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
   while (true) {
     const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
     const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
+    if (operation != nullptr && operation->has_commit()) {
+      const Result<bool> record = co_await FindCommitRecord(*operation);
+      if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
+      CO_RETURN_IF_ERROR(record.status());
+      is_committed = *record && KINTSUGI_SAFETY_RULE("recovery_publishes_commit");
+      break;
+    }
     if (operation == nullptr || operation->cascading_constraint_ids().empty()) break;
     // The driver commits a cascade only if it sees no later attempt while it holds the shards'
     // locks.
@@ -213,6 +242,21 @@ Task<Result<bool>> SchemaService::FindCommittedCascade(catalog::PendingOperation
   co_return is_found;
 }
 
+Task<Result<bool>> SchemaService::FindCommitRecord(catalog::PendingOperation operation) {
+  KINTSUGI_PROBE("schema.commit_resolved");
+  const auto& shard_ids = operation.commit().shard_ids();
+  const std::string sql = "SELECT 1 FROM " + GetRecordTableName(operation.id());
+  bool is_found = false;
+  CO_RETURN_IF_ERROR(co_await FindAnyRow(&shard_runner_, shard_ids.at(0), sql, &is_found));
+  if (!is_found || !KINTSUGI_SAFETY_RULE("migration_follows_own_commit")) co_return is_found;
+  // The migration was validated with the transaction's writes, so it must not pass them while they
+  // are only prepared.
+  Task<Status> fence = VisitShards({shard_ids.begin() + 1, shard_ids.end()},
+                                   [this](ShardId id) { return FenceShard(&shard_runner_, id); });
+  CO_RETURN_IF_ERROR(co_await fence);
+  co_return true;
+}
+
 Task<Status> SchemaService::ResolveOperations(std::set<TableId> table_ids,
                                               uint64_t own_operation_id) {
   const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
@@ -245,7 +289,10 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
                                         const sql::ddl::MigrationOptions& options) {
   sql::ddl::RemoveUnusedGroups(&new_data);
   const catalog::Catalog new_catalog(std::move(new_data));
-  auto migrations = sql::ddl::GenerateMigrations(old_catalog, new_catalog, options);
+  const catalog::CatalogPtr old_overlay = sql::ddl::OverlayStagedTables(old_catalog);
+  const catalog::CatalogPtr new_overlay = sql::ddl::OverlayStagedTables(new_catalog);
+  auto migrations = sql::ddl::GenerateMigrations(old_overlay ? *old_overlay : old_catalog,
+                                                 new_overlay ? *new_overlay : new_catalog, options);
   for (const catalog::PendingOperation& operation : new_catalog.data().pending_operations()) {
     const catalog::PendingOperation* previous = FindOperation(old_catalog.data(), operation.id());
     if (previous != nullptr && previous->attempt() == operation.attempt()) continue;

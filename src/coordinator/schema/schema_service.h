@@ -57,10 +57,11 @@ class SchemaService {
   std::vector<ShardId> ListShards(ColocationId group_id) const;
   // Ends when every shard of the group has the current schema version, so that it refuses older
   // requests, and has ended the transactions that were open before.
-  Task<Status> FenceGroup(ColocationId group_id);
+  Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id);
 
   // Removes a pending operation, if it still exists, and applies its commit or rollback changes.
   Task<Status> EndOperation(uint64_t operation_id, bool commits);
+  void RollBackInBackground(uint64_t operation_id);
   // Ends an operation whose driver is gone or does not know the outcome of its cascade. Requires a
   // schema lock on one of its tables. Returns whether this call found it committed.
   Task<Result<bool>> ResolveOperation(uint64_t operation_id);
@@ -71,6 +72,7 @@ class SchemaService {
  private:
   Task<> RunRecovery();
   Task<Result<bool>> FindCommittedCascade(catalog::PendingOperation operation);
+  Task<Result<bool>> FindCommitRecord(catalog::PendingOperation operation);
   Task<Status> ClearUnwrittenFlag(TableId table_id);
 
   EventLoop& loop_;

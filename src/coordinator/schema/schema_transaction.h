@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,7 @@ class ReferenceSnapshot;
 namespace kintsugi::coordinator {
 
 class SchemaService;
+class SessionShards;
 
 struct DdlContext {
   catalog::RoleId role_id = 0;
@@ -57,13 +59,16 @@ class SchemaTransaction {
   struct Admission {
     // The catalog has changed: compile the statement again, and repeat the admission.
     bool needs_recompilation = false;
-    // Run these first, in the same transaction, discarding their results. They are the
-    // transaction's earlier TRUNCATEs as DELETEs, which can commit together with shard writes.
+    // First admit and run these in the same transaction, discarding their results. They are the
+    // transaction's earlier TRUNCATEs as DELETEs, whose effect later statements can see.
     std::vector<sql::Plan> preceding_plans;
   };
 
   explicit SchemaTransaction(SchemaService& service);
   ~SchemaTransaction();
+
+  // Must precede all other calls.
+  void set_shards(SessionShards& shards) { shards_ = &shards; }
 
   // Whether there is anything to commit or to roll back.
   bool is_active() const { return state_ != nullptr; }
@@ -72,6 +77,10 @@ class SchemaTransaction {
   // version, so plan caches may key on it.
   catalog::CatalogPtr GetPrivateCatalog() const;
   std::shared_ptr<const storage::ReferenceSnapshot> GetPrivateReferences() const;
+  // Whether the private catalog, if any, includes all published changes.
+  bool IsCatalogCurrent() const;
+  // The pending operation whose locked tables this transaction may use, or zero.
+  uint64_t operation_id() const { return implementation_ == nullptr ? 0 : GetOperationId(); }
 
   // Requires sql::IsDdlStatement. Violations by existing rows are reported by Commit.
   Task<Result<DdlResult>> ExecuteDdl(sql::ParsedStatement statement, DdlContext context);
@@ -79,10 +88,24 @@ class SchemaTransaction {
 
   // Before every plan runs, and before it takes its table locks, call NeedsAdmission (a few
   // comparisons), and if it returns true, AdmitPlan. That clears Table.is_unwritten, takes the
-  // locks of a reference write, and refuses with 0A000 what cannot be atomic with the private
-  // state. `catalog` is the one that `plan` was compiled against.
+  // locks of a reference write, and stages the tables that the transaction has changed. `catalog`
+  // is the one that `plan` was compiled against.
   bool NeedsAdmission(const sql::Plan& plan, const catalog::Catalog& catalog);
-  Task<Result<Admission>> AdmitPlan(const sql::Plan* plan, uint64_t catalog_version);
+  Task<Result<Admission>> AdmitPlan(const sql::Plan* plan, std::optional<uint64_t> catalog_version,
+                                    bool uses_transaction_snapshot);
+  // Whether a step on shards, or its triggers, may read uncommitted reference rows.
+  bool ReadsPrivateReferences(const sql::Step& step) const;
+  // Adds those rows, if there are any.
+  void AttachReferenceChange(rpc::Statement& statement) const;
+
+  // Whether the transaction has created or restarted the sequence, and so keeps its counter.
+  bool IsPrivateSequence(catalog::ObjectId sequence_id) const;
+  Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
+                                                        uint64_t value_count);
+  Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
+
+  // Runs the deferred checks of reference writes for these foreign keys.
+  Task<Status> CheckConstraints(std::function<bool(catalog::ObjectId)> is_checked);
 
   // Runs a step of Route::kReferenceWrite of an admitted plan. A failure changes nothing.
   Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
@@ -91,8 +114,10 @@ class SchemaTransaction {
   Savepoint CreateSavepoint() const { return state_; }
   void RollBackTo(Savepoint savepoint);
 
-  // Every transaction ends with Commit or Reset. An active transaction has no shard writes. Before
-  // Commit, release the transaction's table locks and shard locks, since Commit waits for them.
+  // Whether Commit also commits the transaction on shards. Otherwise, release the transaction's
+  // table locks and shard locks first, since Commit waits for them.
+  bool CommitsShards() const;
+  // Every transaction ends with Commit or Reset.
   Task<Status> Commit();
   // Rolls back. It is cheap, and is all that a transaction that is not active needs.
   void Reset();
@@ -107,11 +132,13 @@ class SchemaTransaction {
   class Implementation;
 
   Implementation& GetImplementation();
+  uint64_t GetOperationId() const;
 
   SchemaService& service_;
+  SessionShards* shards_ = nullptr;
   Savepoint state_;
   bool has_shard_writes_ = false;
-  // A locking read or a rolled-back write may hold shard locks while has_shard_writes_ is false.
+  // A locking read may hold shard locks while has_shard_writes_ is false.
   bool has_shard_locks_ = false;
   int64_t lock_timeout_ms_ = 0;
   std::unique_ptr<Implementation> implementation_;  // Created on first use.

@@ -31,6 +31,8 @@ class ShardRunner {
 
   // The number of requests with small results that keeps all workers busy.
   virtual size_t GetConcurrency() const = 0;
+  // Whether Read and Write on the shard belong to an open transaction, which a failover ends.
+  virtual bool IsParticipant(ShardId /*shard_id*/) const { return false; }
   // A READ.
   virtual Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) = 0;
   // A WRITE with no transaction and no key hashes, which runs after every open transaction of the

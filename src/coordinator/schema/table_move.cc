@@ -17,15 +17,16 @@ constexpr size_t kInsertBatchBytes = 4 << 20;
 
 class TableCopy {
  public:
-  TableCopy(SchemaService& service, const sql::ddl::TableMove& move, std::string* reference_rows)
-      : service_(service), move_(move), reference_rows_(reference_rows) {}
+  TableCopy(SchemaService& service, ShardRunner& runner, const sql::ddl::TableMove& move,
+            std::string* reference_rows)
+      : service_(service), runner_(runner), move_(move), reference_rows_(reference_rows) {}
 
   Task<Status> Run() {
     rpc::Statement read;
     read.set_sql(move_.first_read_sql);
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::string rows,
-                          co_await service_.shard_runner().Read(metadata::kPlainShardId, read));
+                          co_await runner_.Read(metadata::kPlainShardId, read));
       if (rows.empty()) co_return co_await Flush();
       CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(rows));
       read.set_sql(move_.next_read_sql);
@@ -85,12 +86,12 @@ class TableCopy {
     rpc::Statement insert;
     insert.set_sql(move_.insert_sql);
     *insert.add_inputs() = std::move(batches_[shard_id]);
-    const Result<std::string> rows =
-        co_await service_.shard_runner().Write(shard_id, std::move(insert));
+    const Result<std::string> rows = co_await runner_.Write(shard_id, std::move(insert));
     co_return rows.status();
   }
 
   SchemaService& service_;
+  ShardRunner& runner_;
   const sql::ddl::TableMove& move_;
   std::string* reference_rows_;
   std::map<ShardId, rpc::RowSet> batches_;
@@ -100,9 +101,9 @@ class TableCopy {
 
 }  // namespace
 
-Task<Status> MoveTable(SchemaService& service, const sql::ddl::TableMove& move,
+Task<Status> MoveTable(SchemaService& service, ShardRunner& runner, const sql::ddl::TableMove& move,
                        std::string* reference_rows) {
-  TableCopy copy(service, move, reference_rows);
+  TableCopy copy(service, runner, move, reference_rows);
   co_return co_await copy.Run();
 }
 

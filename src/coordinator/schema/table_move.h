@@ -10,7 +10,7 @@ namespace kintsugi::coordinator {
 
 // Copies a plain table, whose writes are blocked, to its staged tables or, for a reference table,
 // to the upserted rows of `*reference_rows`.
-Task<Status> MoveTable(SchemaService& service, const sql::ddl::TableMove& move,
+Task<Status> MoveTable(SchemaService& service, ShardRunner& runner, const sql::ddl::TableMove& move,
                        std::string* reference_rows);
 
 }  // namespace kintsugi::coordinator

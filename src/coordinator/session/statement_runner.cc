@@ -79,6 +79,9 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
     case pg_query::Node::kTransactionStmt: {
       co_return co_await ExecuteTransactionCommand(session, node.transaction_stmt());
     }
+    case pg_query::Node::kConstraintsSetStmt: {
+      co_return co_await ExecuteSetConstraints(session, node.constraints_set_stmt());
+    }
     case pg_query::Node::kVariableSetStmt: {
       co_return ExecuteSet(session, node.variable_set_stmt());
     }

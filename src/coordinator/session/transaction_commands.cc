@@ -54,7 +54,43 @@ Task<Result<CommandTag>> ExecuteEnd(SessionContext& session,
   co_return CommandTag{commits ? "COMMIT" : "ROLLBACK"};
 }
 
+// Appends the ids of the deferrable constraints that have this name.
+Status ResolveConstraints(const catalog::Catalog& catalog, const pg_query::RangeVar& name,
+                          bool requires_deferrable, std::vector<catalog::ObjectId>* ids) {
+  bool is_found = false;
+  for (const catalog::Table& table : catalog.data().tables()) {
+    const catalog::Constraint* constraint = catalog::FindConstraint(table, name.relname());
+    if (constraint == nullptr) continue;
+    is_found = name.schemaname().empty() || name.schemaname() == catalog::kSchemaName;
+    if (constraint->is_deferrable()) {
+      ids->push_back(constraint->id());
+    } else if (requires_deferrable) {
+      return MakeError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
+                       name.relname());
+    }
+  }
+  if (is_found) return {};
+  return MakeError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name.relname());
+}
+
 }  // namespace
+
+Task<Result<CommandTag>> ExecuteSetConstraints(SessionContext& session,
+                                               const pg_query::ConstraintsSetStmt& statement) {
+  if (!session.executor.is_in_transaction()) {
+    session.SendWarning(sqlstate::kNoActiveSqlTransaction,
+                        "SET CONSTRAINTS can only be used in transaction blocks");
+  }
+  std::vector<catalog::ObjectId> ids;
+  for (const pg_query::Node& name : statement.constraints()) {
+    CO_RETURN_IF_ERROR(ResolveConstraints(*session.executor.GetCatalog(), name.range_var(),
+                                          statement.deferred(), &ids));
+  }
+  if (!ids.empty() || statement.constraints().empty()) {
+    CO_RETURN_IF_ERROR(co_await session.executor.SetConstraints(ids, statement.deferred()));
+  }
+  co_return CommandTag{"SET CONSTRAINTS"};
+}
 
 Task<Result<CommandTag>> ExecuteTransactionCommand(SessionContext& session,
                                                    const pg_query::TransactionStmt& statement) {

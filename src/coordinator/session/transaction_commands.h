@@ -9,4 +9,7 @@ namespace kintsugi::coordinator {
 Task<Result<CommandTag>> ExecuteTransactionCommand(SessionContext& session,
                                                    const pg_query::TransactionStmt& statement);
 
+Task<Result<CommandTag>> ExecuteSetConstraints(SessionContext& session,
+                                               const pg_query::ConstraintsSetStmt& statement);
+
 }  // namespace kintsugi::coordinator

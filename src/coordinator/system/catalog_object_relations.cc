@@ -196,6 +196,7 @@ void ReadConstraints(const SystemContext& context, RowBuilder& rows) {
       const bool is_foreign = constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY;
       const char* match_code = constraint.is_match_full() ? "f" : "s";
       rows.Add({constraint.id(), constraint.name(), kKindCodes[constraint.kind()],
+                constraint.is_deferrable(), constraint.is_initially_deferred(),
                 !constraint.is_not_valid(), table.id(), constraint.index_id(),
                 constraint.referenced_table_id(),
                 is_foreign ? kActionCodes[constraint.on_update()] : " ",
@@ -284,8 +285,8 @@ constexpr RelationDefinition kRelations[] = {
      "indexprs pg_node_tree, indpred pg_node_tree",
      ReadIndexes},
     {kConstraintOid, "pg_constraint",
-     "oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, "
-     "condeferred bool=f, convalidated bool, conrelid oid, contypid oid=0, conindid oid, "
+     "oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool, "
+     "condeferred bool, convalidated bool, conrelid oid, contypid oid=0, conindid oid, "
      "conparentid oid=0, confrelid oid, confupdtype char, confdeltype char, confmatchtype char, "
      "conislocal bool=t, coninhcount int4=0, connoinherit bool, conkey _int2, confkey _int2, "
      "conbin pg_node_tree",

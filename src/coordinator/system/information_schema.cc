@@ -103,8 +103,9 @@ void ReadTableConstraints(const SystemContext& context, RowBuilder& rows) {
   const std::string& database = context.config.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
-      rows.Add(
-          {database, constraint.name(), database, table->name(), kKindNames[constraint.kind()]});
+      rows.Add({database, constraint.name(), database, table->name(), kKindNames[constraint.kind()],
+                constraint.is_deferrable() ? "YES" : "NO",
+                constraint.is_initially_deferred() ? "YES" : "NO"});
     }
   }
 }
@@ -200,7 +201,7 @@ constexpr RelationDefinition kRelations[] = {
     {13203, "table_constraints",
      "constraint_catalog name, constraint_schema name=public, constraint_name name, "
      "table_catalog name, table_schema name=public, table_name name, constraint_type varchar, "
-     "is_deferrable varchar=NO, initially_deferred varchar=NO, enforced varchar=YES",
+     "is_deferrable varchar, initially_deferred varchar, enforced varchar=YES",
      ReadTableConstraints},
     {13204, "key_column_usage",
      "constraint_catalog name, constraint_schema name=public, constraint_name name, "

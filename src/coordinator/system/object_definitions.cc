@@ -133,6 +133,8 @@ std::string FormatConstraint(const SystemContext& context, const catalog::Table&
         FormatColumns(table, constraint.column_ids()),
         FormatIncludedColumns(table, catalog::FindIndex(table, constraint.index_id())));
   }
+  if (constraint.is_deferrable()) text += " DEFERRABLE";
+  if (constraint.is_initially_deferred()) text += " INITIALLY DEFERRED";
   return constraint.is_not_valid() ? text + " NOT VALID" : text;
 }
 

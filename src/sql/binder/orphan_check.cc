@@ -57,12 +57,13 @@ Result<RelationPtr> MakeOrphanCheck(const ddl::ForeignKey& key, const RelationPt
   // Otherwise every child row is checked.
   const bool returns_keys = deletes_parent || (writes_child && !key.constraint.is_match_full());
   // The final rows do not show which orphans are older, nor whether a key moved to another row.
-  if ((key.constraint.is_not_valid() && (!returns_keys || action.command == Command::kUpdate)) ||
+  if (key.constraint.is_deferrable() ||
+      (key.constraint.is_not_valid() && (!returns_keys || action.command == Command::kUpdate)) ||
       (!writes_child && !deletes_parent &&
        key.constraint.on_update() == catalog::ACTION_RESTRICT)) {
     return MakeUnsupportedError(fmt::format(
-        "updating keys on both sides of the RESTRICT or NOT VALID foreign key \"{}\" in one "
-        "statement",
+        "updating keys on both sides of the RESTRICT, NOT VALID or DEFERRABLE foreign key \"{}\" "
+        "in one statement",
         key.constraint.name()));
   }
 

@@ -68,6 +68,7 @@ class TableAlteration {
         return {};
       case pg_query::AT_DropConstraint:
       case pg_query::AT_ValidateConstraint:
+      case pg_query::AT_AlterConstraint:
         return ApplyToConstraint(command);
       case pg_query::AT_DropColumn:
       case pg_query::AT_ColumnDefault:
@@ -114,8 +115,11 @@ class TableAlteration {
   }
 
   Status ApplyToConstraint(const Command& command) {
+    const pg_query::Constraint& timing = command.def().constraint();
+    const std::string& name = command.has_def() ? timing.conname() : command.name();
     for (catalog::Constraint& constraint : *table_->mutable_constraints()) {
-      if (constraint.name() != command.name()) continue;
+      if (constraint.name() != name) continue;
+      if (command.subtype() == pg_query::AT_AlterConstraint) return SetTiming(timing, &constraint);
       if (command.subtype() == pg_query::AT_DropConstraint) {
         return DropConstraint(editor_, table_, constraint,
                               command.behavior() == pg_query::DROP_CASCADE);
@@ -132,7 +136,18 @@ class TableAlteration {
     }
     return SkipOrFail(command, MakeError(sqlstate::kUndefinedObject,
                                          "constraint \"{}\" of relation \"{}\" does not exist",
-                                         command.name(), table_->name()));
+                                         name, table_->name()));
+  }
+
+  Status SetTiming(const pg_query::Constraint& timing, catalog::Constraint* constraint) const {
+    if (constraint->kind() != catalog::CONSTRAINT_FOREIGN_KEY) {
+      return MakeError(sqlstate::kWrongObjectType,
+                       "constraint \"{}\" of relation \"{}\" is not a foreign key constraint",
+                       constraint->name(), table_->name());
+    }
+    constraint->set_is_deferrable(timing.deferrable());
+    constraint->set_is_initially_deferred(timing.initdeferred());
+    return {};
   }
 
   Status ApplyToColumn(const Command& command) {

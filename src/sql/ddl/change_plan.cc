@@ -30,27 +30,21 @@ std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId 
   return Join(columns);
 }
 
-// Everything about an index that existing rows can violate.
-std::string DescribeIndexRules(const catalog::Index& index) {
-  std::string rules = index.predicate().sql();
-  for (const catalog::IndexKey& key : index.keys()) rules += key.expression().sql();
-  return index.is_unique() ? "unique " + rules : rules;
-}
-
 class ChangePlanner {
  public:
   ChangePlanner(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-                const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                const Draft& draft, const std::set<TableId>& written_table_ids,
                 uint64_t operation_id)
       : old_catalog_(old_catalog),
         new_catalog_(new_catalog),
         draft_(draft),
-        changed_reference_table_ids_(changed_reference_table_ids) {
+        written_table_ids_(written_table_ids) {
     plan_.operation.set_id(operation_id);
   }
 
   ChangePlan Run() {
-    const std::set<TableId> changed_ids = FindChangedTables(old_catalog_, new_catalog_);
+    std::set<TableId> changed_ids = FindChangedTables(old_catalog_, new_catalog_);
+    for (const auto& entry : draft_.conversions) changed_ids.insert(entry.first);
     std::set<TableId> related_ids = changed_ids;
     for (TableId id : changed_ids) {
       const catalog::Table* table = new_catalog_.FindTable(id);
@@ -89,7 +83,8 @@ class ChangePlanner {
   }
 
   bool IsEmpty(const catalog::Table& table) const {
-    return !HasOldRows(table) && !changed_reference_table_ids_.contains(table.id());
+    return !HasOldRows(table) &&
+           !(table.kind() == catalog::TABLE_REFERENCE && written_table_ids_.contains(table.id()));
   }
 
   // Whether clients can write the rows on shards while they are validated.
@@ -101,7 +96,31 @@ class ChangePlanner {
     return fmt::format("staged{}_{}", plan_.operation.id(), table.id());
   }
 
+  bool IsRewritten(const catalog::Table& table) const {
+    return draft_.conversions.contains(table.id());
+  }
+
+  bool HasConvertedColumn(const catalog::Table& table, ColumnIdSpan column_ids) const {
+    return std::ranges::any_of(column_ids, [&](catalog::ColumnId id) {
+      return IsConverted(draft_.conversions, table.id(), id);
+    });
+  }
+
+  std::string RenderConvertedRows(const catalog::Table& table) const {
+    // A conversion may read dropped columns.
+    catalog::Table source_table = GetOldTable(table);
+    const catalog::ColumnId last_column_id = source_table.last_column_id();
+    for (const catalog::Column& column : table.columns()) {
+      if (column.id() > last_column_id) *source_table.add_columns() = column;
+    }
+    return fmt::format("(SELECT {} FROM (SELECT {} FROM {}))",
+                       RenderConvertedColumns(table, draft_.conversions),
+                       RenderProjection(source_table, last_column_id, ""),
+                       catalog::GetPhysicalTableName(table.id()));
+  }
+
   std::string RenderOldRows(const catalog::Table& table) const {
+    if (IsRewritten(table)) return RenderConvertedRows(table);
     return fmt::format("(SELECT {} FROM {})",
                        RenderProjection(table, GetOldTable(table).last_column_id(), ""),
                        catalog::GetPhysicalTableName(table.id()));
@@ -145,6 +164,7 @@ class ChangePlanner {
 
   void AddGuard(const catalog::Table& table, std::string_view event, const std::string& violation,
                 std::string_view row = "NEW.") {
+    if (!violation.empty() && IsRewritten(table)) return BlockWrites(table);
     AddStagedObject(
         GetOldTable(table).colocation_id(),
         MakeGuard(MakeObjectName("guard"), table, event, RenderTriggerRow(table, row), violation));
@@ -221,20 +241,39 @@ class ChangePlanner {
                                                      move.staged_table_name)});
   }
 
+  void RequireNoRows(const catalog::Table& table, const std::string& construct) {
+    AddRowRule(table, "1", RenderRaise(MakeUnsupportedError(construct).error()));
+  }
+
+  // The migration must not fail on any row, so every conversion is evaluated first.
+  void PlanConversions(const catalog::Table& table) {
+    const auto& conversions = draft_.conversions.at(table.id());
+    if (!IsWritable(table) || conversions.rbegin()->first > GetOldTable(table).last_column_id()) {
+      return RequireNoRows(table,
+                           "converting stored values of a reference table, or in the transaction "
+                           "that adds their column or distributes their table");
+    }
+    const std::string types = Join(RenderColumns(GetColumnIds(table), "typeof("), "), ");
+    AddRowRule(table, fmt::format("'' IN ({}))", types), "1");
+  }
+
   void PlanTable(const catalog::Table& table) {
     const catalog::Table& old_table = GetOldTable(table);
     if (const auto construct = draft_.required_empty_tables.find(table.id());
         construct != draft_.required_empty_tables.end()) {
-      AddRowRule(
-          table, "1",
-          RenderRaise(MakeUnsupportedError(construct->second + " to a table with rows").error()));
+      RequireNoRows(table, construct->second + " to a table with rows");
     }
+    if (IsRewritten(table)) PlanConversions(table);
     for (const catalog::Column& column : table.columns()) {
       const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
       const bool has_no_nulls = old_column != nullptr
                                     ? old_column->is_not_null()
                                     : HasOldRows(table) && !column.initial_value().empty();
-      if (!column.is_not_null() || has_no_nulls) continue;
+      // The transaction may have written reference rows while the column was nullable.
+      const bool is_rewritten =
+          IsConverted(draft_.conversions, table.id(), column.id()) ||
+          (table.kind() == catalog::TABLE_REFERENCE && written_table_ids_.contains(table.id()));
+      if (!column.is_not_null() || (has_no_nulls && !is_rewritten)) continue;
       AddRowRule(table, catalog::GetPhysicalColumnName(column.id()) + " IS NULL",
                  RenderRaise({.sqlstate = std::string(sqlstate::kNotNullViolation),
                               .message = fmt::format(
@@ -259,9 +298,13 @@ class ChangePlanner {
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
       const std::string rules = DescribeIndexRules(index);
-      if (old_index != nullptr && rules == DescribeIndexRules(*old_index)) continue;
+      if (old_index != nullptr && rules == DescribeIndexRules(*old_index) && !IsRewritten(table))
+        continue;
+      // A hidden index also has the committed rows, which validation does not see once the
+      // transaction has changed them.
+      const bool may_fail = HasExpressions(index) && written_table_ids_.contains(table.id());
       // A new primary key rebuilds the table with all its indexes.
-      if (IsWritable(table) && !index.is_primary() &&
+      if (IsWritable(table) && !may_fail && !IsRewritten(table) && !index.is_primary() &&
           GetPrimaryKeyColumnIds(table) == GetPrimaryKeyColumnIds(old_table)) {
         PlanIndexBuild(table, index);
       } else if (!rules.empty()) {
@@ -273,9 +316,13 @@ class ChangePlanner {
   bool NeedsValidation(const catalog::Table& table, const catalog::Constraint& constraint) const {
     const catalog::Constraint* old_constraint =
         catalog::FindConstraint(GetOldTable(table), constraint.id());
+    const catalog::Table* parent = new_catalog_.FindTable(constraint.referenced_table_id());
     return !constraint.is_not_valid() &&
            (old_constraint == nullptr || old_constraint->is_not_valid() ||
-            old_constraint->check().sql() != constraint.check().sql());
+            old_constraint->check().sql() != constraint.check().sql() ||
+            HasConvertedColumn(table, GetSpan(constraint.column_ids())) ||
+            (parent != nullptr &&
+             HasConvertedColumn(*parent, GetSpan(constraint.referenced_column_ids()))));
   }
 
   // For an index that the migration creates. Uniqueness cannot be guarded cheaply without the index
@@ -322,7 +369,7 @@ class ChangePlanner {
   bool HasOnlyNullKeys(const ForeignKey& foreign_key) const {
     const catalog::Table& child = foreign_key.child;
     const ColumnIdSpan ids = foreign_key.child_column_ids();
-    return !changed_reference_table_ids_.contains(child.id()) &&
+    return !written_table_ids_.contains(child.id()) &&
            std::all_of(ids.begin(), ids.end(), [&](catalog::ColumnId id) {
              return id > GetOldTable(child).last_column_id() &&
                     catalog::FindColumn(child, id)->initial_value().empty();
@@ -331,7 +378,7 @@ class ChangePlanner {
 
   // Whether workers' copy of the reference table differs from its new rows.
   bool HasUnpublishedRows(const catalog::Table& table) const {
-    return IsMoved(table) || changed_reference_table_ids_.contains(table.id()) ||
+    return IsMoved(table) || written_table_ids_.contains(table.id()) ||
            HasNewInitialValues(GetOldTable(table), table);
   }
 
@@ -374,7 +421,7 @@ class ChangePlanner {
   const catalog::Catalog& old_catalog_;
   const catalog::Catalog& new_catalog_;
   const Draft& draft_;
-  const std::set<TableId>& changed_reference_table_ids_;
+  const std::set<TableId>& written_table_ids_;
   std::set<ColocationId> group_ids_;
   ChangePlan plan_;
 };
@@ -401,10 +448,9 @@ bool ChangePlan::IsSameWork(const ChangePlan& other) const {
 }
 
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-                      const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                      const Draft& draft, const std::set<TableId>& written_table_ids,
                       uint64_t operation_id) {
-  return ChangePlanner(old_catalog, new_catalog, draft, changed_reference_table_ids, operation_id)
-      .Run();
+  return ChangePlanner(old_catalog, new_catalog, draft, written_table_ids, operation_id).Run();
 }
 
 LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
@@ -413,6 +459,7 @@ LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& 
   locks.exclusive_table_ids = FindChangedTables(old_catalog, new_catalog);
   locks.exclusive_table_ids.insert(draft.truncated_table_ids.begin(),
                                    draft.truncated_table_ids.end());
+  for (const auto& entry : draft.conversions) locks.exclusive_table_ids.insert(entry.first);
   locks.schema_table_ids = draft.dependency_table_ids;
   for (TableId id : locks.exclusive_table_ids) {
     const catalog::Table* old_table = old_catalog.FindTable(id);

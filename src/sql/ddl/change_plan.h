@@ -72,9 +72,9 @@ struct ChangePlan {
   std::vector<IndexBuild> index_builds;  // Run after the validations.
 };
 
-// `changed_reference_table_ids` are the reference tables that the transaction has written.
+// `written_table_ids` are the tables whose rows the transaction may have changed.
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-                      const Draft& draft, const std::set<TableId>& changed_reference_table_ids,
+                      const Draft& draft, const std::set<TableId>& written_table_ids,
                       uint64_t operation_id);
 
 struct LockSet {

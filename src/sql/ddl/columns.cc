@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/sqlite_text.h"
 #include "types/functions.h"
 #include "types/io.h"
 #include "types/row.h"
@@ -67,6 +68,10 @@ class ColumnClauses {
   }
 
   Status Apply(const pg_query::Constraint& clause) {
+    if (clause.contype() < pg_query::CONSTR_ATTR_DEFERRABLE) {
+      previous_type_ = clause.contype();
+      is_deferrable_ = is_initially_deferred_ = std::nullopt;
+    }
     switch (clause.contype()) {
       case pg_query::CONSTR_NULL:
       case pg_query::CONSTR_NOTNULL:
@@ -92,17 +97,37 @@ class ColumnClauses {
         constraints_->emplace_back(clause).add_fk_attrs()->mutable_string()->set_sval(
             column_->name());
         return {};
-      case pg_query::CONSTR_ATTR_NOT_DEFERRABLE:
-      case pg_query::CONSTR_ATTR_IMMEDIATE:
-        return {};
       case pg_query::CONSTR_GENERATED:
         return MakeUnsupportedError("a generated column");
       default:
-        return MakeUnsupportedError("a deferrable constraint");
+        return ApplyTiming(clause.contype());
     }
   }
 
  private:
+  // Applies [NOT] DEFERRABLE or INITIALLY to the preceding constraint.
+  Status ApplyTiming(pg_query::ConstrType attribute) {
+    if (previous_type_ != pg_query::CONSTR_FOREIGN && previous_type_ != pg_query::CONSTR_UNIQUE &&
+        previous_type_ != pg_query::CONSTR_PRIMARY) {
+      return MakeError(sqlstate::kSyntaxError, "misplaced DEFERRABLE or INITIALLY clause");
+    }
+    const bool is_initial_mode = attribute >= pg_query::CONSTR_ATTR_DEFERRED;
+    std::optional<bool>& value = is_initial_mode ? is_initially_deferred_ : is_deferrable_;
+    if (value.has_value()) {
+      return MakeError(
+          sqlstate::kSyntaxError, "multiple {} clauses not allowed",
+          is_initial_mode ? "INITIALLY IMMEDIATE/DEFERRED" : "DEFERRABLE/NOT DEFERRABLE");
+    }
+    value = attribute == pg_query::CONSTR_ATTR_DEFERRABLE ||
+            attribute == pg_query::CONSTR_ATTR_DEFERRED;
+    pg_query::Constraint& constraint = constraints_->back();
+    constraint.set_initdeferred(is_initially_deferred_.value_or(false));
+    constraint.set_deferrable(is_deferrable_.value_or(constraint.initdeferred()));
+    if (constraint.deferrable() || !constraint.initdeferred()) return {};
+    return MakeError(sqlstate::kSyntaxError,
+                     "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
+  }
+
   Status SetNullability(bool is_not_null) {
     if (std::exchange(has_nullability_, true) && column_->is_not_null() != is_not_null) {
       return MakeConflict("conflicting NULL/NOT NULL declarations");
@@ -122,6 +147,10 @@ class ColumnClauses {
   std::vector<pg_query::Constraint>* constraints_;
   bool has_default_ = false;
   bool has_nullability_ = false;
+  // The last constraint, and the attributes that have followed it.
+  pg_query::ConstrType previous_type_ = pg_query::CONSTR_NULL;
+  std::optional<bool> is_deferrable_;
+  std::optional<bool> is_initially_deferred_;
 };
 
 TableExpressionOptions MakeDefaultOptions(Editor& editor, const catalog::Table& table,
@@ -202,6 +231,89 @@ bool IsWidening(types::Type source, types::Type target) {
   return source.oid == types::oid::kVarchar ||
          (source.oid == types::oid::kNumeric &&
           (source.typmod & kScaleMask) == (target.typmod & kScaleMask));
+}
+
+bool IsDateOrTimestamp(types::Oid type) {
+  return type == types::oid::kDate || type == types::oid::kTimestamp ||
+         type == types::oid::kTimestamptz;
+}
+
+pg_query::Node MakeCast(const pg_query::Node& operand, const pg_query::TypeName& type_name) {
+  pg_query::Node cast;
+  *cast.mutable_type_cast()->mutable_arg() = operand;
+  *cast.mutable_type_cast()->mutable_type_name() = type_name;
+  return cast;
+}
+
+// Records how the column's stored values become values of `type`. Every placement computes them, so
+// only what an index may compute is allowed, unless the table is empty.
+Status PlanConversion(Editor& editor, const catalog::Table& table, const catalog::Column& column,
+                      const pg_query::ColumnDef& definition, types::Type type) {
+  pg_query::Node operand = definition.raw_default();
+  auto context = types::CoercionContext::kAssignment;
+  if (!definition.has_raw_default()) {
+    operand.mutable_column_ref()->add_fields()->mutable_string()->set_sval(column.name());
+  } else if (operand.a_const().isnull() || operand.a_const().has_sval()) {
+    pg_query::TypeName type_name = definition.type_name();
+    type_name.clear_typmods();
+    operand = MakeCast(operand, type_name);
+  } else if (operand.type_cast().arg().has_column_ref()) {
+    ASSIGN_OR_RETURN(const types::Type cast_type, ResolveTypeName(operand.type_cast().type_name()));
+    if (cast_type == type) {
+      operand = definition.raw_default().type_cast().arg();
+      context = types::CoercionContext::kExplicit;
+    }
+  }
+  const auto compile = [&](const pg_query::Node& node) {
+    return editor.CompileExpression(node, table, TableExpressionKind::kIndexExpression);
+  };
+  const auto require_empty_table = [&] {
+    editor.draft().required_empty_tables[table.id()] =
+        "applying a conversion that is not immutable";
+    return Status();
+  };
+  const Result<catalog::Expression> value = compile(operand);
+  if (value.status().HasCode(sqlstate::kInvalidObjectDefinition)) return require_empty_table();
+  RETURN_IF_ERROR(value.status());
+  if (!types::CanCoerce(value->type_oid(), type.oid, context)) {
+    if (context == types::CoercionContext::kExplicit)
+      return compile(definition.raw_default()).status();
+    return MakeError(sqlstate::kDatatypeMismatch,
+                     "{}column \"{}\" cannot be cast automatically to type {}",
+                     definition.has_raw_default() ? "result of USING clause for " : "",
+                     column.name(), types::FormatType(type.oid));
+  }
+  const bool is_column = operand.has_column_ref() && Contains(value->column_ids(), column.id());
+  if (is_column && IsWidening(GetColumnType(column), type)) return {};
+  // A migration runs in UTC.
+  const bool is_utc_cast = IsDateOrTimestamp(value->type_oid()) && IsDateOrTimestamp(type.oid) &&
+                           editor.context().is_time_zone_utc;
+  if (!is_utc_cast && !compile(MakeCast(operand, definition.type_name())).ok()) {
+    return require_empty_table();
+  }
+  auto& conversions = editor.draft().conversions[table.id()];
+  Replacements earlier_conversions;
+  for (const catalog::Column& other : table.columns()) {
+    if (!conversions.contains(other.id())) continue;
+    earlier_conversions[catalog::GetPhysicalColumnName(other.id())] =
+        fmt::format("(({}){})", conversions[other.id()], RenderCollation(other.type_oid()));
+  }
+  conversions[column.id()] = types::RenderCast(
+      ReplaceIdentifiers(value->sql(), earlier_conversions), value->type_oid(), type, context);
+  return {};
+}
+
+Status ChangeIdentityType(Editor& editor, const catalog::Column& column, types::Oid type) {
+  if (!IsIntegerType(type)) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "identity column type must be smallint, integer, or bigint");
+  }
+  const std::string text =
+      fmt::format("ALTER SEQUENCE {}.{} AS {}", catalog::kSchemaName,
+                  types::QuoteIdentifier(editor.FindSequence(column.sequence_id())->name()),
+                  types::FormatType(type));
+  ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(text));
+  return AlterSequence(editor, statements.front().node->alter_seq_stmt());
 }
 
 Status CheckAllForeignKeyTypes(Editor& editor) {
@@ -322,18 +434,20 @@ Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column*
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
                         const pg_query::ColumnDef& definition) {
   ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
-  if (definition.has_raw_default()) return MakeUnsupportedError("ALTER COLUMN TYPE ... USING");
-  if (!types::CanCoerce(column->type_oid(), type.oid, types::CoercionContext::kAssignment)) {
+  RETURN_IF_ERROR(PlanConversion(editor, *table, *column, definition, type));
+  const bool is_converted = IsConverted(editor.draft().conversions, table->id(), column->id());
+  if (column->id() == table->distribution_column_id() &&
+      (is_converted || type.oid != column->type_oid())) {
+    return MakeUnsupportedError("changing the type or the values of a distribution column");
+  }
+  if (column->has_default_value() &&
+      !types::CanCoerce(column->type_oid(), type.oid, types::CoercionContext::kAssignment)) {
     return MakeError(sqlstate::kDatatypeMismatch,
-                     "column \"{}\" cannot be cast automatically to type {}", column->name(),
-                     types::FormatType(type.oid));
+                     "default for column \"{}\" cannot be cast automatically to type {}",
+                     column->name(), types::FormatType(type.oid));
   }
-  if (!IsWidening(GetColumnType(*column), type)) {
-    return MakeUnsupportedError("a change of column type that rewrites or checks stored values");
-  }
-  if (type.oid != column->type_oid() && (column->id() == table->distribution_column_id() ||
-                                         column->identity() != catalog::IDENTITY_NONE)) {
-    return MakeUnsupportedError("changing the type of a distribution or identity column");
+  if (column->identity() != catalog::IDENTITY_NONE) {
+    RETURN_IF_ERROR(ChangeIdentityType(editor, *column, type.oid));
   }
   column->set_type_oid(type.oid);
   column->set_type_modifier(type.typmod);

@@ -125,6 +125,8 @@ Status AddForeignKey(Editor& editor, catalog::Table* table,
   constraint.set_referenced_table_id(referenced_table->id());
   constraint.set_on_delete(on_delete);
   constraint.set_on_update(on_update);
+  constraint.set_is_deferrable(definition.deferrable());
+  constraint.set_is_initially_deferred(definition.initdeferred());
   constraint.set_is_match_full(definition.fk_matchtype() == "f");
   constraint.set_is_not_valid(definition.skip_validation());
   *table->add_constraints() = std::move(constraint);
@@ -162,8 +164,8 @@ Status AddConstraints(Editor& editor, catalog::Table* table,
   });
   for (size_t i = 0; i < constraints.size(); ++i) {
     const pg_query::Constraint& constraint = constraints[i];
-    if (constraint.deferrable() || constraint.initdeferred()) {
-      return MakeUnsupportedError("a deferrable constraint");
+    if (constraint.deferrable() && constraint.contype() != pg_query::CONSTR_FOREIGN) {
+      return MakeUnsupportedError("a deferrable constraint other than a foreign key");
     }
     if (constraint.nulls_not_distinct()) return MakeUnsupportedError("NULLS NOT DISTINCT");
     if (IsRedundantKey(constraint, {constraints.data(), i})) continue;

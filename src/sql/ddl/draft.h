@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -19,12 +20,22 @@
 // one.
 namespace kintsugi::sql::ddl {
 
+// For each column whose stored values change: the new value, over the table's stored columns.
+using Conversions = std::map<TableId, std::map<catalog::ColumnId, std::string>>;
+
+inline bool IsConverted(const Conversions& conversions, TableId table_id,
+                        catalog::ColumnId column_id) {
+  const auto table = conversions.find(table_id);
+  return table != conversions.end() && table->second.contains(column_id);
+}
+
 // The edited catalog, and the effects on data that a comparison with the original does not show.
 struct Draft {
   catalog::CatalogData catalog;
   std::set<TableId> truncated_table_ids;
   // Tables whose change is supported only if they are empty, with the name of the construct.
   std::map<TableId, std::string> required_empty_tables;
+  Conversions conversions;
   // Unchanged tables that the result depends on.
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.
@@ -38,6 +49,7 @@ struct EditContext {
   catalog::RoleId role_id = 0;
   catalog::RoleId session_role_id = 0;
   types::EvaluationContext evaluation;
+  bool is_time_zone_utc = true;
   bool is_in_transaction_block = false;
   int64_t default_shard_count = 32;
   // Returns `password` itself if it already is a SCRAM verifier.
@@ -58,5 +70,20 @@ Status CheckForeignKeyDistribution(const catalog::Catalog& catalog);
 
 // Removes the groups that neither a table nor a pending operation uses, and sorts the rest.
 void RemoveUnusedGroups(catalog::CatalogData* catalog);
+
+// Makes later columns of the table, if it exists, get ids above `last_column_id`.
+inline void ReserveColumnIds(TableId table_id, catalog::ColumnId last_column_id,
+                             catalog::CatalogData* catalog) {
+  for (catalog::Table& table : *catalog->mutable_tables()) {
+    if (table.id() != table_id) continue;
+    table.set_last_column_id(std::max(table.last_column_id(), last_column_id));
+  }
+}
+
+template <typename Message>
+void SortById(google::protobuf::RepeatedPtrField<Message>* list) {
+  std::sort(list->pointer_begin(), list->pointer_end(),
+            [](const Message* left, const Message* right) { return left->id() < right->id(); });
+}
 
 }  // namespace kintsugi::sql::ddl

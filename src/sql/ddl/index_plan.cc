@@ -1,33 +1,15 @@
 #include "sql/ddl/index_plan.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/unique_violation.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
-
-using Replacements = std::map<std::string, std::string, std::less<>>;
-
-// Replaces whole identifiers of `sql` that are outside string literals.
-std::string ReplaceIdentifiers(std::string_view sql, const Replacements& replacements) {
-  const auto is_separator = [](char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; };
-  std::string output;
-  for (bool is_in_literal = false; !sql.empty();) {
-    const size_t word_size = std::ranges::find_if(sql, is_separator) - sql.begin();
-    const std::string_view token = sql.substr(0, std::max<size_t>(word_size, 1));
-    is_in_literal ^= token == "'";
-    const auto replacement = is_in_literal ? replacements.end() : replacements.find(token);
-    output += replacement != replacements.end() ? replacement->second : token;
-    sql.remove_prefix(token.size());
-  }
-  return output;
-}
 
 Key RenderKeyValues(const catalog::Index& index) {
   Key values;
@@ -57,12 +39,42 @@ std::string RenderScan(const rpc::HiddenIndex& index) {
                      index.predicate_sql());
 }
 
+// The columns k0, k1, ... of RenderIndexKeys.
+struct AliasedKeys {
+  AliasedKeys(const catalog::Table& table, const catalog::Index& index) {
+    for (const catalog::IndexKey& key : index.keys()) {
+      const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+      const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
+      aliases.push_back(fmt::format("k{}", aliases.size()));
+      names.push_back(column != nullptr ? column->name() : key.expression().source());
+      texts.push_back(RenderValueText(aliases.back(), type));
+      collated_aliases.push_back(aliases.back() + RenderCollation(type));
+    }
+  }
+
+  std::string RenderDetail(std::string_view problem) const {
+    return fmt::format("{} || {} || ') {}.'", RenderText("Key (" + Join(names) + ")=("),
+                       Join(texts, " || ', ' || "), problem);
+  }
+
+  Key aliases;
+  Key collated_aliases;
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+};
+
 }  // namespace
 
 bool HasExpressions(const catalog::Index& index) {
   return index.has_predicate() ||
          std::any_of(index.keys().begin(), index.keys().end(),
                      [](const catalog::IndexKey& key) { return key.column_id() == 0; });
+}
+
+std::string DescribeIndexRules(const catalog::Index& index) {
+  std::string rules = index.predicate().sql();
+  for (const catalog::IndexKey& key : index.keys()) rules += key.expression().sql();
+  return index.is_unique() ? "unique " + rules : rules;
 }
 
 std::string RenderKeyEvaluation(const catalog::Index& index) {
@@ -75,28 +87,34 @@ std::string RenderIndexKeys(const catalog::Index& index, const std::string& rows
 
 std::string RenderUniquenessCheck(const catalog::Table& table, const catalog::Index& index,
                                   const std::string& keys) {
-  std::vector<std::string> names;
-  std::vector<std::string> texts;
-  std::vector<std::string> groups;
-  Key aliases;
-  for (const catalog::IndexKey& key : index.keys()) {
-    const catalog::Column* column = catalog::FindColumn(table, key.column_id());
-    const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
-    aliases.push_back(fmt::format("k{}", aliases.size()));
-    names.push_back(column != nullptr ? column->name() : key.expression().source());
-    texts.push_back(RenderValueText(aliases.back(), type));
-    groups.push_back(aliases.back() + RenderCollation(type));
-  }
-  const std::string raise = RenderRaise(
-      {.sqlstate = std::string(sqlstate::kUniqueViolation),
-       .message = fmt::format("could not create unique index \"{}\"", index.name()),
-       .table_name = table.name(),
-       .constraint_name = index.name()},
-      fmt::format("{} || {} || ') is duplicated.'", RenderText("Key (" + Join(names) + ")=("),
-                  Join(texts, " || ', ' || ")));
+  const AliasedKeys key(table, index);
+  const std::string raise =
+      RenderRaise({.sqlstate = std::string(sqlstate::kUniqueViolation),
+                   .message = fmt::format("could not create unique index \"{}\"", index.name()),
+                   .table_name = table.name(),
+                   .constraint_name = index.name()},
+                  key.RenderDetail("is duplicated"));
   // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
   return fmt::format("SELECT {} FROM {} GROUP BY {} HAVING iif({}, count(*), 0) > 1", raise, keys,
-                     Join(groups), RenderAllNotNull(aliases));
+                     Join(key.collated_aliases), RenderAllNotNull(key.aliases));
+}
+
+std::string RenderUniquenessTrigger(const catalog::Table& table, const catalog::Index& index) {
+  const AliasedKeys key(table, index);
+  std::vector<std::string> new_columns;
+  for (const std::string& name : RenderColumns(GetColumnIds(table))) {
+    new_columns.push_back(fmt::format("NEW.{0} AS {0}", name));
+  }
+  std::vector<std::string> equalities;
+  for (const std::string& value : RenderKeyValues(index)) {
+    equalities.push_back(
+        fmt::format("({}) = r.{}", value, key.collated_aliases[equalities.size()]));
+  }
+  return fmt::format(
+      "SELECT {} FROM {} AS r WHERE EXISTS (SELECT 1 FROM {} WHERE {} LIMIT 1 OFFSET 1)",
+      RenderRaise(MakeUniqueViolation(table, index), key.RenderDetail("already exists")),
+      RenderIndexKeys(index, "(SELECT " + Join(new_columns) + ")"),
+      catalog::GetPhysicalTableName(table.id()), Join(equalities, " AND "));
 }
 
 rpc::HiddenIndex MakeHiddenIndex(const catalog::Table& table, const catalog::Index& index,

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 #include "types/type.h"
 
@@ -121,8 +122,18 @@ class GroupMigration {
     const catalog::Table* old_table = FindTable(old_catalog_, id);
     const catalog::Table* new_table = FindTable(new_catalog_, id);
     if (old_table == nullptr || new_table == nullptr) return false;
-    return options_.truncated_table_ids.contains(id) ||
-           GetClusteringColumnIds(*old_table) != GetClusteringColumnIds(*new_table);
+    return options_.truncated_table_ids.contains(id) || IsRebuilt(*old_table, *new_table);
+  }
+
+  bool IsRebuilt(const catalog::Table& old_table, const catalog::Table& new_table) const {
+    const auto has_new_type = [&](const catalog::Column& column) {
+      const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
+      return old_column != nullptr &&
+             RenderColumnDefinition(*old_column) != RenderColumnDefinition(column);
+    };
+    return options_.conversions.contains(new_table.id()) ||
+           std::ranges::any_of(new_table.columns(), has_new_type) ||
+           GetClusteringColumnIds(old_table) != GetClusteringColumnIds(new_table);
   }
 
   // The objects that do not survive as one of `others`.
@@ -171,12 +182,12 @@ class GroupMigration {
                       types::RenderColumnDefault(GetInitialValue(column))));
     }
     const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
-    if (key_ids == GetClusteringColumnIds(old_table)) return;
+    if (!IsRebuilt(old_table, new_table)) return;
     Add(SchemaStep::RENAME_TABLE, name, fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
     Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name));
     Add(SchemaStep::COPY_ROWS, name,
         fmt::format("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
-                    Join(RenderColumns(GetColumnIds(new_table))),
+                    RenderConvertedColumns(new_table, options_.conversions),
                     key_ids.empty() ? "" : " ORDER BY " + Join(RenderColumns(key_ids))));
     Add(SchemaStep::DROP_REBUILT_TABLE, name, fmt::format("DROP TABLE {}_old", name));
   }
@@ -196,6 +207,7 @@ std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
   const std::set<TableId> changed_ids = FindChangedTables(old_catalog, new_catalog);
   std::set<TableId> table_ids = changed_ids;
   table_ids.insert(options.truncated_table_ids.begin(), options.truncated_table_ids.end());
+  for (const auto& entry : options.conversions) table_ids.insert(entry.first);
   for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
     for (TableId id : changed_ids) {
       if (const catalog::Table* table = catalog->FindTable(id)) {
@@ -261,6 +273,17 @@ std::string RenderCreateTable(const catalog::Table& table, const std::string& na
                      Join(RenderColumns(key_ids)));
 }
 
+std::string RenderConvertedColumns(const catalog::Table& table, const Conversions& conversions) {
+  std::vector<std::string> columns;
+  for (const catalog::Column& column : table.columns()) {
+    columns.push_back(catalog::GetPhysicalColumnName(column.id()));
+    if (!IsConverted(conversions, table.id(), column.id())) continue;
+    columns.back() = fmt::format("({}){} AS {}", conversions.at(table.id()).at(column.id()),
+                                 RenderCollation(column.type_oid()), columns.back());
+  }
+  return Join(columns);
+}
+
 std::string RenderIndexKey(const catalog::IndexKey& key) {
   if (key.column_id() != 0) return catalog::GetPhysicalColumnName(key.column_id());
   return fmt::format("({}){}", key.expression().sql(),
@@ -271,6 +294,8 @@ std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
   std::vector<SchemaObject> indexes;
   for (const catalog::Index& index : table.indexes()) {
     if (index.is_primary() && table.kind() != catalog::TABLE_REFERENCE) continue;
+    // An expression may fail on a committed row.
+    if (index.has_uniqueness_trigger() && HasExpressions(index)) continue;
     std::vector<std::string> keys;
     for (const catalog::IndexKey& key : index.keys()) {
       keys.push_back(RenderIndexKey(key));
@@ -336,7 +361,8 @@ std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catal
 std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Catalog& old_catalog,
                                                               const catalog::Catalog& new_catalog,
                                                               const MigrationOptions& options) {
-  if (!options.truncated_table_ids.empty() || !old_catalog.data().pending_operations().empty() ||
+  if (!options.truncated_table_ids.empty() || !options.conversions.empty() ||
+      !old_catalog.data().pending_operations().empty() ||
       !new_catalog.data().pending_operations().empty()) {
     return std::nullopt;
   }
@@ -366,6 +392,7 @@ std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
   for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
     for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
       written_ids.insert(operation.table_ids().begin(), operation.table_ids().end());
+      for (const catalog::Table& table : operation.staged_tables()) written_ids.insert(table.id());
     }
   }
   std::set<TableId> table_ids = written_ids;

@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "rpc/schema_steps.h"
+#include "sql/ddl/draft.h"
 #include "sql/ddl/triggers.h"
 
 // A group's SQLite schema is a function of the catalog, pending operations included. A migration is
@@ -16,6 +17,8 @@ namespace kintsugi::sql::ddl {
 
 // A reference table always has a rowid, which is its row id.
 std::string RenderCreateTable(const catalog::Table& table, const std::string& name);
+// A select list with the table's columns, over its stored ones.
+std::string RenderConvertedColumns(const catalog::Table& table, const Conversions& conversions);
 // The column or the collated expression, without its direction.
 std::string RenderIndexKey(const catalog::IndexKey& key);
 std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table);
@@ -37,6 +40,7 @@ struct MigrationOptions {
   std::map<TableId, std::string> staged_table_names;
   // The hidden index that becomes each new index, by its physical name.
   std::map<std::string, std::string> hidden_index_names;
+  Conversions conversions;
 };
 
 // Returns the steps for each group of `new_catalog` that needs any.

@@ -1,5 +1,6 @@
 #include "sql/ddl/sqlite_text.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "types/functions.h"
@@ -38,6 +39,20 @@ std::string Join(const std::vector<std::string>& parts, std::string_view separat
 std::string RenderCollation(uint32_t type_oid) {
   const std::string_view collation = types::GetCollation(type_oid);
   return collation.empty() ? "" : fmt::format(" COLLATE {}", collation);
+}
+
+std::string ReplaceIdentifiers(std::string_view sql, const Replacements& replacements) {
+  const auto is_separator = [](char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; };
+  std::string output;
+  for (bool is_in_literal = false; !sql.empty();) {
+    const size_t word_size = std::ranges::find_if(sql, is_separator) - sql.begin();
+    const std::string_view token = sql.substr(0, std::max<size_t>(word_size, 1));
+    is_in_literal ^= token == "'";
+    const auto replacement = is_in_literal ? replacements.end() : replacements.find(token);
+    output += replacement != replacements.end() ? replacement->second : token;
+    sql.remove_prefix(token.size());
+  }
+  return output;
 }
 
 types::Value GetInitialValue(const catalog::Column& column) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -25,6 +26,10 @@ std::string RenderText(std::string_view text);
 std::string Join(const std::vector<std::string>& parts, std::string_view separator = ", ");
 // " COLLATE <name>", or nothing for BINARY.
 std::string RenderCollation(uint32_t type_oid);
+
+using Replacements = std::map<std::string, std::string, std::less<>>;
+// Replaces whole identifiers of `sql` that are outside string literals.
+std::string ReplaceIdentifiers(std::string_view sql, const Replacements& replacements);
 
 types::Value GetInitialValue(const catalog::Column& column);
 std::vector<catalog::ColumnId> GetColumnIds(const catalog::Table& table);

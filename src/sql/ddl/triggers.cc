@@ -6,7 +6,9 @@
 #include <set>
 #include <utility>
 
+#include "rpc/deferred_checks.h"
 #include "sql/ddl/foreign_key.h"
+#include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/unique_violation.h"
 #include "types/hash.h"
@@ -58,8 +60,9 @@ std::vector<RowRule> ListRowRules(const catalog::Table& table) {
 
 std::string RenderFailingRow(const catalog::Table& table, const Key& operands) {
   std::vector<std::string> values;
-  for (const catalog::Column& column : table.columns()) {
-    values.push_back(RenderValueText(operands[values.size()], column.type_oid()));
+  for (int i = 0; i < table.columns_size(); ++i) {
+    const catalog::Column& column = table.columns(i);
+    if (!column.name().empty()) values.push_back(RenderValueText(operands[i], column.type_oid()));
   }
   return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
 }
@@ -113,7 +116,29 @@ std::string RenderIsCascading(const catalog::Catalog& catalog, const ForeignKey&
   return "";
 }
 
-std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) {
+// Returns the query `check`, marked if the constraint may be deferred.
+std::string MarkDeferrable(const ForeignKey& foreign_key, const std::string& check) {
+  const catalog::Constraint& constraint = foreign_key.constraint;
+  if (!constraint.is_deferrable()) return check;
+  return rpc::RenderDeferrableMarker(constraint.id(), constraint.is_initially_deferred()) + check;
+}
+
+// Whether a child row still has `key`, or violates MATCH FULL if `key` does.
+std::string RenderChildRemains(const ForeignKey& foreign_key, const Key& key) {
+  const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
+  const std::string has_child = foreign_key.RenderChildExists(child, key);
+  if (!foreign_key.constraint.is_deferrable()) {
+    return fmt::format("(NOT {} OR {})", RenderAllNotNull(key), has_child);
+  }
+  const Key columns = RenderColumns(foreign_key.child_column_ids());
+  return fmt::format("iif({}, {}, EXISTS (SELECT 1 FROM {} WHERE {} AND NOT {}))",
+                     RenderAllNotNull(key), has_child, child, RenderAnyNotNull(columns),
+                     RenderAllNotNull(columns));
+}
+
+// Evaluates `if_missing` unless the reference table has `key`.
+std::string RenderReferenceLookUp(const ForeignKey& foreign_key, const Key& key,
+                                  const std::string& if_missing) {
   const catalog::Table& parent = foreign_key.parent;
   const Error retiring_error = {
       .sqlstate = std::string(sqlstate::kSerializationFailure),
@@ -125,9 +150,18 @@ std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) 
       RenderRowSet(parent.id(), parent.last_column_id()),
       RenderKeyEquality(parent, foreign_key.parent_column_ids(),
                         RenderColumns(foreign_key.parent_column_ids()), key),
-      RenderRaise(retiring_error),
-      RenderDeferral("SELECT " + foreign_key.RenderMissingParentError(RenderParameters(key.size())),
-                     key));
+      RenderRaise(retiring_error), if_missing);
+}
+
+std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) {
+  const Key parameters = RenderParameters(key.size());
+  std::string recheck = foreign_key.RenderMissingParentError(parameters);
+  if (foreign_key.constraint.is_deferrable()) {
+    recheck = fmt::format("{} WHERE {}", RenderReferenceLookUp(foreign_key, parameters, recheck),
+                          RenderChildRemains(foreign_key, parameters));
+  }
+  return RenderReferenceLookUp(
+      foreign_key, key, RenderDeferral(MarkDeferrable(foreign_key, "SELECT " + recheck), key));
 }
 
 // The statement that checks a written child `key`. `conditions` restrict it to changed keys.
@@ -140,14 +174,12 @@ std::string RenderChildCheck(const ForeignKey& foreign_key, const Key& key,
     // The statement may yet insert the parent, or change the child again.
     const std::string parent = catalog::GetPhysicalTableName(foreign_key.parent.id());
     const Key parameters = RenderParameters(key.size());
-    const std::string recheck = fmt::format(
-        "SELECT {} WHERE NOT {} AND (NOT {} OR {})",
-        foreign_key.RenderMissingParentError(parameters),
-        foreign_key.RenderParentExists(parent, parameters), RenderAllNotNull(parameters),
-        foreign_key.RenderChildExists(catalog::GetPhysicalTableName(foreign_key.child.id()),
-                                      parameters));
+    const std::string recheck = fmt::format("SELECT {} WHERE NOT {} AND {}",
+                                            foreign_key.RenderMissingParentError(parameters),
+                                            foreign_key.RenderParentExists(parent, parameters),
+                                            RenderChildRemains(foreign_key, parameters));
     conditions.push_back(foreign_key.RenderIsOrphan(parent, key));
-    action = RenderDeferral(recheck, key);
+    action = RenderDeferral(MarkDeferrable(foreign_key, recheck), key);
   } else {
     conditions.push_back(has_key);
     action = foreign_key.GetScope() == ForeignKey::Scope::kReference
@@ -188,6 +220,7 @@ std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
     if (action == catalog::ACTION_NO_ACTION) {
       sql += " AND NOT " + foreign_key.RenderParentExists(
                                catalog::GetPhysicalTableName(foreign_key.parent.id()), parameters);
+      sql = MarkDeferrable(foreign_key, sql);
     }
   }
   std::string condition = foreign_key.RenderChildExists(child, old_key);
@@ -254,6 +287,14 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
   std::vector<SchemaObject> triggers;
   AddRowCheckTriggers(table, &triggers);
   AddForeignKeyTriggers(catalog, table, &triggers);
+  for (const catalog::Index& index : table.indexes()) {
+    if (!index.has_uniqueness_trigger()) continue;
+    for (const std::string_view event : {"INSERT", "UPDATE"}) {
+      triggers.push_back(MakeTrigger(fmt::format("unique{}_{}", index.id(), event), table.id(),
+                                     fmt::format("AFTER {}", event),
+                                     {RenderUniquenessTrigger(table, index)}));
+    }
+  }
   return triggers;
 }
 

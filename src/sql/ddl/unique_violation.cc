@@ -98,7 +98,9 @@ Error MakeUniqueViolation(const catalog::Table& table, const catalog::Index& ind
 }
 
 Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& catalog) {
-  if (!status.HasCode(sqlstate::kUniqueViolation)) return status;
+  if (!status.HasCode(sqlstate::kUniqueViolation) || !status.error().constraint_name.empty()) {
+    return status;
+  }
   const std::string_view detail = status.error().detail;
   const std::string_view message = detail.substr(0, detail.find('\n'));
   const catalog::TableIndex match = FindViolatedIndex(message, catalog);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 #include "rpc/data.pb.h"
@@ -43,6 +44,8 @@ struct ExecuteOptions {
   bool records_reference_rows = false;
   // Prepares the result for TakeLoggedWrite.
   bool is_logged = false;
+  // Reports violations of deferred constraints in ExecuteResult::deferred_checks.
+  bool defers_constraints = false;
   // Set by Database::Replay. The write has succeeded before, so no limit may fail it.
   bool is_replay = false;
   // The counter of kintsugi_next_row_id(). If it is null, SQLite chooses row ids.
@@ -123,6 +126,7 @@ struct ExecuteResult {
   std::shared_ptr<LoggedWrite> resolved_write;
   // The row id before the first one that the statement allocated, or zero.
   int64_t previous_row_id = 0;
+  std::vector<rpc::DeferredCheck> deferred_checks;
 };
 
 }  // namespace kintsugi::storage

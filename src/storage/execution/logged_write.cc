@@ -18,6 +18,7 @@ LoggedWrite TakeLoggedWrite(rpc::Request& request, ExecuteResult& result, bool i
   rpc::LoggedStatement& logged = *write.head.Add();
   logged.set_allocated_statement(request.release_statement());
   logged.set_effect_digest(result.effect_digest - write.resolved_digest);
+  logged.mutable_statement()->clear_transaction_state();
   logged.set_is_long(is_long);
   logged.set_previous_row_id(result.previous_row_id);
   if (logged.statement().is_replay_safe()) {

@@ -20,7 +20,7 @@ std::string_view GetEncodedValue(std::string_view row, uint32_t column_index) {
 
 Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter) {
   if (source >= 0 && options_.recorded_reference_rows == nullptr) {
-    const ReferenceSnapshot* snapshot = options_.reference_snapshot;
+    ASSIGN_OR_RETURN(const ReferenceSnapshot* snapshot, GetReferenceSnapshot());
     const ReferenceTable* table = snapshot == nullptr ? nullptr : snapshot->FindTable(source);
     if (table == nullptr) return TableScan();
     return TableScan::Start(*table, filter);
@@ -36,6 +36,19 @@ Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter)
     list = lists_.try_emplace(source, std::move(rows)).first;
   }
   return TableScan(list->second, filter);
+}
+
+Result<const ReferenceSnapshot*> RowSources::GetReferenceSnapshot() {
+  if (!statement_.has_transaction_state()) return options_.reference_snapshot;
+  const std::string& change = statement_.transaction_state().reference_change();
+  if (change.empty() || options_.reference_snapshot == nullptr) return options_.reference_snapshot;
+  if (private_snapshot_ == nullptr) {
+    RETURN_IF_ERROR(AdmitWork(change.size()));
+    const ReferenceChangeView view(change);
+    private_snapshot_ = options_.reference_snapshot->Apply(view);
+    for (const TableId id : view.ListTableIds()) private_table_ids_.push_back(id);
+  }
+  return private_snapshot_.get();
 }
 
 Result<std::vector<RowView>> RowSources::ListInputRows(int64_t source) const {
@@ -66,7 +79,8 @@ std::vector<RowView> RowSources::ListRecordedRows(int64_t table_id) const {
 
 bool RowSources::IsRetiring(const RowView& row, const RowFilter& filter) const {
   const ReferenceSnapshot* latest = options_.latest_reference_snapshot;
-  if (latest == nullptr || latest == options_.reference_snapshot || row.table_id == 0) {
+  if (latest == nullptr || latest == options_.reference_snapshot || row.table_id == 0 ||
+      std::ranges::binary_search(private_table_ids_, row.table_id)) {
     return row.is_retiring;
   }
   const RowView* latest_row = latest->FindRow(row.table_id, row.row_id);

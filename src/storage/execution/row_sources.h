@@ -36,11 +36,15 @@ class RowSources {
   void CopyVisitedRows(ReferenceRows* output) const;
 
  private:
+  Result<const ReferenceSnapshot*> GetReferenceSnapshot();
   Result<std::vector<RowView>> ListInputRows(int64_t source) const;
   std::vector<RowView> ListRecordedRows(int64_t table_id) const;
 
   const rpc::Statement& statement_;
   const ExecuteOptions& options_;
+  // The reference tables with the transaction's own writes, and the tables that those change.
+  std::shared_ptr<const ReferenceSnapshot> private_snapshot_;
+  std::vector<TableId> private_table_ids_;
   std::map<int64_t, RowList> lists_;
   std::map<int64_t, BatchedInput> batched_inputs_;
   absl::flat_hash_set<const RowView*> visited_rows_;

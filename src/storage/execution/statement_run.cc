@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "common/probe.h"
+#include "rpc/deferred_checks.h"
 #include "storage/execution/row_identity.h"
 #include "storage/execution/sqlite_optimizations.h"
 #include "types/postponed_checks.h"
@@ -354,12 +355,35 @@ bool StatementRun::RunDeferredStatements() {
     if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
     const DeferredStatement& deferred = deferred_statements_.front();
     if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
-      if (!types::IsPostponedViolation(statement_.sql(), result_->status)) return false;
+      if (!types::IsPostponedViolation(statement_.sql(), result_->status) &&
+          !DeferViolation(deferred)) {
+        return false;
+      }
       result_->outcome = ExecuteOutcome::kOk;
       result_->status = {};
     }
     prepared_.Release();
   }
+  return true;
+}
+
+bool StatementRun::DeferViolation(const DeferredStatement& failed) {
+  if (!options_.defers_constraints || !result_->status.HasCode(sqlstate::kForeignKeyViolation)) {
+    return false;
+  }
+  const auto constraint_id =
+      rpc::FindDeferredConstraint(statement_.transaction_state(), failed.sql);
+  if (!constraint_id) return false;
+  std::vector<rpc::DeferredCheck>& checks = result_->deferred_checks;
+  auto check = std::ranges::find(checks, failed.sql, &rpc::DeferredCheck::sql);
+  if (check == checks.end()) {
+    check = checks.emplace(check);
+    check->set_constraint_id(*constraint_id);
+    check->set_sql(failed.sql);
+    check->mutable_keys()->set_column_count(sqlite3_bind_parameter_count(prepared_.get()));
+  }
+  check->mutable_keys()->mutable_rows()->append(failed.parameters);
+  check->mutable_keys()->set_row_count(check->keys().row_count() + 1);
   return true;
 }
 

@@ -70,6 +70,8 @@ class StatementRun {
   bool PrepareConstraints(bool uses_insert_checks);
   bool RunInsertChecks();
   bool RunDeferredStatements();
+  // Returns whether the failure belongs to a deferred constraint, and then adds it to the result.
+  bool DeferViolation(const DeferredStatement& failed);
   bool EndWrite();
   bool CheckControlStatus(Status status);
   bool Fail(ExecuteOutcome outcome, Status status);

@@ -1,0 +1,88 @@
+#include "coordinator/execution/deferred_constraints.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "coordinator/execution/shard_requests.h"
+#include "coordinator/schema/schema_service.h"
+#include "rpc/deferred_checks.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr size_t kMaxMergedKeyBytes = 1 << 20;
+
+void MergeCheck(const rpc::DeferredCheck& check, std::vector<rpc::DeferredCheck>* checks) {
+  const auto match = std::ranges::find_if(*checks, [&](const rpc::DeferredCheck& other) {
+    return other.keys().rows().size() < kMaxMergedKeyBytes && other.sql() == check.sql();
+  });
+  if (match == checks->end()) return checks->push_back(check);
+  match->mutable_keys()->mutable_rows()->append(check.keys().rows());
+  match->mutable_keys()->set_row_count(match->keys().row_count() + check.keys().row_count());
+}
+
+Task<Status> CheckShard(SessionState& session, ShardId shard_id,
+                        const std::vector<rpc::DeferredCheck>& checks) {
+  for (const rpc::DeferredCheck& check : checks) {
+    rpc::Request request = MakeRequest(rpc::READ, shard_id, rpc::MakeCheckStatement(check));
+    session.schema_transaction.AttachReferenceChange(*request.mutable_statement());
+    session.shard_transaction->AttachRead(request);
+    const Result<rpc::Response> response =
+        co_await CallShard(session.context, std::move(request), &session.cancellation);
+    CO_RETURN_IF_ERROR(response.status());
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+std::shared_ptr<const rpc::TransactionState> ChangeConstraintModes(
+    const rpc::TransactionState* modes, std::span<const catalog::ObjectId> constraint_ids,
+    bool is_deferred) {
+  auto result = std::make_shared<rpc::TransactionState>();
+  if (constraint_ids.empty()) {
+    result->set_defers_all(is_deferred);
+    return result;
+  }
+  if (modes != nullptr) *result = *modes;
+  const auto is_named = [&](catalog::ObjectId id) {
+    return absl::c_linear_search(constraint_ids, id);
+  };
+  auto* const deferred_ids = result->mutable_deferred_constraint_ids();
+  auto* const immediate_ids = result->mutable_immediate_constraint_ids();
+  for (auto* ids : {deferred_ids, immediate_ids}) {
+    ids->erase(std::remove_if(ids->begin(), ids->end(), is_named), ids->end());
+  }
+  (is_deferred ? deferred_ids : immediate_ids)->Add(constraint_ids.begin(), constraint_ids.end());
+  return result;
+}
+
+Task<Status> CheckDeferredConstraints(SessionState& session,
+                                      std::vector<catalog::ObjectId> constraint_ids) {
+  const auto is_checked = [&](catalog::ObjectId id) {
+    return constraint_ids.empty() || absl::c_linear_search(constraint_ids, id);
+  };
+  if (session.schema_transaction.is_active()) {
+    Task<Status> reference_checks = session.schema_transaction.CheckConstraints(is_checked);
+    CO_RETURN_IF_ERROR(co_await reference_checks);
+  }
+  if (session.shard_transaction == nullptr) co_return Status();
+  const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
+  std::map<ShardId, std::vector<rpc::DeferredCheck>> checks;
+  std::vector<ShardId> shard_ids;
+  for (const auto& pending : session.shard_transaction->pending_checks()) {
+    const catalog::ObjectId id = pending.check.constraint_id();
+    const bool is_dropped = private_catalog && private_catalog->FindConstraint(id).table == nullptr;
+    if (is_dropped || !is_checked(id)) continue;
+    if (!checks.contains(pending.shard_id)) shard_ids.push_back(pending.shard_id);
+    MergeCheck(pending.check, &checks[pending.shard_id]);
+  }
+  Task<Status> visit = session.context.schema_service().VisitShards(
+      std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
+  co_return co_await visit;
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "coordinator/execution/session_state.h"
+
+// In both functions, an empty `constraint_ids` means all deferrable constraints.
+namespace kintsugi::coordinator {
+
+// Returns `modes`, which may be null, after SET CONSTRAINTS.
+std::shared_ptr<const rpc::TransactionState> ChangeConstraintModes(
+    const rpc::TransactionState* modes, std::span<const catalog::ObjectId> constraint_ids,
+    bool is_deferred);
+
+// Fails with 23503 if a violation that the transaction has deferred remains. Its locks keep the
+// result valid until it commits.
+Task<Status> CheckDeferredConstraints(SessionState& session,
+                                      std::vector<catalog::ObjectId> constraint_ids);
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,96 @@
+#include "coordinator/execution/transaction_shards.h"
+
+#include <utility>
+
+#include "coordinator/execution/shard_requests.h"
+#include "coordinator/execution/transaction_control.h"
+#include "coordinator/schema/schema_service.h"
+
+namespace kintsugi::coordinator {
+
+ShardRunner& TransactionShards::GetLoopRunner() const {
+  return session_.context.schema_service().shard_runner();
+}
+
+size_t TransactionShards::GetConcurrency() const { return GetLoopRunner().GetConcurrency(); }
+
+bool TransactionShards::IsParticipant(ShardId shard_id) const {
+  return session_.shard_transaction != nullptr &&
+         session_.shard_transaction->GetWriteCount(shard_id) > 0;
+}
+
+Task<Result<std::string>> TransactionShards::Read(ShardId shard_id, rpc::Statement statement) {
+  if (!IsParticipant(shard_id)) return GetLoopRunner().Read(shard_id, std::move(statement));
+  return ReadInTransaction(MakeRequest(rpc::READ, shard_id, std::move(statement)));
+}
+
+Task<Result<std::string>> TransactionShards::ReadInTransaction(rpc::Request request) {
+  session_.shard_transaction->AttachRead(request);
+  CO_ASSIGN_OR_RETURN(rpc::Response response,
+                      co_await CallShard(session_.context, std::move(request)));
+  co_return std::move(*response.mutable_rows());
+}
+
+Task<Result<std::string>> TransactionShards::Write(ShardId shard_id, rpc::Statement statement) {
+  if (!IsParticipant(shard_id)) return GetLoopRunner().Write(shard_id, std::move(statement));
+  return WriteInTransaction(shard_id, std::move(statement), std::nullopt);
+}
+
+Task<Result<rpc::IndexBuildStatus>> TransactionShards::BuildIndex(ShardId shard_id,
+                                                                  std::string index_name) {
+  return GetLoopRunner().BuildIndex(shard_id, std::move(index_name));
+}
+
+std::unique_ptr<ShardRunner::Transaction> TransactionShards::BeginTransaction() {
+  return GetLoopRunner().BeginTransaction();
+}
+
+std::vector<ShardId> TransactionShards::ListParticipants() const {
+  std::vector<ShardId> shard_ids;
+  if (session_.shard_transaction == nullptr) return shard_ids;
+  for (const auto& [shard_id, write_count] : session_.shard_transaction->CreateSavepoint()) {
+    if (write_count > 0) shard_ids.push_back(shard_id);
+  }
+  return shard_ids;
+}
+
+Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id,
+                                                                rpc::Statement statement,
+                                                                std::optional<uint64_t> key_hash) {
+  if (session_.constraint_modes != nullptr && !statement.sql().empty()) {
+    statement.mutable_transaction_state()->MergeFrom(*session_.constraint_modes);
+  }
+  rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+  if (key_hash) request.add_key_hashes(*key_hash);
+  return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
+                                std::move(request));
+}
+
+Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {
+  rpc::Request request = MakeRequest(rpc::READ, shard_id, {});
+  request.mutable_statement()->set_sql("SELECT 1");
+  request.set_has_own_migration(true);
+  const Result<std::string> rows = co_await ReadInTransaction(std::move(request));
+  co_return rows.status();
+}
+
+bool TransactionShards::IsStatementRunning() const { return control_.is_running(); }
+
+void TransactionShards::SetBusy(bool is_busy) {
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(is_busy);
+}
+
+Task<Status> TransactionShards::CommitDurably() {
+  session_.shard_transaction->RequireDurableCommit();
+  return ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);
+}
+
+Status TransactionShards::ReleaseTableLocks() { return control_.ReleaseAllTables(); }
+
+std::set<TableId> TransactionShards::ListLockedTables() const {
+  std::set<TableId> table_ids;
+  for (const TableLocks::HeldTable held : control_.held_tables()) table_ids.insert(held.table_id);
+  return table_ids;
+}
+
+}  // namespace kintsugi::coordinator

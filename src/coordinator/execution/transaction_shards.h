@@ -1,0 +1,41 @@
+#pragma once
+
+#include "coordinator/schema/session_shards.h"
+
+namespace kintsugi::coordinator {
+
+struct SessionState;
+class TransactionControl;
+
+// Connects a session's schema transaction to its ShardTransaction and table locks.
+class TransactionShards final : public SessionShards {
+ public:
+  TransactionShards(SessionState& session, TransactionControl& control)
+      : session_(session), control_(control) {}
+
+  size_t GetConcurrency() const override;
+  bool IsParticipant(ShardId shard_id) const override;
+  Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override;
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override;
+  Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id, std::string index_name) override;
+  std::unique_ptr<Transaction> BeginTransaction() override;
+
+  std::vector<ShardId> ListParticipants() const override;
+  Task<Result<std::string>> WriteInTransaction(ShardId shard_id, rpc::Statement statement,
+                                               std::optional<uint64_t> key_hash) override;
+  Task<Status> MigrateParticipant(ShardId shard_id) override;
+  bool IsStatementRunning() const override;
+  void SetBusy(bool is_busy) override;
+  Task<Status> CommitDurably() override;
+  Status ReleaseTableLocks() override;
+  std::set<TableId> ListLockedTables() const override;
+
+ private:
+  ShardRunner& GetLoopRunner() const;
+  Task<Result<std::string>> ReadInTransaction(rpc::Request request);
+
+  SessionState& session_;
+  TransactionControl& control_;
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "coordinator/schema/private_state.h"
+#include "coordinator/schema/schema_locks.h"
+#include "coordinator/schema/schema_service.h"
+#include "coordinator/schema/schema_transaction.h"
+#include "coordinator/schema/transaction_stage.h"
+
+namespace kintsugi::coordinator {
+
+// Lasts for one transaction.
+class SchemaTransaction::Implementation {
+ public:
+  using ConstraintFilter = std::function<bool(catalog::ObjectId)>;
+
+  // Marks the transaction as busy for the duration of one call.
+  class Call {
+   public:
+    explicit Call(Implementation& implementation);
+    ~Call();
+
+   private:
+    Implementation& implementation_;
+  };
+
+  explicit Implementation(SchemaTransaction& owner);
+
+  const TransactionStage& stage() const { return stage_; }
+
+  // schema_transaction.cc.
+  Task<Result<DdlResult>> ApplyEdit(SchemaEdit edit, DdlContext context);
+  void RollBackTo(Savepoint savepoint);
+  Task<Result<PrivateSequence*>> UseSequence(catalog::ObjectId sequence_id);
+  bool CommitsShards() const;
+  Task<Status> Commit();
+
+  // schema_transaction_admission.cc.
+  Task<Result<Admission>> Admit(const sql::Plan& plan, std::optional<uint64_t> catalog_version,
+                                bool uses_transaction_snapshot);
+
+  // schema_transaction_references.cc.
+  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
+                                                         rpc::Statement statement);
+  bool ReadsPrivateReferences(const sql::Step& step) const;
+  std::span<const ReferenceEffect> GetEffects() const;
+  Task<Status> CheckConstraints(ConstraintFilter is_checked);
+
+  Interruption interruption;
+
+ private:
+  using RemovalFilter = std::function<bool(const KeyRemoval&)>;
+
+  // schema_transaction.cc.
+  void StartIdleTimer(int64_t delay_us);
+  // Returns an empty state if the transaction is not active.
+  const State& GetState() const;
+  void SetState(State state) { owner_.state_ = std::make_shared<const State>(std::move(state)); }
+  const catalog::CatalogPtr& GetPublishedCatalog() const;
+  catalog::CatalogPtr GetCatalog() const;
+  bool IsEmpty(TableId table_id) const;
+  sql::ddl::EditContext MakeEditContext(const DdlContext& context) const;
+  // Returns the published catalog with no edits.
+  EditedCatalog StartEditing() const;
+  std::shared_ptr<const EditedCatalog> Seal(EditedCatalog edited) const;
+  void AdjustDraft(std::function<void(sql::ddl::Draft*)> adjustment);
+  // Moves the private state onto the published one, as READ COMMITTED requires. Fails if the
+  // transaction has lost its locks.
+  Status Rebase();
+  // Whether rows or counters name an object whose id differs in a replay that drew `new_ids`.
+  bool UsesShiftedIds(const std::vector<AllocatedIds>& new_ids) const;
+  Task<Status> BeginStage();
+
+  // schema_transaction_admission.cc.
+  bool UsesTruncatedTable(const sql::Plan& plan) const;
+  std::vector<sql::Plan> ReplaceTruncations();
+  Status CheckPlan(const sql::Plan& plan) const;
+  // Whether a read finds the table's rows on shards in their private shape.
+  bool IsReadable(TableId table_id, const catalog::Catalog& stored_catalog) const;
+  Task<Status> PrepareShardTables(const sql::Plan& plan, bool uses_transaction_snapshot);
+  // Also pins the edits' ids if `table_ids` is empty.
+  Task<Status> StageTables(std::set<TableId> table_ids, std::set<TableId> written_table_ids);
+  // Drops the draft's work on the table's rows if it has none, since later rows need no such work.
+  Task<Status> SkipWorkIfEmpty(TableId table_id);
+  Task<Status> PrepareShardWrites(std::set<TableId> table_ids);
+
+  // schema_transaction_references.cc.
+  void RebaseReferences();
+  Task<Status> PrepareReferenceTables(std::set<TableId> table_ids, bool needs_locks);
+  Task<Status> LockReferenceTables(std::set<TableId> table_ids);
+  bool NeedsPadding(const catalog::Table& table) const;
+  Status PadReferenceRows(const catalog::Table& table);
+  Task<Result<ReferenceWorkspace::Outcome>> RunInWorkspace(TableId table_id,
+                                                           rpc::Statement statement);
+  Status AddEffect(ReferenceEffect effect, State state);
+  // Considers the effects from `first_index` on, and only foreign keys that still exist.
+  bool HasRemoval(size_t first_index, const RemovalFilter& filter) const;
+  bool MayBeReferenced(const KeyRemoval& removal) const;
+  // Runs the pending referential actions, but not the deferred checks, in the shard transaction.
+  Task<Status> ApplyRemovals();
+  Task<Status> RunRemovals(size_t first_index, RemovalFilter filter);
+  Task<Status> RunRemoval(KeyRemoval removal, size_t effect_count);
+  Task<Status> RunWorkspaceChecks(ConstraintFilter is_checked);
+
+  SchemaTransaction& owner_;
+  SchemaService& service_;
+  SchemaLocks locks_;
+  TransactionStage stage_;
+  // Those beyond State::effect_count were rolled back.
+  std::vector<ReferenceEffect> effects_;
+  // The tables that statements of the catalog `writable_version_` can write without more staging.
+  std::set<TableId> writable_table_ids_;
+  uint64_t writable_version_ = 0;
+  bool has_lost_locks_ = false;
+  Timer idle_timer_;
+};
+
+}  // namespace kintsugi::coordinator

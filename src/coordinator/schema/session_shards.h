@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/schema/shard_runner.h"
+
+namespace kintsugi::coordinator {
+
+// One session's transaction on shards, as its schema transaction uses it. On a participant, Read
+// and Write run inside that transaction.
+class SessionShards : public ShardRunner {
+ public:
+  // The shards that the transaction has written or locked, in id order.
+  virtual std::vector<ShardId> ListParticipants() const = 0;
+  // Makes the shard a participant. Without `key_hash`, it locks the whole shard.
+  virtual Task<Result<std::string>> WriteInTransaction(ShardId shard_id, rpc::Statement statement,
+                                                       std::optional<uint64_t> key_hash) = 0;
+  // Makes a participant migrate to the current schema version, and adapt the transaction's writes.
+  virtual Task<Status> MigrateParticipant(ShardId shard_id) = 0;
+  virtual bool IsStatementRunning() const = 0;
+  // See ShardTransaction::SetBusy.
+  virtual void SetBusy(bool is_busy) = 0;
+  // Returns once the commit is durable on every participant, or with 08007 if that is unknown.
+  virtual Task<Status> CommitDurably() = 0;
+
+  // The transaction's shared table locks. Releasing them fails if they were lost.
+  virtual Status ReleaseTableLocks() = 0;
+  virtual std::set<TableId> ListLockedTables() const = 0;
+};
+
+}  // namespace kintsugi::coordinator

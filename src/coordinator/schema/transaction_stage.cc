@@ -1,0 +1,324 @@
+#include "coordinator/schema/transaction_stage.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/schema/dry_run.h"
+#include "coordinator/schema/pending_commit.h"
+#include "io/future.h"
+#include "sql/ddl/editor.h"
+#include "sql/ddl/staged_tables.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+namespace ddl = sql::ddl;
+
+// An exclusive lock that takes longer may be waiting for statements that wait for this transaction.
+constexpr int64_t kDrainDelayUs = 50 * kMicrosecondsPerMillisecond;
+// No table has an id with this bit.
+constexpr TableId kPseudoTableIdBit = TableId{1} << 31;
+
+void AddGroupId(ColocationId group_id, catalog::PendingOperation& operation) {
+  if (group_id != 0 && !ddl::Contains(operation.colocation_ids(), group_id)) {
+    operation.add_colocation_ids(group_id);
+  }
+}
+
+// No other transaction chooses the group, since it is not a default one.
+void AddNewGroup(const catalog::ColocationGroup& group, catalog::PendingOperation& operation,
+                 catalog::CatalogData* data) {
+  if (std::ranges::count(data->groups(), group.id(), &catalog::ColocationGroup::id) != 0) return;
+  (*data->add_groups() = group).clear_is_default();
+  AddGroupId(group.id(), operation);
+}
+
+// Makes MakeSchemaChange raise the schema versions of the operation's groups.
+void RaiseSchemaVersions(catalog::PendingOperation& operation) {
+  operation.set_attempt(operation.attempt() + 1);
+}
+
+Task<Status> AwaitStatus(Future<Status> future) { co_return co_await future; }
+
+}  // namespace
+
+TransactionStage::~TransactionStage() {
+  if (operation_id_ != 0 && !is_committing_) service_.RollBackInBackground(operation_id_);
+}
+
+std::map<TableId, catalog::ColumnId> TransactionStage::GetLastColumnIds() const {
+  std::map<TableId, catalog::ColumnId> column_ids;
+  for (const auto& [id, table] : validated_tables_) {
+    if (table.kind() != catalog::TABLE_REFERENCE) column_ids[id] = table.last_column_id();
+  }
+  return column_ids;
+}
+
+Status TransactionStage::CheckIntact() const {
+  if (operation_id_ == 0 ||
+      FindOperation(service_.metadata().snapshot()->catalog->data(), operation_id_) != nullptr) {
+    return failure_;
+  }
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the transaction was rolled back after it lost its schema locks");
+}
+
+bool TransactionStage::IsEmpty(TableId table_id, const std::set<TableId>& written_table_ids) const {
+  const catalog::Table* table = service_.metadata().snapshot()->catalog->FindTable(table_id);
+  return !written_table_ids.contains(table_id) &&
+         (table == nullptr || unwritten_table_ids_.contains(table_id) ||
+          (table->is_unwritten() && table->kind() != catalog::TABLE_REFERENCE));
+}
+
+catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
+    const catalog::Catalog& new_catalog, const std::set<TableId>& written_table_ids) const {
+  const catalog::CatalogPtr& published_catalog = service_.metadata().snapshot()->catalog;
+  if (validated_tables_.empty()) return published_catalog;
+  catalog::CatalogData data = published_catalog->data();
+  for (auto [id, table] : validated_tables_) {
+    const catalog::Table* new_table = new_catalog.FindTable(id);
+    // A rollback to a savepoint has undone create_reference_table.
+    if (table.kind() == catalog::TABLE_REFERENCE && new_table != nullptr &&
+        new_table->kind() != catalog::TABLE_REFERENCE) {
+      table = *new_table;
+    }
+    table.set_is_unwritten(IsEmpty(id, written_table_ids));
+    ddl::PutTable(table, data.mutable_tables());
+  }
+  return std::make_shared<const catalog::Catalog>(std::move(data));
+}
+
+Task<Status> TransactionStage::Begin() {
+  // This lock shows that the operation has a driver, even if all its tables are new.
+  const std::set<TableId> ids = {static_cast<TableId>(service_.loop().GetRandom()) |
+                                 kPseudoTableIdBit};
+  CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(ids)));
+  has_begun_ = true;
+  co_return Status();
+}
+
+Task<Status> TransactionStage::AcquireSchemaLocks(std::set<TableId> table_ids) {
+  used_table_ids_.merge(shards_.ListLockedTables());
+  table_ids.insert(used_table_ids_.begin(), used_table_ids_.end());
+  if (!locks_.Covers(table_ids)) {
+    CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(std::move(table_ids))));
+  }
+  co_return shards_.ReleaseTableLocks();
+}
+
+bool TransactionStage::HasLocked(const std::set<TableId>& table_ids) const {
+  return std::ranges::includes(locked_table_ids_, table_ids);
+}
+
+Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids) {
+  const catalog::CatalogPtr old_catalog = service_.metadata().snapshot()->catalog;
+  std::erase_if(table_ids, [&](TableId id) {
+    return locked_table_ids_.contains(id) || old_catalog->FindTable(id) == nullptr;
+  });
+  if (table_ids.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await AcquireSchemaLocks(table_ids));
+  const Status drain_status = co_await DrainTables(table_ids);
+  const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+  Task<Status> update = UpdateOperation([&](catalog::PendingOperation& operation) {
+    operation.clear_draining_table_ids();
+    if (!drain_status.ok()) return;
+    RaiseSchemaVersions(operation);
+    for (const TableId id : table_ids) {
+      operation.add_locked_table_ids(id);
+      if (const auto* table = catalog->FindTable(id)) AddGroupId(table->colocation_id(), operation);
+    }
+  });
+  const Status status = co_await update;
+  locks_.ReleaseExclusive();
+  CO_RETURN_IF_ERROR(drain_status);
+  CO_RETURN_IF_ERROR(status);
+  for (const TableId id : table_ids) {
+    if (IsEmpty(id, {})) unwritten_table_ids_.insert(id);
+  }
+  locked_table_ids_.merge(table_ids);
+  co_return Status();
+}
+
+Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids) {
+  const Promise<Status> result(service_.loop());
+  TaskScope scope;
+  scope.Spawn(ForwardResult(locks_.AcquireExclusive(table_ids), result));
+  const Future<Status> future = result.GetFuture();
+  const std::optional<Status> early_status = co_await future.WaitFor(kDrainDelayUs);
+  if (early_status) co_return *early_status;
+  if (HasParticipants() || !locked_table_ids_.empty()) {
+    // The new schema version returns the writes that wait for this transaction's row locks to their
+    // coordinators, where they release these tables.
+    KINTSUGI_PROBE("schema.tables_draining");
+    Task<Status> update = UpdateOperation([&](catalog::PendingOperation& operation) {
+      operation.mutable_draining_table_ids()->Assign(table_ids.begin(), table_ids.end());
+      RaiseSchemaVersions(operation);
+      for (const ShardId id : shards_.ListParticipants()) {
+        const metadata::Shard* shard = service_.metadata().snapshot()->FindShard(id);
+        if (shard != nullptr) AddGroupId(shard->colocation_id, operation);
+      }
+    });
+    CO_RETURN_IF_ERROR(co_await update);
+    CO_RETURN_IF_ERROR(co_await MigrateParticipants());
+  }
+  // Workers end any other deadlock, by aborting this transaction.
+  shards_.SetBusy(false);
+  const Status status = co_await interruption_.Run(AwaitStatus(future));
+  shards_.SetBusy(true);
+  co_return status;
+}
+
+Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalog> edited,
+                                              std::vector<catalog::Table> tables,
+                                              std::set<TableId> written_table_ids) {
+  const catalog::CatalogPtr catalog = edited->base;
+  std::set<TableId> staged_ids;
+  for (const catalog::Table& table : tables) staged_ids.insert(table.id());
+  std::set<TableId> table_ids = ddl::FindInteractingTables(*catalog, staged_ids);
+  table_ids.merge(ddl::FindInteractingTables(*edited->result, staged_ids));
+  std::erase_if(table_ids, [&](TableId id) { return catalog->FindTable(id) == nullptr; });
+  if (!locks_.Covers(table_ids)) co_return co_await AcquireSchemaLocks(table_ids);
+  std::erase_if(table_ids, [&](TableId id) {
+    return catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
+  });
+  if (!HasLocked(table_ids) && KINTSUGI_SAFETY_RULE("staged_tables_locked")) {
+    co_return co_await LockTables(table_ids);
+  }
+  if (HasPendingCommit(*catalog)) co_return co_await interruption_.Run(locks_.WaitForCommits());
+
+  catalog::CatalogData data = catalog->data();
+  data.set_last_object_id(edited->draft.catalog.last_object_id());
+  data.set_last_colocation_id(edited->draft.catalog.last_colocation_id());
+  catalog::PendingOperation& operation = EditOperation(&data);
+  std::map<TableId, catalog::Table> validated_tables = validated_tables_;
+  for (const catalog::Table& table : tables) {
+    ddl::PutTable(table, operation.mutable_staged_tables());
+    AddGroupId(table.colocation_id(), operation);
+    if (const auto* group = edited->result->FindGroup(table.colocation_id())) {
+      AddNewGroup(*group, operation, &data);
+    }
+    if (const catalog::Table* published_table = catalog->FindTable(table.id())) {
+      validated_tables.try_emplace(table.id(), *published_table);
+    }
+    catalog::Table& validated_table = validated_tables[table.id()];
+    validated_table =
+        table.kind() != catalog::TABLE_REFERENCE && IsEmpty(table.id(), written_table_ids)
+            ? table
+            : ddl::RemoveUnvalidatedRules(table, validated_table);
+  }
+  Task<Status> dry_run =
+      DryRunMigration(service_.loop(), catalog, std::make_shared<const catalog::Catalog>(data), {});
+  CO_RETURN_IF_ERROR(co_await dry_run);
+  CO_ASSIGN_OR_RETURN(const bool is_published, co_await TryPublish(catalog, std::move(data)));
+  if (!is_published) co_return Status();
+  KINTSUGI_PROBE("schema.tables_staged");
+  edited->PinIds();
+  validated_tables_ = std::move(validated_tables);
+  if (tables.empty()) co_return Status();
+  co_return co_await MigrateParticipants();
+}
+
+Task<Status> TransactionStage::WriteRecord() {
+  record_shard_id_ = shards_.ListParticipants().at(0);
+  const metadata::Shard* shard = service_.metadata().snapshot()->FindShard(record_shard_id_);
+  if (shard == nullptr) {
+    co_return MakeError(sqlstate::kSerializationFailure, "shard {} was dropped", record_shard_id_);
+  }
+  Task<Status> update =
+      UpdateOperation([group_id = shard->colocation_id](catalog::PendingOperation& operation) {
+        AddGroupId(group_id, operation);
+        catalog::StagedObject& table = *operation.add_objects();
+        table.set_colocation_id(group_id);
+        table.set_name(GetRecordTableName(operation.id()));
+        table.set_create_sql("CREATE TABLE " + table.name() + " (is_committed)");
+      });
+  CO_RETURN_IF_ERROR(co_await update);
+  rpc::Statement insert;
+  insert.set_sql("INSERT INTO " + GetRecordTableName(operation_id_) + " VALUES (1)");
+  const Result<std::string> rows =
+      co_await shards_.WriteInTransaction(record_shard_id_, std::move(insert), operation_id_);
+  has_record_ = rows.ok();
+  co_return rows.status();
+}
+
+Task<Result<bool>> TransactionStage::AnnounceCommit(catalog::CatalogPtr catalog,
+                                                    catalog::CatalogData new_data,
+                                                    catalog::PendingCommit commit,
+                                                    uint64_t validation_id) {
+  // The record precedes this command, so a resolver's search waits for the transaction's end.
+  KINTSUGI_CHECK(has_record_);
+  catalog::CatalogData data = catalog->data();
+  RemoveOperation(validation_id, &data);
+  catalog::PendingOperation& operation = EditOperation(&data);
+  if (const auto* validation = FindOperation(catalog->data(), validation_id)) {
+    operation.mutable_objects()->MergeFrom(validation->objects());
+    for (const ColocationId id : validation->colocation_ids()) AddGroupId(id, operation);
+  }
+  for (const auto& group : new_data.groups()) AddNewGroup(group, operation, &data);
+  for (const ShardId id : shards_.ListParticipants()) commit.add_shard_ids(id);
+  KINTSUGI_CHECK(commit.shard_ids(0) == record_shard_id_);
+  new_data.clear_pending_operations();
+  commit.set_catalog(new_data.SerializeAsString());
+  *operation.mutable_commit() = std::move(commit);
+  co_return co_await TryPublish(std::move(catalog), std::move(data));
+}
+
+Task<Status> TransactionStage::Commit() {
+  KINTSUGI_PROBE("schema.commit_announced");
+  is_committing_ = true;
+  const Status status = co_await shards_.CommitDurably();
+  KINTSUGI_PROBE("schema.commit_decided");
+  if (status.HasCode(sqlstate::kOutcomeUnknown)) co_return status;
+  const Status end_status = co_await service_.EndOperation(operation_id_, status.ok());
+  if (!status.ok() || end_status.ok()) co_return status;
+  co_return MakeError(sqlstate::kOutcomeUnknown, "the transaction is not published yet: {}",
+                      end_status.error().message);
+}
+
+catalog::PendingOperation& TransactionStage::EditOperation(catalog::CatalogData* data) const {
+  auto& operations = *data->mutable_pending_operations();
+  const auto found = std::ranges::find(operations, operation_id_, &catalog::PendingOperation::id);
+  catalog::PendingOperation& operation = found != operations.end() ? *found : *operations.Add();
+  if (operation.id() == 0) operation.set_id(data->version());
+  operation.mutable_table_ids()->Assign(locks_.table_ids().begin(), locks_.table_ids().end());
+  return operation;
+}
+
+Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
+                                                catalog::CatalogData data) {
+  CO_RETURN_IF_ERROR(CheckIntact());
+  metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
+  locks_.AddTo(&change, false);
+  const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+  if (status.HasCode(metadata::kCatalogVersionConflict)) co_return false;
+  if (!status.ok()) co_return Fail(ConvertStageError(status));
+  if (operation_id_ == 0) locks_.set_own_operation_id(operation_id_ = catalog->version());
+  co_return true;
+}
+
+Task<Status> TransactionStage::UpdateOperation(
+    std::function<void(catalog::PendingOperation&)> update) {
+  while (true) {
+    const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+    catalog::CatalogData data = catalog->data();
+    update(EditOperation(&data));
+    CO_ASSIGN_OR_RETURN(const bool is_published, co_await TryPublish(catalog, std::move(data)));
+    if (is_published) co_return Status();
+  }
+}
+
+Task<Status> TransactionStage::MigrateParticipants() {
+  Task<Status> visit = service_.VisitShards(
+      shards_.ListParticipants(), [this](ShardId id) { return shards_.MigrateParticipant(id); });
+  const Status status = co_await interruption_.Run(std::move(visit));
+  co_return status.ok() ? status : Fail(status);
+}
+
+Status TransactionStage::Fail(const Status& status) {
+  failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
+                       status.error().message);
+  return status;
+}
+
+}  // namespace kintsugi::coordinator

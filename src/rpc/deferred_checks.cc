@@ -1,0 +1,48 @@
+#include "rpc/deferred_checks.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace kintsugi::rpc {
+namespace {
+
+constexpr std::string_view kMarkerStart = "/* deferrable ";
+constexpr std::string_view kDeferredMarkerEnd = " deferred */ ";
+
+}  // namespace
+
+std::string RenderDeferrableMarker(uint32_t constraint_id, bool is_initially_deferred) {
+  return fmt::format("{}{}{}", kMarkerStart, constraint_id,
+                     is_initially_deferred ? kDeferredMarkerEnd : " */ ");
+}
+
+bool IsDeferred(const TransactionState& state, uint32_t constraint_id, bool is_initially_deferred) {
+  if (absl::c_linear_search(state.deferred_constraint_ids(), constraint_id)) return true;
+  if (absl::c_linear_search(state.immediate_constraint_ids(), constraint_id)) return false;
+  return state.has_defers_all() ? state.defers_all() : is_initially_deferred;
+}
+
+std::optional<uint32_t> FindDeferredConstraint(const TransactionState& state,
+                                               std::string_view sql) {
+  if (!sql.starts_with(kMarkerStart)) return std::nullopt;
+  uint32_t id = 0;
+  const char* id_end = std::from_chars(sql.begin() + kMarkerStart.size(), sql.end(), id).ptr;
+  const bool is_initially_deferred =
+      std::string_view(id_end, sql.end()).starts_with(kDeferredMarkerEnd);
+  return IsDeferred(state, id, is_initially_deferred) ? std::optional(id) : std::nullopt;
+}
+
+Statement MakeCheckStatement(const DeferredCheck& check) {
+  std::string columns;
+  for (uint32_t i = 1; i <= check.keys().column_count(); ++i) columns += fmt::format(", c{}", i);
+  Statement statement;
+  statement.set_sql(fmt::format("SELECT 1 FROM kintsugi_rows(-1) WHERE kintsugi_execute(x'{}'{})",
+                                absl::BytesToHexString(check.sql()), columns));
+  *statement.add_inputs() = check.keys();
+  return statement;
+}
+
+}  // namespace kintsugi::rpc
