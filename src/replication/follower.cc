@@ -79,6 +79,7 @@ NextPoll Follower::Poll() {
       is_catching_up ? ContinueCatchUp(safe_lsn) : StartReplay(safe_lsn, safe_lsn);
     }
   }
+  if (store_.applied_lsn() < safe_lsn) store_.NoteWaitingWork();
   // The end of a background job schedules a poll by itself.
   if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
     return NextPoll::kOnTick;

@@ -286,6 +286,10 @@ void ShardStore::Revert() {
   if (!is_busy()) StartRevert();
 }
 
+bool ShardStore::HasLargeUncommittedChange() const {
+  return is_open_ && core_->file.GetUncommittedBytes() >= kCommitSizeBytes;
+}
+
 int ShardStore::GetCommitUrgency() {
   if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && !is_busy()) return 1;
   if (applied_lsn_ == file_lsn_ || is_busy() || !is_open_ || needs_revert_) return 0;

@@ -115,6 +115,8 @@ class ShardStore {
 
   // Whether the tables differ from the last commit, a client's open transaction aside.
   bool has_uncommitted_rows() const { return changed_rows_lsn_ > file_lsn_; }
+  // Whether committing takes longer than a short read should wait. Requires !is_busy().
+  bool HasLargeUncommittedChange() const;
   // How urgent a commit is: 1 or more means due.
   int GetCommitUrgency();
   // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
@@ -125,6 +127,18 @@ class ShardStore {
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
   // The same, with the log that follows it.
   PinnedCommitPointer PinLastCommit();
+  // What a leader's short reads use while a job of unbounded length owns the state and the file.
+  struct FrozenCommit {
+    std::shared_ptr<const storage::ShardSnapshot> image;
+    Lsn lsn;
+    uint64_t schema_version;
+    // The later entry that nothing may reveal until the file has committed it, or zero.
+    Lsn hidden_lsn;
+  };
+  // Returns false if the last commit is inaccessible, or lacks the rows of a recorded entry.
+  bool FreezeLastCommit(Lsn hidden_lsn);
+  void ReleaseFrozenCommit() { frozen_commit_ = nullptr; }
+  const FrozenCommit* frozen_commit() const { return frozen_commit_.get(); }
   // The highest timestamp of a committed entry.
   LogicalTime file_timestamp() const { return file_timestamp_; }
   // Digests the rows of `snapshot` in the background. A failure is a fault, and skips `done`.
@@ -248,6 +262,7 @@ class ShardStore {
   bool needs_revert_ = false;
   bool is_checkpointing_ = false;
   bool is_reclamation_job_due_ = false;  // It starts with the next Commit().
+  std::unique_ptr<FrozenCommit> frozen_commit_;
   std::shared_ptr<Reclamation> reclamation_;
 
   Lsn last_lsn_ = 0;

@@ -18,6 +18,16 @@ PinnedCommitPointer ShardStore::PinLastCommit() {
           }};
 }
 
+bool ShardStore::FreezeLastCommit(Lsn hidden_lsn) {
+  if (frozen_commit_ || has_uncommitted_rows() || !is_open_ || needs_revert_ ||
+      connection_owner_ == ConnectionOwner::kStoreJob) {
+    return false;
+  }
+  frozen_commit_ = std::make_unique<FrozenCommit>(FrozenCommit{
+      core_->file.CreateSnapshot(), file_lsn_, core_->state.schema_version(), hidden_lsn});
+  return true;
+}
+
 void ShardStore::RetainLastCommit() {
   SnapshotRegistry& snapshots = host_.snapshots();
   if (!snapshots.HasSnapshotAfter(retained_snapshot_number_)) return;

@@ -140,6 +140,7 @@ bool ConnectionScheduler::CheckStatus(const Status& status) {
 
 void ConnectionScheduler::Revert() {
   resident_ = nullptr;
+  store_.FreezeLastCommit(/*hidden_lsn=*/0);
   store_.Revert();
 }
 

@@ -34,6 +34,7 @@ struct EntryWriter::PendingEntry {
   Reply reply;
   WriteResult result;
   StatementList statements;  // Their head is in `entry`.
+  bool is_long = false;
 };
 
 struct EntryWriter::LargeEntry : PendingEntry {
@@ -63,9 +64,17 @@ void EntryWriter::AbandonEntry() {
   store_.ReleaseConnection(ConnectionOwner::kEntryWriter);
 }
 
+void EntryWriter::AnswerHiddenWrite(bool is_visible) {
+  const std::unique_ptr<HiddenAnswer> answer = std::move(hidden_answer_);
+  if (!answer) return;
+  if (!is_visible) answer->response = MakeResponse(answer->response.sequence(), rpc::WRONG_LEADER);
+  host_.clients().Respond(answer->connection_id, std::move(answer->response));
+}
+
 void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request) {
   PendingEntry pending{.entry = std::move(entry)};
   if (request != nullptr) pending.reply = {request->connection_id, request->request.sequence()};
+  pending.is_long = request != nullptr && request->is_long;
   Start(pending);
 }
 
@@ -76,7 +85,8 @@ void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& re
   PendingEntry pending{.entry = std::move(entry),
                        .reply = {request.connection_id, request.request.sequence()},
                        .result = std::move(result),
-                       .statements = std::move(statements)};
+                       .statements = std::move(statements),
+                       .is_long = request.is_long};
   Start(pending);
 }
 
@@ -129,13 +139,22 @@ void EntryWriter::Poll() {
 }
 
 void EntryWriter::Finish(PendingEntry& pending) {
+  const bool is_hidden = pending.is_long && pending.entry.kind() != rpc::LogEntry::PREPARE &&
+                         store_.HasLargeUncommittedChange() &&
+                         store_.FreezeLastCommit(store_.last_lsn());
   if (const Reply& reply = pending.reply; reply.connection_id != 0) {
     rpc::Response response = MakeResultResponse(reply.sequence, pending.result);
     if (pending.entry.has_decision()) {
       *response.mutable_timestamp() = pending.entry.decision().timestamp();
     }
-    replicator_.Respond(reply.connection_id, std::move(response), store_.last_lsn(),
-                        /*needs_proof=*/false);
+    if (is_hidden && KINTSUGI_SAFETY_RULE("answer_follows_visibility")) {
+      KINTSUGI_PROBE("leader.write_hidden_until_commit");
+      hidden_answer_ =
+          std::make_unique<HiddenAnswer>(HiddenAnswer{reply.connection_id, std::move(response)});
+    } else {
+      replicator_.Respond(reply.connection_id, std::move(response), store_.last_lsn(),
+                          /*needs_proof=*/false);
+    }
   }
   pending.statements.SwapHead(replication::GetStatements(pending.entry));
   store_.Record(std::move(pending.entry), std::move(pending.result), std::move(pending.statements));

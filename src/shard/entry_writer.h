@@ -38,11 +38,18 @@ class EntryWriter {
   void Poll();
   // Answers the request of an unfinished entry with WRONG_LEADER. The caller reverts the store.
   void AbandonEntry();
+  // Answers the request of the write behind the frozen commit, if there is one: with its
+  // result if it `is_visible` now, and else with WRONG_LEADER.
+  void AnswerHiddenWrite(bool is_visible);
 
  private:
   struct Reply {
     ConnectionId connection_id = 0;
     uint64_t sequence = 0;
+  };
+  struct HiddenAnswer {
+    ConnectionId connection_id;
+    rpc::Response response;
   };
   struct PendingEntry;
   struct LargeEntry;
@@ -58,6 +65,7 @@ class EntryWriter {
   Epoch epoch_ = 0;
   std::string buffer_;
   std::shared_ptr<LargeEntry> large_entry_;
+  std::unique_ptr<HiddenAnswer> hidden_answer_;
 
   Lsn all_keys_lsn_;
   std::vector<std::pair<Lsn, uint64_t>> changed_keys_;  // (LSN, key hash), ascending.

@@ -41,6 +41,8 @@ void Leader::Resign() {
   index_builder_.StopBuild();
   reader_.snapshot_reads().RefuseAll();
   replicator_.RefuseHeldResponses();
+  writer_.AnswerHiddenWrite(/*is_visible=*/false);
+  store_.ReleaseFrozenCommit();
   if (store_.is_busy() || UsesConnection() || store_.applied_lsn() != store_.file_lsn()) {
     writer_.AbandonEntry();
     store_.Revert();
@@ -72,7 +74,7 @@ void Leader::Drain(bool is_urgent) {
                       .has_open_transactions = participant_.HasOpenTransactions(),
                       .has_marked_transactions = participant_.HasMarkedTransactions(),
                       .has_long_reads = reader_.GetSnapshotReadCount() != 0 || verifier_,
-                      .is_connection_idle = context_.MayLog() && !store_.is_busy()});
+                      .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
   if (output.marks_transactions) participant_.MarkTransactions();
   if (output.requests_replay) replicator_.AwaitReplay();
   participant_.SetAdmission(output.admission);
@@ -165,10 +167,7 @@ NextPoll Leader::Poll() {
     const uint64_t reference_version = host_.cluster().reference_version;
     if (std::exchange(last_reference_version_, reference_version) != reference_version)
       queues_.RequestWake();
-    if (!writer_.is_busy()) {
-      if (has_cancellations_) AnswerCancelledRequests();
-      scheduler_.Poll();
-    }
+    if (!writer_.is_busy()) PollScheduler();
     // Before the writes, which would never leave the file current for its snapshot.
     if (index_builder_.is_building()) index_builder_.Poll(MayRunWrites());
     if (queues_.needs_wake()) WakeBlockedRequests();
@@ -179,6 +178,8 @@ NextPoll Leader::Poll() {
     if (store_.is_state_current()) is_resolving = participant_.PollResolver();
     may_have_pending_drop =
         queues_.batch() || !MayRunWrites() || schema_upgrader_.ApplyPendingDrops();
+  } else {
+    PollWithoutState();
   }
   if (verifier_ && verifier_->Poll()) {
     verifier_ = nullptr;
@@ -191,12 +192,34 @@ NextPoll Leader::Poll() {
                                      (replicator_.has_open_transactions() && writer_.is_busy()));
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
-                handover_.holds_transactions() || index_builder_.is_building();
+                handover_.holds_transactions() || index_builder_.is_building() || IsFrozen();
   if (needs_tick) return NextPoll::kOnTick;
   const bool has_deferred_work = is_resolving || may_have_pending_drop ||
                                  !context_.transactions.transactions().empty() ||
                                  UsesConnection() || store_.file_lsn() != store_.last_lsn();
   return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
+}
+
+void Leader::PollScheduler() {
+  if (const ShardStore::FrozenCommit* frozen = store_.frozen_commit()) {
+    if (store_.is_busy()) return;
+    if (store_.file_lsn() < frozen->hidden_lsn && !scheduler_.CommitFile()) return;
+    if (store_.GetDatabase() == nullptr) return;
+    store_.ReleaseFrozenCommit();
+    writer_.AnswerHiddenWrite(/*is_visible=*/true);
+    queues_.RequestWake();
+  }
+  // Not earlier, because the answer to a cancelled repetition of a hidden write would reveal it.
+  if (has_cancellations_) AnswerCancelledRequests();
+  scheduler_.Poll();
+}
+
+void Leader::PollWithoutState() {
+  if (queues_.GetRequestCount() == 0) return;
+  store_.NoteWaitingWork();
+  if (!IsFrozen()) return;
+  if (queues_.needs_wake()) WakeBlockedRequests();
+  RunQueue(queues_.reads(), &Leader::MayRunReads);
 }
 
 std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn& lsn) {
@@ -266,6 +289,7 @@ Step Leader::Run(const RequestPointer& request) {
   switch (request->request.operation()) {
     case rpc::READ:
       if (!request->is_cancelled && participant_.MayMissCommit(*request)) return Step::kBlocked;
+      if (IsFrozen()) return reader_.RunOnFrozenCommit(request);
       return request->request.has_transaction() ? executor_.RunStatement(request)
                                                 : reader_.RunRead(request);
     case rpc::WRITE:
@@ -281,7 +305,7 @@ Step Leader::Run(const RequestPointer& request) {
     case rpc::RESOLVE:
       return participant_.RunResolve(*request);
     case rpc::GET_DECISION:
-      return snapshot_resolver_.RunGetDecision(*request);
+      return IsFrozen() ? Step::kBlocked : snapshot_resolver_.RunGetDecision(*request);
     case rpc::FORGET:
       return participant_.RunForget(*request);
     case rpc::ROLLBACK_TO:
@@ -318,11 +342,11 @@ Step Leader::RunVerify(const RequestPointer& request) {
 
 bool Leader::MayRunReads() const {
   if (queues_.batch() && store_.is_busy()) return false;
-  return store_.fault().ok() && (writer_.is_busy() || store_.is_state_current());
+  return store_.fault().ok() && (writer_.is_busy() || store_.is_state_current() || IsFrozen());
 }
 
 bool Leader::MayRunWrites() const {
-  return context_.MayLog() && !store_.is_busy() && !scheduler_.holds_writes() &&
+  return context_.MayLog() && !store_.is_busy() && !scheduler_.holds_writes() && !IsFrozen() &&
          !is_blocked_by_repair_ && !is_throttled_ && !replicator_.IsBacklogged() &&
          host_.log().GetUnsyncedBytes() < kMaxUnsyncedLogBytes;
 }

@@ -62,6 +62,10 @@ class Leader {
  private:
   void CheckConnectionOwner() const;
   bool PrepareState();
+  void PollScheduler();
+  // Does what is possible while PrepareState() is false.
+  void PollWithoutState();
+  bool IsFrozen() const { return store_.frozen_commit() != nullptr; }
   void RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const);
   Step Run(const RequestPointer& request);
   Step RunVerify(const RequestPointer& request);

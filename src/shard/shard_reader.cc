@@ -66,17 +66,40 @@ Step ShardReader::RunRead(const RequestPointer& request) {
     if (!reader_ || reader_lsn_ != store_.file_lsn()) {
       const auto snapshot = store_.CreateSnapshot();
       if (!snapshot) return Step::kStalled;
-      auto reader = [&] {
-        const storage::NonBlockingScope scope;
-        return snapshot->OpenReader();
-      }();
-      if (!reader.ok()) return RunSnapshotRead(request);
-      reader_ = *std::move(reader);
-      reader_lsn_ = store_.file_lsn();
+      if (!OpenReader(*snapshot, store_.file_lsn())) return RunSnapshotRead(request);
     }
     database = reader_.get();
   }
   return database == nullptr ? Step::kStalled : ExecuteRead(request, *database, visible_lsn);
+}
+
+Step ShardReader::RunOnFrozenCommit(const RequestPointer& request) {
+  const ShardStore::FrozenCommit& commit = *store_.frozen_commit();
+  const rpc::Request& message = request->request;
+  KINTSUGI_CHECK(request->IsPlainRead());
+  if (request->is_cancelled) return responder_.FailCancelled(*request);
+  if (request->is_waiting_for_page || message.has_snapshot() ||
+      message.schema_version() != commit.schema_version ||
+      message.reference_version() > host_.cluster().reference_version) {
+    return Step::kBlocked;
+  }
+  KINTSUGI_PROBE("leader.read_on_frozen_commit");
+  if (!request->is_long &&
+      ((reader_ && reader_lsn_ == commit.lsn) || OpenReader(*commit.image, commit.lsn))) {
+    return ExecuteRead(request, *reader_, /*visible_lsn=*/0);
+  }
+  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  snapshot_reads_.Start(request, {.image = commit.image}, /*commit=*/nullptr);
+  return Step::kDone;
+}
+
+bool ShardReader::OpenReader(const storage::ShardSnapshot& image, Lsn lsn) {
+  const storage::NonBlockingScope scope;
+  auto reader = image.OpenReader();
+  if (!reader.ok()) return false;
+  reader_ = *std::move(reader);
+  reader_lsn_ = lsn;
+  return true;
 }
 
 std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
@@ -194,7 +217,10 @@ Step ShardReader::RunOnReplayedLog(const RequestPointer& request, const Transact
 }
 
 void ShardReader::CloseUnusedSnapshot() {
-  if (reader_ && !scheduler_.IsOccupied() && !writer_.is_busy()) reader_ = nullptr;
+  if (reader_ && !scheduler_.IsOccupied() && !writer_.is_busy() &&
+      store_.frozen_commit() == nullptr) {
+    reader_ = nullptr;
+  }
 }
 
 }  // namespace kintsugi::shard

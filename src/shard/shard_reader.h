@@ -20,6 +20,8 @@ class ShardReader {
   size_t GetSnapshotReadCount() const { return snapshot_reads_.size(); }
 
   Step RunRead(const RequestPointer& request);
+  // Runs a read on the frozen commit, or blocks it if it needs the state.
+  Step RunOnFrozenCommit(const RequestPointer& request);
   // For a READ with a snapshot, of `transaction` unless that is null. Returns nothing if the
   // shard's latest rows give the right answer now. Otherwise it waits, or runs on a private view.
   std::optional<Step> RunUnlessLatest(const RequestPointer& request,
@@ -34,6 +36,8 @@ class ShardReader {
   // Returns the shared empty database if it can answer the read, or null.
   storage::Database* FindEmptyShard(const PendingRequest& request);
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
+  // Makes reader_ show `image`, the commit at `lsn`. Returns false if that needs the disk.
+  bool OpenReader(const storage::ShardSnapshot& image, Lsn lsn);
   Step RunSnapshotRead(const RequestPointer& request);
   Step StartView(const RequestPointer& request, PrivateView::Definition view,
                  PinnedCommitPointer commit);

@@ -130,7 +130,7 @@ void TransactionParticipant::AbortTransaction(Transaction& transaction, std::str
   queues_.RequestWake();
 }
 
-Step TransactionParticipant::RunCommit(const PendingRequest& request) {
+Step TransactionParticipant::RunCommit(PendingRequest& request) {
   if (const auto step = responder_.AnswerRepeatedRequest(request)) return *step;
   const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
   if (!transaction) return responder_.FailLostTransaction(request);
@@ -141,6 +141,7 @@ Step TransactionParticipant::RunCommit(const PendingRequest& request) {
     return Step::kStalled;
   }
   const rpc::Request& message = request.request;
+  request.is_long = transaction->is_long;
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::WRITE, transaction->id);
   entry.set_origin(request.origin);
   entry.set_sequence(request.GetFirstSequence());
@@ -192,6 +193,7 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
   const std::shared_ptr<Transaction> transaction =
       transactions_.Find(request->request.transaction());
   if (!transaction || !transaction->is_prepared) return responder_.Succeed(*request);
+  request->is_long = transaction->is_long;
   if (scheduler_.IsResident(*transaction)) {
     return scheduler_.KeepResident() ? LogCommitPrepared(*request, *transaction, {})
                                      : Step::kStalled;

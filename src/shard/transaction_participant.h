@@ -32,7 +32,7 @@ class TransactionParticipant {
   // See TransactionTable::Abort().
   void AbortTransaction(Transaction& transaction, std::string_view cause);
 
-  Step RunCommit(const PendingRequest& request);
+  Step RunCommit(PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
   Step RunCommitPrepared(const RequestPointer& request);
   Step RunAbort(const PendingRequest& request);
