@@ -1,4 +1,5 @@
 // Scripted episodes that interrupt two-phase commits under load: see scenarios.cc.
+#include "simulator/costly_workload.h"
 #include "simulator/simulation_driver.h"
 
 namespace kintsugi::simulator {
@@ -48,6 +49,12 @@ void Simulation::LoseUncommittedDecision(const Cast& /*cast*/) {
     Heal();
     RequireHealth();
   }
+}
+
+// A client reads its long write at once, while the shard's file may still be committing it.
+void Simulation::ReadAfterLongWrites(const Cast& /*cast*/) {
+  if (auto* const module = workload_.FindModule<CostlyWorkload>())
+    module->ReadOwnLongWrites(operator_session_);
 }
 
 }  // namespace kintsugi::simulator

@@ -20,7 +20,7 @@ std::string MakeCostlyCondition(std::string_view count) {
 }  // namespace
 
 std::vector<std::string> CostlyWorkload::ListSetupStatements() const {
-  return {"CREATE TABLE costly (id bigint PRIMARY KEY, version integer)",
+  return {"CREATE TABLE costly (id bigint PRIMARY KEY, version integer, padding text)",
           "SELECT create_distributed_table('costly', 'id', colocate_with => 'lists')",
           fmt::format("INSERT INTO costly SELECT n, 1 FROM generate_series(1, {}) AS n "
                       "ON CONFLICT DO NOTHING",
@@ -37,6 +37,20 @@ bool CostlyWorkload::AuditData(Session& session) {
   const QueryResult result = session.QueryBlocking(sql);
   CheckResult(result, sql);
   return result.ok();
+}
+
+void CostlyWorkload::ReadOwnLongWrites(Session& session) const {
+  for (int size_bytes = 20'000; size_bytes < 20'030; ++size_bytes) {
+    const std::string update =
+        fmt::format("UPDATE costly SET padding = repeat('x', {}) WHERE id = 1 AND {}", size_bytes,
+                    MakeCostlyCondition("version"));
+    if (!session.QueryBlocking(update).ok()) return;
+    const std::string query = fmt::format(
+        "SELECT FROM costly WHERE id = 1 AND length(padding) IS DISTINCT FROM {}", size_bytes);
+    if (!session.QueryBlocking(query).rows.empty()) {
+      return context_.verdict->ReportViolation(fmt::format("stale read: {}", query));
+    }
+  }
 }
 
 Task<> CostlyWorkload::RunCostlyStatement(Session& session) {

@@ -13,6 +13,8 @@ class CostlyWorkload final : public WorkloadModule {
   std::vector<std::string> ListSetupStatements() const override;
   std::vector<WorkloadOperation> ListOperations() override;
   bool AuditData(Session& session) override;
+  // Blocking.
+  void ReadOwnLongWrites(Session& session) const;
 
  private:
   Task<> RunCostlyStatement(Session& session);

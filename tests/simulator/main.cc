@@ -15,6 +15,7 @@ namespace {
 // Raft and of the redo file have such checks in their unit tests.
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
+      {"answer_follows_visibility", "read_after_long_writes"},
       {"backfill_rereads_rows", "interrupt_index_builds"},
       {"backup_awaits_prepared", "stall_commits_during_backup"},
       {"cancel_waiting_requests", "cancel_read_before_takeover"},

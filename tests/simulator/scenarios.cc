@@ -42,6 +42,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"exceed_memory_limits", &Simulation::ExceedMemoryLimits},
       {"change_schema_while_prepared", &Simulation::ChangeSchemaWhilePrepared},
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
+      {"read_after_long_writes", &Simulation::ReadAfterLongWrites},
       {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},

@@ -99,6 +99,7 @@ class Simulation {
   void SuspectBriefly(const Cast& cast);
 
   // In commit_scenarios.cc.
+  void ReadAfterLongWrites(const Cast& cast);
   void LoseUncommittedDecision(const Cast& cast);
   void StallCommitsDuringBackup(const Cast& cast);
 
