@@ -40,7 +40,7 @@ bool CostlyWorkload::AuditData(Session& session) {
 }
 
 void CostlyWorkload::ReadOwnLongWrites(Session& session) const {
-  for (int size_bytes = 20'000; size_bytes < 20'030; ++size_bytes) {
+  for (const int size_bytes : {1'100'000, 1'100'001, 1'100'002, 1'100'003, 1'100'004, 0}) {
     const std::string update =
         fmt::format("UPDATE costly SET padding = repeat('x', {}) WHERE id = 1 AND {}", size_bytes,
                     MakeCostlyCondition("version"));

@@ -3,12 +3,14 @@
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
-from system_run import Figures, Run, Scenarios
+from system_run import WORKLOAD, Figures, Run, Scenarios
 from systems import Kintsugi, run_command, run_sql
 
 DEFAULT_RATE = 5000
@@ -160,15 +162,32 @@ def measure_large_reference_table(run: Run) -> Figures:
                                     partial(restart_nodes, system, primary), *urls)
 
 
+def measure_slowest_lookup(run: Run) -> float:
+    """Returns the highest latency, in milliseconds, of sessions that only read parcels.
+
+    It omits the first second, in which they log in.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        run.run_pgbench(WORKLOAD / "get_status.sql", "--client=4", "--rate=500", "--log",
+                        f"--log-prefix={directory}/log", f"--time={run.seconds}")
+        return max(int(line.split()[2]) for path in Path(directory).iterdir()
+                   for line in path.read_text().splitlines()[500:]) / 1000
+
+
 def measure_large_writes(run: Run) -> Figures:
     load_tables(run, ARCHIVE.format(name="archive", row_count=2_400_000))
     insert = "INSERT INTO archive VALUES (-1, {});\n"
-    return measure_scripts(run, {
+    figures = measure_scripts(run, {
         "update without a key, open for 3 s":
             "BEGIN; UPDATE archive SET note = '' WHERE customer_id = 7919;\n\\! sleep 3\nCOMMIT",
         "520 writes of one key, open for 3 s":
-            f"BEGIN; {''.join(map(insert.format, range(1, 521)))}\\! sleep 3\nCOMMIT",
-        "delete of 1.2 million rows": "DELETE FROM archive WHERE customer_id % 2 = 0"})
+            f"BEGIN; {''.join(map(insert.format, range(1, 521)))}\\! sleep 3\nCOMMIT"})
+    # Waiting writes fill the load generator's connections, and so delay its reads too.
+    with ThreadPoolExecutor(1) as executor:
+        latency_ms = executor.submit(measure_slowest_lookup, run)
+        figures |= measure_scripts(run, {
+            "delete of 1.2 million rows": "DELETE FROM archive WHERE customer_id % 2 = 0"})
+    return figures | {"that delete, slowest read of a read-only session, ms": latency_ms.result()}
 
 
 def measure_dropped_table(run: Run) -> Figures:
