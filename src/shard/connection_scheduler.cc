@@ -105,21 +105,16 @@ bool ConnectionScheduler::Admit(storage::Database& database,
   transaction->time_slice_end_us = 0;
   is_resident_stale_ = has_skipped_undo_ = has_blocking_undo_ = false;
 
+  if (std::exchange(transaction->has_own_migration, false)) {
+    AdmitMigrated(transaction);
+    return false;
+  }
   auto repeat = [transaction, shard_id = store_.shard_id()](storage::Database& connection) {
     return replication::ReplayStatements(connection, shard_id, transaction->writes).status();
   };
-  auto finish = [this, transaction](const Status& status) {
-    if (status.ok() || transaction->writes.size() == 0) return CheckStatus(status);
-    // Only a schema change can get past the transaction's locks.
-    KINTSUGI_PROBE("transaction.repeat_failed");
-    transactions_.Abort(
-        *transaction, "its writes could not be repeated after a schema change or a storage error");
-    Revert();
-    return false;
-  };
   if (!transaction->is_long || transaction->writes.size() == 0) {
     const auto status = TryReplay(database, [&] { return repeat(database); });
-    if (status) return finish(*status);
+    if (status) return FinishRepeat(*transaction, *status);
     transaction->is_long |= ++transaction->cold_repeat_count == kMaxColdRepeatCount;
   }
   has_blocking_undo_ = true;
@@ -129,7 +124,35 @@ bool ConnectionScheduler::Admit(storage::Database& database,
         *status = connection.PushSavepoint();
         if (status->ok()) *status = repeat(connection);
       },
-      lifetime_.Guard([=] { finish(*status); }));
+      lifetime_.Guard([this, transaction, status] { FinishRepeat(*transaction, *status); }));
+  return false;
+}
+
+void ConnectionScheduler::AdmitMigrated(const std::shared_ptr<Transaction>& transaction) {
+  KINTSUGI_PROBE("transaction.digests_renewed");
+  has_blocking_undo_ = true;
+  auto writes = std::make_shared<Result<StatementList>>(StatementList());
+  store_.RunInBackground(
+      [transaction, writes, shard_id = store_.shard_id(), pool = store_.pool()](auto& connection) {
+        if (const Status status = connection.PushSavepoint(); !status.ok()) {
+          *writes = status;
+          return;
+        }
+        *writes =
+            replication::ReplayWithNewDigests(connection, shard_id, transaction->writes, pool);
+      },
+      lifetime_.Guard([this, transaction, writes] {
+        if (writes->ok()) transaction->writes = std::move(**writes);
+        FinishRepeat(*transaction, writes->status());
+      }));
+}
+
+bool ConnectionScheduler::FinishRepeat(Transaction& transaction, const Status& status) {
+  if (status.ok() || transaction.writes.size() == 0) return CheckStatus(status);
+  // Only a schema change can get past the transaction's locks.
+  KINTSUGI_PROBE("transaction.repeat_failed");
+  transactions_.End(transaction);
+  Revert();
   return false;
 }
 

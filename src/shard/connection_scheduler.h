@@ -68,6 +68,8 @@ class ConnectionScheduler {
  private:
   bool Evict();
   bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction);
+  void AdmitMigrated(const std::shared_ptr<Transaction>& transaction);
+  bool FinishRepeat(Transaction& transaction, const Status& status);
   bool CheckStatus(const Status& status);
 
   ShardStore& store_;

@@ -85,6 +85,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       .latest_reference_snapshot = host_.cluster().references.get(),
       .records_reference_rows = !KINTSUGI_SAFETY_RULE("resolve_unsafe_writes"),
       .is_logged = is_write,
+      .defers_constraints = transaction != nullptr,
       .last_row_id = &store_.GetRowIdCounter(),
       .is_read_only = !is_write,
       .max_result_bytes = kMaxResultBytes,
@@ -187,6 +188,9 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   const bool needs_proof =
       result.effect_digest == 0 || result.row_count != 0 || KINTSUGI_SAFETY_RULE("row_count_proof");
   rpc::Response response = MakeResultResponse(message.sequence(), TakeResult(result));
+  for (rpc::DeferredCheck& check : result.deferred_checks) {
+    *response.add_deferred_checks() = std::move(check);
+  }
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
   }

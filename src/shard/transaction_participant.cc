@@ -76,6 +76,7 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   }
   // An abort while this request waits must not look like a new beginning.
   message.set_begins_transaction(false);
+  if (message.has_own_migration()) transaction->has_own_migration = true;
   return std::nullopt;
 }
 

@@ -30,9 +30,10 @@ struct Transaction {
   // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
   std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
-  bool is_long = false;       // Undoing or repeating `writes` is too slow for the event loop.
-  bool needs_undo = false;    // One of its writes has failed without undo information.
-  int cold_repeat_count = 0;  // How often repeating `writes` has needed the disk.
+  bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
+  bool needs_undo = false;         // One of its writes has failed without undo information.
+  int cold_repeat_count = 0;       // How often repeating `writes` has needed the disk.
+  bool has_own_migration = false;  // The next repetition of `writes` renews their digests.
   bool is_prepared = false;
   bool is_recovered = false;  // Prepared under an earlier leadership.
   bool is_marked = false;     // A Handover measures when it ends.
