@@ -72,7 +72,9 @@ class Coordinator::Implementation {
                                                            config_.session_lease_ms);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     RETURN_IF_ERROR(metadata_.Start());
-    sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts));
+    sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
+                                              metadata_.GetChannelServer());
+    resources_.session_directory = &sql_server_->session_directory();
     return sql_server_->Start();
   }
 

@@ -21,9 +21,10 @@ Result<bool> ReadBooleanOption(const pg_query::DefElem& option) {
   return MakeError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.defname());
 }
 
-// Returns the value of VERBOSE. Plans have no costs, so COSTS changes nothing.
-Result<bool> ReadExplainOptions(const NodeList& options) {
-  bool is_verbose = false;
+// Plans have no costs, so COSTS changes nothing.
+Result<ExplainOptions> ReadExplainOptions(const NodeList& options) {
+  ExplainOptions result;
+  std::string analysis_option_name;
   for (const pg_query::Node& node : options) {
     const pg_query::DefElem& option = node.def_elem();
     if (option.defname() == "format") {
@@ -32,12 +33,18 @@ Result<bool> ReadExplainOptions(const NodeList& options) {
     }
     ASSIGN_OR_RETURN(const bool is_set, ReadBooleanOption(option));
     if (option.defname() == "verbose") {
-      is_verbose = is_set;
+      result.is_verbose = is_set;
+    } else if (option.defname() == "analyze") {
+      result.analyzes = is_set;
+    } else if (option.defname() == "timing" || option.defname() == "summary") {
+      (option.defname() == "timing" ? result.shows_timing : result.shows_summary) = is_set;
+      if (is_set) analysis_option_name = option.defname();
     } else if (option.defname() != "costs" && is_set) {
       return MakeUnsupportedError("the EXPLAIN option " + option.defname());
     }
   }
-  return is_verbose;
+  if (result.analyzes || analysis_option_name.empty()) return result;
+  return MakeUnsupportedError("the EXPLAIN option " + analysis_option_name + " without ANALYZE");
 }
 
 std::vector<ResultColumn> DescribeColumns(const BoundQuery& query,
@@ -137,7 +144,7 @@ Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
                      const types::EvaluationContext* preparation_context) {
   const bool is_explain = statement.node->has_explain_stmt();
   const pg_query::ExplainStmt& explain = statement.node->explain_stmt();
-  ASSIGN_OR_RETURN(const bool is_verbose, ReadExplainOptions(explain.options()));
+  ASSIGN_OR_RETURN(const ExplainOptions explain_options, ReadExplainOptions(explain.options()));
   BinderOptions options = MakeBinderOptions(statement, catalogs);
   options.parameter_types = parameter_types;
   options.literal_context = preparation_context;
@@ -149,7 +156,7 @@ Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
                                   ? PlanPreparedStatement(bound, &context)
                                   : PlanStatement(bound, &context));
   if (is_explain) {
-    plan = MakeExplainPlan(plan, catalogs.user, is_verbose);
+    plan = MakeExplainPlan(std::move(plan), catalogs.user, explain_options);
     plan.unqualified_relation_name = bound.unqualified_relation_name;
   }
   return plan;

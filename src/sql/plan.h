@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -152,8 +153,12 @@ struct TableAccess {
 
 enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
 
+struct Analysis;
+
 struct Plan {
   Command command = Command::kSelect;
+  // For EXPLAIN ANALYZE, whose session runs this instead of `steps`.
+  std::shared_ptr<const Analysis> analysis;
   std::vector<types::Type> parameter_types;
   // Whether the client gets rows (RowDescription and not NoData). They are the rows of the last
   // step, cut to result_columns.size() columns: the step may return more.

@@ -22,7 +22,6 @@ constexpr Spelling kFields[] = {
     {"alter_object_depends_stmt", "ALTER ... DEPENDS ON EXTENSION"},
     {"alter_object_schema_stmt", "ALTER ... SET SCHEMA"},
     {"alter_owner_stmt", "ALTER ... OWNER TO for this kind of object"},
-    {"alter_role_set_stmt", "ALTER ROLE ... SET"},
     {"alter_table_move_all_stmt", "ALTER TABLE ALL IN TABLESPACE"},
     {"alter_table_space_options_stmt", "ALTER TABLESPACE"},
     {"coldeflist", "a column definition list"},

@@ -74,8 +74,8 @@ def test_catalog_query_equals_that_of_postgres(urls, sql):
 
 
 def test_missing_system_relation_is_refused_as_unsupported(module_cluster):
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pg_stat_activity"):
-        module_cluster.query("SELECT * FROM pg_stat_activity")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pg_stat_replication"):
+        module_cluster.query("SELECT * FROM pg_stat_replication")
 
 
 def test_every_system_relation_is_readable(module_cluster, urls):

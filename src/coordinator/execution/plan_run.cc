@@ -90,6 +90,7 @@ Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
       }
       result_memory_bytes_ += static_cast<int64_t>(result->rows.GetMemoryBytes());
     }
+    session_.host.NoteStepEnd(index, result->rows.row_count());
     results_.push_back(std::move(result));
   }
   co_return Status();

@@ -99,9 +99,32 @@ Status ClientStream::DecodeFrame(pgwire::Frame& frame) const {
       unread, is_trusted ? pgwire::kMaxMessageBytes : pgwire::kMaxStartupMessageBytes, frame);
 }
 
+void ClientStream::RetainCopy(std::string_view text) {
+  retained_input_.assign(text);
+  retained_offset_ = 0;
+  retained_size_ = text.size();
+  is_retained_text_in_input_ = false;
+}
+
+std::string_view ClientStream::GetRetainedText() const {
+  return std::string_view(is_retained_text_in_input_ ? input_ : retained_input_)
+      .substr(retained_offset_, retained_size_);
+}
+
+void ClientStream::MoveRetainedText() {
+  if (offset_ < input_.size() || input_.capacity() > kMaxIncomingBytes) {
+    return RetainCopy(GetRetainedText());
+  }
+  retained_input_.swap(input_);
+  is_retained_text_in_input_ = false;
+  input_.clear();
+  offset_ = 0;
+}
+
 Status ClientStream::PeekFrame(pgwire::Frame& frame) {
   RETURN_IF_ERROR(DecodeFrame(frame));
   if (frame.size > 0) return {};
+  if (is_retained_text_in_input_) MoveRetainedText();
   if (offset_ == input_.size()) {
     ClearBuffer(input_);
     input_.swap(incoming_);

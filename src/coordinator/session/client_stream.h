@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <coroutine>
 #include <cstddef>
 #include <memory>
@@ -20,6 +21,7 @@ namespace kintsugi::coordinator {
 class ClientStream {
  public:
   enum class Phase { kStartup, kAuthentication, kSession };
+  static constexpr size_t kMaxRetainedTextBytes = 4096;
 
   class InputAwaiter {
    public:
@@ -66,6 +68,15 @@ class ClientStream {
   // Waits for the next frame and consumes it. `cancellation` may be null.
   Task<Result<pgwire::Frame>> ReadFrame(Cancellation* cancellation);
   bool HasUnreadInput() const { return offset_ < input_.size() || !incoming_.empty(); }
+  // Keeps the start of `text`, a part of the current frame, until the next call. Usually that
+  // copies nothing, because the stream keeps the whole buffer and reads into another.
+  void RetainText(std::string_view text) {
+    retained_offset_ = static_cast<size_t>(text.data() - input_.data());
+    retained_size_ = std::min(text.size(), kMaxRetainedTextBytes);
+    is_retained_text_in_input_ = true;
+  }
+  void RetainCopy(std::string_view text);
+  std::string_view GetRetainedText() const;
 
   // Output is held back until Flush(), so that the replies to Bind, Execute and Sync share a
   // packet.
@@ -87,6 +98,7 @@ class ClientStream {
   size_t ReceiveData(std::string_view data);
   bool IsWaitingForInput() const { return input_waiter_ || input_signal_; }
   void ReportClose();
+  void MoveRetainedText();
   void ScheduleEndCheck() {
     if (has_input_ended_) end_timer_.Start(0, [this] { CheckEnd(0); });
   }
@@ -101,6 +113,10 @@ class ClientStream {
   std::string input_;
   size_t offset_ = 0;
   std::string incoming_;
+  std::string retained_input_;
+  size_t retained_offset_ = 0;
+  size_t retained_size_ = 0;
+  bool is_retained_text_in_input_ = false;  // Otherwise it is in `retained_input_`.
   bool is_reading_paused_ = false;
   bool has_input_ended_ = false;
   std::string output_;

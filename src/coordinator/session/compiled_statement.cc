@@ -4,6 +4,7 @@
 #include "common/work_meter.h"
 #include "coordinator/system/system_catalog.h"
 #include "sql/compiler.h"
+#include "sql/planner/explain.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 using Kind = CompiledStatement::Kind;
 
 std::string_view GetWriteName(const sql::Plan& plan) {
+  if (plan.analysis != nullptr) return GetWriteName(plan.analysis->plan);
   std::string_view name;
   for (const sql::Step& step : plan.steps) {
     if (step.IsWrite()) {

@@ -15,6 +15,7 @@ bool IsCopyFrom(const CompiledStatement& statement) {
 
 Task<Status> Session::HandleParse(std::string_view payload) {
   CO_ASSIGN_OR_RETURN(const pgwire::ParseMessage message, pgwire::DecodeParse(payload));
+  SetQueryText(message.query);
   if (message.statement_name.empty()) state_.prepared_statements.Remove("");
   if (MustWaitForLease(message.query)) CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
   state_.PrepareForStatement();
@@ -139,6 +140,7 @@ Status Session::HandleClose(std::string_view payload) {
 Task<Status> Session::HandleExecute(std::string_view payload) {
   CO_ASSIGN_OR_RETURN(const pgwire::ExecuteMessage message, pgwire::DecodeExecute(payload));
   CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(message.portal_name, "portal"));
+  if (portal->statement != nullptr) state_.activity.statement = portal->statement;
   const uint64_t max_row_count = message.max_row_count == 0 ? kNoRowLimit : message.max_row_count;
   if (portal->state != Portal::State::kReady)
     co_return co_await ResumePortal(portal, max_row_count);

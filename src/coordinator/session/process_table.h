@@ -2,21 +2,29 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 namespace kintsugi::coordinator {
 
 // Maps the process id of each client to the index of the loop that serves it. Thread-safe.
 class ProcessTable {
  public:
-  // Returns an unused, positive process id.
+  // It exceeds the highest max_connections plus the spare sockets.
+  static constexpr int32_t kProcessIdLimit = 1 << 20;
+
+  void SkipIds(uint64_t count) {
+    const std::lock_guard lock(mutex_);
+    last_process_id_ = static_cast<int32_t>((last_process_id_ + count) % kProcessIdLimit);
+  }
+
+  // Returns an unused, positive process id below kProcessIdLimit.
   int32_t Add(size_t loop_index) {
     const std::lock_guard lock(mutex_);
     do {
-      last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;
+      last_process_id_ = last_process_id_ % (kProcessIdLimit - 1) + 1;
     } while (!loop_indexes_.emplace(last_process_id_, loop_index).second);
     return last_process_id_;
   }
@@ -35,6 +43,14 @@ class ProcessTable {
     const std::lock_guard lock(mutex_);
     const auto entry = loop_indexes_.find(process_id);
     return entry == loop_indexes_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  std::vector<int32_t> ListProcessIds() {
+    const std::lock_guard lock(mutex_);
+    std::vector<int32_t> process_ids;
+    process_ids.reserve(loop_indexes_.size());
+    for (const auto& entry : loop_indexes_) process_ids.push_back(entry.first);
+    return process_ids;
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "coordinator/admin/functions.h"
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/session/compilation.h"
+#include "coordinator/session/setting_defaults.h"
 #include "coordinator/session/statement_runner.h"
 #include "sql/lexer.h"
 
@@ -45,7 +46,9 @@ Status MakeCatalogContentionError() {
 SessionMetrics::SessionMetrics(MetricRegistry& registry)
     : statement_count(
           registry.AddCounter("kintsugi_sql_statements_total", "Statements that clients ran.")),
-      error_count(registry.AddCounter("kintsugi_sql_errors_total", "Errors sent to clients.")) {}
+      error_count(registry.AddCounter("kintsugi_sql_errors_total", "Errors sent to clients.")),
+      statement_durations(registry.AddHistogram("kintsugi_sql_statement_duration_seconds",
+                                                "Time to run a Query or Execute message.")) {}
 
 Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cache,
                  SessionMetrics& metrics, PortableSessionState state, int32_t process_id,
@@ -61,6 +64,7 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
 
 Status Session::CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
                                 int32_t secret_key) {
+  ApplySettingDefaults(state_);
   for (const auto& [name, value] : settings) {
     RETURN_IF_ERROR(types::ValidateUtf8(value));
     RETURN_IF_ERROR(state_.settings.Set(name, value, Settings::Scope::kSession, *state_.catalog));
@@ -76,7 +80,9 @@ Task<Status> Session::Run() {
   ClientStream& stream = state_.stream;
   StartIdleTimer();
   for (int message_count = 0;;) {
-    if (!stop_reason_.ok() && IsBetweenTransactions()) co_return stop_reason_;
+    if (!stop_reason_.ok() && (is_terminating_ ? is_idle_ : IsBetweenTransactions())) {
+      co_return stop_reason_;
+    }
     if (stream.IsOutputFull()) CO_RETURN_IF_ERROR(co_await stream.WaitUntilWritable(nullptr));
     if (++message_count % kMessagesPerYield == 0) co_await Sleep(state_.context.loop(), 0);
     pgwire::Frame frame;
@@ -107,7 +113,9 @@ Task<Status> Session::Run() {
         status = HandleDescribe(frame.payload);
         break;
       case 'E':
+        BeginActivity();
         status = co_await stream.working_set().RecordFrames(HandleExecute(frame.payload));
+        EndActivity(status, /*is_statement=*/true);
         break;
       case 'F':
         status = sql::MakeUnsupportedError("the function call message");
@@ -116,14 +124,20 @@ Task<Status> Session::Run() {
         stream.Flush();
         break;
       case 'P':
+        BeginActivity();
         status = co_await HandleParse(frame.payload);
+        EndActivity(status, /*is_statement=*/false);
         break;
       case 'Q':
+        BeginActivity();
         status = co_await stream.working_set().RecordFrames(HandleQuery(frame.payload));
+        EndActivity(status, /*is_statement=*/true);
         break;
       case 'S':
         if (state_.transaction.state() == TransactionBlock::State::kImplicit) {
+          BeginActivity();
           status = co_await state_.transaction.Commit();
+          EndActivity(status, /*is_statement=*/false);
         }
         break;
       default:
@@ -131,7 +145,12 @@ Task<Status> Session::Run() {
                             static_cast<int>(frame.type));
     }
     if (stale_statement_ != nullptr) status = co_await RevalidateAndRepeat(frame);
-    if (!status.ok()) ReportError(status);
+    if (!status.ok()) {
+      // Any other error says that the request was not applied, as `stop_reason_` does.
+      if (is_terminating_)
+        co_return status.HasCode(sqlstate::kOutcomeUnknown) ? status : stop_reason_;
+      ReportError(status);
+    }
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;
     if (ends_request && state_.advisory_locks.is_in_use()) {
@@ -150,7 +169,7 @@ Task<Status> Session::Run() {
 bool Session::CanMigrate() const {
   // Held cursors, advisory locks and the cached values of a sequence belong to the loop.
   const auto& values = state_.executor.sequence_values().current_values;
-  return state_.context.loop().CanTransferActiveConnections() &&
+  return !is_terminating_ && state_.context.loop().CanTransferActiveConnections() &&
          !state_.portals.has_named_portals() && !state_.advisory_locks.is_in_use() &&
          std::none_of(values.begin(), values.end(), [this](const auto& entry) {
            const catalog::Sequence* sequence = state_.catalog->FindSequence(entry.first);
@@ -159,9 +178,13 @@ bool Session::CanMigrate() const {
 }
 
 PortableSessionState Session::ExportState() {
-  return {std::move(state_.settings), std::move(state_.prepared_statements),
-          state_.executor.sequence_values(), state_.context.shard_client().clock(),
-          state_.context.shard_client().commit_time_us()};
+  return {std::move(state_.settings),
+          std::move(state_.prepared_statements),
+          state_.executor.sequence_values(),
+          state_.context.shard_client().clock(),
+          state_.context.shard_client().commit_time_us(),
+          std::move(state_.activity),
+          std::string(state_.stream.GetRetainedText())};
 }
 
 void Session::Cancel() {
@@ -173,6 +196,22 @@ void Session::Cancel() {
 bool Session::RequestStop(Status reason) {
   stop_reason_ = std::move(reason);
   return IsBetweenTransactions() && !state_.stream.IsOutputFull();
+}
+
+void Session::Terminate(Status reason) {
+  stop_reason_ = std::move(reason);
+  is_terminating_ = true;
+  Cancel();
+}
+
+void Session::EndActivity(const Status& status, bool is_statement) {
+  StatementActivity& activity = state_.activity;
+  activity.end_time_us = state_.context.loop().GetWallTimeUs();
+  const int64_t duration_us = activity.end_time_us - activity.start_time_us;
+  if (is_statement) metrics_.statement_durations.Record(duration_us);
+  if (duration_us >= state_.settings.effective().min_logged_duration_us) {
+    LogSlowStatement(duration_us, status);
+  }
 }
 
 bool Session::IsBetweenTransactions() const {

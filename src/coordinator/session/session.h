@@ -9,6 +9,10 @@
 #include "coordinator/session/session_context.h"
 #include "pgwire/client_messages.h"
 
+namespace kintsugi::rpc {
+class SessionDescription;
+}  // namespace kintsugi::rpc
+
 namespace kintsugi::coordinator {
 
 // The counters of one event loop's sessions.
@@ -17,6 +21,7 @@ struct SessionMetrics {
 
   Metric& statement_count;
   Metric& error_count;
+  Histogram& statement_durations;
 };
 
 // The simple and extended query protocols of one authenticated client.
@@ -50,8 +55,21 @@ class Session {
   // Makes Run() return `reason` once the session is outside a transaction. Returns true if it is so
   // already, in which case the caller ends the session.
   bool RequestStop(Status reason);
+  // Cancels the current request. Run() returns `reason` when it ends, or 08007.
+  void Terminate(Status reason);
+  bool is_terminating() const { return is_terminating_; }
+  // Completes a description that has the connection's address and start.
+  void Describe(rpc::SessionDescription& description) const;
 
  private:
+  void BeginActivity() { state_.activity.start_time_us = state_.context.loop().GetWallTimeUs(); }
+  // `query` is a part of the current frame.
+  void SetQueryText(std::string_view query) {
+    state_.stream.RetainText(query);
+    state_.activity.statement = nullptr;
+  }
+  // A Parse, and the commit at a Sync, may be logged but are not in the histogram.
+  void EndActivity(const Status& status, bool is_statement);
   bool IsBetweenTransactions() const;
   void UpdateWorkingSet();
   void StartIdleTimer();
@@ -60,6 +78,10 @@ class Session {
   void SendCommandTag(const CommandTag& tag);
   // Whether the catalog may be stale for `query`, so that the session must wait before compiling.
   bool MustWaitForLease(std::string_view query) const;
+
+  // session_activity.cc
+  std::string_view GetQueryText() const;
+  void LogSlowStatement(int64_t duration_us, const Status& status) const;
 
   // simple_query.cc
   Task<Status> HandleQuery(std::string_view payload);
@@ -81,6 +103,7 @@ class Session {
   Handlers handlers_;
   Timer idle_timer_;
   Status stop_reason_;
+  bool is_terminating_ = false;
   // Set from ReadyForQuery until the next message.
   bool is_idle_ = true;
   // A cancel request for the current request, in case it arrives between two of its statements.

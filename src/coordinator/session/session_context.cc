@@ -11,12 +11,14 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
       stream(client_stream),
       plan_cache(loop_plan_cache),
       process_id(session_process_id),
+      activity(std::move(state.activity)),
       settings(std::move(state.settings)),
       prepared_statements(std::move(state.prepared_statements)),
       advisory_locks(loop_context.metadata(), session_process_id),
       host(*this),
       executor(loop_context, host),
       transaction(executor, settings, portals, advisory_locks) {
+  stream.RetainCopy(state.retained_text);
   evaluation.host_functions = &host;
   catalog = executor.GetCatalog();
   executor.ImportSequenceValues(std::move(state.sequences));

@@ -26,6 +26,14 @@ struct CommandTag {
   std::optional<uint64_t> row_count;
 };
 
+// A session's running or last statement. Times are Unix times, and zero before the first one.
+struct StatementActivity {
+  // If it is null, the ClientStream has retained the text.
+  std::shared_ptr<const PreparedStatement> statement;
+  int64_t start_time_us = 0;
+  int64_t end_time_us = 0;
+};
+
 // The state of a session between transactions. It refers to no event loop.
 struct PortableSessionState {
   Settings settings;
@@ -33,6 +41,8 @@ struct PortableSessionState {
   SequenceValues sequences;
   LogicalTime clock;           // Keeps the session's writes in order.
   int64_t commit_time_us = 0;  // Likewise, for restores to a time.
+  StatementActivity activity;
+  std::string retained_text;
 };
 
 // What the statements of one authenticated session act on.
@@ -66,6 +76,7 @@ struct SessionContext {
   PlanCache& plan_cache;
   const int32_t process_id;
 
+  StatementActivity activity;
   Settings settings;
   uint64_t applied_settings_version = 0;
   // The catalog of the current statement. Host functions read it from background threads.

@@ -3,12 +3,15 @@
 #include <optional>
 
 #include "common/log.h"
+#include "coordinator/activity/session_directory.h"
 #include "coordinator/session/authentication.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kAuthenticationTimeoutUs = 60 * kMicrosecondsPerSecond;
+// A cancelled statement ends within a second, unless its client has stopped reading or sending.
+constexpr int64_t kTerminationTimeoutUs = 2 * kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -35,11 +38,13 @@ void SessionGroup::AddClient(std::unique_ptr<Connection> connection, uint64_t cl
     --server_.socket_count;
     return;
   }
-  Identity identity{.number = client_number, .process_id = server_.processes.Add(index_)};
+  Identity identity{.number = client_number,
+                    .process_id = server_.processes.Add(index_),
+                    .start_time_us = loop().GetWallTimeUs()};
   loop().FillSecureRandom(
       {reinterpret_cast<char*>(&identity.secret_key), sizeof(identity.secret_key)});
   Client& client = InsertClient(std::move(connection), identity);
-  client.authentication_timer.Start(kAuthenticationTimeoutUs, [this, id = identity.process_id] {
+  client.removal_timer.Start(kAuthenticationTimeoutUs, [this, id = identity.process_id] {
     RemoveClient(id,
                  MakeError(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
   });
@@ -62,7 +67,7 @@ Session& SessionGroup::CreateSession(Client& client, PortableSessionState state)
       .on_timeout = [this, id](Status reason) { RemoveClient(id, std::move(reason)); },
       .should_migrate = [this, &client] { return ShouldMigrate(client); }};
   return client.session.emplace(context_, client.stream, plan_cache_, session_metrics_,
-                                std::move(state), id, std::move(handlers));
+                                std::move(state), client.identity.backend_pid, std::move(handlers));
 }
 
 Task<> SessionGroup::RunClient(Client& client, Task<Status> service) {
@@ -83,7 +88,8 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
     // The client takes the end of this connection as the sign that the request has been delivered;
     // closing earlier could cancel its next statement.
     const Promise<> delivery(loop());
-    ForwardCancelRequest(startup.packet.process_id, startup.packet.secret_key, delivery);
+    request_tasks_.Spawn(ForwardResult(
+        ForwardCancelRequest(startup.packet.process_id, startup.packet.secret_key), delivery));
     co_await delivery.GetFuture();
     co_return Status();
   }
@@ -95,27 +101,65 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
   }
   CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
                                                                server_.tls_context.get()));
-  client.authentication_timer.Cancel();
+  client.removal_timer.Cancel();
+  client.identity.backend_pid =
+      SessionDirectory::MakeBackendPid(context_, client.identity.process_id);
   Session& session =
       CreateSession(client, {Settings(login.role, context_.config().max_connections)});
   CO_RETURN_IF_ERROR(session.CompleteStartup(login.settings, client.identity.secret_key));
   co_return co_await session.Run();
 }
 
-void SessionGroup::ForwardCancelRequest(int32_t process_id, int32_t secret_key,
-                                        Promise<> delivery) {
-  SessionGroup* owner = server_.groups[server_.processes.FindLoop(process_id).value_or(index_)];
-  owner->loop().Post([this, owner, process_id, secret_key, delivery]() mutable {
-    owner->CancelStatement(process_id, secret_key);
-    loop().Post([delivery = std::move(delivery)] { delivery.Set(); });
-  });
+// It may outlive its client, so it counts as a socket of its own.
+Task<> SessionGroup::ForwardCancelRequest(int32_t backend_pid, int32_t secret_key) {
+  rpc::SessionRequest request;
+  request.set_action(rpc::SessionRequest::CANCEL);
+  request.set_backend_pid(backend_pid);
+  request.set_secret_key(secret_key);
+  ++server_.socket_count;
+  std::ignore = co_await context_.session_directory().SendRequest(context_, request, nullptr);
+  --server_.socket_count;
 }
 
-void SessionGroup::CancelStatement(int32_t process_id, int32_t secret_key) {
-  const auto entry = clients_.find(process_id);
-  if (entry == clients_.end()) return;
-  Client& client = *entry->second;
-  if (client.identity.secret_key == secret_key && client.session) client.session->Cancel();
+void SessionGroup::AddChannel(std::unique_ptr<rpc::Channel> channel) {
+  request_tasks_.Spawn(context_.session_directory().ServeChannel(loop(), std::move(channel)));
+}
+
+SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest& request,
+                                                       const std::vector<int32_t>& process_ids) {
+  RequestResult result;
+  for (const int32_t process_id : process_ids) {
+    const auto entry = clients_.find(process_id);
+    if (entry == clients_.end()) {
+      result.absent_ids.push_back(process_id);
+      continue;
+    }
+    Client& client = *entry->second;
+    const Identity& identity = client.identity;
+    if (!client.session ||
+        (request.has_backend_pid() && request.backend_pid() != identity.backend_pid) ||
+        (request.has_backend_start_us() && request.backend_start_us() != identity.start_time_us) ||
+        (request.has_secret_key() && request.secret_key() != identity.secret_key)) {
+      // An authenticated client without a session is waiting for this loop's metadata.
+      if (!client.session && identity.backend_pid != 0) result.absent_ids.push_back(process_id);
+      continue;
+    }
+    rpc::SessionDescription& description = *result.response.add_sessions();
+    description.set_backend_start_us(identity.start_time_us);
+    description.set_client_address(client.stream.connection().GetPeerAddress());
+    client.session->Describe(description);
+    if (request.action() == rpc::SessionRequest::CANCEL) client.session->Cancel();
+    if (request.action() == rpc::SessionRequest::TERMINATE) TerminateClient(client);
+  }
+  return result;
+}
+
+void SessionGroup::TerminateClient(Client& client) {
+  const int32_t id = client.identity.process_id;
+  if (client.session->is_idle()) return RemoveClient(id, MakeShutdownError());
+  if (client.session->is_terminating()) return;
+  client.session->Terminate(MakeShutdownError());
+  client.removal_timer.Start(kTerminationTimeoutUs, [this, id] { RemoveClient(id, {}); });
 }
 
 void SessionGroup::RemoveClient(int32_t process_id, Status reason) {

@@ -5,44 +5,57 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/function.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/session/plan_cache.h"
 #include "coordinator/session/server_state.h"
 #include "coordinator/session/session.h"
+#include "rpc/sessions.pb.h"
 
 namespace kintsugi::coordinator {
 
 // The clients of one event loop. Every method but loop() is called on that loop.
 class SessionGroup {
  public:
+  struct RequestResult {
+    rpc::SessionResponse response;
+    std::vector<int32_t> absent_ids;  // The process ids that this loop does not have.
+  };
+
   SessionGroup(LoopContext& context, ServerState& server, size_t index);
   ~SessionGroup();
 
   EventLoop& loop() { return context_.loop(); }
   // The connection is already counted in ServerState::socket_count.
   void AddClient(std::unique_ptr<Connection> connection, uint64_t client_number);
+  // Answers the SessionRequest of another coordinator.
+  void AddChannel(std::unique_ptr<rpc::Channel> channel);
+  RequestResult ApplyRequest(const rpc::SessionRequest& request,
+                             const std::vector<int32_t>& process_ids);
   // Runs `done` once every client is gone.
   void Shutdown(Callback done);
 
  private:
   struct Identity {
-    uint64_t number = 0;  // In the order of connection.
-    int32_t process_id = 0;
+    uint64_t number = 0;      // In the order of connection.
+    int32_t process_id = 0;   // In the ProcessTable.
+    int32_t backend_pid = 0;  // What clients see. Set after the authentication.
     int32_t secret_key = 0;
+    int64_t start_time_us = 0;
   };
 
   struct Client {
     Client(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close)
-        : stream(loop, std::move(connection), std::move(on_close)), authentication_timer(loop) {}
+        : stream(loop, std::move(connection), std::move(on_close)), removal_timer(loop) {}
 
     Identity identity;
     bool is_counted_as_session = false;
     uint64_t transaction_count = 0;
     SessionGroup* migration_target = nullptr;
     ClientStream stream;
-    Timer authentication_timer;
+    Timer removal_timer;  // Limits the authentication, and a termination.
     std::optional<Session> session;
     TaskScope task;
   };
@@ -61,8 +74,8 @@ class SessionGroup {
   // Removes or migrates the client when `service` ends.
   Task<> RunClient(Client& client, Task<Status> service);
   Task<Status> ServeClient(Client& client);
-  void ForwardCancelRequest(int32_t process_id, int32_t secret_key, Promise<> delivery);
-  void CancelStatement(int32_t process_id, int32_t secret_key);
+  Task<> ForwardCancelRequest(int32_t backend_pid, int32_t secret_key);
+  void TerminateClient(Client& client);
   // Sends `reason` to the client, unless it is OK, and destroys it. Not from the client's own task.
   void RemoveClient(int32_t process_id, Status reason);
   void EraseClient(int32_t process_id);
@@ -88,6 +101,7 @@ class SessionGroup {
   Timer shutdown_timer_;
   Lifetime lifetime_;
   std::map<int32_t, std::unique_ptr<Client>> clients_;
+  TaskScope request_tasks_;
 };
 
 }  // namespace kintsugi::coordinator

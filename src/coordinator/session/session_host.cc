@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "coordinator/activity/backend_functions.h"
 #include "coordinator/admin/functions.h"
 #include "coordinator/session/session_context.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/relation.h"
 #include "coordinator/system/system_catalog.h"
 #include "types/row.h"
 
@@ -46,6 +48,7 @@ std::vector<std::string_view> SessionHost::ListSettingNames() const {
 }
 
 Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
+  if (relation_id == kActivityRelationOid) return ReadActivity(session_);
   return ReadSystemRows(relation_id, GetSystemContext(), session_.context);
 }
 
@@ -92,6 +95,9 @@ Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Argument
     }
     case SessionRoutine::kGetSequenceValue: {
       co_return GetSequenceValue(arguments);
+    }
+    case SessionRoutine::kSignalBackend: {
+      co_return co_await SignalBackend(session_, arguments);
     }
     case SessionRoutine::kSleep: {
       co_return co_await SleepFor(arguments[0]);

@@ -24,6 +24,13 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Result<types::Value> Call(std::string_view name,
                             std::span<const types::ValueView> arguments) override;
 
+  void set_step_observer(Function<void(size_t step_index, uint64_t row_count)> observer) {
+    step_observer_ = std::move(observer);
+  }
+  void NoteStepEnd(size_t step_index, uint64_t row_count) override {
+    if (step_observer_) step_observer_(step_index, row_count);
+  }
+
  private:
   using Arguments = std::span<const types::ValueView>;
 
@@ -41,6 +48,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Status CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const;
 
   SessionContext& session_;
+  Function<void(size_t, uint64_t)> step_observer_;
 };
 
 }  // namespace kintsugi::coordinator

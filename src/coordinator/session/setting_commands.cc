@@ -73,6 +73,12 @@ Status SetTransactionOptions(SessionContext& session, const sql::NodeList& optio
   return {};
 }
 
+Result<std::string> GetAssignedValue(const SessionContext& session,
+                                     const pg_query::VariableSetStmt& statement) {
+  return statement.kind() == pg_query::VAR_SET_CURRENT ? session.settings.Get(statement.name())
+                                                       : FormatArguments(statement);
+}
+
 Result<CommandTag> ExecuteSet(SessionContext& session, const pg_query::VariableSetStmt& statement) {
   const std::string& name = statement.name();
   if (statement.is_local()) WarnOutsideTransaction(session, "SET LOCAL");
@@ -98,9 +104,7 @@ Result<CommandTag> ExecuteSet(SessionContext& session, const pg_query::VariableS
     default:
       break;
   }
-  ASSIGN_OR_RETURN(const std::string value, statement.kind() == pg_query::VAR_SET_CURRENT
-                                                ? session.settings.Get(name)
-                                                : FormatArguments(statement));
+  ASSIGN_OR_RETURN(const std::string value, GetAssignedValue(session, statement));
   RETURN_IF_ERROR(ChangeSetting(session, name, value, statement.is_local()));
   return CommandTag{"SET"};
 }

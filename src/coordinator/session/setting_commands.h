@@ -19,6 +19,9 @@ Status SetTransactionOptions(SessionContext& session, const sql::NodeList& optio
                              std::string_view name_prefix = "");
 
 // SET and RESET.
+// For `name = value` and `name FROM CURRENT`.
+Result<std::string> GetAssignedValue(const SessionContext& session,
+                                     const pg_query::VariableSetStmt& statement);
 Result<CommandTag> ExecuteSet(SessionContext& session, const pg_query::VariableSetStmt& statement);
 std::vector<sql::ResultColumn> DescribeShow(const pg_query::VariableShowStmt& statement);
 Result<CommandTag> ExecuteShow(SessionContext& session, const pg_query::VariableShowStmt& statement,

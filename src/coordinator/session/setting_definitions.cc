@@ -87,6 +87,13 @@ Result<std::string> NormalizeDuration(const Definition& definition, std::string_
   return fmt::format("{}{}", duration_ms / static_cast<int64_t>(unit->milliseconds), unit->name);
 }
 
+// -1 disables the feature.
+Result<std::string> NormalizeOptionalDuration(const Definition& definition,
+                                              std::string_view value) {
+  if (value == "-1") return std::string(value);
+  return NormalizeDuration(definition, value);
+}
+
 Result<std::string> NormalizeFloatDigits(const Definition& definition, std::string_view value) {
   int digits = 0;
   if (!absl::SimpleAtoi(std::string(value), &digits) || digits < -15 || digits > 3) {
@@ -195,6 +202,7 @@ constexpr Definition kDefinitions[] = {
     {"lc_ctype", "C.UTF-8", nullptr},
     {"lc_messages", "C", NormalizeText},
     {"lock_timeout", "0", NormalizeDuration},
+    {"log_min_duration_statement", "1s", NormalizeOptionalDuration, false, true},
     {"maintenance_work_mem", "64MB", NormalizeText},
     {"max_connections", "0", nullptr},
     {"max_identifier_length", "63", nullptr},

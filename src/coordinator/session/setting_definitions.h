@@ -18,6 +18,7 @@ struct SettingDefinition {
   // whose behaviour Kintsugi does not implement fails with 0A000.
   Result<std::string> (*normalize)(const SettingDefinition& definition, std::string_view value);
   bool is_reported = false;  // Sent in ParameterStatus.
+  bool requires_superuser = false;
 };
 
 // Sorted by name, ignoring case.

@@ -8,6 +8,7 @@
 
 #include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/object_names.h"
+#include "io/event_loop.h"
 #include "types/postgres_names.h"
 
 namespace kintsugi::coordinator {
@@ -81,7 +82,7 @@ Result<std::string> Settings::Get(std::string_view name) const {
 }
 
 Status Settings::Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
-                     const catalog::Catalog& catalog) {
+                     const catalog::Catalog& catalog, bool is_authorized) {
   const SettingDefinition* definition = FindSettingDefinition(name);
   ASSIGN_OR_RETURN(const std::string key, GetKey(name, definition));
   std::string text(value ? *value : Find(State(), key).value_or(""));
@@ -95,6 +96,10 @@ Status Settings::Set(std::string_view name, std::optional<std::string_view> valu
     if (defaults_.size() < kMaxValueCount) defaults_.try_emplace(key);
   } else if (definition->normalize == nullptr) {
     return MakeError(sqlstate::kCannotChangeParameter, "parameter \"{}\" cannot be changed", key);
+  } else if (definition->requires_superuser && !is_authorized &&
+             !catalog.IsSuperuser(effective_->role_id)) {
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied to set parameter \"{}\"",
+                     key);
   } else {
     ASSIGN_OR_RETURN(text, definition->normalize(*definition, text));
   }
@@ -191,6 +196,7 @@ void Settings::Publish(State state) {
     return *ParseDurationMs(name, get_text(name));
   };
   const std::string level = get_text("client_min_messages");
+  constexpr std::string_view kLogThresholdName = "log_min_duration_statement";
   state.effective = {
       .time_zone_name = get_text("TimeZone"),
       .time_zone = *types::FindTimeZone(get_text("TimeZone")),
@@ -202,6 +208,9 @@ void Settings::Publish(State state) {
       .lock_timeout_ms = get_duration("lock_timeout"),
       .idle_in_transaction_timeout_ms = get_duration("idle_in_transaction_session_timeout"),
       .idle_session_timeout_ms = get_duration("idle_session_timeout"),
+      .min_logged_duration_us = get_text(kLogThresholdName) == "-1"
+                                    ? INT64_MAX
+                                    : get_duration(kLogThresholdName) * kMicrosecondsPerMillisecond,
       .is_read_only = get_text("transaction_read_only") == "on",
       .is_repeatable_read = get_text("transaction_isolation") == "repeatable read",
       .min_severity = level == "error"     ? pgwire::Severity::kError

@@ -25,6 +25,7 @@ struct EffectiveSettings {
   int64_t lock_timeout_ms = 0;
   int64_t idle_in_transaction_timeout_ms = 0;
   int64_t idle_session_timeout_ms = 0;
+  int64_t min_logged_duration_us = 0;  // INT64_MAX logs no statement.
   bool is_read_only = false;
   bool is_repeatable_read = false;
   pgwire::Severity min_severity = pgwire::Severity::kNotice;
@@ -53,8 +54,9 @@ class Settings {
     return std::string(Find(*savepoint, name).value_or(""));
   }
   // nullopt restores the default. A name with a dot is an application's own parameter.
+  // `is_authorized` says that a superuser may have chosen the value.
   Status Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
-             const catalog::Catalog& catalog);
+             const catalog::Catalog& catalog, bool is_authorized = false);
   // RESET ALL, which keeps the role and the transaction's characteristics.
   void ResetAll();
   // Commits, and makes the current values the defaults. For the startup packet's parameters.

@@ -6,6 +6,7 @@ namespace kintsugi::coordinator {
 
 Task<Status> Session::HandleQuery(std::string_view payload) {
   CO_ASSIGN_OR_RETURN(const std::string_view query, pgwire::DecodeText(payload));
+  SetQueryText(query);
   CO_RETURN_IF_ERROR(types::ValidateUtf8(query));
   state_.prepared_statements.Remove("");
   state_.portals.Close("");

@@ -1,5 +1,6 @@
 #include "coordinator/session/sql_server.h"
 
+#include "coordinator/activity/session_directory.h"
 #include "coordinator/session/server_state.h"
 #include "coordinator/session/session_group.h"
 
@@ -11,12 +12,23 @@ constexpr int64_t kSpareSocketCount = 256;
 
 }  // namespace
 
-SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts)
-    : config_(config), state_(std::make_unique<ServerState>(contexts.size())) {
+SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts,
+                     rpc::Credentials credentials, rpc::ChannelServer& node_port)
+    : config_(config),
+      state_(std::make_unique<ServerState>(contexts.size())),
+      session_directory_(std::make_unique<SessionDirectory>(*state_, std::move(credentials))) {
+  // A pid from before a restart is then unlikely to name a new session.
+  state_->processes.SkipIds(contexts.front()->loop().GetRandom());
   for (LoopContext* context : contexts) {
     groups_.push_back(std::make_unique<SessionGroup>(*context, *state_, groups_.size()));
     state_->groups.push_back(groups_.back().get());
   }
+  // The last loop gets sessions last.
+  SessionGroup& group = *groups_.back();
+  node_port.SetHandler(
+      rpc::Service::kSessions,
+      [&group](std::unique_ptr<rpc::Channel> channel) { group.AddChannel(std::move(channel)); },
+      &group.loop());
 }
 
 SqlServer::~SqlServer() = default;

@@ -19,8 +19,11 @@ struct ServerState;
 // `config` and `contexts` outlive the server.
 class SqlServer {
  public:
-  SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts);
+  SqlServer(const NodeConfig& config, std::vector<LoopContext*> contexts,
+            rpc::Credentials credentials, rpc::ChannelServer& node_port);
   ~SqlServer();
+
+  SessionDirectory& session_directory() { return *session_directory_; }
 
   Status Start();
   // Closes the port and ends each session with 57P01 as soon as it is outside a transaction, or
@@ -32,6 +35,7 @@ class SqlServer {
 
   const NodeConfig& config_;
   std::unique_ptr<ServerState> state_;
+  std::unique_ptr<SessionDirectory> session_directory_;
   std::vector<std::unique_ptr<SessionGroup>> groups_;
   std::unique_ptr<Listener> listener_;
   uint64_t accepted_count_ = 0;

@@ -4,8 +4,10 @@
 
 #include "coordinator/session/copy_commands.h"
 #include "coordinator/session/cursor_commands.h"
+#include "coordinator/session/explain_analyze.h"
 #include "coordinator/session/prepare_commands.h"
 #include "coordinator/session/setting_commands.h"
+#include "coordinator/session/setting_defaults.h"
 #include "coordinator/session/transaction_commands.h"
 #include "sql/ddl/statement.h"
 
@@ -88,6 +90,12 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
     case pg_query::Node::kVariableShowStmt: {
       co_return ExecuteShow(session, node.variable_show_stmt(), writer);
     }
+    case pg_query::Node::kAlterRoleSetStmt:
+    case pg_query::Node::kAlterDatabaseSetStmt: {
+      CO_ASSIGN_OR_RETURN(const auto normalized,
+                          NormalizeSettingDefault(session, statement.parsed));
+      co_return co_await RunDdl(session, normalized);
+    }
     case pg_query::Node::kDiscardStmt: {
       co_return ExecuteDiscard(session, node.discard_stmt());
     }
@@ -148,6 +156,9 @@ CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
 Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledStatement& statement,
                                       std::span<const types::Value> parameters,
                                       ResultWriter& writer) {
+  if (statement.plan().analysis != nullptr) {
+    return ExecuteExplainAnalyze(session, statement, parameters, writer);
+  }
   if (statement.kind == Kind::kPlan) return RunPlan(session, statement, parameters, writer);
   if (statement.kind == Kind::kCursor) return ExecuteDeclareCursor(session, statement, parameters);
   return RunUtility(session, statement, writer);

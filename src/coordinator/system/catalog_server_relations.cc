@@ -1,10 +1,13 @@
 // The relations of pg_catalog that describe types, roles, settings and the database, and the empty
 // ones of features that Kintsugi lacks.
 
+#include <set>
+
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
 #include "metadata/snapshot.h"
+#include "types/array.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -40,15 +43,40 @@ void ReadDatabases(const SystemContext& context, RowBuilder& rows) {
   rows.Add({context.config.database_name});
 }
 
+// Returns an array of "name=value", or NULL instead of an empty one.
+types::Value ListSettingDefaults(const SystemContext& context, catalog::RoleId role_id,
+                                 bool names_database = false) {
+  std::vector<types::Value> assignments;
+  for (const catalog::SettingDefault& entry : context.catalog.data().setting_defaults()) {
+    if (entry.role_id() != role_id || entry.names_database() != names_database) continue;
+    assignments.push_back(types::Value::Text(entry.name() + "=" + entry.value()));
+  }
+  return assignments.empty() ? types::Value::Null()
+                             : types::MakeArray(types::oid::kText, assignments);
+}
+
+void ReadSettingDefaults(const SystemContext& context, RowBuilder& rows) {
+  constexpr types::Oid kDatabaseOid = 5;
+  std::set<std::pair<catalog::RoleId, bool>> scopes;
+  for (const catalog::SettingDefault& entry : context.catalog.data().setting_defaults()) {
+    if (!scopes.emplace(entry.role_id(), entry.names_database()).second) continue;
+    rows.Add({entry.names_database() ? kDatabaseOid : 0, entry.role_id(),
+              ListSettingDefaults(context, entry.role_id(), entry.names_database())});
+  }
+}
+
 void ReadRoles(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Role& role : context.catalog.data().roles()) {
-    rows.Add({role.name(), role.is_superuser(), role.is_superuser(), role.can_login(), role.id()});
+    rows.Add({role.name(), role.is_superuser(), role.is_superuser(), role.can_login(),
+              ListSettingDefaults(context, role.id()), role.id()});
   }
 }
 
 void ReadUsers(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Role& role : context.catalog.data().roles()) {
-    if (role.can_login()) rows.Add({role.name(), role.id(), role.is_superuser()});
+    if (!role.can_login()) continue;
+    rows.Add(
+        {role.name(), role.id(), role.is_superuser(), ListSettingDefaults(context, role.id())});
   }
 }
 
@@ -100,12 +128,20 @@ constexpr RelationDefinition kRelations[] = {
     {12000, "pg_roles",
      "rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f, "
      "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, "
-     "rolvaliduntil timestamptz=null, rolbypassrls bool=f, rolconfig _text=null, oid oid",
+     "rolvaliduntil timestamptz=null, rolbypassrls bool=f, rolconfig _text, oid oid",
      ReadRoles},
     {12014, "pg_user",
      "usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, "
-     "usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text=null",
+     "usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text",
      ReadUsers},
+    {2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text",
+     ReadSettingDefaults},
+    {kActivityRelationOid, "pg_stat_activity",
+     "datid oid=5, datname name, pid int4, leader_pid int4=null, usesysid oid, usename name, "
+     "application_name text, client_addr text, client_hostname text=null, client_port int4, "
+     "backend_start timestamptz, xact_start timestamptz, query_start timestamptz, "
+     "state_change timestamptz, wait_event_type text, wait_event text, state text, "
+     "query_id int8=null, query text, backend_type text, coordinator_name text"},
     {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
      ReadMemberships},
     {12073, "pg_locks",

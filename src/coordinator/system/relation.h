@@ -31,6 +31,9 @@ inline constexpr Schema kKintsugiSchema = {13001, "kintsugi"};
 inline constexpr Schema kSchemas[] = {kCatalogSchema, kPublicSchema, kInformationSchema,
                                       kKintsugiSchema};
 
+// Of pg_stat_activity, whose rows the session collects.
+inline constexpr types::Oid kActivityRelationOid = 12222;
+
 class RowBuilder;
 
 // A relation with neither function has no rows.

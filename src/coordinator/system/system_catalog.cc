@@ -108,6 +108,9 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     AddRoutine("currval", SessionRoutine::kGetSequenceValue, oid::kInt8, {{"", oid::kRegclass}},
                SequenceAccess::kRead);
     AddRoutine("lastval", SessionRoutine::kGetSequenceValue, oid::kInt8, {}, SequenceAccess::kRead);
+    AddRoutine("pg_cancel_backend", SessionRoutine::kSignalBackend, oid::kBool, {{"", oid::kInt4}});
+    AddRoutine("pg_terminate_backend", SessionRoutine::kSignalBackend, oid::kBool,
+               {{"pid", oid::kInt4}, {"timeout", oid::kInt8, "0"}});
     AddRoutine("pg_sleep", SessionRoutine::kSleep, oid::kVoid, {{"", oid::kFloat8}});
   }
 

@@ -24,6 +24,7 @@ enum class SessionRoutine : uint32_t {
   kSetConfig,
   kSetSequenceValue,
   kGetSequenceValue,  // currval and lastval
+  kSignalBackend,     // pg_cancel_backend and pg_terminate_backend
   kSleep,
   kAdvisoryUnlockAll,
   kFirstAdvisoryFunction = 32,  // Plus a mask of advisory_flag.

@@ -79,6 +79,9 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement);
 // roles.cc
 Status CreateRole(Editor& editor, const pg_query::CreateRoleStmt& statement);
 Status AlterRole(Editor& editor, const pg_query::AlterRoleStmt& statement);
+// For ALTER ROLE ... SET and ALTER DATABASE ... SET. The caller has checked the database and the
+// parameter. The arguments are String nodes: the value of a SET, or the names that RESET ALL keeps.
+Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement);
 Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement);
 Status RenameRole(Editor& editor, const std::string& old_name, const std::string& new_name);
 Status GrantRoles(Editor& editor, const pg_query::GrantRoleStmt& statement);

@@ -146,6 +146,48 @@ Status AlterRole(Editor& editor, const pg_query::AlterRoleStmt& statement) {
   return {};
 }
 
+Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement) {
+  const pg_query::AlterRoleSetStmt& role_statement = statement.alter_role_set_stmt();
+  const bool alters_database = statement.has_alter_database_set_stmt();
+  const pg_query::VariableSetStmt& assignment =
+      alters_database ? statement.alter_database_set_stmt().setstmt() : role_statement.setstmt();
+  catalog::SettingDefault changed;
+  changed.set_names_database(alters_database || !role_statement.database().empty());
+  if (role_statement.has_role()) {
+    ASSIGN_OR_RETURN(const catalog::Role* role, editor.ResolveRole(role_statement.role()));
+    changed.set_role_id(role->id());
+  }
+  if (changed.role_id() != editor.context().role_id) {
+    RETURN_IF_ERROR(CheckSuperuser(editor, alters_database ? "alter database" : "alter role"));
+  }
+  const std::vector<std::string> arguments = GetNames(assignment.args());
+  const auto has_same_scope = [&](const catalog::SettingDefault& entry) {
+    return entry.role_id() == changed.role_id() &&
+           entry.names_database() == changed.names_database();
+  };
+  RemoveIf(editor.data().mutable_setting_defaults(), [&](const catalog::SettingDefault& entry) {
+    return has_same_scope(entry) &&
+           (assignment.kind() == pg_query::VAR_RESET_ALL ? !Contains(arguments, entry.name())
+                                                         : entry.name() == assignment.name());
+  });
+  if (assignment.kind() != pg_query::VAR_SET_VALUE) return {};
+  changed.set_name(assignment.name());
+  changed.set_value(arguments.at(0));
+  // Any role may add its own, and every schema change carries the whole catalog.
+  constexpr size_t kMaxScopeSizeBytes = 16 << 10;
+  size_t size_bytes = changed.ByteSizeLong();
+  for (const catalog::SettingDefault& entry : editor.data().setting_defaults()) {
+    if (has_same_scope(entry)) size_bytes += entry.ByteSizeLong();
+  }
+  if (size_bytes > kMaxScopeSizeBytes) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "the parameter defaults of a role or database exceed {} bytes",
+                     kMaxScopeSizeBytes);
+  }
+  *editor.data().add_setting_defaults() = std::move(changed);
+  return {};
+}
+
 Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement) {
   RETURN_IF_ERROR(CheckSuperuser(editor, "drop role"));
   for (const pg_query::Node& node : statement.roles()) {
@@ -167,6 +209,9 @@ Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement) {
     RemoveIf(editor.data().mutable_roles(),
              [role_id](const catalog::Role& candidate) { return candidate.id() == role_id; });
     for (catalog::Role& member : *editor.data().mutable_roles()) RemoveMembership(&member, role_id);
+    RemoveIf(
+        editor.data().mutable_setting_defaults(),
+        [role_id](const catalog::SettingDefault& entry) { return entry.role_id() == role_id; });
   }
   return {};
 }

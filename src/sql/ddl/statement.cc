@@ -47,6 +47,9 @@ Status DispatchStatement(ddl::Editor& editor, const Node& node) {
       return ddl::CreateRole(editor, node.create_role_stmt());
     case Node::kAlterRoleStmt:
       return ddl::AlterRole(editor, node.alter_role_stmt());
+    case Node::kAlterRoleSetStmt:
+    case Node::kAlterDatabaseSetStmt:
+      return ddl::AlterSettingDefault(editor, node);
     case Node::kDropRoleStmt:
       return ddl::DropRoles(editor, node.drop_role_stmt());
     case Node::kGrantRoleStmt:
@@ -87,7 +90,10 @@ std::string GetDdlCommandTag(const Node& statement) {
     case Node::kCreateRoleStmt:
       return "CREATE ROLE";
     case Node::kAlterRoleStmt:
+    case Node::kAlterRoleSetStmt:
       return "ALTER ROLE";
+    case Node::kAlterDatabaseSetStmt:
+      return "ALTER DATABASE";
     case Node::kDropRoleStmt:
       return "DROP ROLE";
     case Node::kGrantRoleStmt:

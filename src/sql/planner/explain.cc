@@ -69,32 +69,43 @@ std::set<size_t> GetReadStepNumbers(const Step& step) {
   return numbers;
 }
 
+std::vector<std::string> ListStepLines(const Step& step, size_t index,
+                                       const catalog::Catalog& catalog, bool is_verbose) {
+  std::vector<std::string> lines = {
+      fmt::format("Step {}: {}", index + 1, DescribeStep(step, catalog))};
+  if (const std::set<size_t> numbers = GetReadStepNumbers(step); !numbers.empty()) {
+    lines.push_back(fmt::format("  Input steps: {}", fmt::join(numbers, ", ")));
+  }
+  if (step.colocation_id != 0 && (step.IsWrite() || step.locks_rows)) {
+    lines.emplace_back(step.touches_only_keys ? "  Locks: its keys" : "  Locks: whole shards");
+  }
+  if (is_verbose && !step.sql.empty()) lines.push_back("  SQLite: " + step.sql);
+  return lines;
+}
+
 }  // namespace
 
-Plan MakeExplainPlan(const Plan& plan, const catalog::Catalog& catalog, bool is_verbose) {
+Plan MakeExplainPlan(Plan plan, const catalog::Catalog& catalog, const ExplainOptions& options) {
+  std::vector<std::vector<std::string>> descriptions;
   RowSource lines{.kind = RowSource::Kind::kValues, .column_count = 1};
-  const auto add_line = [&](std::string line) {
-    lines.values.push_back({.constant = types::Value::Text(std::move(line))});
-  };
-  for (size_t i = 0; i < plan.steps.size(); ++i) {
-    const Step& step = plan.steps[i];
-    add_line(fmt::format("Step {}: {}", i + 1, DescribeStep(step, catalog)));
-    if (const std::set<size_t> numbers = GetReadStepNumbers(step); !numbers.empty()) {
-      add_line(fmt::format("  Input steps: {}", fmt::join(numbers, ", ")));
+  for (const Step& step : plan.steps) {
+    descriptions.push_back(ListStepLines(step, descriptions.size(), catalog, options.is_verbose));
+    for (const std::string& line : descriptions.back()) {
+      lines.values.push_back({.constant = types::Value::Text(line)});
     }
-    if (step.colocation_id != 0 && (step.IsWrite() || step.locks_rows)) {
-      add_line(step.touches_only_keys ? "  Locks: its keys" : "  Locks: whole shards");
-    }
-    if (is_verbose && !step.sql.empty()) add_line("  SQLite: " + step.sql);
   }
-  return {.command = Command::kExplain,
-          .parameter_types = plan.parameter_types,
-          .returns_rows = true,
-          .result_columns = {{.name = "QUERY PLAN", .type = types::oid::kText}},
-          .tables = plan.tables,
-          .steps = {{.sql = "SELECT c1 FROM kintsugi_rows(-1)",
-                     .inputs = {std::move(lines)},
-                     .column_count = 1}}};
+  if (options.analyzes) {
+    plan.analysis = std::make_shared<Analysis>(Analysis{plan, options, std::move(descriptions)});
+  } else {
+    plan.checked_sequence_ids.clear();
+  }
+  plan.command = Command::kExplain;
+  plan.returns_rows = true;
+  plan.result_columns = {{.name = "QUERY PLAN", .type = types::oid::kText}};
+  plan.steps = {
+      {.sql = "SELECT c1 FROM kintsugi_rows(-1)", .inputs = {std::move(lines)}, .column_count = 1}};
+  plan.counted_step.reset();
+  return plan;
 }
 
 }  // namespace kintsugi::sql

@@ -1,11 +1,28 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "catalog/catalog.h"
 #include "sql/plan.h"
 
 namespace kintsugi::sql {
 
-// Returns a plan whose rows describe the steps of `plan`. `is_verbose` adds their SQLite text.
-Plan MakeExplainPlan(const Plan& plan, const catalog::Catalog& catalog, bool is_verbose);
+struct ExplainOptions {
+  bool is_verbose = false;  // Adds the SQLite text of each step.
+  bool analyzes = false;
+  bool shows_timing = true;
+  bool shows_summary = true;
+};
+
+// What EXPLAIN ANALYZE runs, and the lines to which it adds the measurements.
+struct Analysis {
+  Plan plan;
+  ExplainOptions options;
+  std::vector<std::vector<std::string>> step_descriptions;
+};
+
+// Returns a plan whose rows describe the steps of `plan`.
+Plan MakeExplainPlan(Plan plan, const catalog::Catalog& catalog, const ExplainOptions& options);
 
 }  // namespace kintsugi::sql

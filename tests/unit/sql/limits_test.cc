@@ -88,7 +88,7 @@ TEST_F(LimitsTest, UnhandledSyntaxIsRefusedByName) {
       {"SELECT 1 FROM parcels FOR UPDATE SKIP LOCKED", "SKIP LOCKED"},
       {"SELECT concat(VARIADIC ARRAY['a'])", "VARIADIC"},
       {"DELETE FROM parcels WHERE CURRENT OF c", "CURRENT OF"},
-      {"EXPLAIN ANALYZE SELECT 1", "analyze"}};
+      {"EXPLAIN (ANALYZE, BUFFERS) SELECT 1", "buffers"}};
   for (const auto& entry : cases) {
     const Status status = runner.CompileText(entry.first).status();
     ASSERT_TRUE(status.HasCode(sqlstate::kFeatureNotSupported)) << entry.first;

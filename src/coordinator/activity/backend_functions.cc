@@ -1,0 +1,142 @@
+#include "coordinator/activity/backend_functions.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "coordinator/activity/session_directory.h"
+#include "coordinator/system/relation.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+using Description = rpc::SessionDescription;
+using types::Value;
+
+constexpr std::string_view kWarningCode = "01000";
+constexpr int64_t kTerminationPollIntervalUs = 20 * kMicrosecondsPerMillisecond;
+// By Description::State.
+constexpr std::string_view kStateNames[] = {"active", "idle", "idle in transaction",
+                                            "idle in transaction (aborted)"};
+
+std::string DescribeFailure(const SessionDirectory::Answer& answer) {
+  return fmt::format("cannot reach the sessions of {}: {}", answer.coordinator_name,
+                     answer.status.error().message);
+}
+
+Cell MakeTimeCell(int64_t time_us) {
+  return KeepIf(time_us != 0, types::ConvertUnixToTimestamp(time_us));
+}
+
+void AddActivityRow(const SessionContext& session, const std::string& coordinator_name,
+                    const Description& backend, RowBuilder& rows) {
+  const catalog::Role* role = session.catalog->FindRole(backend.role_id());
+  const bool is_visible =
+      session.catalog->HasPrivilegesOfRole(session.role_id(), backend.role_id());
+  const Description& details = is_visible ? backend : Description::default_instance();
+  const bool is_idle = details.state() != Description::ACTIVE;
+  const size_t separator = details.client_address().rfind(':');
+  std::string host = details.client_address().substr(0, separator);
+  std::erase_if(host, [](char byte) { return byte == '[' || byte == ']'; });
+  int port = 0;
+  const bool has_port = absl::SimpleAtoi(details.client_address().substr(separator + 1), &port);
+  rows.Add({session.context.config().database_name, backend.backend_pid(), backend.role_id(),
+            role != nullptr ? Cell(role->name()) : Cell(nullptr), backend.application_name(),
+            KeepIfNotEmpty(host), KeepIf(has_port, port), MakeTimeCell(details.backend_start_us()),
+            MakeTimeCell(details.transaction_start_us()), MakeTimeCell(details.query_start_us()),
+            MakeTimeCell(details.state_change_us()), KeepIf(is_idle, "Client"),
+            KeepIf(is_idle, "ClientRead"), KeepIf(is_visible, kStateNames[details.state()]),
+            is_visible ? Cell(details.query()) : Cell("<insufficient privilege>"),
+            KeepIf(is_visible, "client backend"), coordinator_name});
+}
+
+Task<Result<std::vector<SessionDirectory::Answer>>> SendRequest(SessionContext& session,
+                                                                rpc::SessionRequest request) {
+  return session.context.session_directory().SendRequest(session.context, std::move(request),
+                                                         &session.executor.cancellation());
+}
+
+// `request` has a pid, so the response has at most one session.
+Task<Result<rpc::SessionResponse>> SendToBackend(SessionContext& session,
+                                                 rpc::SessionRequest request) {
+  CO_ASSIGN_OR_RETURN(auto answers, co_await SendRequest(session, std::move(request)));
+  if (answers.empty()) co_return rpc::SessionResponse();
+  if (answers[0].status.ok()) co_return std::move(answers[0].response);
+  co_return MakeError(sqlstate::kIoError, "{}", DescribeFailure(answers[0]));
+}
+
+Status CheckSignalPrivilege(const SessionContext& session, const Description& backend,
+                            bool terminates) {
+  const catalog::Catalog& catalog = *session.catalog;
+  if (catalog.IsSuperuser(session.role_id())) return {};
+  if (catalog.IsSuperuser(backend.role_id())) {
+    return MakeError(sqlstate::kInsufficientPrivilege, "must be a superuser to {}",
+                     terminates ? "terminate superuser process" : "cancel superuser query");
+  }
+  if (catalog.HasPrivilegesOfRole(session.role_id(), backend.role_id())) return {};
+  return MakeError(sqlstate::kInsufficientPrivilege, "must be a member of the role whose {}",
+                   terminates ? "process is being terminated" : "query is being canceled");
+}
+
+Task<Result<Value>> WaitForTermination(SessionContext& session, rpc::SessionRequest request,
+                                       int64_t timeout_ms) {
+  EventLoop& loop = session.context.loop();
+  const int64_t start_time_us = loop.GetMonotonicTimeUs();
+  request.set_action(rpc::SessionRequest::DESCRIBE);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await SendToBackend(session, request));
+    if (response.sessions().empty()) co_return Value::Boolean(true);
+    const int64_t elapsed_us = loop.GetMonotonicTimeUs() - start_time_us;
+    if (elapsed_us / kMicrosecondsPerMillisecond >= timeout_ms) break;
+    co_await Sleep(loop, kTerminationPollIntervalUs);
+  }
+  session.SendWarning(kWarningCode,
+                      fmt::format("backend with PID {} did not terminate within {} milliseconds",
+                                  request.backend_pid(), timeout_ms));
+  co_return Value::Boolean(false);
+}
+
+}  // namespace
+
+Task<Result<RowBatch>> ReadActivity(SessionContext& session) {
+  const rpc::SessionRequest request;
+  CO_ASSIGN_OR_RETURN(const auto answers, co_await SendRequest(session, request));
+  RowBuilder rows(*FindSystemRelation(kActivityRelationOid));
+  for (const SessionDirectory::Answer& answer : answers) {
+    if (!answer.status.ok()) session.SendWarning(kWarningCode, DescribeFailure(answer));
+    for (const Description& backend : answer.response.sessions()) {
+      AddActivityRow(session, answer.coordinator_name, backend, rows);
+    }
+  }
+  co_return rows.TakeRows();
+}
+
+Task<Result<Value>> SignalBackend(SessionContext& session,
+                                  std::span<const types::ValueView> arguments) {
+  if (std::ranges::any_of(arguments, &types::ValueView::is_null)) co_return Value::Null();
+  const bool terminates = arguments.size() == 2;
+  const int64_t timeout_ms = terminates ? arguments[1].integer() : 0;
+  if (timeout_ms < 0) {
+    co_return MakeError(sqlstate::kNumericValueOutOfRange, "\"timeout\" must not be negative");
+  }
+  rpc::SessionRequest request;
+  request.set_backend_pid(static_cast<int32_t>(arguments[0].integer()));
+  CO_ASSIGN_OR_RETURN(const auto found, co_await SendToBackend(session, request));
+  if (found.sessions().empty()) {
+    session.SendWarning(kWarningCode, fmt::format("PID {} is not a PostgreSQL backend process",
+                                                  request.backend_pid()));
+    co_return Value::Boolean(false);
+  }
+  CO_RETURN_IF_ERROR(CheckSignalPrivilege(session, found.sessions(0), terminates));
+  request.set_action(terminates ? rpc::SessionRequest::TERMINATE : rpc::SessionRequest::CANCEL);
+  request.set_backend_start_us(found.sessions(0).backend_start_us());
+  LOG_INFO(terminates ? "terminating a session" : "cancelling a statement", "pid",
+           request.backend_pid(), "requester_pid", session.process_id);
+  const Result<rpc::SessionResponse> signalled = co_await SendToBackend(session, request);
+  CO_RETURN_IF_ERROR(signalled.status());
+  if (timeout_ms == 0) co_return Value::Boolean(true);
+  co_return co_await WaitForTermination(session, std::move(request), timeout_ms);
+}
+
+}  // namespace kintsugi::coordinator

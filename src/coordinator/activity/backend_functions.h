@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/session/session_context.h"
+
+// What SQL can see of, and do to, the sessions of all coordinators, with PostgreSQL's privileges.
+namespace kintsugi::coordinator {
+
+// Returns the rows of pg_stat_activity. Warns of each coordinator that does not answer.
+Task<Result<RowBatch>> ReadActivity(SessionContext& session);
+
+// pg_cancel_backend(pid), or with two arguments pg_terminate_backend(pid, timeout).
+Task<Result<types::Value>> SignalBackend(SessionContext& session,
+                                         std::span<const types::ValueView> arguments);
+
+}  // namespace kintsugi::coordinator
