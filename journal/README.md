@@ -35,6 +35,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [page-reads.md](page-reads.md) | Reading pages from the disk |
 | [parallel-execution.md](parallel-execution.md) | Executing a worker's statements on several threads |
 | [parallel-read-confirmation.md](parallel-read-confirmation.md) | Read proof that the coordinator requests in parallel |
+| [query-control.md](query-control.md) | Control of running statements |
 | [rack-loss.md](rack-loss.md) | Losing a rack of 190 MB shards |
 | [raft.md](raft.md) | Raft that survives old and empty disks |
 | [reference-writes.md](reference-writes.md) | Reference writes |
