@@ -144,6 +144,7 @@ void EntryWriter::Finish(PendingEntry& pending) {
                          store_.FreezeLastCommit(store_.last_lsn());
   if (const Reply& reply = pending.reply; reply.connection_id != 0) {
     rpc::Response response = MakeResultResponse(reply.sequence, pending.result);
+    if (pending.entry.has_prepared()) response.set_is_prepared(true);
     if (pending.entry.has_decision()) {
       *response.mutable_timestamp() = pending.entry.decision().timestamp();
     }

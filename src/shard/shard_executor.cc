@@ -194,9 +194,18 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
   }
+  const bool is_proven_by_commit = message.is_last_write() && result.effect_digest != 0;
+  if (is_proven_by_commit && message.deciding_shard_id() != 0 && !request.is_long &&
+      response.deferred_checks().empty()) {
+    KINTSUGI_PROBE("transaction.prepared_by_write");
+    return participant_.LogPrepare(
+        request, *transaction,
+        {std::move(*response.mutable_rows()), response.row_count(), response.changed_row_count()});
+  }
   responder_.MakeAnswerFinal(request, response);
   replicator_.Respond(request.connection_id, std::move(response),
-                      writer_.GetVisibleLsn(request.key_hashes()), needs_proof);
+                      writer_.GetVisibleLsn(request.key_hashes()),
+                      needs_proof && !is_proven_by_commit);
   return Step::kDone;
 }
 

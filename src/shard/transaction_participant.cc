@@ -173,20 +173,25 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
   }
   // Running the writes under the current schema proves that they can commit.
   if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
+  return LogPrepare(request, *transaction, {});
+}
+
+Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transaction& transaction,
+                                        WriteResult result) {
   rpc::LogEntry entry;
   entry.set_kind(rpc::LogEntry::PREPARE);
   rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
-  *prepared.mutable_id() = transaction->id;
-  prepared.mutable_key_hashes()->Add(transaction->key_hashes.begin(),
-                                     transaction->key_hashes.end());
+  *prepared.mutable_id() = transaction.id;
+  prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
   prepared.set_has_replay_safe_statements(true);
   prepared.set_leader_epoch(leader_epoch_);
-  prepared.set_locks_shard(transaction->locks_shard);
+  prepared.set_locks_shard(transaction.locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
-  transaction->is_prepared = true;
+  transaction.is_prepared = true;
   // The answer carries this clock to the coordinator, and its COMMIT to the deciding shard.
-  transaction->min_commit_timestamp = host_.snapshots().clock();
-  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
+  transaction.min_commit_timestamp = host_.snapshots().clock();
+  writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction.writes, {}),
+                           std::move(result));
   return Step::kDone;
 }
 

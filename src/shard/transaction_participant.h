@@ -34,6 +34,8 @@ class TransactionParticipant {
 
   Step RunCommit(PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
+  // Prepares the resident `transaction`, and answers `request` with `result`.
+  Step LogPrepare(const PendingRequest& request, Transaction& transaction, WriteResult result);
   Step RunCommitPrepared(const RequestPointer& request);
   Step RunAbort(const PendingRequest& request);
   Step RunResolve(const PendingRequest& request);

@@ -118,11 +118,22 @@ Task<Status> FanOut::RunStatement(rpc::Operation operation) {
 Task<Status> FanOut::LockTargets(bool includes_statement) {
   Indexes pending(statement_.targets.size());
   std::iota(pending.begin(), pending.end(), 0);
+  if (includes_statement && statement_.is_whole_transaction) {
+    // The first shard decides, so it must know the transaction before another one prepares.
+    Indexes first(1, 0);
+    CO_ASSIGN_OR_RETURN(first,
+                        co_await RequestLocks(first, includes_statement, /*is_attempt=*/false));
+    pending.erase(pending.begin());
+    deciding_shard_id_ = statement_.targets[0].shard_id;
+    transaction_->SetDecidingShard(deciding_shard_id_);
+  }
   do {
     CO_ASSIGN_OR_RETURN(Indexes conflicts,
                         co_await RequestLocks(pending, includes_statement, /*is_attempt=*/true));
     if (conflicts.empty()) co_return Status();
     KINTSUGI_PROBE("coordinator.parallel_lock_conflict");
+    // One shard after another would wait for its sync.
+    deciding_shard_id_ = 0;
     CO_ASSIGN_OR_RETURN(
         pending, co_await ReleaseLocksAfterConflict(std::move(pending), std::move(conflicts)));
     const size_t wait_count = pending.size() <= kMaxSequentialShardCount ? pending.size() : 1;
@@ -224,6 +235,8 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   if (operation == rpc::WRITE) {
     request.set_lock_timeout_ms(lock_timeout_ms);
     if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));
+    request.set_is_last_write(statement_.is_whole_transaction && !held_responses_.empty());
+    request.set_deciding_shard_id(deciding_shard_id_);
   } else if (transaction_ != nullptr) {
     transaction_->AttachRead(request);
   }

@@ -49,6 +49,7 @@ struct ShardStatement {
   std::optional<int> key_input_index;
   const ClusterSnapshot* snapshot = nullptr;  // May be null.
   bool are_targets_locked = false;            // By an earlier FanOut::Lock().
+  bool is_whole_transaction = false;          // No write precedes it, and only the commit follows.
   size_t column_count = 0;
   uint32_t lock_timeout_ms = 0;
   CallOptions call_options;
@@ -118,7 +119,8 @@ class FanOut {
   std::vector<InputPosition> input_positions_;
   std::vector<rpc::Response> held_responses_;
   std::map<size_t, RowBatch> prefetched_inputs_;  // By target.
-  std::string serialized_read_;  // The statement of a read that is the same on every shard.
+  std::string serialized_read_;    // The statement of a read that is the same on every shard.
+  ShardId deciding_shard_id_ = 0;  // Not zero while writes may also prepare their shards.
   uint64_t changed_row_count_ = 0;
   bool has_later_changes_ = false;
   size_t response_count_ = 0;

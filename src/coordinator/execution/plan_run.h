@@ -124,6 +124,7 @@ class PlanRun final : private SchemaGuard {
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink);
+  bool IsWholeTransaction(const sql::Step& step) const;
   std::vector<ShardTarget> ListTargets(const sql::Step& step, const metadata::Group& group) const;
   Result<const metadata::Group*> FindGroup(const sql::Step& step);
   CallOptions MakeCallOptions(const sql::Step& step);

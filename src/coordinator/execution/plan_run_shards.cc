@@ -148,6 +148,7 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
     FanOut fan_out(client, statement, session_.shard_transaction.get(), sink);
     co_return co_await fan_out.Read();
   }
+  statement.is_whole_transaction = IsWholeTransaction(step);
   ShardTransaction* transaction = ChooseTransaction(step, statement.IsSingleRequest());
   if (transaction != nullptr) has_written_ = true;
   FanOut fan_out(client, statement, transaction, sink);
@@ -226,11 +227,13 @@ uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
                                             : timeout_ms);
 }
 
+bool PlanRun::IsWholeTransaction(const sql::Step& step) const {
+  return !session_.is_in_transaction && session_.shard_transaction == nullptr &&
+         &step == &plan_.steps.back();
+}
+
 ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_single_request) {
-  const bool commits_by_itself = is_single_request && !session_.is_in_transaction &&
-                                 session_.shard_transaction == nullptr &&
-                                 &step == &plan_.steps.back();
-  return commits_by_itself ? nullptr : &session_.GetShardTransaction();
+  return is_single_request && IsWholeTransaction(step) ? nullptr : &session_.GetShardTransaction();
 }
 
 Status PlanRun::CheckSchema() {

@@ -172,6 +172,7 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   --pending_write_count_;
   if (call.status().ok()) {
     ++participant.write_count;
+    participant.is_prepared = call.response().is_prepared();
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
       pending_checks_.push_back(
@@ -190,6 +191,11 @@ uint32_t ShardTransaction::GetWriteCount(ShardId shard_id) const {
   return entry == participants_.end() ? 0 : entry->second.write_count;
 }
 
+void ShardTransaction::SetDecidingShard(ShardId shard_id) {
+  KINTSUGI_CHECK(fixed_deciding_shard_id_ == 0 && GetWriteCount(shard_id) > 0);
+  fixed_deciding_shard_id_ = shard_id;
+}
+
 Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
                                                  Cancellation* cancellation) {
   Savepoint shards;
@@ -200,6 +206,12 @@ Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
       co_await SendToParticipants(client_, std::move(request), std::move(shards), options);
   if (status.ok()) {
     for (const ShardId shard_id : shard_ids) participants_.erase(shard_id);
+    if (fixed_deciding_shard_id_ != 0 && !participants_.contains(fixed_deciding_shard_id_)) {
+      // A shard that was prepared may still get the answer that the transaction has aborted.
+      KINTSUGI_CHECK(participants_.empty());
+      id_ = client_.MakeTransactionId(id_.start_time_us());
+      fixed_deciding_shard_id_ = 0;
+    }
     DropUndoneChecks();
   } else if (failure_.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
@@ -280,6 +292,8 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
       deciding_shard_id = entry.first;
     }
   }
+  if (transaction->fixed_deciding_shard_id_ != 0)
+    deciding_shard_id = transaction->fixed_deciding_shard_id_;
   Status status;
   if (prepared.erase(deciding_shard_id) > 0) {
     status = co_await transaction->Decide(deciding_shard_id, prepared, &state->cancellation);
@@ -316,7 +330,11 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   if (!prepared.empty()) {
     rpc::Request request = MakeRequest(rpc::PREPARE);
     request.set_deciding_shard_id(deciding_shard_id);
-    CO_RETURN_IF_ERROR(co_await SendToParticipants(client_, std::move(request), prepared, options));
+    Savepoint unprepared = prepared;
+    std::erase_if(unprepared,
+                  [this](const auto& entry) { return participants_.at(entry.first).is_prepared; });
+    CO_RETURN_IF_ERROR(
+        co_await SendToParticipants(client_, std::move(request), std::move(unprepared), options));
     KINTSUGI_PROBE("coordinator.two_phase_commit_prepared");
   }
 

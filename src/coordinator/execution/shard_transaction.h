@@ -51,6 +51,9 @@ class ShardTransaction {
   Status AttachWrite(rpc::Request& request);
   void RecordWrite(ShardCall& call);
   uint32_t GetWriteCount(ShardId shard_id) const;
+  // Fixes the deciding shard, which must have a write, so that other shards' last writes can
+  // prepare.
+  void SetDecidingShard(ShardId shard_id);
 
   // The violations of deferred foreign keys that writes have reported, and that the caller must
   // check again before Commit().
@@ -81,6 +84,7 @@ class ShardTransaction {
     uint32_t write_count = 0;
     uint64_t size_bytes = 0;
     bool has_pending_write = false;
+    bool is_prepared = false;  // By its last write.
     // The last statement that wrote the shard, and `write_count` before it.
     uint64_t statement_number = 0;
     uint32_t earlier_write_count = 0;
@@ -101,7 +105,8 @@ class ShardTransaction {
 
   ShardClient& client_;
   TaskScope& background_tasks_;
-  const rpc::TransactionId id_;
+  rpc::TransactionId id_;
+  ShardId fixed_deciding_shard_id_ = 0;
   std::map<ShardId, Participant> participants_;
   std::vector<PendingCheck> pending_checks_;
   bool requires_durable_commit_ = false;
