@@ -150,7 +150,7 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
       return ContainsSubquery(*item);
     };
     const auto is_searchable = [&](const ExpressionPtr& item) {
-      return IsSearchable(filter, item);
+      return IsSearchable(filter, item) && !column_constants_.contains(GetHashedVariable(item));
     };
     if (IsRowMembership(*condition) && child.kind == Relation::Kind::kTable &&
         std::ranges::any_of(condition->arguments, is_searchable) && !IsCorrelated(filter) &&
