@@ -114,6 +114,7 @@ Catalog::Catalog(CatalogData data) : data_(std::move(data)) {
   for (const Table& table : data_.tables()) tables_[table.id()] = &table;
   for (const Table& table : data_.tables()) IndexTable(table);
   for (const Sequence& sequence : data_.sequences()) relation_ids_[sequence.name()] = sequence.id();
+  for (const Table& view : data_.views()) relation_ids_[view.name()] = view.id();
   for (const Role& role : data_.roles()) roles_by_name_[role.name()] = &role;
   for (auto& [group_id, table_ids] : referenced_reference_tables_) {
     std::sort(table_ids.begin(), table_ids.end());
@@ -148,6 +149,17 @@ const Table* Catalog::FindTable(TableId id) const { return GetOrDefault(tables_,
 
 const Table* Catalog::FindTable(std::string_view name) const {
   return FindTable(GetOrDefault(relation_ids_, name));
+}
+
+const Table* Catalog::FindView(ObjectId id) const { return FindById(data_.views(), id); }
+
+const Table* Catalog::FindView(std::string_view name) const {
+  return FindView(GetOrDefault(relation_ids_, name));
+}
+
+const Table* Catalog::FindTableOrView(ObjectId id) const {
+  const Table* table = FindTable(id);
+  return table != nullptr ? table : FindView(id);
 }
 
 TableIndex Catalog::FindIndex(ObjectId id) const { return GetOrDefault(indexes_, id); }

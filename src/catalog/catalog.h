@@ -75,6 +75,9 @@ class Catalog {
 
   const Table* FindTable(TableId id) const;
   const Table* FindTable(std::string_view name) const;
+  const Table* FindView(ObjectId id) const;
+  const Table* FindView(std::string_view name) const;
+  const Table* FindTableOrView(ObjectId id) const;
   TableIndex FindIndex(ObjectId id) const;
   TableIndex FindIndex(std::string_view name) const;
   TableConstraint FindConstraint(ObjectId id) const;
@@ -103,7 +106,7 @@ class Catalog {
   void IndexTable(const Table& table);
 
   const CatalogData data_;
-  // Tables, indexes and sequences share one name space.
+  // Tables, views, indexes and sequences share one name space.
   std::unordered_map<std::string_view, ObjectId> relation_ids_;
   std::unordered_map<std::string_view, const Role*> roles_by_name_;
   std::unordered_map<TableId, const Table*> tables_;

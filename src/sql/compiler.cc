@@ -11,16 +11,6 @@
 namespace kintsugi::sql {
 namespace {
 
-Result<bool> ReadBooleanOption(const pg_query::DefElem& option) {
-  if (!option.has_arg()) return true;
-  const std::string text = option.arg().has_integer()
-                               ? std::to_string(option.arg().integer().ival())
-                               : option.arg().string().sval();
-  const Result<types::Value> value = types::ParseText(types::oid::kBool, text, {});
-  if (value.ok()) return value->integer() != 0;
-  return MakeError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.defname());
-}
-
 // Plans have no costs, so COSTS changes nothing.
 Result<ExplainOptions> ReadExplainOptions(const NodeList& options) {
   ExplainOptions result;
@@ -76,7 +66,8 @@ Plan DescribeStatement(const BoundStatement& statement, const StatementContext& 
           .tables = statement.tables,
           .checked_sequence_ids = statement.checked_sequence_ids,
           .has_unconverted_literals = statement.has_unconverted_literals,
-          .unqualified_relation_name = statement.unqualified_relation_name};
+          .unqualified_relation_name = statement.unqualified_relation_name,
+          .select_checks = statement.select_checks};
 }
 
 Result<Plan> PlanPreparedStatement(const BoundStatement& statement, StatementContext* context) {
@@ -155,10 +146,7 @@ Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
   ASSIGN_OR_RETURN(Plan plan, preparation_context != nullptr
                                   ? PlanPreparedStatement(bound, &context)
                                   : PlanStatement(bound, &context));
-  if (is_explain) {
-    plan = MakeExplainPlan(std::move(plan), catalogs.user, explain_options);
-    plan.unqualified_relation_name = bound.unqualified_relation_name;
-  }
+  if (is_explain) return MakeExplainPlan(std::move(plan), catalogs.user, explain_options);
   return plan;
 }
 

@@ -1,5 +1,7 @@
 #include "sql/lexer.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace kintsugi::sql {
@@ -18,6 +20,26 @@ bool Token::IsKeyword(std::string_view keyword) const {
   return kind == Kind::kWord &&
          std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
                     [](char a, char b) { return a == b || (a | 0x20) == b; });
+}
+
+std::string Token::GetIdentifier() const {
+  if (kind == Kind::kWord) return absl::AsciiStrToLower(std::string(text));
+  std::string identifier;
+  for (size_t i = 1; i + 1 < text.size(); ++i) {
+    identifier += text[i];
+    if (text[i] == '"') ++i;
+  }
+  return identifier;
+}
+
+std::vector<Token> ReadTokens(std::string_view query) {
+  std::vector<Token> tokens;
+  Lexer lexer(query);
+  for (Token token = lexer.ReadToken(); token.kind != Token::Kind::kEnd;
+       token = lexer.ReadToken()) {
+    tokens.push_back(token);
+  }
+  return tokens;
 }
 
 Token Lexer::ReadToken() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace kintsugi::sql {
 
@@ -23,6 +25,9 @@ struct Token {
   bool IsSymbol(char symbol) const { return kind == Kind::kSymbol && text[0] == symbol; }
   // `keyword` is in lower case.
   bool IsKeyword(std::string_view keyword) const;
+  bool IsIdentifier() const { return kind == Kind::kWord || kind == Kind::kQuotedIdentifier; }
+  // Folds or unquotes the text. Requires IsIdentifier().
+  std::string GetIdentifier() const;
 };
 
 // Splits a query at PostgreSQL's token boundaries without allocating, for the checks that run
@@ -49,5 +54,8 @@ class Lexer {
   std::string_view query_;
   size_t offset_ = 0;
 };
+
+// Returns all tokens but the one of kind kEnd.
+std::vector<Token> ReadTokens(std::string_view query);
 
 }  // namespace kintsugi::sql

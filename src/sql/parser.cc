@@ -8,6 +8,7 @@
 #include "common/memory_account.h"
 #include "sql/parse_limits.h"
 #include "sql/syntax_names.h"
+#include "types/io.h"
 #include "types/values/text.h"
 
 namespace kintsugi::sql {
@@ -121,6 +122,18 @@ Status SetErrorLocation(const Status& status, std::string_view query, int locati
   Error error = status.error();
   error.position = 1 + static_cast<int>(types::CountCharacters(query.substr(0, location)));
   return error;
+}
+
+Result<bool> ReadBooleanOption(const pg_query::DefElem& option) {
+  if (!option.has_arg()) return true;
+  const pg_query::Node& argument = option.arg();
+  std::string text =
+      argument.has_integer() ? std::to_string(argument.integer().ival()) : argument.string().sval();
+  // In WITH (...), an unquoted word is parsed as a type name.
+  if (argument.type_name().names_size() == 1) text = GetNames(argument.type_name().names())[0];
+  const Result<types::Value> value = types::ParseText(types::oid::kBool, text, {});
+  if (value.ok()) return value->integer() != 0;
+  return MakeError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.defname());
 }
 
 }  // namespace kintsugi::sql

@@ -46,6 +46,9 @@ std::string DescribeNode(const pg_query::Node& node);
 // Returns the values of a list of String nodes, such as a qualified name.
 std::vector<std::string> GetNames(const NodeList& nodes);
 
+// An option without a value is true. Fails with 42601.
+Result<bool> ReadBooleanOption(const pg_query::DefElem& option);
+
 // Returns `status` with its position set from the tree location `location` in `query`, unless it
 // is OK or has a position.
 Status SetErrorLocation(const Status& status, std::string_view query, int location);

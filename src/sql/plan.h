@@ -151,6 +151,14 @@ struct TableAccess {
   bool needs_delete = false;
 };
 
+// The SELECT privilege on a view, on a sequence, or on a table that is read through a view.
+struct SelectCheck {
+  auto operator<=>(const SelectCheck&) const = default;
+
+  uint32_t relation_id = 0;
+  uint32_t role_id = 0;  // The owner of the enclosing view, or 0 for the current role.
+};
+
 enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
 
 struct Analysis;
@@ -171,6 +179,7 @@ struct Plan {
   bool has_unconverted_literals = false;
   // A relation that the statement names without its schema, public. Empty if there is none.
   std::string unqualified_relation_name;
+  std::vector<SelectCheck> select_checks;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;
   // The write step whose changed rows, summed over its shards, are the count in the command tag.

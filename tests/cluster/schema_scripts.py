@@ -72,7 +72,7 @@ def get_sqlstate(connection, statement):
 
 def drop_all_objects(cluster):
     with cluster.connect() as connection:
-        for relation_kind, keyword in (("r", "TABLE"), ("S", "SEQUENCE")):
+        for relation_kind, keyword in (("v", "VIEW IF EXISTS"), ("r", "TABLE"), ("S", "SEQUENCE")):
             for name, in connection.execute(
                     "SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace "
                     f"WHERE nspname = 'public' AND relkind = '{relation_kind}'").fetchall():

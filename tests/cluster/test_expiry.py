@@ -63,8 +63,8 @@ def test_expiry_continues_after_failures_and_stops_at_reset(start_cluster):
         cluster.query(f"CREATE TABLE {name} (id int PRIMARY KEY, at timestamptz) "
                       "WITH (expire_column = at, expire_after = '1 minute'); "
                       f"SELECT create_distributed_table('{name}', 'id')")
-    assert cluster.query_value("SELECT reloptions FROM pg_class WHERE relname = 'kept'") == [
-        "expire_column=at", "expire_after=00:01:00"]
+    assert cluster.query("SELECT expire_column, expire_after::text FROM kintsugi.tables "
+                         "WHERE table_name = 'kept'") == [("at", "00:01:00")]
     cluster.query("ALTER TABLE kept RESET (expire_after); DROP INDEX kept_at_idx")
     cluster.query(f"INSERT INTO kept SELECT i, {OLD} FROM generate_series(1, 500) i")
     cluster.kill("coordinator-3", "worker-1")
@@ -84,7 +84,6 @@ def test_expiry_continues_after_failures_and_stops_at_reset(start_cluster):
     ("ALTER TABLE t SET (expire_after = '-1 day')", "22023", "must be between"),
     ("ALTER TABLE t SET (expire_after = 90)", "22023", "requires a string"),
     ("ALTER TABLE t DROP COLUMN at", "2BP01", "cannot drop the column"),
-    ("DROP INDEX t_at_idx", "2BP01", "cannot drop the index"),
     ("SELECT create_reference_table('t')", "0A000", "expiry of a reference table")])
 def test_invalid_expiry_is_refused(module_cluster, sql, sqlstate, message):
     with module_cluster.connect(autocommit=False) as connection:

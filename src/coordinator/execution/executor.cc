@@ -148,6 +148,11 @@ catalog::CatalogPtr Executor::GetCatalog() const {
   return catalog != nullptr ? catalog : session.context.snapshot()->catalog;
 }
 
+const catalog::Catalog* Executor::GetSnapshotCatalog() const {
+  const auto& snapshot = implementation_->session.transaction_snapshot;
+  return snapshot == nullptr ? nullptr : snapshot->metadata().catalog.get();
+}
+
 uint64_t Executor::GetCatalogVersion() const {
   return implementation_->control.GetCatalogVersion();
 }
@@ -318,6 +323,14 @@ Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t v
   CO_RETURN_IF_ERROR(co_await assignment);
   if (is_called) session.sequences.current_values[sequence_id] = value;
   co_return Status();
+}
+
+bool Executor::HasPrivateSequence() const {
+  const catalog::CatalogPtr catalog = GetCatalog();
+  const auto& sequences = catalog->data().sequences();
+  return std::any_of(sequences.begin(), sequences.end(), [this](const catalog::Sequence& sequence) {
+    return implementation_->session.schema_transaction.IsPrivateSequence(sequence.id());
+  });
 }
 
 void Executor::DiscardSequenceValues() { implementation_->session.sequences = {}; }

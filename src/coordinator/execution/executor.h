@@ -66,6 +66,8 @@ class Executor {
   catalog::CatalogPtr GetCatalog() const;
   // GetCatalog()->version(), without touching a reference count.
   uint64_t GetCatalogVersion() const;
+  // The catalog of a REPEATABLE READ transaction's snapshot, or null. Valid until it ends.
+  const catalog::Catalog* GetSnapshotCatalog() const;
 
   // Runs `plan`, compiled against the catalog whose version is `catalog_version`, and returns the
   // count for the command tag. Outside a transaction the statement commits by itself, which for a
@@ -123,6 +125,8 @@ class Executor {
   Result<int64_t> GetCurrentSequenceValue(catalog::ObjectId sequence_id) const;
   Result<int64_t> GetLastSequenceValue() const;
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
+  // Whether the open transaction has created or restarted a sequence.
+  bool HasPrivateSequence() const;
   // DISCARD SEQUENCES.
   void DiscardSequenceValues();
   const SequenceValues& sequence_values() const;

@@ -7,6 +7,7 @@
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
+#include "coordinator/system/system_catalog.h"
 #include "pgwire/scram.h"
 
 namespace kintsugi::coordinator {
@@ -178,7 +179,8 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
       .evaluation = context.evaluation,
       .is_time_zone_utc = time_zone.empty() || time_zone == "UTC" || time_zone == "Etc/UTC",
       .is_in_transaction_block = context.is_in_transaction_block,
-      .default_shard_count = service_.config().default_shard_count};
+      .default_shard_count = service_.config().default_shard_count,
+      .system_catalog = &GetSystemCatalog()};
   edit_context.make_password_verifier = [salt](std::string_view password) {
     if (pgwire::ParseScramVerifier(password).has_value()) return std::string(password);
     return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(password, salt));

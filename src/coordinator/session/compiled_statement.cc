@@ -58,6 +58,18 @@ Status CheckSequencePrivileges(const sql::Plan& plan, const catalog::Catalog& ca
   return {};
 }
 
+Status CheckSelectPrivilege(const catalog::Catalog& catalog, uint32_t relation_id,
+                            catalog::RoleId role_id) {
+  const auto check = [&](std::string_view kind, const auto& relation) -> Status {
+    if (catalog.HasPrivileges(role_id, relation.access(), catalog::PRIVILEGE_SELECT)) return {};
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", kind,
+                     relation.name());
+  };
+  if (const catalog::Table* view = catalog.FindView(relation_id)) return check("view", *view);
+  if (const catalog::Table* table = catalog.FindTable(relation_id)) return check("table", *table);
+  return check("sequence", *catalog.FindSequence(relation_id));
+}
+
 }  // namespace
 
 bool CompiledStatement::IsTransactionExit() const {
@@ -130,6 +142,10 @@ Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
 Status CheckPrivileges(const CompiledStatement& statement, const catalog::Catalog& catalog,
                        catalog::RoleId role_id) {
   if (statement.authorized_role_id == role_id) return {};
+  for (const sql::SelectCheck& check : statement.plan().select_checks) {
+    RETURN_IF_ERROR(CheckSelectPrivilege(catalog, check.relation_id,
+                                         check.role_id != 0 ? check.role_id : role_id));
+  }
   for (const sql::TableAccess& access : statement.plan().tables) {
     const catalog::Table* table = catalog.FindTable(access.table_id);
     KINTSUGI_CHECK(table != nullptr);

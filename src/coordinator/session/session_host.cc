@@ -25,8 +25,10 @@ bool HasNull(std::span<const ValueView> values) {
 
 }  // namespace
 
-SystemContext SessionHost::GetSystemContext() const {
-  return {.catalog = *session_.catalog,
+SystemContext SessionHost::GetSystemContext(bool uses_snapshot) const {
+  const catalog::Catalog* catalog =
+      uses_snapshot ? session_.executor.GetSnapshotCatalog() : nullptr;
+  return {.catalog = catalog != nullptr ? *catalog : *session_.catalog,
           .config = session_.context.config(),
           .settings = *this,
           .role_id = session_.role_id(),
@@ -48,15 +50,20 @@ std::vector<std::string_view> SessionHost::ListSettingNames() const {
 }
 
 Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
-  if (relation_id == kActivityRelationOid) return ReadActivity(session_);
-  return ReadSystemRows(relation_id, GetSystemContext(), session_.context);
+  if (relation_id == kActivityRelationOid) co_return co_await ReadActivity(session_);
+  if (relation_id == kSequenceValuesOid && session_.executor.HasPrivateSequence()) {
+    co_return sql::MakeUnsupportedError(
+        "reading a sequence as a table in a transaction that has created or restarted one");
+  }
+  co_return co_await ReadSystemRows(relation_id, GetSystemContext(), session_.context);
 }
 
 Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView> arguments) {
   if (name == kClockFunction) {
     return Value::Integer(types::ConvertUnixToTimestamp(session_.context.loop().GetWallTimeUs()));
   }
-  return CallHostFunction(name, arguments, GetSystemContext());
+  // Definitions match the rows of the system relations, and names resolve as in statements.
+  return CallHostFunction(name, arguments, GetSystemContext(name.ends_with("def")));
 }
 
 bool SessionHost::RunsWithoutLease(uint32_t routine_id) const {

@@ -36,7 +36,8 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
 
   Result<std::string> GetSetting(std::string_view name) const override;
   std::vector<std::string_view> ListSettingNames() const override;
-  SystemContext GetSystemContext() const;
+  // With `uses_snapshot`, the catalog is that of the transaction's snapshot, if it has one.
+  SystemContext GetSystemContext(bool uses_snapshot = true) const;
 
   Task<Result<types::Value>> CallScalarRoutine(uint32_t routine_id, Arguments arguments);
   Task<Result<types::Value>> DistributeTable(Arguments arguments);

@@ -219,6 +219,7 @@ constexpr Definition kDefinitions[] = {
     {"session_replication_role", "origin", NormalizeFixed},
     {"standard_conforming_strings", "on", NormalizeFixed, true},
     {"statement_timeout", "0", NormalizeDuration},
+    {"synchronize_seqscans", "on", NormalizeBoolean},
     {"synchronous_commit", "on", NormalizeSynchronousCommit},
     {"TimeZone", "UTC", NormalizeTimeZone, true},
     {"transaction_deferrable", "off", NormalizeBoolean},

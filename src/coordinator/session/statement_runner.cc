@@ -5,6 +5,7 @@
 #include "coordinator/session/copy_commands.h"
 #include "coordinator/session/cursor_commands.h"
 #include "coordinator/session/explain_analyze.h"
+#include "coordinator/session/lock_commands.h"
 #include "coordinator/session/prepare_commands.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_defaults.h"
@@ -116,6 +117,9 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
     }
     case pg_query::Node::kCopyStmt: {
       co_return co_await ExecuteCopy(session, statement.parsed);
+    }
+    case pg_query::Node::kLockStmt: {
+      co_return co_await ExecuteLock(session, statement.parsed, writer);
     }
     case pg_query::Node::kUnlistenStmt: {  // LISTEN is refused, so there is never a subscription.
       co_return CommandTag{"UNLISTEN"};

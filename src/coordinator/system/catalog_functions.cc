@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
@@ -32,6 +33,11 @@ bool GetFlag(Arguments arguments, size_t index) {
 Result<Value> MakeOid(const Result<types::Oid>& oid) {
   if (!oid.ok()) return oid.status();
   return Value::Integer(*oid);
+}
+
+Result<types::Oid> ResolveNameOrOid(ValueView relation, Context context) {
+  if (relation.storage_class() != types::StorageClass::kText) return GetOid(relation);
+  return ResolveRelationName(context, relation.bytes());
 }
 
 // A reg* value that names no object prints as its number.
@@ -147,6 +153,20 @@ Result<Value> GetConstraintDefinition(Arguments arguments, Context context) {
       FormatConstraint(context, *entry.table, *entry.constraint, GetFlag(arguments, 1)));
 }
 
+Result<Value> GetViewDefinition(Arguments arguments, Context context) {
+  ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
+  const catalog::Table* view = context.catalog.FindView(id);
+  return view == nullptr ? Value::Null() : Value::Text(FormatView(context, *view));
+}
+
+Result<Value> GetRuleDefinition(Arguments arguments, Context context) {
+  const catalog::Table* view = context.catalog.FindView(GetOid(arguments[0]));
+  if (view == nullptr) return Value::Null();
+  return Value::Text(
+      fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO public.{} DO INSTEAD {}",
+                  types::QuoteIdentifier(view->name()), FormatView(context, *view)));
+}
+
 Result<Value> GetUserById(Arguments arguments, Context context) {
   const catalog::Role* role = context.catalog.FindRole(GetOid(arguments[0]));
   if (role != nullptr) return MakeText(role->name());
@@ -174,14 +194,15 @@ Result<Value> GetSerialSequence(Arguments arguments, Context context) {
 Result<Value> GetObjectDescription(Arguments arguments, Context context) {
   const types::Oid id = GetOid(arguments[0]);
   const catalog::Catalog& catalog = context.catalog;
-  if (const auto* table = catalog.FindTable(id)) return MakeTextOrNull(table->comment());
+  if (const auto* table = catalog.FindTableOrView(id)) return MakeTextOrNull(table->comment());
+  if (const auto* sequence = catalog.FindSequence(id)) return MakeTextOrNull(sequence->comment());
   if (const auto* index = catalog.FindIndex(id).index) return MakeTextOrNull(index->comment());
   const catalog::Constraint* constraint = catalog.FindConstraint(id).constraint;
   return constraint == nullptr ? Value::Null() : MakeTextOrNull(constraint->comment());
 }
 
 Result<Value> GetColumnDescription(Arguments arguments, Context context) {
-  const catalog::Table* table = context.catalog.FindTable(GetOid(arguments[0]));
+  const catalog::Table* table = context.catalog.FindTableOrView(GetOid(arguments[0]));
   if (table == nullptr) return Value::Null();
   const catalog::Column* column = catalog::FindColumn(*table, GetOid(arguments[1]));
   return column == nullptr ? Value::Null() : MakeTextOrNull(column->comment());
@@ -202,6 +223,10 @@ Result<Value> IsTypeVisible(Arguments arguments, Context) {
 
 // Privileges.
 
+Result<Value> GetDefaultAccessList(Arguments arguments, Context context) {
+  return FormatDefaultAccessList(context.catalog, arguments[0].bytes(), GetOid(arguments[1]));
+}
+
 Result<uint32_t> ParsePrivilege(std::string name) {
   absl::StripAsciiWhitespace(&name);
   catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
@@ -220,11 +245,8 @@ Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
         role_id, ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
     arguments = arguments.subspan(1);
   }
-  types::Oid id = GetOid(arguments[0]);
-  if (arguments[0].storage_class() == types::StorageClass::kText) {
-    ASSIGN_OR_RETURN(id, ResolveRelationName(context, arguments[0].bytes()));
-  }
-  const catalog::Table* table = context.catalog.FindTable(id);
+  ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
+  const catalog::Table* table = context.catalog.FindTableOrView(id);
   if (table == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
   bool has_any = false;
   const std::vector<std::string> names = absl::StrSplit(std::string(arguments[1].bytes()), ',');
@@ -295,6 +317,7 @@ Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
 
 // GetNull and GetFalse answer for the kinds of object that cannot exist.
 constexpr CatalogFunction kFunctions[] = {
+    {"acldefault", "_text char oid", GetDefaultAccessList},
     {"col_description", "text oid int4", GetColumnDescription},
     {"current_database", "name", GetCurrentDatabase},
     {"current_schema", "name", GetCurrentSchema},
@@ -312,11 +335,13 @@ constexpr CatalogFunction kFunctions[] = {
     {"pg_get_expr", "text pg_node_tree oid;text pg_node_tree oid bool", GetExpression},
     {"pg_get_indexdef", "text oid;text oid int4 bool", GetIndexDefinition},
     {"pg_get_partkeydef", "text oid", GetNull},
+    {"pg_get_ruledef", "text oid;text oid bool", GetRuleDefinition},
     {"pg_get_serial_sequence", "text text text", GetSerialSequence},
     {"pg_get_statisticsobjdef_columns", "text oid", GetNull},
     {"pg_get_triggerdef", "text oid;text oid bool", GetNull},
     {"pg_get_userbyid", "name oid", GetUserById},
-    {"pg_get_viewdef", "text oid;text oid bool", GetNull},
+    {"pg_get_viewdef", "text oid;text oid bool;text oid int4;text text;text text bool",
+     GetViewDefinition},
     {"pg_is_in_recovery", "bool", GetFalse},
     {"pg_relation_is_publishable", "bool regclass", GetFalse},
     {"pg_table_is_visible", "bool oid", IsTableVisible},

@@ -1,9 +1,11 @@
-// The relations of pg_catalog that describe tables, indexes, constraints and sequences.
+// The relations of pg_catalog that describe tables, views, indexes, constraints and sequences.
 
 #include <algorithm>
 
+#include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/relation.h"
+#include "sql/ddl/dump_annotations.h"
 #include "sql/tree/table_layout.h"
 #include "types/array.h"
 #include "types/io.h"
@@ -17,8 +19,6 @@ namespace oid = types::oid;
 
 constexpr types::Oid kHeapOid = 2;
 constexpr types::Oid kBtreeOid = 403;
-constexpr types::Oid kClassOid = 1259;
-constexpr types::Oid kConstraintOid = 2606;
 
 template <typename Numbers>
 Value MakeNumberArray(types::Oid element_type, const Numbers& numbers, int32_t lower_bound) {
@@ -47,40 +47,9 @@ int CountIndexColumns(const catalog::Index& index) {
   return index.keys_size() + index.included_column_ids_size();
 }
 
-std::string_view GetRoleName(const SystemContext& context, catalog::RoleId id) {
-  const catalog::Role* role = context.catalog.FindRole(id);
-  return role == nullptr ? std::string_view() : role->name();
-}
-
-// An array of aclitem texts, or NULL if only the owner has privileges.
-Value FormatGrants(const SystemContext& context, const catalog::AccessControl& access,
-                   std::string_view owner_codes) {
-  if (access.grants().empty()) return Value::Null();
-  constexpr std::string_view kCodeOfBit = "arwdDxtXU";
-  const std::string owner = types::QuoteIdentifier(GetRoleName(context, access.owner_role_id()));
-  std::vector<Value> items = {Value::Text(fmt::format("{0}={1}/{0}", owner, owner_codes))};
-  for (const catalog::Grant& grant : access.grants()) {
-    if (grant.role_id() == access.owner_role_id()) continue;
-    std::string codes;
-    for (size_t bit = 0; bit < kCodeOfBit.size(); ++bit) {
-      if ((grant.privileges() >> bit & 1) != 0) codes.push_back(kCodeOfBit[bit]);
-    }
-    const std::string grantee = grant.role_id() == catalog::kPublicRoleId
-                                    ? ""
-                                    : types::QuoteIdentifier(GetRoleName(context, grant.role_id()));
-    items.push_back(Value::Text(fmt::format("{}={}/{}", grantee, codes, owner)));
-  }
-  return types::MakeArray(oid::kText, items);
-}
-
-Value FormatOptions(const Table& table) {
-  if (!table.has_expiry()) return Value::Null();
-  const catalog::Expiry& expiry = table.expiry();
-  const std::vector<Value> items = {
-      Value::Text("expire_column=" + catalog::FindColumn(table, expiry.column_id())->name()),
-      Value::Text("expire_after=" +
-                  types::FormatText(oid::kInterval, Value::Text(expiry.age()), {}))};
-  return types::MakeArray(oid::kText, items);
+Value MakeOptionArray(const std::string& option) {
+  if (option.empty()) return Value::Null();
+  return types::MakeArray(oid::kText, std::vector<Value>{Value::Text(option)});
 }
 
 void ReadClasses(const SystemContext& context, RowBuilder& rows) {
@@ -88,38 +57,66 @@ void ReadClasses(const SystemContext& context, RowBuilder& rows) {
     const bool is_table = relation.schema.oid == kCatalogSchema.oid;
     rows.Add({relation.definition.oid, relation.definition.name, relation.schema.oid,
               catalog::kBootstrapRoleId, is_table ? kHeapOid : 0, false, is_table ? "r" : "v",
-              relation.constants.size(), 0, false, "n", nullptr, nullptr});
+              relation.constants.size(), 0, false, false, "n", nullptr, nullptr});
   }
   for (const Table& table : context.catalog.data().tables()) {
     const catalog::RoleId owner = table.access().owner_role_id();
     rows.Add({table.id(), table.name(), kPublicSchema.oid, owner, kHeapOid,
               table.indexes_size() > 0, "r", table.last_column_id(),
-              CountConstraints(table, catalog::CONSTRAINT_CHECK),
+              CountConstraints(table, catalog::CONSTRAINT_CHECK), false,
               HasForeignKeys(context.catalog, table), "d",
-              FormatGrants(context, table.access(), "arwdDxt"), FormatOptions(table)});
+              FormatAccessList(context.catalog, table.access(), "r"), nullptr});
     for (const catalog::Index& index : table.indexes()) {
       rows.Add({index.id(), index.name(), kPublicSchema.oid, owner, kBtreeOid, false, "i",
-                CountIndexColumns(index), 0, false, "n", nullptr, nullptr});
+                CountIndexColumns(index), 0, false, false, "n", nullptr, nullptr});
     }
+  }
+  for (const Table& view : context.catalog.data().views()) {
+    rows.Add({view.id(), view.name(), kPublicSchema.oid, view.access().owner_role_id(), 0, false,
+              "v", view.columns_size(), 0, true, false, "n",
+              FormatAccessList(context.catalog, view.access(), "r"),
+              MakeOptionArray(view.query().is_security_invoker() ? "security_invoker=true" : "")});
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     rows.Add({sequence.id(), sequence.name(), kPublicSchema.oid, sequence.access().owner_role_id(),
-              0, false, "S", 3, 0, false, "n", FormatGrants(context, sequence.access(), "rwU"),
-              nullptr});
+              0, false, "S", 3, 0, false, false, "n",
+              FormatAccessList(context.catalog, sequence.access(), "s"), nullptr});
   }
+}
+
+std::string_view GetAlignmentCode(types::Oid type) {
+  const types::TypeInfo& info = types::GetTypeInfo(type);
+  if (info.element_type != oid::kInvalid)
+    return GetAlignmentCode(info.element_type) == "d" ? "d" : "i";
+  if (info.length == 8 || type == oid::kInterval) return "d";
+  if (info.length == 2) return "s";
+  return info.length == 4 || info.length == -1 ? "i" : "c";
 }
 
 // `column` is null for the attributes of anything but a table.
 void AddAttribute(types::Oid relation, std::string_view name, types::Type type, int number,
-                  const catalog::Column* column, RowBuilder& rows) {
+                  const catalog::Column* column, RowBuilder& rows, const std::string& option = "") {
   const types::TypeInfo& info = types::GetTypeInfo(type.oid);
   const catalog::Column& source = column != nullptr ? *column : catalog::Column::default_instance();
   const char* identity = source.identity() == catalog::IDENTITY_ALWAYS       ? "a"
                          : source.identity() == catalog::IDENTITY_BY_DEFAULT ? "d"
                                                                              : "";
   rows.Add({relation, name, type.oid, info.length, number, info.category == types::Category::kArray,
-            type.typmod, GetStorageCode(type.oid), source.is_not_null(),
-            !GetDefaultSource(source).empty(), identity, GetCollationOid(type.oid)});
+            type.typmod, GetAlignmentCode(type.oid), GetStorageCode(type.oid), source.is_not_null(),
+            !GetDefaultSource(source).empty(), identity, false, GetCollationOid(type.oid),
+            MakeOptionArray(option)});
+}
+
+void AddTableAttributes(const catalog::Catalog& catalog, const Table& table, RowBuilder& rows) {
+  for (catalog::ColumnId id = 1; id <= table.last_column_id(); ++id) {
+    if (const catalog::Column* column = catalog::FindColumn(table, id)) {
+      AddAttribute(table.id(), column->name(), sql::GetColumnType(*column), id, column, rows,
+                   sql::ddl::FormatDumpAnnotation(catalog, table, *column));
+    } else {
+      rows.Add({table.id(), fmt::format("........pg.dropped.{}........", id), 0, -1, id, 0, -1, "i",
+                "p", false, false, "", true, 0, nullptr});
+    }
+  }
 }
 
 void AddIndexAttributes(const Table& table, const catalog::Index& index, RowBuilder& rows) {
@@ -146,23 +143,11 @@ void ReadAttributes(const SystemContext& context, RowBuilder& rows) {
     }
   }
   for (const Table& table : context.catalog.data().tables()) {
-    for (const catalog::Column& column : table.columns()) {
-      AddAttribute(table.id(), column.name(), sql::GetColumnType(column), column.id(), &column,
-                   rows);
-    }
+    AddTableAttributes(context.catalog, table, rows);
     for (const catalog::Index& index : table.indexes()) AddIndexAttributes(table, index, rows);
   }
-}
-
-void ReadDefaults(const SystemContext& context, RowBuilder& rows) {
-  // Defaults have no ids in the catalog, so they are numbered above those of all other objects.
-  types::Oid next_oid = context.catalog.data().last_object_id() + 1;
-  for (const Table& table : context.catalog.data().tables()) {
-    for (const catalog::Column& column : table.columns()) {
-      const std::string_view source = GetDefaultSource(column);
-      if (!source.empty()) rows.Add({next_oid++, table.id(), column.id(), source});
-    }
-  }
+  for (const Table& view : context.catalog.data().views())
+    AddTableAttributes(context.catalog, view, rows);
 }
 
 void ReadIndexes(const SystemContext& context, RowBuilder& rows) {
@@ -213,7 +198,7 @@ void ReadDescriptions(const SystemContext& context, RowBuilder& rows) {
   const auto add = [&](types::Oid object, types::Oid kind, int column, const std::string& text) {
     if (!text.empty()) rows.Add({object, kind, column, text});
   };
-  for (const Table& table : context.catalog.data().tables()) {
+  const auto add_table = [&](const Table& table) {
     add(table.id(), kClassOid, 0, table.comment());
     for (const auto& column : table.columns()) {
       add(table.id(), kClassOid, column.id(), column.comment());
@@ -222,7 +207,13 @@ void ReadDescriptions(const SystemContext& context, RowBuilder& rows) {
     for (const auto& constraint : table.constraints()) {
       add(constraint.id(), kConstraintOid, 0, constraint.comment());
     }
+  };
+  for (const Table& table : context.catalog.data().tables()) add_table(table);
+  for (const Table& view : context.catalog.data().views()) add_table(view);
+  for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
+    add(sequence.id(), kClassOid, 0, sequence.comment());
   }
+  add(kPublicSchema.oid, kNamespaceOid, 0, "standard public schema");
 }
 
 void ReadSequences(const SystemContext& context, RowBuilder& rows) {
@@ -232,19 +223,16 @@ void ReadSequences(const SystemContext& context, RowBuilder& rows) {
   }
 }
 
-void ReadDependencies(const SystemContext& context, RowBuilder& rows) {
-  for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
-    const Table* table = context.catalog.FindTable(sequence.owner_table_id());
-    if (table == nullptr) continue;
-    const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
-    const bool is_identity = column != nullptr && column->identity() != catalog::IDENTITY_NONE;
-    rows.Add({sequence.id(), table->id(), sequence.owner_column_id(), is_identity ? "i" : "a"});
+void ReadViewSummaries(const SystemContext& context, RowBuilder& rows) {
+  for (const Table& view : context.catalog.data().views()) {
+    rows.Add({view.name(), GetRoleName(context.catalog, view.access().owner_role_id()),
+              FormatView(context, view)});
   }
 }
 
 void ReadTableSummaries(const SystemContext& context, RowBuilder& rows) {
   for (const Table& table : context.catalog.data().tables()) {
-    rows.Add({table.name(), GetRoleName(context, table.access().owner_role_id()),
+    rows.Add({table.name(), GetRoleName(context.catalog, table.access().owner_role_id()),
               table.indexes_size() > 0, HasForeignKeys(context.catalog, table)});
   }
 }
@@ -260,23 +248,22 @@ void ReadIndexSummaries(const SystemContext& context, RowBuilder& rows) {
 
 constexpr RelationDefinition kRelations[] = {
     {kClassOid, "pg_class",
-     "oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, "
-     "relam oid, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, "
+     "oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, relam "
+     "oid, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, "
      "relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, "
-     "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool=f, "
-     "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, "
-     "relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, "
-     "relispartition bool=f, relrewrite oid=0, relacl _text, reloptions _text, "
-     "relpartbound pg_node_tree=null",
+     "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
+     "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity "
+     "bool=f, relispopulated bool=t, relreplident char, relispartition bool=f, relrewrite oid=0, "
+     "relfrozenxid xid=0, relminmxid xid=0, relacl _text, reloptions _text, relpartbound "
+     "pg_node_tree=null",
      ReadClasses},
     {1249, "pg_attribute",
      "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, attnum int2, "
-     "attndims int4, atttypmod int4, attstorage char, attcompression char=, attnotnull bool, "
-     "atthasdef bool, atthasmissing bool=f, attidentity char, attgenerated char=, "
-     "attisdropped bool=f, attislocal bool=t, attinhcount int4=0, attcollation oid, "
-     "attacl _text=null, attoptions _text=null, attfdwoptions _text=null",
+     "attndims int4, atttypmod int4, attalign char, attstorage char, attcompression char=, "
+     "attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char, attgenerated char=, "
+     "attisdropped bool, attislocal bool=t, attinhcount int4=0, attcollation oid, attacl "
+     "_text=null, attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
      ReadAttributes},
-    {2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", ReadDefaults},
     {2610, "pg_index",
      "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
      "indnullsnotdistinct bool=f, indisprimary bool, indisexclusion bool=f, indimmediate bool=t, "
@@ -297,10 +284,8 @@ constexpr RelationDefinition kRelations[] = {
      "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, "
      "seqcache int8, seqcycle bool",
      ReadSequences},
-    {2608, "pg_depend",
-     "classid oid=1259, objid oid, objsubid int4=0, refclassid oid=1259, refobjid oid, "
-     "refobjsubid int4, deptype char",
-     ReadDependencies},
+    {12028, "pg_views", "schemaname name=public, viewname name, viewowner name, definition text",
+     ReadViewSummaries},
     {12033, "pg_tables",
      "schemaname name=public, tablename name, tableowner name, tablespace name=null, "
      "hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",

@@ -1,8 +1,8 @@
-// The relations of pg_catalog that describe types, roles, settings and the database, and the empty
-// ones of features that Kintsugi lacks.
+// The relations of pg_catalog that describe types, roles, settings and the database.
 
 #include <set>
 
+#include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
@@ -12,8 +12,15 @@
 namespace kintsugi::coordinator {
 namespace {
 
-void ReadNamespaces(const SystemContext&, RowBuilder& rows) {
-  for (const Schema& schema : kSchemas) rows.Add({schema.oid, schema.name});
+void ReadNamespaces(const SystemContext& context, RowBuilder& rows) {
+  for (const Schema& schema : kSchemas) {
+    const bool is_public = schema.oid == kPublicSchema.oid;
+    catalog::AccessControl access;
+    if (is_public) access = context.catalog.data().schema_access();
+    access.set_owner_role_id(is_public ? kDatabaseOwnerRoleId : catalog::kBootstrapRoleId);
+    rows.Add({schema.oid, schema.name, access.owner_role_id(),
+              FormatAccessList(context.catalog, access, "n")});
+  }
 }
 
 void ReadTypes(const SystemContext&, RowBuilder& rows) {
@@ -66,8 +73,12 @@ void ReadSettingDefaults(const SystemContext& context, RowBuilder& rows) {
 }
 
 void ReadRoles(const SystemContext& context, RowBuilder& rows) {
-  for (const catalog::Role& role : context.catalog.data().roles()) {
-    rows.Add({role.name(), role.is_superuser(), role.is_superuser(), role.can_login(),
+  auto roles = context.catalog.data().roles();
+  catalog::Role& database_owner = *roles.Add();
+  database_owner.set_id(kDatabaseOwnerRoleId);
+  database_owner.set_name(std::string(GetRoleName(context.catalog, kDatabaseOwnerRoleId)));
+  for (const catalog::Role& role : roles) {
+    rows.Add({role.name(), role.is_superuser(), role.can_login(),
               ListSettingDefaults(context, role.id()), role.id()});
   }
 }
@@ -92,7 +103,7 @@ void ReadSettings(const SystemContext& context, RowBuilder& rows) {
   }
 }
 
-void ReadAdvisoryLocks(const metadata::Snapshot& snapshot, RowBuilder& rows) {
+void ReadAdvisoryLocks(const SystemContext&, const metadata::Snapshot& snapshot, RowBuilder& rows) {
   for (const auto& lock : snapshot.locks) {
     if (lock->mode != metadata::LOCK_ADVISORY) continue;
     const metadata::AdvisoryLock& advisory = lock->advisory;
@@ -105,15 +116,15 @@ void ReadAdvisoryLocks(const metadata::Snapshot& snapshot, RowBuilder& rows) {
 void ReadTablespaces(const SystemContext&, RowBuilder& rows) { rows.Add({}); }
 
 constexpr RelationDefinition kRelations[] = {
-    {2615, "pg_namespace", "oid oid, nspname name, nspowner oid=10", ReadNamespaces},
+    {2615, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _text", ReadNamespaces},
     {1247, "pg_type",
      "oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool, "
      "typtype char, typcategory char, typispreferred bool, typisdefined bool=t, typdelim char=,, "
      "typrelid oid=0, typelem oid, typarray oid, typinput regproc, typstorage char, "
      "typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, "
-     "typdefault text=null",
+     "typdefault text=null, typacl _text=null",
      ReadTypes},
-    {2601, "pg_am", "oid oid, amname name, amtype char", ReadAccessMethods},
+    {2601, "pg_am", "oid oid, amname name, amhandler regproc=null, amtype char", ReadAccessMethods},
     {3456, "pg_collation",
      "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char, "
      "collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text",
@@ -121,12 +132,13 @@ constexpr RelationDefinition kRelations[] = {
     {1262, "pg_database",
      "oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, "
      "datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, "
-     "datcollate text=C.UTF-8, datctype text=C.UTF-8, daticulocale text=null, datacl _text=null",
+     "datcollate text=C.UTF-8, datctype text=C.UTF-8, daticulocale text=null, datacl _text=null, "
+     "datfrozenxid xid=0, datminmxid xid=0, datcollversion text=null",
      ReadDatabases},
     {1213, "pg_tablespace", "oid oid=1663, spcname name=pg_default, spcowner oid=10",
      ReadTablespaces},
     {12000, "pg_roles",
-     "rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f, "
+     "rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, "
      "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, "
      "rolvaliduntil timestamptz=null, rolbypassrls bool=f, rolconfig _text, oid oid",
      ReadRoles},
@@ -148,34 +160,8 @@ constexpr RelationDefinition kRelations[] = {
      "locktype text=advisory, database oid=5, relation oid=null, page int4=null, tuple int2=null, "
      "virtualxid text=null, transactionid xid=null, classid oid, objid oid, objsubid int2, "
      "pid int4, mode text, granted bool, fastpath bool=f",
-     nullptr, ReadAdvisoryLocks},
+     nullptr, nullptr, ReadAdvisoryLocks},
     {12104, "pg_settings", "name text, setting text", ReadSettings},
-
-    {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
-    {3079, "pg_extension",
-     "oid oid, extname name, extowner oid, extnamespace oid, extversion text"},
-    {2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
-    {12038, "pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
-    {3350, "pg_partitioned_table",
-     "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector"},
-    {3256, "pg_policy",
-     "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
-     "polqual pg_node_tree, polwithcheck pg_node_tree"},
-    {6104, "pg_publication",
-     "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
-     "pubdelete bool, pubtruncate bool, pubviaroot bool"},
-    {6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"},
-    {6106, "pg_publication_rel",
-     "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector"},
-    {3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"},
-    {3381, "pg_statistic_ext",
-     "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
-     "stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"},
-    {2620, "pg_trigger",
-     "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
-     "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, "
-     "tgdeferrable bool, tginitdeferred bool"},
-    {12028, "pg_views", "schemaname name, viewname name, viewowner name, definition text"},
 };
 
 }  // namespace

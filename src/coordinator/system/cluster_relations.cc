@@ -89,12 +89,26 @@ void ReadTables(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Table& table : context.catalog.data().tables()) {
     const catalog::Column* column = catalog::FindColumn(table, table.distribution_column_id());
     const catalog::ColocationGroup* group = context.catalog.FindGroup(table.colocation_id());
+    const catalog::Column* expiry_column = catalog::FindColumn(table, table.expiry().column_id());
     const char* kind = table.kind() == catalog::TABLE_PLAIN         ? "plain"
                        : table.kind() == catalog::TABLE_DISTRIBUTED ? "distributed"
                                                                     : "reference";
     rows.Add({table.name(), kind, column == nullptr ? Cell(nullptr) : Cell(column->name()),
               KeepIf(group != nullptr, table.colocation_id()),
-              group == nullptr ? Cell(nullptr) : Cell(group->shard_count())});
+              group == nullptr ? Cell(nullptr) : Cell(group->shard_count()),
+              expiry_column == nullptr ? Cell(nullptr) : Cell(expiry_column->name()),
+              KeepIfNotEmpty(table.expiry().age())});
+  }
+}
+
+void ReadSequences(const SystemContext& context, const Snapshot& snapshot, RowBuilder& rows) {
+  for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
+    if (!context.catalog.HasPrivileges(context.role_id, sequence.access(),
+                                       catalog::PRIVILEGE_SELECT))
+      continue;
+    if (const metadata::SequenceCounter* counter = snapshot.sequences.Find(sequence.id())) {
+      rows.Add({sequence.id(), sequence.name(), counter->last_value, counter->is_called});
+    }
   }
 }
 
@@ -121,8 +135,13 @@ constexpr RelationDefinition kRelations[] = {
      "repair_id int8",
      nullptr, ReadLocks},
     {13105, "tables",
-     "table_name text, kind text, distribution_column text, colocation_id int4, shard_count int4",
+     "table_name text, kind text, distribution_column text, colocation_id int4, shard_count int4, "
+     "expire_column text, expire_after interval",
      ReadTables},
+    {.oid = kSequenceValuesOid,
+     .name = "sequences",
+     .columns = "sequence_id oid, sequence_name text, last_value int8, is_called bool",
+     .read_latest = ReadSequences},
     {13140, "index_builds",
      "table_name text, index_name text, phase text, shards_done int4, shards_total int4, "
      "rows_done int8, coordinator_name text, started_at timestamptz",

@@ -24,10 +24,14 @@ bool HasAnyPrivilege(const SystemContext& context, const catalog::AccessControl&
   return false;
 }
 
+// Includes views.
 std::vector<const Table*> ListVisibleTables(const SystemContext& context) {
   std::vector<const Table*> tables;
   for (const Table& table : context.catalog.data().tables()) {
     if (HasAnyPrivilege(context, table.access())) tables.push_back(&table);
+  }
+  for (const Table& view : context.catalog.data().views()) {
+    if (HasAnyPrivilege(context, view.access())) tables.push_back(&view);
   }
   return tables;
 }
@@ -72,7 +76,18 @@ void ReadSchemata(const SystemContext& context, RowBuilder& rows) {
 
 void ReadTables(const SystemContext& context, RowBuilder& rows) {
   for (const Table* table : ListVisibleTables(context)) {
-    rows.Add({context.config.database_name, table->name()});
+    rows.Add({context.config.database_name, table->name(),
+              table->has_query() ? "VIEW" : "BASE TABLE", table->has_query() ? "NO" : "YES"});
+  }
+}
+
+void ReadViews(const SystemContext& context, RowBuilder& rows) {
+  for (const Table* view : ListVisibleTables(context)) {
+    if (!view->has_query()) continue;
+    const bool is_owner =
+        context.catalog.HasPrivilegesOfRole(context.role_id, view->access().owner_role_id());
+    rows.Add(
+        {context.config.database_name, view->name(), KeepIf(is_owner, FormatView(context, *view))});
   }
 }
 
@@ -92,7 +107,8 @@ void ReadColumns(const SystemContext& context, RowBuilder& rows) {
                 numeric.scale, GetDatetimePrecision(type), database, info.name,
                 is_identity ? "YES" : "NO",
                 KeepIf(is_identity,
-                       column.identity() == catalog::IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT")});
+                       column.identity() == catalog::IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT"),
+                table->has_query() ? "NO" : "YES"});
     }
   }
 }
@@ -163,14 +179,6 @@ void ReadReferentialConstraints(const SystemContext& context, RowBuilder& rows) 
   }
 }
 
-bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
-  const Table* table = catalog.FindTable(sequence.owner_table_id());
-  if (table == nullptr) return false;
-  const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
-  return column != nullptr && column->identity() != catalog::IDENTITY_NONE &&
-         column->sequence_id() == sequence.id();
-}
-
 void ReadSequences(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     if (!HasAnyPrivilege(context, sequence.access())) continue;
@@ -187,7 +195,7 @@ constexpr RelationDefinition kRelations[] = {
     {13200, "schemata", "catalog_name name, schema_name name, schema_owner name", ReadSchemata},
     {13201, "tables",
      "table_catalog name, table_schema name=public, table_name name, "
-     "table_type varchar=BASE TABLE, is_insertable_into varchar=YES, is_typed varchar=NO",
+     "table_type varchar, is_insertable_into varchar, is_typed varchar=NO",
      ReadTables},
     {13202, "columns",
      "table_catalog name, table_schema name=public, table_name name, column_name name, "
@@ -196,7 +204,7 @@ constexpr RelationDefinition kRelations[] = {
      "numeric_scale int4, datetime_precision int4, collation_name name=null, "
      "domain_name name=null, udt_catalog name, udt_schema name=pg_catalog, udt_name name, "
      "is_identity varchar, identity_generation varchar, is_generated varchar=NEVER, "
-     "generation_expression varchar=null, is_updatable varchar=YES",
+     "generation_expression varchar=null, is_updatable varchar",
      ReadColumns},
     {13203, "table_constraints",
      "constraint_catalog name, constraint_schema name=public, constraint_name name, "
@@ -224,7 +232,9 @@ constexpr RelationDefinition kRelations[] = {
      "cycle_option varchar",
      ReadSequences},
     {13208, "views",
-     "table_catalog name, table_schema name, table_name name, view_definition varchar"},
+     "table_catalog name, table_schema name=public, table_name name, view_definition varchar, "
+     "check_option varchar=NONE, is_updatable varchar=NO, is_insertable_into varchar=NO",
+     ReadViews},
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "coordinator/system/object_names.h"
 #include "sql/lexer.h"
+#include "sql/view_query.h"
 #include "types/io.h"
 
 namespace kintsugi::coordinator {
@@ -136,6 +137,19 @@ std::string FormatConstraint(const SystemContext& context, const catalog::Table&
   if (constraint.is_deferrable()) text += " DEFERRABLE";
   if (constraint.is_initially_deferred()) text += " INITIALLY DEFERRED";
   return constraint.is_not_valid() ? text + " NOT VALID" : text;
+}
+
+bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
+  const catalog::Table* table = catalog.FindTable(sequence.owner_table_id());
+  if (table == nullptr) return false;
+  const catalog::Column* column = catalog::FindColumn(*table, sequence.owner_column_id());
+  return column != nullptr && column->identity() != catalog::IDENTITY_NONE &&
+         column->sequence_id() == sequence.id();
+}
+
+std::string FormatView(const SystemContext& context, const catalog::Table& view) {
+  return fmt::format(
+      " {};", sql::FormatViewDefinition(context.catalog, view, !context.is_public_in_search_path));
 }
 
 std::string_view GetActionName(catalog::ReferentialAction action) {

@@ -32,6 +32,9 @@ std::string FormatIndex(const SystemContext& context, const catalog::Table& tabl
 // pg_get_constraintdef.
 std::string FormatConstraint(const SystemContext& context, const catalog::Table& table,
                              const catalog::Constraint& constraint, bool is_pretty);
+// pg_get_viewdef.
+std::string FormatView(const SystemContext& context, const catalog::Table& view);
+bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog);
 // "NO ACTION", "CASCADE" and so on.
 std::string_view GetActionName(catalog::ReferentialAction action);
 

@@ -11,6 +11,9 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Of pg_authid, which cannot be read. Other catalogs identify a role by it.
+constexpr types::Oid kRoleClassOid = 1260;
+
 std::optional<types::Oid> ParseOid(std::string_view text) {
   if (text == "-") return 0;
   types::Oid oid = 0;
@@ -51,13 +54,14 @@ Result<std::string> ParseSimpleName(std::string_view text) {
 
 std::optional<types::Oid> FindUserRelation(const catalog::Catalog& catalog, std::string_view name) {
   if (const catalog::Table* table = catalog.FindTable(name)) return table->id();
+  if (const catalog::Table* view = catalog.FindView(name)) return view->id();
   if (const catalog::Index* index = catalog.FindIndex(name).index) return index->id();
   if (const catalog::Sequence* sequence = catalog.FindSequence(name)) return sequence->id();
   return std::nullopt;
 }
 
 std::string_view FindUserRelationName(const catalog::Catalog& catalog, types::Oid oid) {
-  if (const catalog::Table* table = catalog.FindTable(oid)) return table->name();
+  if (const catalog::Table* table = catalog.FindTableOrView(oid)) return table->name();
   if (const catalog::Index* index = catalog.FindIndex(oid).index) return index->name();
   if (const catalog::Sequence* sequence = catalog.FindSequence(oid)) return sequence->name();
   return {};
@@ -108,6 +112,7 @@ Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string
   const bool is_qualified = names.size() > 1;
   const std::string_view schema = is_qualified ? names[names.size() - 2] : kCatalogSchema.name;
   if (const Relation* relation = FindSystemRelation(schema, name)) return relation->definition.oid;
+  if (schema == kCatalogSchema.name && name == "pg_authid") return kRoleClassOid;
   if (is_qualified ? schema == kPublicSchema.name : context.is_public_in_search_path) {
     if (const auto oid = FindUserRelation(context.catalog, name)) return *oid;
   }

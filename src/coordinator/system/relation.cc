@@ -37,6 +37,8 @@ std::vector<Relation> BuildRelations() {
   };
   add(GetCatalogObjectRelations(), kCatalogSchema);
   add(GetCatalogServerRelations(), kCatalogSchema);
+  add(GetCatalogDependencyRelations(), kCatalogSchema);
+  add(GetEmptyCatalogRelations(), kCatalogSchema);
   add(GetInformationSchemaRelations(), kInformationSchema);
   add(GetClusterRelations(), kKintsugiSchema);
   return relations;

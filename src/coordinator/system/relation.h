@@ -34,6 +34,11 @@ inline constexpr Schema kSchemas[] = {kCatalogSchema, kPublicSchema, kInformatio
 // Of pg_stat_activity, whose rows the session collects.
 inline constexpr types::Oid kActivityRelationOid = 12222;
 
+inline constexpr types::Oid kClassOid = 1259;
+inline constexpr types::Oid kConstraintOid = 2606;
+inline constexpr types::Oid kNamespaceOid = 2615;
+inline constexpr types::Oid kSequenceValuesOid = 13160;
+
 class RowBuilder;
 
 // A relation with neither function has no rows.
@@ -46,8 +51,13 @@ struct RelationDefinition {
   void (*read_catalog)(const SystemContext& context, RowBuilder& rows) = nullptr;
   // May run on a background thread.
   void (*read_cluster)(const metadata::Snapshot& snapshot, RowBuilder& rows) = nullptr;
+  // Gets a snapshot that has all earlier commands of all coordinators, at the cost of a commit.
+  void (*read_latest)(const SystemContext& context, const metadata::Snapshot& snapshot,
+                      RowBuilder& rows) = nullptr;
 };
 
+std::span<const RelationDefinition> GetCatalogDependencyRelations();
+std::span<const RelationDefinition> GetEmptyCatalogRelations();
 std::span<const RelationDefinition> GetCatalogObjectRelations();
 std::span<const RelationDefinition> GetCatalogServerRelations();
 std::span<const RelationDefinition> GetInformationSchemaRelations();

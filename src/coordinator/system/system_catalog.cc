@@ -151,6 +151,18 @@ Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext contex
                                       LoopContext& loop_context) {
   const Relation* relation = FindSystemRelation(relation_id);
   KINTSUGI_CHECK(relation != nullptr);
+  if (relation->definition.read_latest != nullptr) {
+    metadata::Command barrier;
+    barrier.set_barrier(true);
+    const auto result = co_await loop_context.metadata().Propose(std::move(barrier));
+    if (!result.ok()) {
+      co_return MakeError(sqlstate::kSerializationFailure, "could not read sequence values: {}",
+                          result.status().error().message);
+    }
+    RowBuilder rows(*relation);
+    relation->definition.read_latest(context, *loop_context.snapshot(), rows);
+    co_return rows.TakeRows();
+  }
   if (relation->definition.read_cluster == nullptr) {
     RowBuilder rows(*relation);
     if (relation->definition.read_catalog != nullptr) {

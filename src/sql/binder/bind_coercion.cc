@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_recorder.h"
 #include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
 
@@ -44,9 +45,26 @@ Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type
 }
 
 Result<ExpressionPtr> Binder::ConvertLiteral(const ExpressionPtr& cast) {
-  if (IsHostNode(*cast)) return FoldLiteralCast(cast, context_);
-  if (options_.literal_context != nullptr)
-    return FoldNode(cast, *options_.literal_context, context_);
+  ViewRecorder* const recorder = GetViewRecorder();
+  if (IsHostNode(*cast)) {
+    // A view would have to follow the renames of the object.
+    const std::string_view name = cast->arguments[0]->value.bytes();
+    if (recorder != nullptr && cast->type != oid::kRegnamespace && !name.empty() &&
+        !name.starts_with("pg_")) {
+      return MakeUnsupportedError(
+          fmt::format("a {} constant in a view", FormatOid(cast->type.oid)));
+    }
+    return FoldLiteralCast(cast, context_);
+  }
+  if (options_.literal_context != nullptr) {
+    ASSIGN_OR_RETURN(ExpressionPtr constant, FoldNode(cast, *options_.literal_context, context_));
+    if (recorder != nullptr) {
+      const Result<ExpressionPtr> portable = FoldLiteralCast(cast, context_);
+      if (!portable.ok() || *portable == cast)
+        recorder->RecordLiteralValue(cast->arguments[0], *constant);
+    }
+    return constant;
+  }
   ASSIGN_OR_RETURN(ExpressionPtr result, FoldLiteralCast(cast, context_));
   has_unconverted_literals_ |= result == cast;
   return result;

@@ -2,6 +2,7 @@
 #include <limits>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_recorder.h"
 #include "sql/table_expression.h"
 #include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
@@ -141,6 +142,7 @@ Result<ExpressionPtr> Binder::BindConstant(const pg_query::A_Const& node) {
   }
   MatchLiteral(node.location(), text, &constant);
   ExpressionPtr result = MakeExpression(std::move(constant));
+  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordLiteral(result, node.location());
   if (result->literal_index >= 0 && result->type == oid::kNumeric)
     context_->AddLiteralCheck(result);
   return result;
@@ -172,6 +174,7 @@ Result<const ScopeItem*> Binder::FindQualifiedItem(const pg_query::ColumnRef& no
         options_.system_catalog != nullptr &&
         options_.system_catalog->FindRelation(names[0], name) != nullptr;
     if (names[0] != catalog::kSchemaName && !is_system_relation) item = nullptr;
+    if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordSchemaQualifier(node);
   }
   if (item != nullptr) return item;
   return AddLocation(
@@ -191,8 +194,12 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
     ASSIGN_OR_RETURN(column, FindItemColumn(*item, name));
     description = fmt::format("{}.{}", item->name, name);
     may_be_omitted = item->is_partial;
+    if (column == nullptr && name == "tableoid") column = item->table_oid;
   } else {
     ASSIGN_OR_RETURN(column, FindVisibleColumn(*clause.scope, name));
+    if (column == nullptr && name == "tableoid" && clause.scope->items.size() == 1) {
+      column = clause.scope->items[0].table_oid;
+    }
     may_be_omitted = column == nullptr && HasPartialRelation(*clause.scope);
     if (const ScopeItem* item = column ? nullptr : FindScopeItem(*clause.scope, name)) {
       if (!item->is_scalar) return MakeUnsupportedError("a whole-row reference in this position");
@@ -411,6 +418,17 @@ Result<ExpressionPtr> Binder::BindSubscript(const pg_query::A_Indirection& node,
       return MakeUnsupportedError("selecting a field of a composite value");
     const pg_query::A_Indices& indexes = step.a_indices();
 
+    if (value->type.oid == oid::kName) {
+      // The first byte, by which clients recognize the names of array types.
+      ASSIGN_OR_RETURN(const ExpressionPtr index, BindExpression(indexes.uidx(), clause));
+      if (indexes.is_slice() || index->kind != Kind::kConstant || index->type != oid::kInt4 ||
+          context_->ReadConstant(*index) != types::Value::Integer(0)) {
+        return MakeUnsupportedError("a subscript of type name other than [0]");
+      }
+      ASSIGN_OR_RETURN(value, CoerceExplicitly(value, oid::kText));
+      ASSIGN_OR_RETURN(value, CoerceExplicitly(value, oid::kChar));
+      continue;
+    }
     if (types::GetElementType(value->type.oid) == oid::kInvalid) {
       return MakeError(sqlstate::kDatatypeMismatch,
                        "cannot subscript type {} because it does not support subscripting",

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_recorder.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
@@ -89,6 +90,9 @@ Result<Binder::FromItem> Binder::BindFromItem(const Node& node, Scope* lateral) 
       return MakeUnsupportedError(DescribeNode(node));
   }
   if (!alias->aliasname().empty()) RETURN_IF_ERROR(ApplyAlias(*alias, &item));
+  if (ViewRecorder* recorder = item.definition != nullptr ? GetViewRecorder() : nullptr) {
+    recorder->RecordSource(node.range_var(), item);
+  }
   return FromItem{item.relation, {item}};
 }
 
@@ -117,9 +121,25 @@ Result<ScopeItem> Binder::BindNamedRelation(const pg_query::RangeVar& node, cons
     for (const NamedValue& column : item.columns) item.field_names.push_back(column.name);
     return item;
   }
+  if (ResolvesInPublicSchema(node)) {
+    if (const catalog::Table* view = options_.catalog->FindView(node.relname())) {
+      RequireSelectPrivilege(view->id());
+      return BindView(*view);
+    }
+    if (const catalog::Sequence* sequence = options_.catalog->FindSequence(node.relname())) {
+      return BindSequence(*sequence);
+    }
+  }
   ASSIGN_OR_RETURN(const catalog::Table* table, FindUserTable(node));
-  GetAccess(table->id()).needs_select = true;
-  return MakeTableItem(*table, Kind::kTable);
+  GetAccess(table->id()).needs_select |= open_views_.empty();
+  ScopeItem item = MakeTableItem(*table, Kind::kTable);
+  item.definition = table;
+  if (!open_views_.empty()) {
+    RequireSelectPrivilege(table->id());
+    view_scans_.push_back(item.relation);
+    view_scan_variables_.insert(item.relation->variables.begin(), item.relation->variables.end());
+  }
+  return item;
 }
 
 Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
@@ -143,6 +163,10 @@ Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
     item.relation->variables.push_back(variable);
     item.columns.push_back({column.name, context_->MakeReference(variable)});
   }
+  std::vector<Definition> definitions;
+  item.table_oid = context_->MakeReference(
+      context_->AddDefinition(MakeInteger(oid::kOid, relation.id), &definitions));
+  item.relation = MakeCompute(item.relation, std::move(definitions));
   return item;
 }
 

@@ -2,6 +2,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/select_clauses.h"
+#include "sql/binder/view_recorder.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -88,6 +89,7 @@ Status Binder::ExpandStar(const pg_query::ColumnRef& node, const Scope& scope,
         MakeError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid"),
         node.location());
   }
+  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordStar(node, items, scope);
   for (const ScopeItem* item : items) {
     for (const NamedValue& column : item->columns) {
       RecordColumnRead(*column.value);

@@ -79,6 +79,9 @@ Result<Binder::WholeRow> Binder::BindWholeRow(const pg_query::Node& node, const 
   if (item == nullptr || item->is_scalar) return row;
   if (options_.catalog == nullptr)
     return MakeUnsupportedError("a whole-row reference in a table definition");
+  if (GetViewRecorder() != nullptr && (item->definition != nullptr || item->relation == nullptr)) {
+    return MakeUnsupportedError("a whole-row reference to anything but a subquery in a view");
+  }
   for (const NamedValue& column : item->columns) RecordColumnRead(*column.value);
   ASSIGN_OR_RETURN(row.presence, BindRowPresence(*item, clause.scope));
   row.text = MakeChoice(row.presence, MakeRowJsonText(*item), MakeNull(oid::kText));

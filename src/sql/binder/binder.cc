@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "sql/binder/view_recorder.h"
 #include "sql/binder/write_order.h"
 #include "sql/binder/write_target.h"
 
 namespace kintsugi::sql {
 namespace {
 
-constexpr size_t kMaxSystemTextDepth = 16;
+constexpr size_t kMaxSystemTextDepth = 32;
 constexpr size_t kMaxListSize = 1600;
 constexpr uint32_t kMaxTreeDepth = 500;
 
@@ -104,6 +105,12 @@ Result<BoundStatement> Binder::BindCopyTo(const pg_query::CopyStmt& statement) {
     return MakeError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
   }
   ASSIGN_OR_RETURN(const ScopeItem item, BindNamedRelation(statement.relation(), Scope()));
+  if (item.relation->table == nullptr ? FindSystemRelation(statement.relation()) == nullptr
+                                      : item.definition->has_query()) {
+    return MakeError(sqlstate::kWrongObjectType, "cannot copy from {} \"{}\"",
+                     item.definition != nullptr ? "view" : "sequence",
+                     statement.relation().relname());
+  }
   BoundStatement bound{.query = {item.relation, item.columns}};
   if (!statement.attlist().empty()) {
     if (item.relation->table == nullptr) {
@@ -133,6 +140,9 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   statement.checked_sequence_ids.assign(checked_sequence_ids_.begin(), checked_sequence_ids_.end());
   statement.has_unconverted_literals = has_unconverted_literals_;
   statement.unqualified_relation_name = unqualified_relation_name_;
+  statement.select_checks = select_checks_;
+  if (std::ranges::any_of(view_scans_, &Relation::is_locked))
+    return MakeUnsupportedError("FOR UPDATE of a view");
   RETURN_IF_ERROR(CheckSequenceCallOrder());
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
@@ -153,14 +163,22 @@ void Binder::RecordUnqualifiedName(const std::string& name) {
   if (unqualified_relation_name_.empty()) unqualified_relation_name_ = name;
 }
 
+bool Binder::ResolvesInPublicSchema(const pg_query::RangeVar& name) {
+  if (name.schemaname().empty()) RecordUnqualifiedName(name.relname());
+  return name.catalogname().empty() &&
+         (name.schemaname().empty() || name.schemaname() == catalog::kSchemaName);
+}
+
 Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& name) {
   if (!name.catalogname().empty()) return MakeUnsupportedError("a database name in a table name");
   const std::string& schema = name.schemaname();
-  if (schema.empty()) RecordUnqualifiedName(name.relname());
-  if (schema.empty() || schema == catalog::kSchemaName) {
+  if (ResolvesInPublicSchema(name)) {
     if (const catalog::Table* table = options_.catalog->FindTable(name.relname())) return table;
     if (options_.catalog->FindSequence(name.relname()) != nullptr) {
-      return MakeUnsupportedError("using a sequence as a table");
+      return MakeError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", name.relname());
+    }
+    if (options_.catalog->FindView(name.relname()) != nullptr) {
+      return MakeUnsupportedError(fmt::format("writing through the view \"{}\"", name.relname()));
     }
     if (options_.catalog->FindIndex(name.relname()).index != nullptr) {
       return MakeError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.relname());
@@ -185,7 +203,10 @@ TableAccess& Binder::GetAccess(TableId table_id) {
 void Binder::RecordColumnRead(const Expression& value) {
   if (value.kind != Expression::Kind::kVariable) return;
   const TableId table_id = context_->GetVariable(value.id).table_id;
-  if (table_id != 0) GetAccess(table_id).needs_select = true;
+  if (table_id != 0 && !view_scan_variables_.contains(value.id)) {
+    GetAccess(table_id).needs_select = true;
+  }
+  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordRead(value.id);
 }
 
 Result<BoundQuery> Binder::BindSystemQuery(const std::string& text,

@@ -19,6 +19,8 @@
 
 namespace kintsugi::sql {
 
+class ViewRecorder;
+
 struct BoundQuery {
   RelationPtr relation;
   // Each is a variable of `relation`. The exception is a literal or parameter of unknown type,
@@ -37,6 +39,7 @@ struct BoundStatement {
   std::vector<uint32_t> checked_sequence_ids;
   bool has_unconverted_literals = false;
   std::string unqualified_relation_name;
+  std::vector<SelectCheck> select_checks;
 };
 
 // The name of the result column of each scalar subquery.
@@ -51,6 +54,7 @@ struct BinderOptions {
   std::span<const Literal> literals;  // Those of a statement template.
   // If set, every literal is converted at once, in this context.
   const types::EvaluationContext* literal_context = nullptr;
+  ViewRecorder* view_recorder = nullptr;  // Set for the query of a new view.
 };
 
 // Resolves the names and types of one statement by PostgreSQL's rules, and builds its operators.
@@ -102,6 +106,8 @@ class Binder {
     return AddLocation(result.status(), location);
   }
   Result<const catalog::Table*> FindUserTable(const pg_query::RangeVar& name);
+  // Whether `name` may be that of a relation in the schema public.
+  bool ResolvesInPublicSchema(const pg_query::RangeVar& name);
   void RecordUnqualifiedName(const std::string& name);
   const SystemRelation* FindSystemRelation(const pg_query::RangeVar& name) const;
   TableAccess& GetAccess(TableId table_id);
@@ -246,6 +252,13 @@ class Binder {
   // Joins the functions' rows by position. Returns the variable of the ordinality.
   VariableId ZipFunctions(const std::vector<ScopeItem>& functions, ScopeItem* result);
 
+  // bind_view.cc
+  Result<ScopeItem> BindView(const catalog::Table& view);
+  Result<ScopeItem> BindSequence(const catalog::Sequence& sequence);
+  void RequireSelectPrivilege(catalog::ObjectId relation_id);
+  // Returns null except in the text of a new view.
+  ViewRecorder* GetViewRecorder() const;
+
   // bind_select.cc
   Result<BoundQuery> BindSelect(const pg_query::SelectStmt& node, Scope* outer);
   Result<ScopeItem> BindValues(const NodeList& rows, Scope* outer);
@@ -310,6 +323,11 @@ class Binder {
   std::set<size_t> bound_literals_;
   bool has_unconverted_literals_ = false;
   std::string unqualified_relation_name_;
+  std::vector<SelectCheck> select_checks_;
+  std::vector<const catalog::Table*> open_views_;  // Those whose queries are being bound.
+  size_t view_expansion_count_ = 0;
+  std::vector<RelationPtr> view_scans_;
+  VariableSet view_scan_variables_;
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
   SubqueryNames subquery_names_;

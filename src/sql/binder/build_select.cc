@@ -3,6 +3,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/select_clauses.h"
+#include "sql/binder/view_recorder.h"
 
 // Builds the operators for the bound clauses of a SELECT.
 namespace kintsugi::sql {
@@ -76,6 +77,10 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
   if (clauses->having != nullptr) slots.push_back(&clauses->having);
   for (ExpressionPtr* slot : slots) {
     ASSIGN_OR_RETURN(*slot, grouping.Rewrite(*slot));
+  }
+  if (ViewRecorder* recorder = GetViewRecorder()) {
+    for (const catalog::Table* table : grouping.determining_tables())
+      recorder->RecordGroupedPrimaryKey(*table);
   }
   // Without keys and aggregates there is one group whatever the rows are, so they are not read.
   const bool reads_rows = !clauses->group_keys.empty() || !scope->aggregates.empty();

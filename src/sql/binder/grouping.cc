@@ -36,9 +36,10 @@ Status Grouping::CheckVariable(VariableId variable) {
     for (const NamedValue& column : item.columns) {
       if (column.value->kind != Expression::Kind::kVariable || column.value->id != variable)
         continue;
-      if (item.relation != nullptr && HasGroupedPrimaryKey(*item.relation)) {
+      if (item.definition != nullptr && !item.definition->has_query() &&
+          HasGroupedPrimaryKey(*item.relation)) {
         keys_.push_back({variable, column.value});
-        ++dependent_key_count_;
+        determining_tables_.push_back(item.relation->table);
         return {};
       }
       if (name.empty()) name = item.name + "." + column.name;
@@ -97,7 +98,7 @@ RelationPtr Grouping::MakeAggregation(RelationPtr child) const {
   return MakeRelation({.kind = Relation::Kind::kAggregate,
                        .children = {MakeCompute(std::move(child), std::move(volatile_keys))},
                        .keys = std::move(keys),
-                       .dependent_key_count = dependent_key_count_,
+                       .dependent_key_count = determining_tables_.size(),
                        .definitions = scope_.aggregates});
 }
 

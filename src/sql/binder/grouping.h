@@ -18,6 +18,10 @@ class Grouping {
   Result<ExpressionPtr> Rewrite(const ExpressionPtr& expression);
   // Call it after every Rewrite.
   RelationPtr MakeAggregation(RelationPtr child) const;
+  // The tables whose primary keys have determined ungrouped columns.
+  const std::vector<const catalog::Table*>& determining_tables() const {
+    return determining_tables_;
+  }
 
  private:
   Result<ExpressionPtr> RewriteNode(const ExpressionPtr& expression);
@@ -28,7 +32,7 @@ class Grouping {
   const Scope& scope_;
   StatementContext* const context_;
   std::vector<Definition> keys_;
-  size_t dependent_key_count_ = 0;
+  std::vector<const catalog::Table*> determining_tables_;  // One for each dependent key.
   std::vector<std::pair<ExpressionPtr, ExpressionPtr>> rewritten_;
 };
 

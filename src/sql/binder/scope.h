@@ -30,6 +30,8 @@ struct ScopeItem {
   // A table's own column names, which its whole row keeps under an alias. Otherwise empty.
   std::vector<std::string> field_names;
   bool is_partial = false;  // A system relation that lacks some of its columns in PostgreSQL.
+  const catalog::Table* definition = nullptr;  // Of a table or view in FROM.
+  ExpressionPtr table_oid;                     // The hidden column tableoid of a system relation.
 };
 
 struct CommonTableEntry {

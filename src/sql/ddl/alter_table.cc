@@ -39,6 +39,15 @@ Status MakeIdentityError(const catalog::Table& table, const catalog::Column& col
                    column.name(), table.name());
 }
 
+Status CheckColumnOptions(const NodeList& options) {
+  for (const pg_query::Node& option : options) {
+    const std::string& name = option.def_elem().defname();
+    if (name == "n_distinct" || name == "n_distinct_inherited") continue;
+    return MakeError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
+  }
+  return {};
+}
+
 // Applies the subcommands of one ALTER TABLE.
 class TableAlteration {
  public:
@@ -77,6 +86,8 @@ class TableAlteration {
       case pg_query::AT_AlterColumnType:
       case pg_query::AT_AddIdentity:
       case pg_query::AT_DropIdentity:
+      case pg_query::AT_SetOptions:
+      case pg_query::AT_ResetOptions:
       case pg_query::AT_SetStatistics:
       case pg_query::AT_SetStorage:
         return ApplyToColumn(command);
@@ -179,8 +190,10 @@ class TableAlteration {
         return AddIdentity(editor_, *table_, column, command.def().constraint());
       case pg_query::AT_DropIdentity:
         return DropIdentity(command, column);
+      case pg_query::AT_SetOptions:
+        return CheckColumnOptions(command.def().list().items());
       default:
-        // SET STATISTICS and SET STORAGE tune only PostgreSQL's own storage.
+        // Column options, SET STATISTICS and SET STORAGE tune only PostgreSQL's own storage.
         return {};
     }
   }
@@ -242,6 +255,7 @@ Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement) {
   if (statement.objtype() != pg_query::OBJECT_TABLE) {
     RETURN_IF_ERROR(CheckRelationKind(relation, name.name, statement.objtype()));
   }
+  if (relation.view != nullptr) return AlterView(editor, relation.view, statement.cmds());
   if (relation.is_table()) return TableAlteration(editor, relation.table).Run(statement.cmds());
   for (const pg_query::Node& node : statement.cmds()) {
     const Command& command = node.alter_table_cmd();

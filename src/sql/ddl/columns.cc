@@ -38,11 +38,7 @@ Result<types::Type> ResolveColumnType(Editor& editor, const pg_query::ColumnDef&
   }
   RETURN_IF_ERROR(resolved.status());
   const types::Type type = *resolved;
-  const types::TypeInfo& info = types::GetTypeInfo(type.oid);
-  if (info.category == types::Category::kPseudo || info.category == types::Category::kUnknown) {
-    return MakeError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
-                     column_name, info.display_name);
-  }
+  RETURN_IF_ERROR(CheckColumnType(column_name, type));
   RETURN_IF_ERROR(CheckCollation(definition.coll_clause().collname()));
   return type;
 }
@@ -329,6 +325,15 @@ Status CheckAllForeignKeyTypes(Editor& editor) {
 
 }  // namespace
 
+Status CheckColumnType(const std::string& column_name, types::Type type) {
+  const types::TypeInfo& info = types::GetTypeInfo(type.oid);
+  if (info.category == types::Category::kPseudo || info.category == types::Category::kUnknown) {
+    return MakeError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
+                     column_name, info.display_name);
+  }
+  return {};
+}
+
 std::string FormatSequenceDefault(const catalog::Sequence& sequence) {
   return fmt::format("nextval({}::regclass)",
                      types::QuoteLiteral(types::QuoteIdentifier(sequence.name())));
@@ -434,6 +439,10 @@ Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column*
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
                         const pg_query::ColumnDef& definition) {
   ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
+  if (IsColumnUsedByView(editor.data(), table->id(), column->id())) {
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "cannot alter type of a column used by a view or rule");
+  }
   RETURN_IF_ERROR(PlanConversion(editor, *table, *column, definition, type));
   const bool is_converted = IsConverted(editor.draft().conversions, table->id(), column->id());
   if (column->id() == table->distribution_column_id() &&

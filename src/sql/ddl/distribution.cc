@@ -74,12 +74,16 @@ Result<ColocationId> ChooseGroup(Editor& editor, const DistributionRequest& requ
                      shard_count, kMaxShardCount);
   }
   for (const catalog::ColocationGroup& group : editor.data().groups()) {
-    if (is_default && group.is_default() && group.shard_count() == shard_count &&
-        group.distribution_type_oid() == type) {
+    const bool was_dumped_group =
+        request.dumped_group_id == (group.dumped_id() != 0 ? group.dumped_id() : group.id());
+    if (is_default == group.is_default() && (is_default || was_dumped_group) &&
+        group.shard_count() == shard_count && group.distribution_type_oid() == type) {
       return group.id();
     }
   }
-  return AddGroup(editor, shard_count, type, is_default);
+  const ColocationId id = AddGroup(editor, shard_count, type, is_default);
+  editor.data().mutable_groups()->rbegin()->set_dumped_id(request.dumped_group_id);
+  return id;
 }
 
 Status DistributeByHash(Editor& editor, const DistributionRequest& request, catalog::Table* table) {
@@ -146,6 +150,11 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
   Editor editor(draft, context);
   ASSIGN_OR_RETURN(catalog::Table * table, ResolveRegclass(editor, request.table_name));
   RETURN_IF_ERROR(editor.CheckOwnership({.table = table}));
+  RETURN_IF_ERROR(DistributeTable(editor, request, table));
+  return editor.TakeNotices();
+}
+
+Status DistributeTable(Editor& editor, const DistributionRequest& request, catalog::Table* table) {
   if (table->kind() != catalog::TABLE_PLAIN) {
     return MakeError(sqlstate::kInvalidTableDefinition, "table \"{}\" is already distributed",
                      table->name());
@@ -157,7 +166,7 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
     RETURN_IF_ERROR(CheckExpiry(*table));
     table->clear_colocation_id();
   }
-  return editor.TakeNotices();
+  return {};
 }
 
 Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {

@@ -13,6 +13,7 @@
 #include "common/status.h"
 #include "sql/ddl/statement.h"
 #include "sql/parser.h"
+#include "sql/system_catalog.h"
 #include "types/context.h"
 
 // Statements as edits of a private copy of the catalog. Everything here is pure: equal statements
@@ -52,6 +53,7 @@ struct EditContext {
   bool is_time_zone_utc = true;
   bool is_in_transaction_block = false;
   int64_t default_shard_count = 32;
+  const SystemCatalog* system_catalog = nullptr;  // For the queries of views.
   // Returns `password` itself if it already is a SCRAM verifier.
   std::function<std::string(std::string_view password)> make_password_verifier;
   // Evaluates a SQLite expression that names no column.

@@ -4,11 +4,12 @@
 #include <set>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
 
-// Objects that are dropped together. Other objects' foreign keys and defaults may depend on them.
+// Objects that are dropped together. Views, foreign keys and defaults may depend on them.
 class Removal {
  public:
   explicit Removal(Editor& editor) : editor_(editor) {}
@@ -60,6 +61,7 @@ class Removal {
     }
     const auto is_removed = [this](const auto& object) { return ids_.contains(object.id()); };
     RemoveIf(editor_.data().mutable_tables(), is_removed);
+    RemoveIf(editor_.data().mutable_views(), is_removed);
     RemoveIf(editor_.data().mutable_sequences(), is_removed);
     for (catalog::Table& table : *editor_.data().mutable_tables()) {
       RemoveIf(table.mutable_indexes(), is_removed);
@@ -67,6 +69,7 @@ class Removal {
       RemoveIf(table.mutable_columns(), [&](const catalog::Column& column) {
         return columns_.contains({table.id(), column.id()});
       });
+      SuspendExpiryWithoutIndex(editor_, &table);
     }
     for (catalog::ObjectId id : ids_) editor_.draft().sequence_restarts.erase(id);
     return {};
@@ -80,6 +83,28 @@ class Removal {
              return key.column_id() == column_id ||
                     Contains(key.expression().column_ids(), column_id);
            });
+  }
+
+  bool DependsOnRemovedObject(const catalog::ViewQuery& query) const {
+    for (const catalog::ViewSource& source : query.sources()) {
+      if (ids_.contains(source.relation_id())) return true;
+      for (const catalog::ColumnId id : source.used_column_ids()) {
+        if (columns_.contains({source.relation_id(), id})) return true;
+      }
+    }
+    return std::any_of(query.constraint_ids().begin(), query.constraint_ids().end(),
+                       [this](catalog::ObjectId id) { return ids_.contains(id); });
+  }
+
+  void RemoveDependentViews(std::vector<std::string>* descriptions) {
+    for (size_t previous_count = SIZE_MAX; previous_count != ids_.size();) {
+      previous_count = ids_.size();
+      for (const catalog::Table& view : editor_.data().views()) {
+        if (DependsOnRemovedObject(view.query()) && ids_.insert(view.id()).second) {
+          descriptions->push_back("view " + view.name());
+        }
+      }
+    }
   }
 
   // Returns their descriptions.
@@ -105,6 +130,7 @@ class Removal {
             fmt::format("default value for column {} of table {}", column.name(), table.name()));
       }
     }
+    RemoveDependentViews(&dependents);
     return dependents;
   }
 
@@ -130,6 +156,8 @@ Status AddRelation(Editor& editor, const Relation& relation, Removal* removal) {
                        editor.FindTable(relation.sequence->owner_table_id())->name());
     }
     removal->AddObject(relation.sequence->id());
+  } else if (relation.view != nullptr) {
+    removal->AddObject(relation.view->id());
   } else {
     removal->AddTable(*relation.table);
   }
@@ -142,7 +170,7 @@ Status DropObjects(Editor& editor, const pg_query::DropStmt& statement) {
   const pg_query::ObjectType type = statement.remove_type();
   const std::string kind = DescribeObjectType(type);
   if (type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
-      type != pg_query::OBJECT_SEQUENCE) {
+      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW) {
     return MakeUnsupportedError("DROP of a " + kind);
   }
   if (statement.concurrent() && editor.context().is_in_transaction_block) {

@@ -1,6 +1,5 @@
 #include "sql/ddl/editor.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -45,16 +44,6 @@ Status CheckSchema(const std::string& schema) {
   return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
 }
 
-std::string GetIdentifier(const Token& token) {
-  if (token.kind == Token::Kind::kWord) return absl::AsciiStrToLower(std::string(token.text));
-  std::string identifier;
-  for (size_t i = 1; i + 1 < token.text.size(); ++i) {
-    identifier += token.text[i];
-    if (token.text[i] == '"') ++i;
-  }
-  return identifier;
-}
-
 }  // namespace
 
 void Editor::AddNotice(std::string message, std::string_view code) {
@@ -77,6 +66,9 @@ Relation Editor::FindRelation(const QualifiedName& name) {
   }
   for (catalog::Sequence& sequence : *data().mutable_sequences()) {
     if (sequence.name() == name.name) return {.sequence = &sequence};
+  }
+  for (catalog::Table& view : *data().mutable_views()) {
+    if (view.name() == name.name) return {.view = &view};
   }
   return {};
 }
@@ -185,13 +177,15 @@ bool Editor::HasPrivileges(const catalog::AccessControl& access, uint32_t privil
 }
 
 Status Editor::CheckOwnership(const Relation& relation) const {
-  const catalog::AccessControl& access =
-      relation.sequence != nullptr ? relation.sequence->access() : relation.table->access();
+  const catalog::AccessControl& access = relation.sequence != nullptr ? relation.sequence->access()
+                                         : relation.view != nullptr   ? relation.view->access()
+                                                                      : relation.table->access();
   if (catalog::HasPrivilegesOfRole(draft_.catalog, context_.role_id, access.owner_role_id())) {
     return {};
   }
   const std::string object = relation.sequence != nullptr ? "sequence " + relation.sequence->name()
                              : relation.index != nullptr  ? "index " + relation.index->name()
+                             : relation.view != nullptr   ? "view " + relation.view->name()
                                                           : "table " + relation.table->name();
   return MakeError(sqlstate::kInsufficientPrivilege, "must be owner of {}", object);
 }
@@ -272,8 +266,8 @@ Result<QualifiedName> ParseQualifiedName(std::string_view text) {
   std::vector<std::string> parts;
   while (true) {
     const Token token = lexer.ReadToken();
-    if (token.kind != Token::Kind::kWord && token.kind != Token::Kind::kQuotedIdentifier) break;
-    parts.emplace_back(types::TruncateUtf8(GetIdentifier(token), kMaxNameBytes));
+    if (!token.IsIdentifier()) break;
+    parts.emplace_back(types::TruncateUtf8(token.GetIdentifier(), kMaxNameBytes));
     const Token separator = lexer.ReadToken();
     if (separator.kind == Token::Kind::kEnd) return GetQualifiedName(parts);
     if (!separator.IsSymbol('.')) break;
@@ -291,6 +285,7 @@ Status AddErrorDetail(const Status& status, std::string detail, std::string hint
 Status CheckRelationKind(const Relation& relation, const std::string& name,
                          pg_query::ObjectType type) {
   if ((type == pg_query::OBJECT_TABLE && relation.is_table()) ||
+      (type == pg_query::OBJECT_VIEW && relation.view != nullptr) ||
       (type == pg_query::OBJECT_INDEX && relation.index != nullptr) ||
       (type == pg_query::OBJECT_SEQUENCE && relation.sequence != nullptr)) {
     return {};

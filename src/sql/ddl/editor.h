@@ -24,14 +24,16 @@ struct QualifiedName {
   std::string name;
 };
 
-// A table, an index or a sequence. For an index, `table` is its table.
+// A table, an index, a sequence or a view. For an index, `table` is its table.
 struct Relation {
-  bool exists() const { return table != nullptr || sequence != nullptr; }
+  bool exists() const { return table != nullptr || sequence != nullptr || view != nullptr; }
+  catalog::Table* table_or_view() const { return is_table() ? table : view; }
   bool is_table() const { return table != nullptr && index == nullptr; }
 
   catalog::Table* table = nullptr;
   catalog::Index* index = nullptr;
   catalog::Sequence* sequence = nullptr;
+  catalog::Table* view = nullptr;
 };
 
 // Name resolution, privilege checks and notices for one statement's edit of a draft. Pointers into

@@ -17,10 +17,21 @@ Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement);
 // Checks the statement and does nothing else: there are no dead rows or statistics to maintain.
 Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement);
 
+// views.cc
+Status CreateView(Editor& editor, const ParsedStatement& parsed);
+Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands);
+bool IsColumnUsedByView(const catalog::CatalogData& catalog, TableId table_id,
+                        catalog::ColumnId column_id);
+
+// distribution.cc
+// Ignores `request.table_name`.
+Status DistributeTable(Editor& editor, const DistributionRequest& request, catalog::Table* table);
+
 // alter_table.cc
 Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement);
 
 // columns.cc
+Status CheckColumnType(const std::string& column_name, types::Type type);
 // Appends the column's checks, keys and foreign keys to `*constraints`, as table constraints.
 Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
                                    const pg_query::ColumnDef& definition,

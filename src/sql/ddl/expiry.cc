@@ -21,8 +21,9 @@ Result<std::string> GetOptionText(const pg_query::DefElem& option) {
                    option.defname());
 }
 
-// Returns the stored form of the interval.
-Result<std::string> ParseAge(const std::string& text) {
+}  // namespace
+
+Result<std::string> ParseExpiryAge(const std::string& text) {
   ASSIGN_OR_RETURN(const types::Value value, types::ParseText(types::oid::kInterval, text, {}));
   const types::Int128 age_us = types::Interval::Decode(value.bytes()).GetSpan();
   if (age_us < 0 || age_us > kMaxAgeUs) {
@@ -32,8 +33,6 @@ Result<std::string> ParseAge(const std::string& text) {
   }
   return std::string(value.bytes());
 }
-
-}  // namespace
 
 Status SetTableOptions(Editor& editor, catalog::Table* table, const NodeList& options) {
   NodeList other_options;
@@ -46,7 +45,7 @@ Status SetTableOptions(Editor& editor, catalog::Table* table, const NodeList& op
     }
     ASSIGN_OR_RETURN(const std::string text, GetOptionText(option));
     if (option.defname() == kAgeOption) {
-      ASSIGN_OR_RETURN(*table->mutable_expiry()->mutable_age(), ParseAge(text));
+      ASSIGN_OR_RETURN(*table->mutable_expiry()->mutable_age(), ParseExpiryAge(text));
     } else {
       ASSIGN_OR_RETURN(const catalog::Column* column, ResolveColumn(table, text));
       table->mutable_expiry()->set_column_id(column->id());
@@ -74,8 +73,21 @@ Status SetTableOptions(Editor& editor, catalog::Table* table, const NodeList& op
 void ResetTableOptions(catalog::Table* table, const NodeList& options) {
   for (const pg_query::Node& node : options) {
     const std::string& name = node.def_elem().defname();
-    if (name == kColumnOption || name == kAgeOption) table->clear_expiry();
+    if (name != kColumnOption && name != kAgeOption) continue;
+    table->clear_expiry();
+    table->clear_pending_expiry();
   }
+}
+
+void SuspendExpiryWithoutIndex(Editor& editor, catalog::Table* table) {
+  const catalog::Column* column = catalog::FindColumn(*table, table->expiry().column_id());
+  if (column == nullptr || catalog::FindExpiryIndex(*table) != nullptr) return;
+  editor.AddNotice(
+      fmt::format("rows of table \"{}\" do not expire until column \"{}\" has an index again",
+                  table->name(), column->name()),
+      "01000");
+  *table->mutable_pending_expiry()->mutable_expiry() = table->expiry();
+  table->clear_expiry();
 }
 
 Status CheckExpiry(const catalog::Table& table) {

@@ -14,4 +14,9 @@ void ResetTableOptions(catalog::Table* table, const NodeList& options);
 // Fails if an edit has taken away what the table's expiry depends on.
 Status CheckExpiry(const catalog::Table& table);
 
+// Makes the expiry pending if its index has been dropped, as pg_restore --clean does.
+void SuspendExpiryWithoutIndex(Editor& editor, catalog::Table* table);
+// Returns the stored form of the interval `text`.
+Result<std::string> ParseExpiryAge(const std::string& text);
+
 }  // namespace kintsugi::sql::ddl

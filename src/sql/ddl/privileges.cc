@@ -53,15 +53,19 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
     for (const pg_query::Node& object : statement.objects()) {
       ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(object.range_var()));
       ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-      if (relation.sequence == nullptr)
+      if (relation.index != nullptr || type == pg_query::OBJECT_SEQUENCE) {
         RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
+      }
       targets.push_back(relation.sequence != nullptr ? MakeTarget(relation.sequence)
-                                                     : MakeTarget(relation.table));
+                                                     : MakeTarget(relation.table_or_view()));
     }
   } else if (type == pg_query::OBJECT_TABLE) {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
     for (catalog::Table& table : *editor.data().mutable_tables()) {
       targets.push_back(MakeTarget(&table));
+    }
+    for (catalog::Table& view : *editor.data().mutable_views()) {
+      targets.push_back(MakeTarget(&view));
     }
   } else {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
@@ -158,10 +162,11 @@ Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::Rol
     relation.sequence->mutable_access()->set_owner_role_id(role->id());
     return {};
   }
-  relation.table->mutable_access()->set_owner_role_id(role->id());
-  UpdateGrant(relation.table->mutable_access(), role->id(), 0, kTablePrivileges);
+  catalog::Table* table = relation.table_or_view();
+  table->mutable_access()->set_owner_role_id(role->id());
+  UpdateGrant(table->mutable_access(), role->id(), 0, kTablePrivileges);
   for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
-    if (sequence.owner_table_id() != relation.table->id()) continue;
+    if (sequence.owner_table_id() != table->id()) continue;
     sequence.mutable_access()->set_owner_role_id(role->id());
   }
   return {};

@@ -15,8 +15,8 @@ Result<catalog::Constraint*> ResolveConstraint(catalog::Table* table, const std:
 
 Status RenameRelation(Editor& editor, const Relation& relation, const std::string& new_name) {
   RETURN_IF_ERROR(editor.CheckRelationNameIsFree(new_name));
-  if (relation.is_table()) {
-    relation.table->set_name(new_name);
+  if (catalog::Table* table_or_view = relation.table_or_view()) {
+    table_or_view->set_name(new_name);
   } else if (relation.index != nullptr) {
     if (relation.index->constraint_id() != 0) {
       RETURN_IF_ERROR(CheckConstraintNameIsFree(*relation.table, new_name));
@@ -60,9 +60,10 @@ Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
   }
   const bool is_table_part =
       type == pg_query::OBJECT_TABCONSTRAINT ||
-      (type == pg_query::OBJECT_COLUMN && statement.relation_type() == pg_query::OBJECT_TABLE);
+      (type == pg_query::OBJECT_COLUMN && (statement.relation_type() == pg_query::OBJECT_TABLE ||
+                                           statement.relation_type() == pg_query::OBJECT_VIEW));
   if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
-      type != pg_query::OBJECT_SEQUENCE) {
+      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW) {
     return MakeUnsupportedError("renaming a " + DescribeObjectType(type));
   }
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.relation()));
@@ -70,15 +71,15 @@ Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
                    editor.ResolveAlteredRelation(name, statement.missing_ok()));
   if (!relation.exists()) return {};
   if (!is_table_part) {
-    if (type == pg_query::OBJECT_SEQUENCE) {
+    if (type == pg_query::OBJECT_SEQUENCE || type == pg_query::OBJECT_VIEW) {
       RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
     }
     return RenameRelation(editor, relation, statement.newname());
   }
-  RETURN_IF_ERROR(CheckRelationKind(relation, name.name, pg_query::OBJECT_TABLE));
-  if (type == pg_query::OBJECT_COLUMN) {
-    return RenameColumn(editor, relation.table, statement.subname(), statement.newname());
+  if (type == pg_query::OBJECT_COLUMN && relation.table_or_view() != nullptr) {
+    return RenameColumn(editor, relation.table_or_view(), statement.subname(), statement.newname());
   }
+  RETURN_IF_ERROR(CheckRelationKind(relation, name.name, pg_query::OBJECT_TABLE));
   return RenameConstraint(editor, relation.table, statement.subname(), statement.newname());
 }
 
@@ -86,7 +87,8 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
   const pg_query::ObjectType type = statement.objtype();
   const bool is_table_part =
       type == pg_query::OBJECT_COLUMN || type == pg_query::OBJECT_TABCONSTRAINT;
-  if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX) {
+  if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
+      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW) {
     return MakeUnsupportedError("COMMENT on a " + DescribeObjectType(type));
   }
   std::vector<std::string> parts = GetNames(statement.object().list().items());
@@ -98,11 +100,13 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
   }
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(parts));
   ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-  RETURN_IF_ERROR(
-      CheckRelationKind(relation, name.name, is_table_part ? pg_query::OBJECT_TABLE : type));
+  if (type != pg_query::OBJECT_COLUMN || relation.view == nullptr) {
+    RETURN_IF_ERROR(
+        CheckRelationKind(relation, name.name, is_table_part ? pg_query::OBJECT_TABLE : type));
+  }
   RETURN_IF_ERROR(editor.CheckOwnership(relation));
   if (type == pg_query::OBJECT_COLUMN) {
-    ASSIGN_OR_RETURN(catalog::Column * column, ResolveColumn(relation.table, part_name));
+    ASSIGN_OR_RETURN(catalog::Column * column, ResolveColumn(relation.table_or_view(), part_name));
     column->set_comment(statement.comment());
   } else if (type == pg_query::OBJECT_TABCONSTRAINT) {
     ASSIGN_OR_RETURN(catalog::Constraint * constraint,
@@ -110,8 +114,10 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
     constraint->set_comment(statement.comment());
   } else if (type == pg_query::OBJECT_INDEX) {
     relation.index->set_comment(statement.comment());
+  } else if (type == pg_query::OBJECT_SEQUENCE) {
+    relation.sequence->set_comment(statement.comment());
   } else {
-    relation.table->set_comment(statement.comment());
+    relation.table_or_view()->set_comment(statement.comment());
   }
   return {};
 }

@@ -105,6 +105,7 @@ Status CheckRoleIsUnused(const catalog::CatalogData& data, const catalog::Role& 
   };
   check(data.schema_access(), "schema public");
   for (const catalog::Table& table : data.tables()) check(table.access(), "table " + table.name());
+  for (const catalog::Table& view : data.views()) check(view.access(), "view " + view.name());
   for (const catalog::Sequence& sequence : data.sequences()) {
     check(sequence.access(), "sequence " + sequence.name());
   }

@@ -1,6 +1,7 @@
 #include "sql/ddl/statement.h"
 
 #include "sql/ddl/draft.h"
+#include "sql/ddl/dump_annotations.h"
 #include "sql/ddl/editor.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
@@ -16,6 +17,8 @@ std::string GetObjectKeyword(pg_query::ObjectType type) {
       return "INDEX";
     case pg_query::OBJECT_SEQUENCE:
       return "SEQUENCE";
+    case pg_query::OBJECT_VIEW:
+      return "VIEW";
     case pg_query::OBJECT_ROLE:
       return "ROLE";
     default:
@@ -23,12 +26,24 @@ std::string GetObjectKeyword(pg_query::ObjectType type) {
   }
 }
 
-Status DispatchStatement(ddl::Editor& editor, const Node& node) {
+// The built-in extension always exists. A tool that lists extensions may ask for it again.
+Status CreateExtension(const pg_query::CreateExtensionStmt& statement) {
+  if (statement.extname() == "kintsugi" && statement.if_not_exists()) return {};
+  return MakeUnsupportedError("CREATE EXTENSION");
+}
+
+Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) {
+  const Node& node = *statement.node;
   switch (node.node_case()) {
     case Node::kCreateStmt:
       return ddl::CreateTable(editor, node.create_stmt());
     case Node::kAlterTableStmt:
-      return ddl::AlterTable(editor, node.alter_table_stmt());
+      RETURN_IF_ERROR(ddl::AlterTable(editor, node.alter_table_stmt()));
+      return ddl::ApplyDumpAnnotations(editor, statement);
+    case Node::kViewStmt:
+      return ddl::CreateView(editor, statement);
+    case Node::kCreateExtensionStmt:
+      return CreateExtension(node.create_extension_stmt());
     case Node::kIndexStmt:
       return ddl::CreateIndex(editor, node.index_stmt());
     case Node::kDropStmt:
@@ -71,6 +86,10 @@ std::string GetDdlCommandTag(const Node& statement) {
   switch (statement.node_case()) {
     case Node::kCreateStmt:
       return "CREATE TABLE";
+    case Node::kViewStmt:
+      return "CREATE VIEW";
+    case Node::kCreateExtensionStmt:
+      return "CREATE EXTENSION";
     case Node::kAlterTableStmt:
       return "ALTER " + GetObjectKeyword(statement.alter_table_stmt().objtype());
     case Node::kIndexStmt:
@@ -80,6 +99,7 @@ std::string GetDdlCommandTag(const Node& statement) {
     case Node::kTruncateStmt:
       return "TRUNCATE TABLE";
     case Node::kRenameStmt:
+      if (statement.rename_stmt().relation_type() == pg_query::OBJECT_VIEW) return "ALTER VIEW";
       return "ALTER " + GetObjectKeyword(statement.rename_stmt().rename_type());
     case Node::kCommentStmt:
       return "COMMENT";
@@ -110,7 +130,8 @@ std::string GetDdlCommandTag(const Node& statement) {
 Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
                                                const EditContext& context, Draft* draft) {
   Editor editor(draft, context);
-  RETURN_IF_ERROR(DispatchStatement(editor, *statement.node));
+  RETURN_IF_ERROR(DispatchStatement(editor, statement));
+  ActivatePendingExpiries(&draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables()) RETURN_IF_ERROR(CheckExpiry(table));
   return editor.TakeNotices();
 }

@@ -25,6 +25,7 @@ struct DistributionRequest {
   std::string distribution_type = "hash";
   std::string colocate_with = "default";
   std::optional<int64_t> shard_count;
+  uint32_t dumped_group_id = 0;  // With 'none': tables that have the same one share a group.
 };
 
 }  // namespace kintsugi::sql

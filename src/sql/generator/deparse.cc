@@ -111,6 +111,11 @@ class Deparser {
                                : fmt::format("({} {} {})", texts[0], name, texts[1]);
     }
     if (name.starts_with("comparable ")) return texts[0];
+    if (name == "extract" && call.arguments[0]->kind == Kind::kConstant &&
+        !call.arguments[0]->value.is_null()) {
+      return fmt::format("EXTRACT({} FROM {})",
+                         types::QuoteLiteral(call.arguments[0]->value.bytes()), texts[1]);
+    }
     if (name == "array_subscript") return fmt::format("({})[{}]", texts[0], texts[1]);
     if (name == "array_slice") return fmt::format("({})[{}:{}]", texts[0], texts[1], texts[2]);
     if (const auto form = kSpecialForms.find(name); form != kSpecialForms.end()) {

@@ -162,6 +162,23 @@ RowGenerator GenerateElements(const Call& call) {
   return GenerateRows({array.elements.begin(), array.elements.end()});
 }
 
+// Splits each element at its first "=".
+RowGenerator GenerateOptions(const Call& call) {
+  std::vector<Value> values;
+  const ArrayView array = DecodeArray(call[0]);
+  for (const ValueView element : array.elements) {
+    if (element.is_null())
+      Fail(sqlstate::kNullValueNotAllowed, "null array element not allowed in this context");
+    const std::string_view text = element.bytes();
+    const size_t separator = text.find('=');
+    values.emplace_back(ValueView::Text(text.substr(0, separator)));
+    values.emplace_back(separator == std::string_view::npos
+                            ? ValueView::Null()
+                            : ValueView::Text(text.substr(separator + 1)));
+  }
+  return GenerateRows(std::move(values), 2);
+}
+
 RowGenerator GenerateSubscripts(const Call& call) {
   const ArrayView array = DecodeArray(call[0]);
   std::vector<Value> subscripts;
@@ -233,6 +250,8 @@ void RegisterArrayFunctions(Registry& registry) {
                [](const ArrayView& a, const ArrayView& b) { return HasElement(a, b, true); });
   AddDimensionFunctions(registry);
   registry.Declare("unnest", {kUnsupportedUserType}, kRecord, FunctionKind::kSetReturning);
+  registry.AddSetFunction("pg_options_to_table", {kTextArray}, kRecord, GenerateOptions)
+      .SetOutputColumns({{"option_name", kText}, {"option_value", kText}});
   registry.AddSetFunction("unnest", {kAnyArray}, kAnyElement, GenerateElements);
   registry.AddSetFunction("generate_subscripts", {kAnyArray, kInt4}, kInt4, GenerateSubscripts);
   registry.AddSetFunction("generate_subscripts", {kAnyArray, kInt4, kBool}, kInt4,

@@ -1,0 +1,125 @@
+#include "sql/binder/view_recorder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "types/io.h"
+
+namespace kintsugi::sql {
+namespace {
+
+// Characters beside which a replacement cannot merge with another token.
+constexpr std::string_view kSeparators = " \t\r\n(),:";
+
+// Empty for a column that USING computes from both sides.
+std::string FindQualifier(const NamedValue& column, const ScopeItem& item, const Scope& scope) {
+  if (!item.name.empty()) return types::QuoteIdentifier(item.name) + ".";
+  const auto is_same = [&](const NamedValue& other) {
+    return other.value == column.value && other.name == column.name;
+  };
+  for (const ScopeItem& member : scope.items) {
+    if (!member.name.empty() && std::ranges::any_of(member.columns, is_same)) {
+      return types::QuoteIdentifier(member.name) + ".";
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+ViewRecorder::ViewRecorder(std::string_view query) : query_(query), tokens_(ReadTokens(query)) {}
+
+size_t ViewRecorder::FindTokenIndex(int location) const {
+  KINTSUGI_CHECK(location >= 0);
+  return std::ranges::lower_bound(tokens_, static_cast<size_t>(location), {}, &Token::offset) -
+         tokens_.begin();
+}
+
+ViewRecorder::Replacement& ViewRecorder::ReplaceTokens(size_t first_index, size_t count) {
+  const Token& last = tokens_.at(first_index + count - 1);
+  Replacement& replacement = replacements_[tokens_[first_index].offset];
+  replacement.end_offset = last.offset + last.text.size();
+  return replacement;
+}
+
+void ViewRecorder::RecordSource(const pg_query::RangeVar& node, const ScopeItem& item) {
+  const size_t first = FindTokenIndex(node.location());
+  size_t end = first + (node.schemaname().empty() ? 1 : 3);
+  if (end < tokens_.size() && tokens_[end].IsSymbol('*')) ++end;
+  if (node.has_alias()) end += tokens_.at(end).IsKeyword("as") ? 2 : 1;
+  if (!node.alias().colnames().empty()) end += 2 * node.alias().colnames_size() + 1;
+  Replacement& replacement = ReplaceTokens(first, end - first);
+  catalog::ViewSource& source = replacement.source.emplace();
+  source.set_relation_id(item.definition->id());
+  source.set_name(item.name);
+  for (int i = 0; i < item.definition->columns_size(); ++i) {
+    source.add_column_ids(item.definition->columns(i).id());
+    source.add_column_names(item.columns[i].name);
+    replacement.column_ids[item.columns[i].value->id] = source.column_ids(i);
+  }
+}
+
+void ViewRecorder::RecordSchemaQualifier(const pg_query::ColumnRef& node) {
+  ReplaceTokens(FindTokenIndex(node.location()), 2);
+}
+
+void ViewRecorder::RecordStar(const pg_query::ColumnRef& node,
+                              std::span<const ScopeItem* const> items, const Scope& scope) {
+  std::vector<std::string> references;
+  for (const ScopeItem* item : items) {
+    for (const NamedValue& column : item->columns) {
+      references.push_back(FindQualifier(column, *item, scope) +
+                           types::QuoteIdentifier(column.name));
+    }
+  }
+  ReplaceTokens(FindTokenIndex(node.location()), 2 * node.fields_size() - 1).text =
+      fmt::format("{}", fmt::join(references, ", "));
+}
+
+void ViewRecorder::RecordLiteral(ExpressionPtr constant, int location) {
+  if (location >= 0) literal_locations_.emplace(std::move(constant), location);
+}
+
+void ViewRecorder::RecordLiteralValue(const ExpressionPtr& constant, const Expression& value) {
+  const auto entry = literal_locations_.find(constant);
+  if (entry == literal_locations_.end()) return;
+  ReplaceTokens(FindTokenIndex(entry->second), 1).text =
+      types::QuoteLiteral(types::FormatText(value.type.oid, value.value, {}));
+}
+
+void ViewRecorder::RecordGroupedPrimaryKey(const catalog::Table& table) {
+  constraint_ids_.insert(catalog::FindPrimaryKey(table)->constraint_id());
+}
+
+catalog::ViewQuery ViewRecorder::MakeQuery() const {
+  catalog::ViewQuery query;
+  std::string& text = *query.mutable_text();
+  const auto separate_from = [&](size_t offset) {
+    if (offset < query_.size() && kSeparators.find(query_[offset]) == std::string_view::npos) {
+      text += ' ';
+    }
+  };
+  size_t copied_offset = 0;
+  for (const auto& [offset, replacement] : replacements_) {
+    text += query_.substr(copied_offset, offset - copied_offset);
+    separate_from(offset - 1);
+    text += replacement.text;
+    if (replacement.source) {
+      catalog::ViewSource& source = *query.add_sources() = *replacement.source;
+      source.set_offset(text.size());
+      std::set<catalog::ColumnId> used_ids;
+      for (const auto& [variable, column_id] : replacement.column_ids) {
+        if (read_variables_.contains(variable)) used_ids.insert(column_id);
+      }
+      source.mutable_used_column_ids()->Add(used_ids.begin(), used_ids.end());
+    }
+    copied_offset = replacement.end_offset;
+    if (replacement.source || !replacement.text.empty()) separate_from(copied_offset);
+  }
+  text += query_.substr(copied_offset);
+  query.mutable_constraint_ids()->Add(constraint_ids_.begin(), constraint_ids_.end());
+  return query;
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sql/binder/scope.h"
+#include "sql/lexer.h"
+
+namespace kintsugi::sql {
+
+// Observes the binding of a new view's query, and rewrites the parts of its text whose meaning
+// could change: relation names, stars, and literals that depend on the session.
+class ViewRecorder {
+ public:
+  // `query` is the text that is bound, and must outlive the recorder.
+  explicit ViewRecorder(std::string_view query);
+
+  // `item` is that of a table or view, after its alias.
+  void RecordSource(const pg_query::RangeVar& node, const ScopeItem& item);
+  void RecordRead(VariableId variable) { read_variables_.insert(variable); }
+  // `node` has the form schema.table.column.
+  void RecordSchemaQualifier(const pg_query::ColumnRef& node);
+  // `items` are those whose columns the star stands for.
+  void RecordStar(const pg_query::ColumnRef& node, std::span<const ScopeItem* const> items,
+                  const Scope& scope);
+  void RecordLiteral(ExpressionPtr constant, int location);
+  // `value` is what the literal `constant` means in the session that defines the view.
+  void RecordLiteralValue(const ExpressionPtr& constant, const Expression& value);
+  void RecordGroupedPrimaryKey(const catalog::Table& table);
+
+  catalog::ViewQuery MakeQuery() const;
+
+ private:
+  struct Replacement {
+    size_t end_offset = 0;
+    std::string text;
+    std::optional<catalog::ViewSource> source;
+    // The binder may visit a node several times, with new variables each time.
+    std::map<VariableId, catalog::ColumnId> column_ids;
+  };
+
+  size_t FindTokenIndex(int location) const;
+  Replacement& ReplaceTokens(size_t first_index, size_t count);
+
+  std::string_view query_;
+  std::vector<Token> tokens_;
+  std::map<size_t, Replacement> replacements_;  // By offset.
+  std::map<ExpressionPtr, int> literal_locations_;
+  std::set<VariableId> read_variables_;
+  std::set<catalog::ObjectId> constraint_ids_;
+};
+
+}  // namespace kintsugi::sql

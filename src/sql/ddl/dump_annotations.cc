@@ -1,0 +1,136 @@
+#include "sql/ddl/dump_annotations.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
+#include "types/io.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+constexpr std::string_view kPrefix = "n_distinct=0 /* kintsugi:";
+
+using Fields = std::map<std::string, std::string>;
+
+// Removes the field, and returns its value or else an empty string.
+std::string TakeText(Fields* fields, const std::string& key) {
+  const Fields::node_type field = fields->extract(key);
+  return field.empty() ? "" : field.mapped();
+}
+
+Result<uint32_t> TakeNumber(Fields* fields, const std::string& key) {
+  const std::string text = TakeText(fields, key);
+  if (uint32_t number = 0; absl::SimpleAtoi(text, &number)) return number;
+  return MakeError(sqlstate::kInvalidParameterValue,
+                   "invalid value for \"{}\" in a kintsugi comment: \"{}\"", key, text);
+}
+
+Status ApplyDistributionFields(Editor& editor, catalog::Table* table,
+                               const std::string& column_name, Fields* fields) {
+  DistributionRequest request{.distribution_type = TakeText(fields, "distribution")};
+  if (request.distribution_type != "reference") {
+    request.column_name = column_name;
+    ASSIGN_OR_RETURN(request.shard_count, TakeNumber(fields, "shard_count"));
+    if (fields->contains("group")) {
+      request.colocate_with = "none";
+      ASSIGN_OR_RETURN(request.dumped_group_id, TakeNumber(fields, "group"));
+    }
+  }
+  return DistributeTable(editor, request, table);
+}
+
+Status ApplyExpiryFields(catalog::Table* table, const std::string& column_name, Fields* fields) {
+  catalog::PendingExpiry& pending = *table->mutable_pending_expiry();
+  ASSIGN_OR_RETURN(const catalog::Column* column, ResolveColumn(table, column_name));
+  pending.mutable_expiry()->set_column_id(column->id());
+  ASSIGN_OR_RETURN(*pending.mutable_expiry()->mutable_age(),
+                   ParseExpiryAge(TakeText(fields, "expire_after")));
+  ASSIGN_OR_RETURN(const uint32_t count, TakeNumber(fields, "foreign_key_count"));
+  pending.set_foreign_key_count(count);
+  return {};
+}
+
+uint32_t CountReferencingKeys(const catalog::CatalogData& catalog, TableId table_id) {
+  uint32_t count = 0;
+  for (const catalog::Table& table : catalog.tables()) {
+    for (const catalog::Constraint& constraint : table.constraints()) {
+      if (constraint.referenced_table_id() == table_id) ++count;
+    }
+  }
+  return count;
+}
+
+}  // namespace
+
+std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog::Table& table,
+                                 const catalog::Column& column) {
+  std::string fields;
+  if (table.kind() == catalog::TABLE_REFERENCE && column.id() == table.columns(0).id()) {
+    fields = " distribution=reference";
+  } else if (column.id() == table.distribution_column_id()) {
+    const catalog::ColocationGroup& group = *catalog.FindGroup(table.colocation_id());
+    fields = fmt::format(" distribution=hash shard_count={}", group.shard_count());
+    if (!group.is_default()) {
+      fields += fmt::format(" group={}", group.dumped_id() != 0 ? group.dumped_id() : group.id());
+    }
+  }
+  const catalog::Expiry& expiry =
+      table.has_expiry() ? table.expiry() : table.pending_expiry().expiry();
+  if (column.id() == expiry.column_id()) {
+    fields +=
+        fmt::format(" expire_after={} foreign_key_count={}",
+                    types::FormatText(types::oid::kInterval, types::ValueView::Text(expiry.age()),
+                                      {.interval_style = types::IntervalStyle::kIso8601}),
+                    table.has_expiry() ? catalog.GetReferencingConstraints(table.id()).size()
+                                       : table.pending_expiry().foreign_key_count());
+  }
+  return fields.empty() ? "" : fmt::format("{}{} */", kPrefix, fields);
+}
+
+Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
+  const pg_query::AlterTableStmt& alteration = statement.node->alter_table_stmt();
+  for (const pg_query::Node& node : alteration.cmds()) {
+    const pg_query::AlterTableCmd& command = node.alter_table_cmd();
+    if (command.subtype() != pg_query::AT_SetOptions) continue;
+    std::string_view text = *statement.query;
+    text.remove_prefix(command.def().list().items(0).def_elem().location());
+    if (!text.starts_with(kPrefix)) continue;
+    text.remove_prefix(kPrefix.size());
+    Fields fields;
+    const std::vector<std::string> items =
+        absl::StrSplit(std::string(text.substr(0, text.find("*/"))), ' ', absl::SkipEmpty());
+    for (const std::string& item : items) {
+      fields.insert(
+          std::pair<std::string, std::string>(absl::StrSplit(item, absl::MaxSplits('=', 1))));
+    }
+    ASSIGN_OR_RETURN(catalog::Table * table, editor.ResolveOwnedTable(alteration.relation()));
+    if (fields.contains("distribution")) {
+      RETURN_IF_ERROR(ApplyDistributionFields(editor, table, command.name(), &fields));
+    }
+    if (fields.contains("expire_after"))
+      RETURN_IF_ERROR(ApplyExpiryFields(table, command.name(), &fields));
+    if (!fields.empty()) {
+      return MakeError(sqlstate::kInvalidParameterValue,
+                       "unrecognized field \"{}\" in a kintsugi comment", fields.begin()->first);
+    }
+  }
+  return {};
+}
+
+void ActivatePendingExpiries(catalog::CatalogData* catalog) {
+  for (catalog::Table& table : *catalog->mutable_tables()) {
+    if (!table.has_pending_expiry()) continue;
+    if (!table.has_expiry() &&
+        CountReferencingKeys(*catalog, table.id()) >= table.pending_expiry().foreign_key_count()) {
+      *table.mutable_expiry() = table.pending_expiry().expiry();
+      if (!CheckExpiry(table).ok()) table.clear_expiry();
+    }
+    if (table.has_expiry()) table.clear_pending_expiry();
+  }
+}
+
+}  // namespace kintsugi::sql::ddl

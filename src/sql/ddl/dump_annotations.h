@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/catalog.h"
+#include "sql/ddl/editor.h"
+
+// A table's distribution and expiry in a dump. pg_dump copies pg_attribute.attoptions verbatim into
+//
+//   ALTER TABLE ONLY t ALTER COLUMN c SET (n_distinct=0 /* kintsugi: key=value key=value */);
+//
+// before the table's rows. PostgreSQL sets an option to its default, and Kintsugi reads the
+// comment.
+namespace kintsugi::sql::ddl {
+
+// Returns the element of attoptions, or an empty string if the column needs none.
+std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog::Table& table,
+                                 const catalog::Column& column);
+
+// `statement` is an ALTER TABLE that has just been applied.
+Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement);
+
+// Rows must not expire while a restore has yet to add the foreign keys that reference them.
+void ActivatePendingExpiries(catalog::CatalogData* catalog);
+
+}  // namespace kintsugi::sql::ddl
