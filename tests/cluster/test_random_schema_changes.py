@@ -27,12 +27,15 @@ SCHEMA_CHANGES = {
     "ALTER TABLE {table} ALTER {column} SET NOT NULL": 1,
     "ALTER TABLE {table} ALTER {column} DROP NOT NULL": 1,
     "ALTER TABLE {table} ALTER {column} TYPE bigint": 1,
+    "ALTER TABLE {table} ALTER {column} TYPE int USING ({column} + {value}) % 6": 1,
     "ALTER TABLE {table} ADD CONSTRAINT {name} CHECK ({column} <> {value})": 2,
     "ALTER TABLE {table} ADD CONSTRAINT {name} PRIMARY KEY (id)": 2,
     "ALTER TABLE {table} ADD CONSTRAINT {name} PRIMARY KEY ({column}, id)": 1,
     "ALTER TABLE {table} ADD CONSTRAINT {name} UNIQUE (id, {column})": 2,
     "ALTER TABLE {table} ADD CONSTRAINT {name} FOREIGN KEY ({key}) REFERENCES {other_table} (id) "
-    "ON DELETE {action} ON UPDATE {other_action}": 10,
+    "ON DELETE {action} ON UPDATE {other_action}": 8,
+    "ALTER TABLE {table} ADD CONSTRAINT {name} FOREIGN KEY ({key}) REFERENCES {other_table} (id) "
+    "ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED": 3,
     "ALTER TABLE {table} ADD CONSTRAINT {name} FOREIGN KEY (id, {column}) "
     "REFERENCES {other_table} (id, a) ON DELETE {action} ON UPDATE {other_action}": 4,
     "ALTER TABLE {table} DROP CONSTRAINT IF EXISTS {name} CASCADE": 4,
@@ -60,8 +63,28 @@ def generate_statement(generator, templates):
                               for name, values in choices.items() for prefix in ("", "other_")})
 
 
+def generate_mixed_transaction(generator):
+    statements = [generate_statement(generator, generator.choice([WRITES, SCHEMA_CHANGES]))
+                  for _ in range(generator.choice([2, 4, 12, 20]))]
+    for command in ("ROLLBACK TO s", "SAVEPOINT s"):
+        statements.insert(generator.randrange(len(statements)), command)
+    return statements
+
+
+def remove_failing_statements(postgres, statements):
+    """A long transaction would rarely succeed otherwise. It keeps the last statement."""
+    while True:
+        ran, sqlstate = run_until_failure(postgres, statements[:-1])
+        postgres.execute("ROLLBACK")
+        if sqlstate is None:
+            return statements
+        statements = ran[:-1] + statements[len(ran):]
+
+
 def generate_transaction(generator):
-    templates = generator.choice([WRITES, WRITES, SCHEMA_CHANGES, {**WRITES, **SCHEMA_CHANGES}])
+    if generator.random() < 0.25:
+        return generate_mixed_transaction(generator)
+    templates = generator.choice([WRITES, WRITES, SCHEMA_CHANGES])
     return [generate_statement(generator, templates)
             for _ in range(generator.choice([1, 1, 2, 4]))]
 
@@ -83,9 +106,15 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
             psycopg.connect(postgres_url, autocommit=True, prepare_threshold=None) as postgres:
         kintsugi.execute("SET statement_timeout = '20s'")
         postgres.execute(POSTGRES_DISTRIBUTION_FUNCTIONS)
-        for _ in range(900):
-            statements, expected = run_until_failure(
+        for _ in range(600):
+            statements = remove_failing_statements(
                 postgres, ["BEGIN", *generate_transaction(generator)])
+            statements, expected = run_until_failure(postgres, statements)
+            # PostgreSQL alters no table that has deferred checks.
+            if expected == "55006":
+                postgres.execute("ROLLBACK")
+                continue
+            expected = expected or get_sqlstate(postgres, "SET CONSTRAINTS ALL IMMEDIATE")
             ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"])
             if actual is not None:
                 kintsugi.execute("ROLLBACK")

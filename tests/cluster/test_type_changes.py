@@ -2,7 +2,7 @@
 
 import pytest
 
-from schema_scripts import compare_script, drop_all_objects, get_sqlstate
+from schema_scripts import TABLE_KINDS, compare_script, drop_all_objects, get_sqlstate
 
 SCRIPT = """
     SET TimeZone = 'UTC';
@@ -41,14 +41,13 @@ SCRIPT = """
 """
 
 
-@pytest.mark.parametrize("kind", ["plain", "distributed"])
+@pytest.mark.parametrize("kind", TABLE_KINDS)
 def test_conversions_match_postgresql(module_cluster, postgres_url, kind):
     drop_all_objects(module_cluster)
     compare_script(module_cluster, postgres_url, SCRIPT, kind)
 
 
 @pytest.mark.parametrize("setup, change", [
-    ("SELECT create_reference_table('t')", "a TYPE int USING length(a)"),
     ("SELECT create_distributed_table('t', 'a')", "a TYPE text USING upper(a)"),
     ("SET TimeZone = 'Asia/Tokyo'", "b TYPE timestamptz"),
     ("", "a TYPE timestamp USING now()"),

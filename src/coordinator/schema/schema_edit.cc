@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "common/probe.h"
-
 namespace kintsugi::coordinator {
 
 Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
                                                std::vector<AllocatedIds>* ids) const {
   catalog::CatalogData& data = draft->catalog;
   const AllocatedIds counters{data.last_object_id(), data.last_colocation_id()};
-  const bool is_pinned = pinned_ids->has_value() && KINTSUGI_SAFETY_RULE("staged_ids_pinned");
+  const bool is_pinned = pinned_ids->has_value();
   AllocatedIds& allocated = ids->emplace_back(is_pinned ? **pinned_ids : counters);
   data.set_last_object_id(allocated.previous_object_id);
   data.set_last_colocation_id(allocated.previous_colocation_id);
@@ -32,6 +30,10 @@ Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
   data.set_last_object_id(std::max(data.last_object_id(), counters.previous_object_id));
   data.set_last_colocation_id(std::max(data.last_colocation_id(), counters.previous_colocation_id));
   sql::ddl::SortById(data.mutable_tables());
+  for (catalog::Table& table : *data.mutable_tables()) {
+    sql::ddl::SortById(table.mutable_indexes());
+    sql::ddl::SortById(table.mutable_constraints());
+  }
   sql::ddl::SortById(data.mutable_sequences());
   sql::ddl::SortById(data.mutable_roles());
   sql::ddl::SortById(data.mutable_groups());

@@ -54,6 +54,10 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
   CO_RETURN_IF_ERROR(Rebase());
   Admission admission{.needs_recompilation = true};
   if (is_stale()) co_return admission;
+  if (const TableId table_id = catalog_version ? FindTableToCopy(plan) : 0) {
+    CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
+    co_return admission;
+  }
   if (UsesTruncatedTable(plan)) {
     admission.preceding_plans = ReplaceTruncations();
     co_return admission;
@@ -161,10 +165,9 @@ Task<Status> SchemaTransaction::Implementation::PrepareShardTables(const sql::Pl
   if (needs_removals) CO_RETURN_IF_ERROR(co_await ApplyRemovals());
   if (GetState().edited_catalog == nullptr) co_return Status();
 
-  if (std::exchange(writable_version_, GetCatalog()->version()) != GetCatalog()->version()) {
-    writable_table_ids_.clear();
-  }
-  std::erase_if(table_ids, [this](TableId id) { return writable_table_ids_.contains(id); });
+  const uint64_t version = GetState().edited_catalog->result->version();
+  if (std::exchange(writable_version_, version) != version) writable_table_ids_.clear();
+  std::erase_if(table_ids, [this](TableId id) { return IsKnownWritable(id); });
   if (table_ids.empty()) co_return Status();
   const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
   std::erase_if(table_ids, [&](TableId id) {
@@ -178,6 +181,11 @@ Task<Status> SchemaTransaction::Implementation::PrepareShardTables(const sql::Pl
   CO_RETURN_IF_ERROR(co_await StageTables(table_ids, written_ids));
   writable_table_ids_.insert(written_ids.begin(), written_ids.end());
   co_return Status();
+}
+
+bool SchemaTransaction::Implementation::IsKnownWritable(TableId table_id) const {
+  return writable_version_ == GetState().edited_catalog->result->version() &&
+         writable_table_ids_.contains(table_id);
 }
 
 Task<Status> SchemaTransaction::Implementation::StageTables(std::set<TableId> table_ids,
@@ -213,8 +221,7 @@ Task<Status> SchemaTransaction::Implementation::SkipWorkIfEmpty(TableId table_id
   // The table must keep its id, and stay empty.
   const std::string name = GetCatalog()->FindTable(table_id)->name();
   const std::set<TableId> table_ids = {table_id};
-  Task<Status> pinning = StageTables({}, {});
-  CO_RETURN_IF_ERROR(co_await pinning);
+  CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::Table* table = GetCatalog()->FindTable(name);
   if (table == nullptr || table->id() != table_id) co_return MakeConcurrentSchemaChangeError();
   CO_RETURN_IF_ERROR(co_await stage_.LockTables(table_ids));

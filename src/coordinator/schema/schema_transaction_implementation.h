@@ -83,18 +83,33 @@ class SchemaTransaction::Implementation {
   // Whether a read finds the table's rows on shards in their private shape.
   bool IsReadable(TableId table_id, const catalog::Catalog& stored_catalog) const;
   Task<Status> PrepareShardTables(const sql::Plan& plan, bool uses_transaction_snapshot);
-  // Also pins the edits' ids if `table_ids` is empty.
+  bool IsKnownWritable(TableId table_id) const;
+  // Reserves the ids that the edits have drawn.
+  Task<Status> PinIds() { return StageTables({}, {}); }
   Task<Status> StageTables(std::set<TableId> table_ids, std::set<TableId> written_table_ids);
   // Drops the draft's work on the table's rows if it has none, since later rows need no such work.
   Task<Status> SkipWorkIfEmpty(TableId table_id);
   Task<Status> PrepareShardWrites(std::set<TableId> table_ids);
+
+  // schema_transaction_copies.cc.
+  bool NeedsCopy(TableId table_id, const catalog::Catalog& stored_catalog) const;
+  // Returns a table that must be copied before the plan runs, or zero.
+  TableId FindTableToCopy(const sql::Plan& plan) const;
+  // Returns a table whose values the commit's migration cannot convert, or zero.
+  TableId FindUnmigratableTable() const;
+  Task<Status> CopyTable(TableId table_id);
+  Task<Status> CopyShardRows(ColocationId source_group_id, catalog::Table target,
+                             std::string query);
+  Status AddReferenceRows(const catalog::Table& table, std::string_view rows);
 
   // schema_transaction_references.cc.
   void RebaseReferences();
   Task<Status> PrepareReferenceTables(std::set<TableId> table_ids, bool needs_locks);
   Task<Status> LockReferenceTables(std::set<TableId> table_ids);
   bool NeedsPadding(const catalog::Table& table) const;
-  Status PadReferenceRows(const catalog::Table& table);
+  ReferenceSnapshotPtr GetReferences();
+  // `change` upserts all rows of the table, with a value for each column id.
+  Status AddPaddedRows(const catalog::Table& table, std::string change);
   Task<Result<ReferenceWorkspace::Outcome>> RunInWorkspace(TableId table_id,
                                                            rpc::Statement statement);
   Status AddEffect(ReferenceEffect effect, State state);

@@ -107,13 +107,15 @@ Task<Status> SchemaTransaction::Implementation::PrepareReferenceTables(std::set<
     if (GetState().written_shard_table_ids.contains(id) ||
         !sql::ddl::HasSameStorage(is_moved ? *old_table : *table, *table,
                                   GetState().edited_catalog->draft)) {
-      co_return sql::ddl::MakeUnusableTableError(*table);
+      co_return sql::ddl::MakeUnusableTableError(*table, edited->draft);
     }
     if (!NeedsPadding(*table)) continue;
     CO_RETURN_IF_ERROR(co_await LockReferenceTables(ids));
     const catalog::CatalogPtr catalog = GetCatalog();
     if (catalog->FindTable(id) == nullptr) co_return MakeConcurrentSchemaChangeError();
-    CO_RETURN_IF_ERROR(PadReferenceRows(*catalog->FindTable(id)));
+    std::string change;
+    AppendPaddedRows(*catalog->FindTable(id), *GetReferences(), &change);
+    CO_RETURN_IF_ERROR(AddPaddedRows(*catalog->FindTable(id), std::move(change)));
   }
   co_return Status();
 }
@@ -142,26 +144,29 @@ bool SchemaTransaction::Implementation::NeedsPadding(const catalog::Table& table
   return sql::ddl::HasNewInitialValues(padded_table, table);
 }
 
-Status SchemaTransaction::Implementation::PadReferenceRows(const catalog::Table& table) {
+ReferenceSnapshotPtr SchemaTransaction::Implementation::GetReferences() {
+  RebaseReferences();
+  return GetState().references != nullptr ? GetState().references
+                                          : service_.metadata().snapshot()->references;
+}
+
+Status SchemaTransaction::Implementation::AddPaddedRows(const catalog::Table& table,
+                                                        std::string change) {
+  const ReferenceSnapshotPtr references = GetReferences();
   State state = GetState();
-  if (state.references == nullptr) {
-    state.references = state.base_references = service_.metadata().snapshot()->references;
-  }
-  ReferenceEffect effect{.table_ids = {table.id()}};
-  AppendPaddedRows(table, *state.references, &effect.change);
-  state.references = state.references->Apply(effect.change);
+  state.base_references = service_.metadata().snapshot()->references;
+  ReferenceEffect effect{.change = std::move(change), .table_ids = {table.id()}};
+  state.references = references->Apply(effect.change);
   state.padded_column_ids[table.id()] = table.last_column_id();
   return AddEffect(std::move(effect), std::move(state));
 }
 
 Task<Result<ReferenceWorkspace::Outcome>> SchemaTransaction::Implementation::RunInWorkspace(
     TableId table_id, rpc::Statement statement) {
-  RebaseReferences();
   const catalog::CatalogPtr catalog = GetCatalog();
   KINTSUGI_CHECK(catalog->FindTable(table_id) != nullptr);
   const TableId workspace_id = *FindConnectedReferenceTables(*catalog, table_id).begin();
-  ReferenceSnapshotPtr references = GetState().references;
-  if (references == nullptr) references = service_.metadata().snapshot()->references;
+  const ReferenceSnapshotPtr references = GetReferences();
   std::shared_ptr<ReferenceWorkspace> workspace = service_.TakeWorkspace(workspace_id);
   const auto outcome =
       std::make_shared<Result<ReferenceWorkspace::Outcome>>(ReferenceWorkspace::Outcome());

@@ -11,24 +11,11 @@
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/staged_tables.h"
+#include "sql/ddl/table_copy.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
-
-// The new table's columns over a row of the old one, whose columns have the prefix `prefix`.
-std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId last_old_column_id,
-                             std::string_view prefix) {
-  std::vector<std::string> columns;
-  for (const catalog::Column& column : new_table.columns()) {
-    const std::string name = catalog::GetPhysicalColumnName(column.id());
-    const std::string value =
-        column.id() <= last_old_column_id
-            ? std::string(prefix) + name
-            : types::RenderLiteral(GetInitialValue(column)) + RenderCollation(column.type_oid());
-    columns.push_back(fmt::format("{} AS {}", value, name));
-  }
-  return Join(columns);
-}
 
 class ChangePlanner {
  public:
@@ -106,21 +93,10 @@ class ChangePlanner {
     });
   }
 
-  std::string RenderConvertedRows(const catalog::Table& table) const {
-    // A conversion may read dropped columns.
-    catalog::Table source_table = GetOldTable(table);
-    const catalog::ColumnId last_column_id = source_table.last_column_id();
-    for (const catalog::Column& column : table.columns()) {
-      if (column.id() > last_column_id) *source_table.add_columns() = column;
-    }
-    return fmt::format("(SELECT {} FROM (SELECT {} FROM {}))",
-                       RenderConvertedColumns(table, draft_.conversions),
-                       RenderProjection(source_table, last_column_id, ""),
-                       catalog::GetPhysicalTableName(table.id()));
-  }
-
   std::string RenderOldRows(const catalog::Table& table) const {
-    if (IsRewritten(table)) return RenderConvertedRows(table);
+    if (IsRewritten(table)) {
+      return "(" + RenderConvertedRows(GetOldTable(table), table, draft_.conversions) + ")";
+    }
     return fmt::format("(SELECT {} FROM {})",
                        RenderProjection(table, GetOldTable(table).last_column_id(), ""),
                        catalog::GetPhysicalTableName(table.id()));
@@ -150,14 +126,18 @@ class ChangePlanner {
                        RenderProjection(table, GetOldTable(table).last_column_id(), row));
   }
 
+  std::string RenderConflictError(const catalog::Table& table) const {
+    return RenderRaise(
+        {.sqlstate = std::string(sqlstate::kSerializationFailure),
+         .message = fmt::format(
+             "could not serialize access due to a concurrent schema change of table \"{}\"",
+             GetOldTable(table).name())});
+  }
+
   // `violation` is over "r", which is `relation`. Without one, every row is refused.
   SchemaObject MakeGuard(std::string name, const catalog::Table& table, std::string_view event,
                          const std::string& relation, const std::string& violation) const {
-    std::string sql =
-        "SELECT " + RenderRaise({.sqlstate = std::string(sqlstate::kSerializationFailure),
-                                 .message = fmt::format("could not serialize access due to a "
-                                                        "concurrent schema change of table \"{}\"",
-                                                        GetOldTable(table).name())});
+    std::string sql = "SELECT " + RenderConflictError(table);
     if (!violation.empty()) sql += fmt::format(" FROM {} AS r WHERE {}", relation, violation);
     return MakeTrigger(std::move(name), table.id(), fmt::format("AFTER {}", event), {sql});
   }
@@ -241,17 +221,12 @@ class ChangePlanner {
                                                      move.staged_table_name)});
   }
 
-  void RequireNoRows(const catalog::Table& table, const std::string& construct) {
-    AddRowRule(table, "1", RenderRaise(MakeUnsupportedError(construct).error()));
-  }
-
   // The migration must not fail on any row, so every conversion is evaluated first.
   void PlanConversions(const catalog::Table& table) {
     const auto& conversions = draft_.conversions.at(table.id());
     if (!IsWritable(table) || conversions.rbegin()->first > GetOldTable(table).last_column_id()) {
-      return RequireNoRows(table,
-                           "converting stored values of a reference table, or in the transaction "
-                           "that adds their column or distributes their table");
+      // The transaction would have copied this table, had it not been empty then.
+      return AddRowRule(table, "1", RenderConflictError(table));
     }
     const std::string types = Join(RenderColumns(GetColumnIds(table), "typeof("), "), ");
     AddRowRule(table, fmt::format("'' IN ({}))", types), "1");
@@ -259,9 +234,8 @@ class ChangePlanner {
 
   void PlanTable(const catalog::Table& table) {
     const catalog::Table& old_table = GetOldTable(table);
-    if (const auto construct = draft_.required_empty_tables.find(table.id());
-        construct != draft_.required_empty_tables.end()) {
-      RequireNoRows(table, construct->second + " to a table with rows");
+    if (draft_.required_empty_tables.contains(table.id())) {
+      AddRowRule(table, "1", RenderRaise(MakeUnusableTableError(table, draft_).error()));
     }
     if (IsRewritten(table)) PlanConversions(table);
     for (const catalog::Column& column : table.columns()) {

@@ -83,6 +83,20 @@ Key RenderColumns(ColumnIdSpan column_ids, std::string_view prefix) {
   return key;
 }
 
+std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId last_old_column_id,
+                             std::string_view prefix) {
+  std::vector<std::string> columns;
+  for (const catalog::Column& column : new_table.columns()) {
+    const std::string name = catalog::GetPhysicalColumnName(column.id());
+    const std::string value =
+        column.id() <= last_old_column_id
+            ? std::string(prefix) + name
+            : types::RenderLiteral(GetInitialValue(column)) + RenderCollation(column.type_oid());
+    columns.push_back(fmt::format("{} AS {}", value, name));
+  }
+  return Join(columns);
+}
+
 Key RenderParameters(size_t count, size_t first) {
   Key key;
   for (size_t i = 0; i < count; ++i) key.push_back(fmt::format("?{}", first + i));

@@ -38,6 +38,9 @@ std::vector<catalog::ColumnId> GetPrimaryKeyColumnIds(const catalog::Table& tabl
 
 // <prefix>c<id> for each column.
 Key RenderColumns(ColumnIdSpan column_ids, std::string_view prefix = "");
+// The new table's columns over a row of the old one, whose columns have the prefix `prefix`.
+std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId last_old_column_id,
+                             std::string_view prefix);
 // ?<first>, ?<first + 1>, ...
 Key RenderParameters(size_t count, size_t first = 1);
 

@@ -38,8 +38,8 @@ void KeepDroppedColumns(const catalog::Table& stored_table, catalog::Table* tabl
     catalog::Column& column = *table->add_columns() = stored_column;
     column.clear_name();
     column.clear_is_not_null();
+    SortById(table->mutable_columns());
   }
-  SortById(table->mutable_columns());
 }
 
 // A new index is built at the commit. Until then, only its uniqueness matters, and only to writes.
@@ -60,9 +60,9 @@ void StageIndexes(const catalog::Table& stored_table, bool is_written, catalog::
   for (const catalog::Index& index : stored_table.indexes()) {
     if (catalog::FindIndex(*table, index.id()) == nullptr && DescribeIndexRules(index).empty()) {
       (*table->add_indexes() = index).clear_has_uniqueness_trigger();
+      SortById(table->mutable_indexes());
     }
   }
-  SortById(table->mutable_indexes());
 }
 
 Result<catalog::Table> StageTable(const StagingRequest& request, TableId id, bool is_written) {
@@ -76,7 +76,7 @@ Result<catalog::Table> StageTable(const StagingRequest& request, TableId id, boo
   }
   const bool is_empty = request.is_empty(id);
   if (!is_empty && !HasSameStorage(*stored_table, *private_table, request.draft)) {
-    return MakeUnusableTableError(*private_table);
+    return MakeUnusableTableError(*private_table, request.draft);
   }
   catalog::Table table = *private_table;
   if (table.kind() == catalog::TABLE_REFERENCE) return table;
@@ -152,13 +152,13 @@ bool HasSameStorage(const catalog::Table& old_table, const catalog::Table& new_t
          !draft.conversions.contains(new_table.id());
 }
 
-Status MakeUnusableTableError(const catalog::Table& table) {
-  return AddErrorDetail(
-      MakeUnsupportedError(fmt::format(
-          "using table \"{}\" in the transaction that moves or rewrites its rows", table.name())),
-      "The transaction has distributed the table, or changed its primary key or a column's stored "
-      "values. This also prevents writes to the tables that foreign keys connect to it.",
-      "Commit that change first.");
+Status MakeUnusableTableError(const catalog::Table& table, const Draft& draft) {
+  const auto construct = draft.required_empty_tables.find(table.id());
+  if (construct != draft.required_empty_tables.end()) {
+    return MakeUnsupportedError(construct->second + " to a table with rows");
+  }
+  return MakeUnsupportedError(fmt::format(
+      "this use of table \"{}\" in the transaction that moves or rewrites its rows", table.name()));
 }
 
 Result<std::vector<catalog::Table>> PlanStaging(const StagingRequest& request) {

@@ -38,7 +38,7 @@ std::set<TableId> FindInteractingTables(const catalog::Catalog& catalog,
 bool HasSameStorage(const catalog::Table& old_table, const catalog::Table& new_table,
                     const Draft& draft);
 
-Status MakeUnusableTableError(const catalog::Table& table);
+Status MakeUnusableTableError(const catalog::Table& table, const Draft& draft);
 
 struct StagingRequest {
   const catalog::Catalog& stored_catalog;

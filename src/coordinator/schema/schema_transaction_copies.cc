@@ -1,0 +1,225 @@
+// Copies the tables whose stored rows do not fit their private definitions: see
+// sql/ddl/table_copy.h.
+
+#include <map>
+#include <utility>
+
+#include "common/probe.h"
+#include "coordinator/reference/rows.h"
+#include "coordinator/schema/schema_transaction_implementation.h"
+#include "io/long_work.h"
+#include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/staged_tables.h"
+#include "sql/ddl/table_copy.h"
+#include "sql/ddl/unique_violation.h"
+#include "types/hash.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+namespace ddl = sql::ddl;
+
+Task<Status> WriteShard(SessionShards* shards, ShardId shard_id, rpc::Statement statement) {
+  const Result<std::string> rows =
+      co_await shards->WriteInTransaction(shard_id, std::move(statement), std::nullopt);
+  co_return rows.status();
+}
+
+// `query` has the columns of `table`.
+std::string RenderInsert(const catalog::Table& table, const std::string& query) {
+  const bool has_row_id = catalog::FindPrimaryKey(table) == nullptr;
+  return fmt::format("INSERT INTO {0} ({1}{2}) SELECT {1}{3} FROM ({4})",
+                     catalog::GetPhysicalTableName(table.id()),
+                     ddl::Join(ddl::RenderColumns(ddl::GetColumnIds(table))),
+                     has_row_id ? ", rowid" : "", has_row_id ? ", kintsugi_next_row_id()" : "",
+                     query);
+}
+
+// `rows` have a value for each column id.
+Result<std::map<ShardId, rpc::Statement>> PartitionRows(const catalog::Table& table,
+                                                        const metadata::Group& group,
+                                                        std::string_view rows) {
+  const size_t column_count = table.last_column_id();
+  const catalog::Column& key = *catalog::FindColumn(table, table.distribution_column_id());
+  rpc::Statement insert;
+  insert.set_sql(RenderInsert(table, "SELECT * FROM " + sql::RenderRowSet(-1, column_count)));
+  insert.add_inputs()->set_column_count(column_count);
+  std::map<ShardId, rpc::Statement> inserts;
+  for (types::RowReader reader(rows); !reader.at_end();) {
+    ASSIGN_OR_RETURN(const std::string_view values, ReadEncodedValues(reader, column_count));
+    const ShardId id =
+        group.GetShardId(types::HashValue(key.type_oid(), GetColumn(values, key.id())));
+    rpc::RowSet& input = *inserts.try_emplace(id, insert).first->second.mutable_inputs(0);
+    input.mutable_rows()->append(values);
+    input.set_row_count(input.row_count() + 1);
+  }
+  return inserts;
+}
+
+Task<Result<std::string>> ConvertReferenceRows(EventLoop& loop, const catalog::Table& table,
+                                               ReferenceSnapshotPtr references,
+                                               const ddl::Conversions& conversions) {
+  const std::string sql = ddl::RenderAllColumnIds(
+      table, fmt::format("SELECT {} FROM {}", ddl::RenderConvertedColumns(table, conversions),
+                         sql::RenderRowSet(-1, table.last_column_id())));
+  const auto rows = std::make_shared<std::string>();
+  auto work = [table, references, sql, rows]() -> Status {
+    rpc::Statement statement;
+    statement.set_sql(sql);
+    *statement.add_inputs() = ExportRows(table, *references);
+    ASSIGN_OR_RETURN(const auto database, storage::Database::OpenLocal());
+    storage::ExecuteResult result = database->Execute(statement);
+    *rows = std::move(result.rows);
+    return result.status;
+  };
+  Task<Status> conversion = RunLongWork(loop, std::move(work));
+  CO_RETURN_IF_ERROR(co_await conversion);
+  co_return std::move(*rows);
+}
+
+}  // namespace
+
+bool SchemaTransaction::Implementation::NeedsCopy(TableId table_id,
+                                                  const catalog::Catalog& stored_catalog) const {
+  const EditedCatalog& edited = *GetState().edited_catalog;
+  const catalog::Table* table = edited.result->FindTable(table_id);
+  const catalog::Table* stored_table = stored_catalog.FindTable(table_id);
+  return table != nullptr && !IsEmpty(table_id) &&
+         !ddl::HasSameStorage(stored_table != nullptr ? *stored_table : *table, *table,
+                              edited.draft);
+}
+
+TableId SchemaTransaction::Implementation::FindTableToCopy(const sql::Plan& plan) const {
+  if (GetState().edited_catalog == nullptr) return 0;
+  std::set<TableId> table_ids;
+  for (const sql::TableAccess& access : plan.tables) {
+    if (!IsKnownWritable(access.table_id)) table_ids.insert(access.table_id);
+  }
+  if (table_ids.empty()) return 0;
+  const EditedCatalog& edited = *GetState().edited_catalog;
+  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+  const auto is_ready = [&](TableId id) {
+    return IsReadable(id, *stored_catalog) && !NeedsCopy(id, *stored_catalog);
+  };
+  if (UsesTruncatedTable(plan)) {
+    table_ids.insert(edited.draft.truncated_table_ids.begin(),
+                     edited.draft.truncated_table_ids.end());
+  } else if (std::ranges::none_of(plan.steps, &sql::Step::IsWrite) &&
+             std::ranges::all_of(table_ids, is_ready)) {
+    return 0;
+  }
+  for (const TableId id : ddl::FindConnectedTables(*stored_catalog, *edited.result, table_ids)) {
+    if (NeedsCopy(id, *stored_catalog)) return id;
+  }
+  return 0;
+}
+
+TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
+  const EditedCatalog& edited = *GetState().edited_catalog;
+  for (const auto& [id, columns] : edited.draft.conversions) {
+    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+    if (!NeedsCopy(id, *stored_catalog)) continue;
+    const catalog::Table& table = *edited.result->FindTable(id);
+    if (table.kind() == catalog::TABLE_REFERENCE) return id;
+    const catalog::Table& stored_table = *stored_catalog->FindTable(id);
+    // A conversion may read a column that has been added and dropped since.
+    const catalog::ColumnId stored_id = stored_table.last_column_id();
+    const auto added_count = std::ranges::count_if(table.columns(), [&](const auto& column) { return column.id() > stored_id; });
+    if (table.kind() != stored_table.kind() || columns.rbegin()->first > stored_id ||
+        stored_id + added_count != table.last_column_id()) {
+      return id;
+    }
+  }
+  return 0;
+}
+
+Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
+  KINTSUGI_PROBE("schema.table_copied");
+  // The copy's foreign keys have other ids than the removals.
+  CO_RETURN_IF_ERROR(co_await ApplyRemovals());
+  const catalog::CatalogPtr old_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+  const std::set<TableId> table_ids = {table_id};
+  CO_RETURN_IF_ERROR(
+      co_await stage_.LockTables(ddl::FindInteractingTables(*old_catalog, table_ids)));
+  CO_RETURN_IF_ERROR(co_await PinIds());
+  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+  if (!NeedsCopy(table_id, *stored_catalog)) co_return Status();
+  const std::shared_ptr<const EditedCatalog> edited = GetState().edited_catalog;
+  const catalog::Table& table = *edited->result->FindTable(table_id);
+  const bool is_truncated = edited->draft.truncated_table_ids.contains(table_id);
+  if (!is_truncated && edited->draft.required_empty_tables.contains(table_id)) {
+    co_return ddl::MakeUnusableTableError(table, edited->draft);
+  }
+  AdjustDraft(std::bind_front(ddl::RenumberTable, table_id));
+  if (is_truncated) co_return Status();
+  CO_RETURN_IF_ERROR(co_await PinIds());
+  const catalog::Table target = ddl::MakeCopyTarget(*GetCatalog()->FindTable(table.name()));
+
+  const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
+  if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
+      GetState().written_table_ids.contains(table_id)) {
+    CO_ASSIGN_OR_RETURN(const std::string rows,
+                        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(),
+                                                      edited->draft.conversions));
+    co_return AddReferenceRows(target, rows);
+  }
+  Task<Status> copy =
+      CopyShardRows(stored_table->colocation_id(), target,
+                    ddl::RenderConvertedRows(*stored_table, table, edited->draft.conversions));
+  const Status status = co_await copy;
+  co_return sql::TranslateUniqueViolation(ConvertStageError(status), *GetCatalog());
+}
+
+Task<Status> SchemaTransaction::Implementation::CopyShardRows(ColocationId source_group_id,
+                                                              catalog::Table target,
+                                                              std::string query) {
+  std::string rows;
+  if (source_group_id != target.colocation_id()) {
+    CO_RETURN_IF_ERROR(co_await interruption.Run(locks_.FenceGroup(source_group_id)));
+    rpc::Statement read;
+    read.set_sql(ddl::RenderAllColumnIds(target, query));
+    CO_ASSIGN_OR_RETURN(rows,
+                        co_await owner_.shards_->Read(metadata::kPlainShardId, std::move(read)));
+  }
+  if (target.kind() == catalog::TABLE_REFERENCE) co_return AddReferenceRows(target, rows);
+  const std::vector<catalog::Table> staged_tables = {target};
+  while (!stage_.GetLastColumnIds().contains(target.id())) {
+    CO_RETURN_IF_ERROR(Rebase());
+    CO_RETURN_IF_ERROR(co_await stage_.AdvanceStaging(GetState().edited_catalog, staged_tables,
+                                                      GetState().written_shard_table_ids));
+  }
+  CO_RETURN_IF_ERROR(Rebase());
+  State state = GetState();
+  state.written_shard_table_ids.insert(target.id());
+  SetState(std::move(state));
+  stage_.AddUsedTable(target.id());
+
+  std::map<ShardId, rpc::Statement> inserts;
+  const metadata::Group& group = *service_.metadata().snapshot()->FindGroup(target.colocation_id());
+  if (source_group_id != group.id) {
+    CO_ASSIGN_OR_RETURN(inserts, PartitionRows(target, group, rows));
+  } else {
+    for (const ShardId id : group.ListShardIds()) inserts[id].set_sql(RenderInsert(target, query));
+  }
+  std::vector<ShardId> shard_ids;
+  shard_ids.reserve(inserts.size());
+  for (const auto& entry : inserts) shard_ids.push_back(entry.first);
+  Task<Status> visit = service_.VisitShards(std::move(shard_ids), [&](ShardId id) {
+    return WriteShard(owner_.shards_, id, std::move(inserts[id]));
+  });
+  co_return co_await interruption.Run(std::move(visit));
+}
+
+Status SchemaTransaction::Implementation::AddReferenceRows(const catalog::Table& table,
+                                                           std::string_view rows) {
+  std::string change;
+  uint64_t row_id = 0;
+  for (types::RowReader reader(rows); !reader.at_end();) {
+    ASSIGN_OR_RETURN(const std::string_view values,
+                     ReadEncodedValues(reader, table.last_column_id()));
+    storage::AppendUpsertedRow({++row_id, values, table.id()}, &change);
+  }
+  return AddPaddedRows(table, std::move(change));
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,103 @@
+#include "sql/ddl/table_copy.h"
+
+#include <map>
+
+#include "sql/ddl/editor.h"
+#include "sql/ddl/shard_schema.h"
+#include "sql/ddl/sqlite_text.h"
+
+namespace kintsugi::sql::ddl {
+namespace {
+
+class IdMapping {
+ public:
+  IdMapping(TableId table_id, catalog::CatalogData* data) {
+    const auto add = [&](catalog::ObjectId id) {
+      data->set_last_object_id(new_ids_[id] = data->last_object_id() + 1);
+    };
+    add(table_id);
+    for (const catalog::Table& table : data->tables()) {
+      for (const catalog::Index& index : table.indexes()) {
+        if (table.id() == table_id) add(index.id());
+      }
+      for (const catalog::Constraint& constraint : table.constraints()) {
+        if (table.id() == table_id || constraint.referenced_table_id() == table_id)
+          add(constraint.id());
+      }
+    }
+  }
+
+  catalog::ObjectId Map(catalog::ObjectId id) const {
+    const auto found = new_ids_.find(id);
+    return found != new_ids_.end() ? found->second : id;
+  }
+
+  void ApplyTo(catalog::Table& table) const {
+    table.set_id(Map(table.id()));
+    for (catalog::Index& index : *table.mutable_indexes()) {
+      index.set_id(Map(index.id()));
+      index.set_constraint_id(Map(index.constraint_id()));
+    }
+    for (catalog::Constraint& constraint : *table.mutable_constraints()) {
+      constraint.set_id(Map(constraint.id()));
+      constraint.set_index_id(Map(constraint.index_id()));
+      constraint.set_referenced_table_id(Map(constraint.referenced_table_id()));
+    }
+    SortById(table.mutable_constraints());
+    if (!table.has_query()) return;
+    for (catalog::ViewSource& source : *table.mutable_query()->mutable_sources()) {
+      source.set_relation_id(Map(source.relation_id()));
+    }
+    for (uint32_t& id : *table.mutable_query()->mutable_constraint_ids()) id = Map(id);
+  }
+
+ private:
+  std::map<catalog::ObjectId, catalog::ObjectId> new_ids_;
+};
+
+}  // namespace
+
+void RenumberTable(TableId table_id, Draft* draft) {
+  const IdMapping mapping(table_id, &draft->catalog);
+  for (catalog::Table& table : *draft->catalog.mutable_tables()) {
+    if (table.id() == table_id) table.set_is_unwritten(true);
+    mapping.ApplyTo(table);
+  }
+  SortById(draft->catalog.mutable_tables());
+  for (catalog::Sequence& sequence : *draft->catalog.mutable_sequences()) {
+    sequence.set_owner_table_id(mapping.Map(sequence.owner_table_id()));
+  }
+  draft->conversions.erase(table_id);
+  draft->truncated_table_ids.erase(table_id);
+  draft->required_empty_tables.erase(table_id);
+}
+
+catalog::Table MakeCopyTarget(catalog::Table table) {
+  table.clear_constraints();
+  RemoveIf(table.mutable_indexes(),
+           [](const catalog::Index& index) { return !index.is_primary(); });
+  return table;
+}
+
+std::string RenderConvertedRows(const catalog::Table& stored_table, const catalog::Table& table,
+                                const Conversions& conversions) {
+  // A conversion may read dropped columns.
+  catalog::Table source_table = stored_table;
+  for (const catalog::Column& column : table.columns()) {
+    if (column.id() > stored_table.last_column_id()) *source_table.add_columns() = column;
+  }
+  return fmt::format("SELECT {} FROM (SELECT {} FROM {})",
+                     RenderConvertedColumns(table, conversions),
+                     RenderProjection(source_table, stored_table.last_column_id(), ""),
+                     catalog::GetPhysicalTableName(table.id()));
+}
+
+std::string RenderAllColumnIds(const catalog::Table& table, const std::string& query) {
+  std::vector<std::string> values(table.last_column_id(), "NULL");
+  for (const catalog::ColumnId id : GetColumnIds(table)) {
+    values[id - 1] = catalog::GetPhysicalColumnName(id);
+  }
+  return fmt::format("SELECT {} FROM ({})", Join(values), query);
+}
+
+}  // namespace kintsugi::sql::ddl
