@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "simulator/backup_workload.h"
+#include "simulator/migration_workload.h"
 
 namespace kintsugi::simulator {
 namespace {
@@ -139,6 +140,10 @@ void BackupWorkload::RestoreToTime(std::optional<int64_t> requested_time_us, boo
   CheckRestoredWrites(
       tables, has_clock_jumps ? 0 : verified->time_us - kStartWallTimeUs - kMaxWallClockSkewUs,
       has_clock_jumps ? INT64_MAX : time_us - kStartWallTimeUs);
+  if (tables.contains("applied_migrations") &&
+      !RequireSuccess(MigrationWorkload::kPartialVersionsQuery).empty()) {
+    context_.verdict->ReportViolation("wrong restore: a migration is partly restored");
+  }
   const Rows next = RequireSuccess("SELECT nextval('backup_ledger_serial_seq')");
   if (!next.empty() &&
       !RequireSuccess("SELECT 1 FROM backup_ledger WHERE serial >= " + next[0][0]).empty()) {

@@ -9,13 +9,15 @@ void Simulation::InterruptMigrations(const Cast& /*cast*/) {
   workload_.set_suspended(false);
   for (int round = 0; round < 3 && !is_ended(); ++round) {
     const bool reaches_commit = random_.DrawPercent(75);
-    const Probe* probe = GetProbes().at(reaches_commit ? "schema.commit_announced" : "schema.tables_staged");
+    const Probe* probe =
+        GetProbes().at(reaches_commit ? "schema.commit_announced" : "schema.tables_staged");
     const uint64_t hit_count = probe->hit_count();
     if (!RunUntil([&] { return probe->hit_count() != hit_count; }, 5 * kSecondUs)) return;
     Machine& coordinator = *cluster_.FindMachine(scheduler_.current_host());
     if (reaches_commit && random_.DrawPercent(80)) {
       WaitForProbe(random_.DrawElement<std::string_view>({"coordinator.two_phase_commit_prepared",
-                       "coordinator.two_phase_commit_decided", "schema.commit_decided"}),
+                                                          "coordinator.two_phase_commit_decided",
+                                                          "schema.commit_decided"}),
                    coordinator, kSecondUs);
     }
     const std::vector<std::string_view> faults = {"crash", "power_loss", "pause", "partition"};

@@ -26,7 +26,8 @@ class MigrationWorkload : public WorkloadModule {
   bool AuditData(Session& session) override;
 
  private:
-  // Returns the first failure, or else the result of the last statement, which ends the transaction.
+  // Returns the first failure, or else the result of the last statement, which ends the
+  // transaction.
   Task<QueryResult> RunTransaction(Session& session, std::vector<std::string> statements,
                                    std::string_view allowed_sqlstate);
   std::vector<std::string> DrawMigration(int version, bool leaves_null);

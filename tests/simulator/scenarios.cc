@@ -60,6 +60,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_no_failure", &Simulation::DetectNoFailure},
       {"detect_short_pauses", &Simulation::DetectShortPauses},
       {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
+      {"interrupt_migrations", &Simulation::InterruptMigrations},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
       {"stall_commits_during_backup", &Simulation::StallCommitsDuringBackup},
       {"write_with_stale_metadata", &Simulation::WriteWithStaleMetadata},

@@ -94,6 +94,9 @@ class Simulation {
   // In index_scenarios.cc.
   void InterruptIndexBuilds(const Cast& cast);
 
+  // In migration_scenarios.cc.
+  void InterruptMigrations(const Cast& cast);
+
   // In repair_scenarios.cc.
   void InterruptCopy(const Cast& cast);
   void SuspectBriefly(const Cast& cast);

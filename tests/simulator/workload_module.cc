@@ -6,6 +6,7 @@
 #include "simulator/costly_workload.h"
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
+#include "simulator/migration_workload.h"
 #include "simulator/snapshot_workload.h"
 
 namespace kintsugi::simulator {
@@ -31,6 +32,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        {"delay_snapshot_reads", "delay_metadata", "fail_over_during_snapshots",
         "hide_reference_write", "hide_cascade_commit", "forget_decision_during_read",
         "commit_on_deposed_leader", "lose_uncommitted_decision"}},
+      {CreateModule<MigrationWorkload>, 20, {"interrupt_migrations"}},
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
       {CreateModule<BackupWorkload>,

@@ -124,7 +124,8 @@ TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
     const catalog::Table& stored_table = *stored_catalog->FindTable(id);
     // A conversion may read a column that has been added and dropped since.
     const catalog::ColumnId stored_id = stored_table.last_column_id();
-    const auto added_count = std::ranges::count_if(table.columns(), [&](const auto& column) { return column.id() > stored_id; });
+    const auto added_count = std::ranges::count_if(
+        table.columns(), [&](const auto& column) { return column.id() > stored_id; });
     if (table.kind() != stored_table.kind() || columns.rbegin()->first > stored_id ||
         stored_id + added_count != table.last_column_id()) {
       return id;

@@ -54,6 +54,8 @@ class GroupMigration {
       if (object.kind != Kind::kHiddenIndex) continue;
       const rpc::HiddenIndex index = ParseHiddenIndex(object);
       for (const SchemaStep& step : index.completion_steps()) AddTriggerDrop(steps_, step.name());
+      // A rollback may drop its table next.
+      if (!IsPublished(object)) Add(SchemaStep::DROP_HIDDEN_INDEX, object.name, "");
     }
     for (TableId id : table_ids_) MigrateTable(id);
     for (const SchemaObject& object : Subtract(new_objects, old_objects)) CreateObject(object);
@@ -62,7 +64,7 @@ class GroupMigration {
       if (object.kind == Kind::kTable) {
         Add(SchemaStep::DROP_TABLE, object.name, "DROP TABLE IF EXISTS " + object.name);
       }
-      if (object.kind == Kind::kHiddenIndex) Add(SchemaStep::DROP_HIDDEN_INDEX, object.name, "");
+      if (IsPublished(object)) Add(SchemaStep::DROP_HIDDEN_INDEX, object.name, "");
     }
     return std::move(steps_);
   }
@@ -70,6 +72,11 @@ class GroupMigration {
  private:
   SchemaStep& Add(SchemaStep::Kind kind, std::string name, std::string sql) {
     return AddSchemaStep(steps_, kind, std::move(name), std::move(sql));
+  }
+
+  bool IsPublished(const SchemaObject& object) const {
+    return std::ranges::any_of(options_.hidden_index_names,
+                               [&](const auto& entry) { return entry.second == object.name; });
   }
 
   void CreateObject(const SchemaObject& object) {
