@@ -15,6 +15,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
 | [copysets.md](copysets.md) | Copysets and repair sources |
 | [cost-per-shard.md](cost-per-shard.md) | What a shard costs, when there are 64,000 |
+| [dumps-and-views.md](dumps-and-views.md) | Dumps, views and advisory locks |
 | [event_loop.md](event_loop.md) | Event loop: epoll by default, io_uring as a switch |
 | [failure-detection.md](failure-detection.md) | Failure detection |
 | [false-failovers.md](false-failovers.md) | False failovers on a saturated machine |

@@ -27,6 +27,7 @@ table name or other user text appears in the comment, so none can end it.
 Expiry cannot start at that point. It would create its own index, which then collides with the dump's. It would also
 delete parents before their foreign keys exist, so the cascade would be missed and adding the key would fail. The dump
 therefore records how many foreign keys reference the table, and the expiry stays pending until they and the index exist.
+Dropping an expiry's index used to be refused, which failed `pg_restore --clean` in the first round trip. It now makes the expiry pending again, with a warning.
 
 ## What a consistent dump needed
 

@@ -75,6 +75,20 @@ def test_expiry_continues_after_failures_and_stops_at_reset(start_cluster):
     assert cluster.query_value("SELECT count(*) FROM kept") == 500
 
 
+def test_expiry_is_suspended_while_its_index_is_missing(module_cluster):
+    query = "SELECT expire_column FROM kintsugi.tables WHERE table_name = 'logs'"
+    with module_cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE logs (at date) WITH (expire_column = at, expire_after = '1 day')")
+        severities = []
+        connection.add_notice_handler(lambda notice: severities.append(notice.severity))
+        connection.execute("DROP INDEX logs_at_idx")
+        assert severities == ["WARNING"]
+        assert connection.execute(query).fetchone() == (None,)
+        connection.execute("CREATE INDEX ON logs (at DESC)")
+        assert connection.execute(query).fetchone() == ("at",)
+
+
 @pytest.mark.parametrize("sql, sqlstate, message", [
     ("CREATE TABLE u (at date) WITH (expire_column = at)", "22023", "must be set together"),
     ("CREATE TABLE u (at date) WITH (expire_after = '1 day')", "22023", "must be set together"),
