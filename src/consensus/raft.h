@@ -201,6 +201,8 @@ class Raft {
   Time election_deadline_;
   Time leader_heard_at_{};
   int fast_elections_left_ = 0;
+  // The last pre-vote request that came while the leader seemed alive, and its time of arrival.
+  std::optional<std::pair<Message, Time>> postponed_pre_vote_;
   std::set<PeerId> granted_vote_ids_;
 
   std::set<PeerId> learner_ids_;

@@ -1,6 +1,7 @@
 // Elections and leadership transfer.
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "consensus/raft.h"
 
@@ -37,6 +38,10 @@ void Raft::ReportDisconnected(const PeerId& peer_id, Time now) {
   if (role_ != Role::kFollower || peer_id != leader_id_) return;
   ScheduleFastElection(peer_id);
   leader_id_.clear();
+  const auto request = std::exchange(postponed_pre_vote_, std::nullopt);
+  if (request && now - request->second < 4 * options_.fast_election_interval) {
+    Receive(request->first, now);
+  }
   Tick(now);
 }
 
@@ -97,7 +102,10 @@ void Raft::HandleVoteRequest(const Message& message) {
   bool has_live_leader =
       role_ == Role::kLeader ||
       (!leader_id_.empty() && now_ - leader_heard_at_ < options_.election_timeout);
-  if (has_live_leader && !request.is_transfer()) return;
+  if (has_live_leader && !request.is_transfer()) {
+    if (request.is_pre_vote()) postponed_pre_vote_ = {message, now_};
+    return;
+  }
   if (!request.is_pre_vote() && message.term() > term_) BecomeFollower(message.term(), {});
 
   bool is_up_to_date = LogPosition{request.last_term(), request.last_index()} >=
@@ -121,6 +129,10 @@ void Raft::HandleVoteRequest(const Message& message) {
       }
     }
     outbox_.push_back(std::move(reply));
+    // The member whose turn it was cannot win.
+    if (!is_up_to_date && fast_elections_left_ == kFastElectionCount && role_ == Role::kFollower) {
+      Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
+    }
     return;
   }
   voted_for_ = message.from();

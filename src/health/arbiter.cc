@@ -24,6 +24,8 @@ constexpr int kMaxExtensionDoublings = 7;
 // After this time its shards are being rebuilt elsewhere, so an early return would gain little.
 constexpr int64_t kChronicSlowTimeUs = 2 * kMicrosecondsPerSecond;
 
+bool IsSilence(Symptom symptom) { return symptom == SILENCE || symptom == SHORT_SILENCE; }
+
 }  // namespace
 
 int64_t Arbiter::Member::ComputeExtensionUs() const {
@@ -45,13 +47,13 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 void Arbiter::SetWorkers(const std::vector<Worker>& ring) {
   std::map<NodeId, Member> previous_members = std::exchange(members_, {});
   racks_with_down_workers_.clear();
-  ids_by_rack_.clear();
+  up_counts_by_rack_.clear();
   for (size_t index = 0; index < ring.size(); ++index) {
     const Worker& worker = ring[index];
     Member& member = members_[worker.node_id] = std::move(previous_members[worker.node_id]);
     if (member.worker.incarnation != worker.incarnation) member = {};
     member.worker = worker;
-    ids_by_rack_[worker.rack].push_back(worker.node_id);
+    up_counts_by_rack_[worker.rack] += worker.is_up;
     if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
     std::set<NodeId> observer_ids;
     for (size_t distance = 1; distance <= std::min(kObserversPerSide, ring.size() - 1);
@@ -77,11 +79,15 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
       const auto subject = members_.find(finding.node_id());
       if (subject == members_.end() || agreed.contains(subject->first)) continue;
       const Symptom symptom = FindAgreedSymptom(subject->second, reports);
-      if (symptom == HEALTHY || (symptom != SILENCE && CountsOnlySilence(subject->second)))
+      if (symptom == HEALTHY || (!IsSilence(symptom) && CountsOnlySilence(subject->second)))
         continue;
       agreed[subject->first] = symptom;
     }
   }
+  const std::set<NodeId> silent_rack_ids = FindSilentRackWorkers(agreed);
+  std::erase_if(agreed, [&](const auto& entry) {
+    return entry.second == SHORT_SILENCE && !silent_rack_ids.contains(entry.first);
+  });
   std::erase_if(suspects_, [&](const auto& entry) {
     return !agreed.contains(entry.first) && now_us >= members_.at(entry.first).suspected_until_us;
   });
@@ -101,25 +107,33 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
         member.slow_time_us = 0;
       }
       ++member.suspicion_count;
-    } else if (symptom != SILENCE) {
+    } else if (!IsSilence(symptom)) {
       member.slow_time_us += elapsed_us;
     }
     if (!member.is_secondary_suspect)
       member.suspected_until_us = now_us + member.ComputeExtensionUs();
   }
   ConfirmSuspects(agreed, now_us);
+  for (const NodeId node_id : silent_rack_ids) {
+    if (suspects_.contains(node_id)) confirmed_ids_.insert(node_id);
+  }
 }
 
-bool Arbiter::IsRackSilent(const Member& subject, const std::map<NodeId, Symptom>& agreed) const {
-  bool has_other_host = false;
-  for (const NodeId node_id : ids_by_rack_.at(subject.worker.rack)) {
+std::set<NodeId> Arbiter::FindSilentRackWorkers(const std::map<NodeId, Symptom>& agreed) const {
+  std::map<std::string, std::vector<NodeId>> silent_ids_by_rack;
+  for (const auto& [node_id, symptom] : agreed) {
     const Worker& worker = members_.at(node_id).worker;
-    if (!worker.is_up) continue;
-    const auto symptom = agreed.find(node_id);
-    if (symptom == agreed.end() || symptom->second != SILENCE) return false;
-    has_other_host |= worker.host != subject.worker.host;
+    if (worker.is_up && IsSilence(symptom)) silent_ids_by_rack[worker.rack].push_back(node_id);
   }
-  return has_other_host;
+  std::set<NodeId> result;
+  for (const auto& [rack, node_ids] : silent_ids_by_rack) {
+    std::set<std::string_view> hosts;
+    for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
+    if (hosts.size() > 1 && 2 * node_ids.size() > up_counts_by_rack_.at(rack)) {
+      result.insert(node_ids.begin(), node_ids.end());
+    }
+  }
+  return result;
 }
 
 void Arbiter::ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us) {
@@ -128,10 +142,9 @@ void Arbiter::ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t n
     Member& member = members_.at(node_id);
     const auto symptom = agreed.find(node_id);
     if (symptom == agreed.end()) member.healthy_at_us = now_us;
-    if (symptom == agreed.end() || symptom->second != SILENCE) member.responsive_at_us = now_us;
+    if (symptom == agreed.end() || !IsSilence(symptom->second)) member.responsive_at_us = now_us;
     if (now_us - member.responsive_at_us >= failure_timeout_us_ ||
-        now_us - member.healthy_at_us >= kFailureTimeoutsToConfirmSlowness * failure_timeout_us_ ||
-        IsRackSilent(member, agreed)) {
+        now_us - member.healthy_at_us >= kFailureTimeoutsToConfirmSlowness * failure_timeout_us_) {
       confirmed_ids_.insert(node_id);
     }
   }
@@ -145,6 +158,7 @@ Symptom Arbiter::FindAgreedSymptom(const Member& subject, const Reports& reports
       std::ranges::count_if(subject.observer_ids, is_in_other_rack) >= kMinReportCount;
   int observer_count = 0;
   int report_count = 0;
+  int silence_count = 0;
   Symptom agreed_symptom = HEALTHY;
   for (const NodeId observer_id : subject.observer_ids) {
     const Worker& observer = members_.at(observer_id).worker;
@@ -157,12 +171,18 @@ Symptom Arbiter::FindAgreedSymptom(const Member& subject, const Reports& reports
     }
     const Symptom symptom =
         FindSymptom(report->second, subject.worker.node_id, subject.worker.incarnation);
-    if (symptom == HEALTHY) continue;
+    silence_count += IsSilence(symptom);
+    if (symptom == HEALTHY || symptom == SHORT_SILENCE) continue;
     ++report_count;
     agreed_symptom = symptom;
   }
-  const bool is_agreed = report_count >= kMinReportCount && 2 * report_count > observer_count;
-  return is_agreed || !KINTSUGI_SAFETY_RULE("observers_agree") ? agreed_symptom : HEALTHY;
+  const auto is_agreed = [&](int count) {
+    return KINTSUGI_SAFETY_RULE("observers_agree")
+               ? count >= kMinReportCount && 2 * count > observer_count
+               : count > 0;
+  };
+  if (is_agreed(report_count)) return agreed_symptom;
+  return is_agreed(silence_count) ? SHORT_SILENCE : HEALTHY;
 }
 
 bool Arbiter::CountsOnlySilence(const Member& subject) const {

@@ -31,8 +31,8 @@ Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarn
 // are then overloaded, and removing the slowest would add to their load.
 //
 // A suspicion is confirmed once the worker has been silent for the failure timeout, or has had any
-// symptom without a break for ten times as long. The silence of a whole rack of several machines is
-// no coincidence, and is confirmed at once.
+// symptom without a break for ten times as long. Machines pause independently, so the silence of
+// most of a rack is suspected even if it is short, and is confirmed at once.
 class Arbiter {
  public:
   struct Worker {
@@ -76,14 +76,15 @@ class Arbiter {
   Symptom FindAgreedSymptom(const Member& subject, const Reports& reports) const;
   bool CountsOnlySilence(const Member& subject) const;
   bool IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const;
-  bool IsRackSilent(const Member& subject, const std::map<NodeId, Symptom>& agreed) const;
+  // Returns the silent workers of the racks in which they are most, and on several machines.
+  std::set<NodeId> FindSilentRackWorkers(const std::map<NodeId, Symptom>& agreed) const;
   void ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us);
 
   const int64_t failure_timeout_us_;
   std::map<NodeId, Member> members_;
   std::map<NodeId, Symptom> suspects_;
   std::set<NodeId> confirmed_ids_;
-  std::map<std::string, std::vector<NodeId>> ids_by_rack_;
+  std::map<std::string, size_t> up_counts_by_rack_;
   std::set<std::string> racks_with_down_workers_;
   int64_t updated_at_us_ = 0;
   bool has_degraded_shards_ = false;

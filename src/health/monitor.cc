@@ -44,9 +44,7 @@ Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& pro
       finding_count_(owner_loop.metrics().AddCounter(
           "kintsugi_heartbeat_findings_total", "Times that this node found a peer unhealthy.")),
       stall_meter_(owner_loop),
-      observer_(interval_us_, config.role == NodeRole::kCoordinator
-                                  ? kMaxCoordinatorJitter * interval_us_
-                                  : INT64_MAX),
+      observer_(interval_us_),
       tick_timer_(probe_loop) {}
 
 void Monitor::Start() {

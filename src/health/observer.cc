@@ -9,8 +9,10 @@ namespace kintsugi::health {
 namespace {
 
 // In heartbeat intervals. journal/failure-detection.md has the measurements behind them.
-constexpr int64_t kMinNetworkTimeout = 2;
-constexpr int64_t kMinStallTimeout = 5;
+constexpr int64_t kMinShortSilenceTimeout = 2;
+constexpr int64_t kMaxShortSilenceJitter = 3;
+constexpr int64_t kMinNetworkTimeout = 7;
+constexpr int64_t kMinStallTimeout = 10;
 constexpr int64_t kMaxJitter = 25;
 // A process that has just started resolves names, opens connections and faults its memory in.
 constexpr uint64_t kWarmUpHeartbeatCount = 100;
@@ -58,7 +60,9 @@ void Observer::Tick(int64_t own_stall_us) {
   for (auto& [node_id, link] : links_) {
     link.network.DecayJitter();
     link.stall.DecayJitter();
-    link.is_silent |= GetLatenessUs(link, now_us_) > GetNetworkTimeoutUs(link);
+    const int64_t lateness_us = GetLatenessUs(link, now_us_);
+    link.is_silent |= lateness_us > GetShortSilenceTimeoutUs(link);
+    link.is_silence_long |= lateness_us > GetNetworkTimeoutUs(link);
   }
 }
 
@@ -82,7 +86,7 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
     RecordStall(link, heartbeat.stall_us());
   }
   link.echo_count = heartbeat.echoed_time_us() != 0 ? link.echo_count + 1 : 0;
-  link.is_silent = false;
+  link.is_silent = link.is_silence_long = false;
   link.sent_at_us = datagram.sent_at_us();
   link.received_at_us = received_at_us;
   link.tick_count = heartbeat.tick_count();
@@ -148,10 +152,11 @@ Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
 Symptom Observer::GetSymptom(NodeId node_id) const {
   const Link& link = links_.at(node_id);
   if (!link.IsEstablished()) return HEALTHY;
-  if (link.is_silent) return SILENCE;
+  if (link.is_silence_long) return SILENCE;
   if (link.network.is_faulty()) return NETWORK_DELAY;
   if (link.IsLossy() || link.reports_loss) return PACKET_LOSS;
-  return link.stall.is_faulty() ? STALL : HEALTHY;
+  if (link.stall.is_faulty()) return STALL;
+  return link.is_silent ? SHORT_SILENCE : HEALTHY;
 }
 
 int64_t Observer::GetMaxSilenceTimeoutUs() const {
@@ -167,10 +172,17 @@ int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
   return time_us - std::max(link.received_at_us, resumed_at_us_) - link.interval_us;
 }
 
+int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
+  return ComputeTimeoutUs(
+      kMinShortSilenceTimeout * link.interval_us +
+          kRoundTripsPerTimeout * link.reference_round_trip_us,
+      std::min(GetJitterUs(link, &Link::network), kMaxShortSilenceJitter * link.interval_us));
+}
+
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
   return ComputeTimeoutUs(
       kMinNetworkTimeout * link.interval_us + kRoundTripsPerTimeout * link.reference_round_trip_us,
-      std::min(GetJitterUs(link, &Link::network), max_network_jitter_us_));
+      GetJitterUs(link, &Link::network));
 }
 
 int64_t Observer::GetJitterUs(const Link& link, DelaySignal Link::*signal) const {

@@ -26,9 +26,7 @@ struct Endpoint {
 // them causes no finding.
 class Observer {
  public:
-  // Timeouts adapt to a network jitter of at most `max_network_jitter_us`.
-  explicit Observer(int64_t interval_us, int64_t max_network_jitter_us = INT64_MAX)
-      : interval_us_(interval_us), max_network_jitter_us_(max_network_jitter_us) {}
+  explicit Observer(int64_t interval_us) : interval_us_(interval_us) {}
 
   void SetPeers(const std::vector<Endpoint>& peers);
   // Call it before the other methods whenever time has passed. The time for which this node did not
@@ -53,6 +51,7 @@ class Observer {
     int64_t interval_us = 0;  // The longer of the two nodes'.
     uint64_t echo_count = 0;  // Consecutive heartbeats that echoed one of this node's.
     bool is_silent = false;
+    bool is_silence_long = false;
     // Of the latest heartbeat.
     int64_t sent_at_us = 0;
     int64_t received_at_us = 0;
@@ -73,12 +72,12 @@ class Observer {
   void RecordStall(Link& link, int64_t stall_us);
   // Returns by how much the next heartbeat is overdue at `time_us`.
   int64_t GetLatenessUs(const Link& link, int64_t time_us) const;
+  int64_t GetShortSilenceTimeoutUs(const Link& link) const;
   int64_t GetNetworkTimeoutUs(const Link& link) const;
   // Returns the jitter of `link`, or the highest one that two links have reached.
   int64_t GetJitterUs(const Link& link, DelaySignal Link::*signal) const;
 
   const int64_t interval_us_;
-  const int64_t max_network_jitter_us_;
   std::map<NodeId, Link> links_;
   uint64_t tick_count_ = 0;
   int64_t now_us_ = 0;

@@ -98,7 +98,7 @@ void Simulation::DetectNoFailure(const Cast& cast) {
   RunFor(kSettlingTimeUs);
   const HitCounter suspicions("health.worker_suspected");
   Cut(cast.leader, cast.follower);
-  RunFor(100 * kMillisecondUs);
+  RunFor(150 * kMillisecondUs);
   Heal();
   RunFor(kSettlingTimeUs);
   for (Machine* machine : cluster_.machines()) Impose("pause", *machine);
@@ -111,7 +111,7 @@ void Simulation::DetectNoFailure(const Cast& cast) {
 // Each pause outlasts the timeout that the observers have learnt from the previous one.
 void Simulation::DetectShortPauses(const Cast& cast) {
   const HitCounter suspensions("metadata.worker_suspended");
-  for (const int64_t duration_ms : {60, 130, 250}) {
+  for (const int64_t duration_ms : {100, 170, 270}) {
     RunFor(6 * kSecondUs);
     Impose("pause", cast.leader);
     RunFor(duration_ms * kMillisecondUs);

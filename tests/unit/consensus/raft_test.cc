@@ -37,6 +37,24 @@ TEST(RaftTest, ResetConnectionElectsNewLeaderWithoutTimeout) {
   EXPECT_NE(group.FindLeader(), "");
 }
 
+TEST(RaftTest, FastElectionWaitsForNoTimer) {
+  for (const bool is_first_candidate_behind : {false, true}) {
+    SimulatedGroup group(3, 1, {.fast_election_interval = 50ms});
+    group.RunFor(2s);
+    const PeerId leader_id = group.FindLeader();
+    const auto [first_id, second_id] = std::minmax({GetNext(leader_id), GetNext(GetNext(leader_id))});
+    if (is_first_candidate_behind) group.cut_links.insert({leader_id, first_id});
+    group.Propose("entry");
+    group.RunFor(10ms);
+    group.Crash(leader_id);
+    for (const PeerId& id : {first_id, second_id}) {
+      group.GetMember(id).raft->ReportDisconnected(leader_id, group.now());
+      group.RunFor(15ms);
+    }
+    EXPECT_EQ(group.FindLeader(), is_first_candidate_behind ? second_id : first_id);
+  }
+}
+
 TEST(RaftTest, IsolatedFollowerDoesNotDisturbLeaderOnReturn) {
   SimulatedGroup group(3, 1);
   group.RunFor(200ms);

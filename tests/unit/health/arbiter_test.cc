@@ -82,6 +82,13 @@ TEST_F(ArbiterTest, ConfirmsTheSilenceOfARackAtOnceUnlessItIsOneMachine) {
   }
 }
 
+TEST_F(ArbiterTest, ShortSilenceCountsOnlyForARack) {
+  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 1, SHORT_SILENCE);
+  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 4, SHORT_SILENCE);
+  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1), Key(4)));
+}
+
 TEST_F(ArbiterTest, ConfirmsSlownessAfterTenFailureTimeouts) {
   FailLinks(1);
   UpdateAfter(1000);

@@ -72,7 +72,7 @@ class ObserverTest : public testing::Test {
 };
 
 TEST_F(ObserverTest, FindsSilenceAfterFourIntervals) {
-  EXPECT_EQ(RunSilence(40), SILENCE);
+  EXPECT_EQ(RunSilence(40), SHORT_SILENCE);
   EXPECT_EQ(nodes_.at(kObserverId).GetSymptom(kBystanderId), HEALTHY);
   RunFor(60);
   EXPECT_EQ(GetSymptom(), HEALTHY);
@@ -80,10 +80,11 @@ TEST_F(ObserverTest, FindsSilenceAfterFourIntervals) {
 
 TEST_F(ObserverTest, LearnsFromShortSilencesButNotFromOutages) {
   EXPECT_EQ(RunSilence(2000), SILENCE);
-  EXPECT_EQ(RunSilence(80), SILENCE);
-  EXPECT_EQ(RunSilence(80), HEALTHY);
+  EXPECT_EQ(RunSilence(100), SILENCE);
+  EXPECT_EQ(RunSilence(100), SHORT_SILENCE);
+  EXPECT_EQ(RunSilence(50), HEALTHY);
   RunFor(600'000);
-  EXPECT_EQ(RunSilence(80), SILENCE);
+  EXPECT_EQ(RunSilence(100), SILENCE);
 }
 
 TEST_F(ObserverTest, NeverReportsAPeerWhoseHeartbeatsWereAlwaysBlocked) {
@@ -122,7 +123,7 @@ TEST_F(ObserverTest, AcceptsAPeerThatWasAlwaysDistant) {
 TEST_F(ObserverTest, FindsAPeerThatReceivesNothing) {
   RunFor(2000);
   input_loss_period_ = 1;
-  RunFor(50);
+  RunFor(100);
   EXPECT_EQ(GetSymptom(), NETWORK_DELAY);
 }
 
