@@ -273,12 +273,18 @@ Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId
     co_return std::move(handle);
   }
   int64_t drain_timeout_us = kFirstDrainTimeoutUs;
+  int64_t min_wait_us = kMaxDrainTimeoutUs;
   for (int attempt = 0;; ++attempt) {
-    if (attempt >= kShortAttemptCount) {
-      drain_timeout_us = std::min(2 * drain_timeout_us, kMaxDrainTimeoutUs);
-    }
+    const int64_t start_time_us = loop_.GetMonotonicTimeUs();
     // Also waits, without blocking statements, until a silent coordinator's session has expired.
     CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us));
+    // The exclusive lock waits about as long, so a shorter timeout would block statements in vain.
+    min_wait_us = std::min(min_wait_us, loop_.GetMonotonicTimeUs() - start_time_us);
+    if (attempt >= kShortAttemptCount) {
+      drain_timeout_us = std::min(2 * std::max(drain_timeout_us, min_wait_us), kMaxDrainTimeoutUs);
+    } else if (min_wait_us > drain_timeout_us) {
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
     KINTSUGI_PROBE("metadata.exclusive_lock_granted");
     const int64_t drain_deadline_us =
