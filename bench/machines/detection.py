@@ -3,6 +3,7 @@
 import copy
 import json
 import re
+import signal
 import time
 import urllib.request
 from collections import Counter, defaultdict
@@ -13,7 +14,8 @@ from pathlib import Path
 from data_set import load_parcels
 from degradation import CONDITIONS
 from deployment import erase_cluster, rebalance_cluster, start_cluster
-from machine import COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, Machine, Report
+from local_nodes import find_nodes, stop_nodes
+from machine import COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, POLL_SECONDS, Machine, Report
 from traffic import run_traffic
 
 SHARD_COUNT = 240
@@ -35,8 +37,23 @@ METRICS = {"suspicions": "kintsugi_agreed_suspicions_total",
            "deactivated_placements": "kintsugi_placements_deactivated_total",
            "degraded_shard_ms": "kintsugi_degraded_shard_milliseconds_total"}
 
-# Gets the offered rate and the number of the round. Returns figures on the client.
-Measurement = Callable[[Machine, str, int], Report]
+IS_BALANCED = ("SELECT max(placement_count) - min(placement_count) <= 4 FROM (SELECT "
+               "count(*) FILTER (WHERE placements.state = 'active') AS placement_count "
+               "FROM kintsugi.nodes LEFT JOIN kintsugi.placements USING (node_name) "
+               "WHERE role = 'worker' GROUP BY node_name) counts")
+
+# Operations/s by the coordinator that the clients avoid.
+Rates = dict[str, str]
+# Gets the index of the round. Returns figures on the client.
+Measurement = Callable[[Machine, Rates, int], Report]
+
+
+def choose_rate(machine: Machine, rates: Rates, avoid: str = "") -> str:
+    if avoid not in rates:
+        report = run_traffic(machine, avoid=avoid, duration="10", **CLIENT_OPTIONS)
+        throughputs = machine.barrier.gather_values(report and report["throughput"])
+        rates[avoid] = f"{LOAD_FRACTION * throughputs[machine.client_host]:.0f}"
+    return rates[avoid]
 
 
 def read_metrics(machine: Machine) -> Counter[str]:
@@ -60,15 +77,26 @@ def summarize_requests(report: Report) -> Report:
             "failed_requests": report["windows"]["whole_run"]["all"]["failed_count"]}
 
 
-def measure_fault(name: str, options: dict[str, str], machine: Machine, rate: str,
-                  round_index: int) -> Report:
-    fault = {key: value.format(number=round_index % RACK_COUNT + 1)
-             for key, value in FAULTS[name].items()}
-    report = run_traffic(machine, avoid="primary" if "primary" in name else "", rate=rate,
-                         **(CLIENT_OPTIONS | FAULT_TIMES | fault | options))
-    machine.barrier.gather_values()
+def restore_balance(machine: Machine) -> None:
     start_cluster(machine, racks=str(RACK_COUNT))
-    rebalance_cluster(machine)
+    # A worker that has failed repeatedly gets no placement for a while.
+    while machine.is_client and machine.query_rows(IS_BALANCED) != [["t"]]:
+        rebalance_cluster(machine)
+        time.sleep(POLL_SECONDS)
+
+
+def measure_fault(name: str, index: int, options: dict[str, str], machine: Machine, rates: Rates,
+                  round_index: int) -> Report:
+    fault = {key: value.format(number=(round_index + index) % RACK_COUNT + 1)
+             for key, value in FAULTS[name].items()}
+    avoid = "primary" if "primary" in name else ""
+    rate = choose_rate(machine, rates, avoid)
+    report = run_traffic(machine, avoid=avoid, rate=rate,
+                         **(CLIENT_OPTIONS | FAULT_TIMES | fault | options))
+    # A restart ends the suspicion of a slow worker.
+    stop_nodes(find_nodes(machine.directory, [fault.get("degrade", "")]), signal.SIGKILL)
+    machine.barrier.gather_values()
+    restore_balance(machine)
     if report is None:
         return {}
     # The incident ends with the restore, but a slow node stays slow until the end of the run.
@@ -80,11 +108,11 @@ def measure_fault(name: str, options: dict[str, str], machine: Machine, rate: st
         "report_file": report["report_file"]}
 
 
-def measure_false_suspicion(seconds: str, is_overload: bool, machine: Machine, rate: str,
+def measure_false_suspicion(seconds: str, is_overload: bool, machine: Machine, rates: Rates,
                             _round_index: int) -> Report:
     initial_metrics = read_metrics(machine)
-    load_options = {"connections": "3072"} if is_overload else {"rate": rate}
-    report = run_traffic(machine, duration=seconds, **(CLIENT_OPTIONS | load_options))
+    options = {"connections": "3072"} if is_overload else {"rate": choose_rate(machine, rates)}
+    report = run_traffic(machine, duration=seconds, **(CLIENT_OPTIONS | options))
     metrics = read_metrics(machine)
     metrics.subtract(initial_metrics)
     if report is None:
@@ -104,6 +132,7 @@ def compare_binaries(machine: Machine, measurements: dict[str, Measurement], bas
     if baseline and not machine.is_client:
         machines["baseline"].binary = Path(baseline).resolve()
     machines["kintsugi"] = machine
+    rates = {"": rate, "primary": rate} if rate else {}
     results: Report = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
     for round_index in range(int(rounds)):
         for label, turn in machines.items():
@@ -111,18 +140,15 @@ def compare_binaries(machine: Machine, measurements: dict[str, Measurement], bas
             machine.barrier.gather_values()
             start_cluster(turn, racks=str(RACK_COUNT))
             load_parcels(turn, shards=str(SHARD_COUNT), parcels="400000")
-            if not rate:
-                report = run_traffic(turn, duration="10", **CLIENT_OPTIONS)
-                rates = machine.barrier.gather_values(report and report["throughput"])
-                rate = f"{LOAD_FRACTION * rates[machine.client_host]:.0f}"
+            machine.barrier.gather_values()
             for name, measure in measurements.items():
-                figures = measure(turn, rate, round_index)
+                figures = measure(turn, rates, round_index)
                 if figures:
                     print(json.dumps({"time": time.strftime("%X"), label: name, **figures}),
                           flush=True)
                 for figure, value in figures.items():
                     results[name][figure][label].append(value)
-    return {"rate": int(rate), **results}
+    return results
 
 
 def compare_faults(machine: Machine, names: str = DEFAULT_FAULTS, baseline: str = "",
@@ -130,9 +156,11 @@ def compare_faults(machine: Machine, names: str = DEFAULT_FAULTS, baseline: str 
     """Erases the cluster. Measures the disruption by each fault of `names`, joined by +:
     silent-rack, silent-rack-and-primary, or worker-, rack- or primary- and a condition of
     `traffic`. The binary alternates with the one at `baseline`. The default `rate` is 65% of the
-    first turn's saturation. It needs 12 workers. Other options go to `traffic`."""
-    return compare_binaries(machine, {name: partial(measure_fault, name, options)
-                                      for name in names.split("+")}, baseline, rounds, rate)
+    first turn's saturation through the same coordinators. It needs 12 workers. Other options go
+    to `traffic`."""
+    measurements: dict[str, Measurement] = {name: partial(measure_fault, name, index, options)
+                                            for index, name in enumerate(names.split("+"))}
+    return compare_binaries(machine, measurements, baseline, rounds, rate)
 
 
 def compare_false_suspicion(machine: Machine, seconds: str = "1800", overload_seconds: str = "1200",
