@@ -8,12 +8,14 @@
 namespace kintsugi::health {
 namespace {
 
-constexpr int64_t kIntervalsPerFailureTimeout = 30;
-constexpr int64_t kMinIntervalUs = 5 * kMicrosecondsPerMillisecond;
+// Heartbeats per failure timeout. They cost workers CPU time, and those are judged in groups.
+constexpr int64_t kCoordinatorHeartbeatCount = 30;
+constexpr int64_t kWorkerHeartbeatCount = 20;
+constexpr int64_t kMinFailureTimeoutMs = 150;
 // A changed report and an announcement are sent in this many consecutive ticks, in case of loss.
 constexpr int kTransmissionCount = 3;
 // In intervals.
-constexpr int64_t kReportPeriod = 10;
+constexpr int64_t kReportPeriod = 7;
 constexpr int64_t kReportLifetime = 35;
 // An election waits for the slower of two observers, and a needless one exposes no data.
 constexpr int64_t kMaxCoordinatorJitter = 4;
@@ -21,6 +23,10 @@ constexpr int64_t kMaxCoordinatorJitter = 4;
 constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
 constexpr double kMaxMachineLoad = 0.8;
+
+int64_t GetFailureTimeoutUs(const NodeConfig& config) {
+  return std::max(config.failure_timeout_ms, kMinFailureTimeoutMs) * kMicrosecondsPerMillisecond;
+}
 
 bool AreEqual(const Report& left, const Report& right) {
   return left.SerializeAsString() == right.SerializeAsString();
@@ -34,9 +40,9 @@ Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& pro
       owner_loop_(owner_loop),
       loop_(probe_loop),
       handlers_(std::move(handlers)),
-      interval_us_(std::max(
-          kMinIntervalUs,
-          config.failure_timeout_ms * kMicrosecondsPerMillisecond / kIntervalsPerFailureTimeout)),
+      interval_us_(GetFailureTimeoutUs(config) / (config.role == NodeRole::kWorker
+                                                      ? kWorkerHeartbeatCount
+                                                      : kCoordinatorHeartbeatCount)),
       codec_(config.cluster_secret),
       silence_timeout_ms_(owner_loop.metrics().AddGauge(
           "kintsugi_heartbeat_timeout_milliseconds",
@@ -44,7 +50,7 @@ Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& pro
       finding_count_(owner_loop.metrics().AddCounter(
           "kintsugi_heartbeat_findings_total", "Times that this node found a peer unhealthy.")),
       stall_meter_(owner_loop),
-      observer_(interval_us_),
+      observer_(interval_us_, GetFailureTimeoutUs(config)),
       tick_timer_(probe_loop) {}
 
 void Monitor::Start() {

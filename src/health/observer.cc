@@ -8,14 +8,16 @@
 namespace kintsugi::health {
 namespace {
 
-// In heartbeat intervals. journal/failure-detection.md has the measurements behind them.
-constexpr int64_t kMinShortSilenceTimeout = 2;
-constexpr int64_t kMaxShortSilenceJitter = 3;
-constexpr int64_t kMinNetworkTimeout = 7;
-constexpr int64_t kMinStallTimeout = 10;
-constexpr int64_t kMaxJitter = 25;
+// At the default failure timeout. journal/failure-detection.md has the measurements behind them.
+constexpr int64_t kDefaultFailureTimeoutMs = 300;
+constexpr int64_t kShortSilenceMs = 30;
+constexpr int64_t kMaxShortSilenceJitterMs = 25;
+constexpr int64_t kMinNetworkTimeoutMs = 65;
+constexpr int64_t kMinStallTimeoutMs = 100;
+constexpr int64_t kNormalDelayMs = 10;
+constexpr int64_t kMaxJitterMs = 250;
 // A process that has just started resolves names, opens connections and faults its memory in.
-constexpr uint64_t kWarmUpHeartbeatCount = 100;
+constexpr uint64_t kWarmUpHeartbeatCount = 80;
 // A longer path has more queues, and so more jitter.
 constexpr int64_t kRoundTripsPerTimeout = 8;
 
@@ -112,9 +114,9 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
       link.interval_us;
   link.network.RecordSample(std::max({round_trip_us - reference_us, outbound_lateness_us,
                                       GetLatenessUs(link, received_at_us)}),
-                            {.normal_us = link.interval_us + reference_us,
+                            {.normal_us = ScaleToUs(link, kNormalDelayMs) + reference_us,
                              .timeout_us = GetNetworkTimeoutUs(link),
-                             .max_jitter_us = kMaxJitter * link.interval_us});
+                             .max_jitter_us = ScaleToUs(link, kMaxJitterMs)});
 }
 
 // A peer is compared with this node and its healthy peers, because a failover gains nothing if
@@ -129,12 +131,12 @@ void Observer::RecordStall(Link& link, int64_t stall_us) {
     ++node_count;
   }
   const int64_t timeout_us =
-      ComputeTimeoutUs(kMinStallTimeout * link.interval_us, GetJitterUs(link, &Link::stall));
-  link.stall.RecordSample(
-      stall_us,
-      {.normal_us = link.interval_us + 3 * std::max(sum_us / node_count, mean_own_stall_us_),
-       .timeout_us = timeout_us + 2 * own_stall_us_,
-       .max_jitter_us = kMaxJitter * link.interval_us});
+      ComputeTimeoutUs(ScaleToUs(link, kMinStallTimeoutMs), GetJitterUs(link, &Link::stall));
+  link.stall.RecordSample(stall_us,
+                          {.normal_us = ScaleToUs(link, kNormalDelayMs) +
+                                        3 * std::max(sum_us / node_count, mean_own_stall_us_),
+                           .timeout_us = timeout_us + 2 * own_stall_us_,
+                           .max_jitter_us = ScaleToUs(link, kMaxJitterMs)});
 }
 
 Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
@@ -168,20 +170,25 @@ int64_t Observer::GetMaxSilenceTimeoutUs() const {
   return timeout_us;
 }
 
+int64_t Observer::ScaleToUs(const Link& link, int64_t duration_ms) const {
+  return failure_timeout_us_ / interval_us_ * link.interval_us * duration_ms /
+         kDefaultFailureTimeoutMs;
+}
+
 int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
   return time_us - std::max(link.received_at_us, resumed_at_us_) - link.interval_us;
 }
 
 int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
   return ComputeTimeoutUs(
-      kMinShortSilenceTimeout * link.interval_us +
+      ScaleToUs(link, kShortSilenceMs) - link.interval_us +
           kRoundTripsPerTimeout * link.reference_round_trip_us,
-      std::min(GetJitterUs(link, &Link::network), kMaxShortSilenceJitter * link.interval_us));
+      std::min(GetJitterUs(link, &Link::network), ScaleToUs(link, kMaxShortSilenceJitterMs)));
 }
 
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
   return ComputeTimeoutUs(
-      kMinNetworkTimeout * link.interval_us + kRoundTripsPerTimeout * link.reference_round_trip_us,
+      ScaleToUs(link, kMinNetworkTimeoutMs) + kRoundTripsPerTimeout * link.reference_round_trip_us,
       GetJitterUs(link, &Link::network));
 }
 

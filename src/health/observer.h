@@ -26,7 +26,9 @@ struct Endpoint {
 // them causes no finding.
 class Observer {
  public:
-  explicit Observer(int64_t interval_us) : interval_us_(interval_us) {}
+  // All timeouts are proportional to `failure_timeout_us`.
+  Observer(int64_t interval_us, int64_t failure_timeout_us)
+      : interval_us_(interval_us), failure_timeout_us_(failure_timeout_us) {}
 
   void SetPeers(const std::vector<Endpoint>& peers);
   // Call it before the other methods whenever time has passed. The time for which this node did not
@@ -70,6 +72,8 @@ class Observer {
 
   void RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us);
   void RecordStall(Link& link, int64_t stall_us);
+  // Converts a duration that suits the default failure timeout to the longer one of both nodes.
+  int64_t ScaleToUs(const Link& link, int64_t duration_ms) const;
   // Returns by how much the next heartbeat is overdue at `time_us`.
   int64_t GetLatenessUs(const Link& link, int64_t time_us) const;
   int64_t GetShortSilenceTimeoutUs(const Link& link) const;
@@ -78,6 +82,7 @@ class Observer {
   int64_t GetJitterUs(const Link& link, DelaySignal Link::*signal) const;
 
   const int64_t interval_us_;
+  const int64_t failure_timeout_us_;
   std::map<NodeId, Link> links_;
   uint64_t tick_count_ = 0;
   int64_t now_us_ = 0;

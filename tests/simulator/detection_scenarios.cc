@@ -31,12 +31,13 @@ void Simulation::RequireDetection(bool condition, std::string_view violation) {
   }
 }
 
-bool Simulation::HasActivePlacement(const Machine& worker, const Machine& coordinator) {
+bool Simulation::HasActivePlacement(const Machine& worker, const Machine& coordinator,
+                                    std::string_view condition_sql) {
   Session session(&cluster_, &verdict_, "observer");
   session.PinCoordinator(&coordinator);
-  const QueryResult result = session.QueryBlocking(
-      fmt::format("SELECT 1 FROM kintsugi.placements WHERE state = 'active' AND node_name = '{}'",
-                  worker.name()));
+  const QueryResult result = session.QueryBlocking(fmt::format(
+      "SELECT 1 FROM kintsugi.placements WHERE state = 'active' AND node_name = '{}' AND {}",
+      worker.name(), condition_sql));
   return !result.ok() || !result.rows.empty();
 }
 
@@ -70,10 +71,17 @@ void Simulation::DetectSilentRack(const Cast& cast) {
 
 void Simulation::DetectSlowWorker(const Cast& cast) {
   RunFor(kSettlingTimeUs);
+  const HitCounter deferrals("placement.defers_takeover");
   SlowDownMachine(cast.follower);
   // Only log syncs show a slow disk, and a simulated one may end early in its job's duration.
   for (int write_count = 0; write_count < 5; ++write_count) WriteThrough(cast.primary, kSecondUs);
   RunFor(kSecondUs);
+  if (deferrals.GetCount() != 0) {
+    // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.
+    RequireDetection(!HasActivePlacement(cast.follower, cast.primary, "NOT is_leader"),
+                     "a slow worker has an active follower");
+    RunFor(2500 * kMillisecondUs);
+  }
   for (int check_count = 0; check_count < 10; ++check_count) {
     RequireDetection(!HasActivePlacement(cast.follower, cast.primary),
                      "a slow worker has an active placement");

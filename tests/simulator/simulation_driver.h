@@ -139,7 +139,8 @@ class Simulation {
   void DetectShortPauses(const Cast& cast);
   void DetectGeneralSlowness(const Cast& cast);
   void RequireDetection(bool condition, std::string_view violation);
-  bool HasActivePlacement(const Machine& worker, const Machine& coordinator);
+  bool HasActivePlacement(const Machine& worker, const Machine& coordinator,
+                          std::string_view condition_sql = "true");
   // Imposes a random kind of slowness until Heal().
   void SlowDownMachine(Machine& victim);
 

@@ -42,7 +42,8 @@ TEST(RaftTest, FastElectionWaitsForNoTimer) {
     SimulatedGroup group(3, 1, {.fast_election_interval = 50ms});
     group.RunFor(2s);
     const PeerId leader_id = group.FindLeader();
-    const auto [first_id, second_id] = std::minmax({GetNext(leader_id), GetNext(GetNext(leader_id))});
+    const auto [first_id, second_id] =
+        std::minmax({GetNext(leader_id), GetNext(GetNext(leader_id))});
     if (is_first_candidate_behind) group.cut_links.insert({leader_id, first_id});
     group.Propose("entry");
     group.RunFor(10ms);

@@ -17,7 +17,7 @@ class ObserverTest : public testing::Test {
  protected:
   ObserverTest() {
     for (NodeId id = 1; id <= 3; ++id) {
-      nodes_.try_emplace(id, kIntervalUs)
+      nodes_.try_emplace(id, kIntervalUs, 30 * kIntervalUs)
           .first->second.SetPeers({{id % 3 + 1, 1, "a"}, {(id + 1) % 3 + 1, 1, "b"}});
     }
   }
@@ -82,7 +82,7 @@ TEST_F(ObserverTest, LearnsFromShortSilencesButNotFromOutages) {
   EXPECT_EQ(RunSilence(2000), SILENCE);
   EXPECT_EQ(RunSilence(100), SILENCE);
   EXPECT_EQ(RunSilence(100), SHORT_SILENCE);
-  EXPECT_EQ(RunSilence(50), HEALTHY);
+  EXPECT_EQ(RunSilence(40), HEALTHY);
   RunFor(600'000);
   EXPECT_EQ(RunSilence(100), SILENCE);
 }
