@@ -260,6 +260,7 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
   writer_.Write(std::move(entry), skips_sync ? nullptr : &request);
   if (skips_sync) {
     KINTSUGI_PROBE("transaction.answered_before_sync");
+    last_unsynced_commit_time_us_ = host_.GetRunningTimeUs();
     host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
   }
   writer_.NoteChangedKeys(GetLockedKeys(transaction));
