@@ -243,7 +243,7 @@ void Leader::CheckConnectionOwner() const {
   const ConnectionOwner owner = store_.connection_owner();
   // The converses do not hold, because a job may outlive the previous leader.
   KINTSUGI_CHECK(!queues_.batch() || owner == ConnectionOwner::kStatementBatch);
-  // After a fault, the destructor answers the request that was running.
+  // After a fault, Leader::Resign() answers the request that was running.
   KINTSUGI_CHECK(!queues_.running() || owner == ConnectionOwner::kLongStatement ||
                  !store_.fault().ok());
 }

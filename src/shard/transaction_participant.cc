@@ -226,7 +226,7 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
   store_.RunInBackground(
       [replay, status](auto& connection) { *status = replay(connection); },
       lifetime_.Guard([this, transaction, status] {
-        // After a fault, the destructor answers the request.
+        // After a fault, Leader::Resign() answers the request.
         if (LogCommitPrepared(*queues_.running(), *transaction, *status) == Step::kDone)
           queues_.running() = nullptr;
       }),
