@@ -7,24 +7,11 @@ import psycopg
 import pytest
 
 from comparison import compare_statements, execute_statement, run_seed
-from harness import Cluster, Postgres
 from statement import Statement
 from tables import distribute_table
 
 # A regression that refuses what it used to answer must not pass as "no difference".
 MAX_REFUSED_SHARE = 0.15
-
-
-@pytest.fixture(scope="module")
-def urls():
-    postgres = Postgres()
-    cluster = Cluster(workers=3, default_shard_count=4)
-    try:
-        cluster.start()
-        yield cluster.url, postgres.create_database()
-    finally:
-        postgres.destroy()
-        cluster.destroy()
 
 
 @pytest.mark.parametrize("seed", [

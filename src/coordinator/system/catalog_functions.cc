@@ -51,17 +51,17 @@ Result<Value> GetFalse(Arguments, Context) { return Value::Boolean(false); }
 
 // Session information.
 
-Result<Value> GetRoleName(Context context, catalog::RoleId id) {
+Result<Value> ResolveRoleId(Context context, catalog::RoleId id) {
   if (const catalog::Role* role = context.catalog.FindRole(id)) return MakeText(role->name());
   return MakeError(sqlstate::kUndefinedObject, "invalid role OID: {}", id);
 }
 
 Result<Value> GetCurrentUser(Arguments, Context context) {
-  return GetRoleName(context, context.role_id);
+  return ResolveRoleId(context, context.role_id);
 }
 
 Result<Value> GetSessionUser(Arguments, Context context) {
-  return GetRoleName(context, context.session_role_id);
+  return ResolveRoleId(context, context.session_role_id);
 }
 
 Result<Value> GetCurrentDatabase(Arguments, Context context) {
@@ -168,8 +168,8 @@ Result<Value> GetRuleDefinition(Arguments arguments, Context context) {
 }
 
 Result<Value> GetUserById(Arguments arguments, Context context) {
-  const catalog::Role* role = context.catalog.FindRole(GetOid(arguments[0]));
-  if (role != nullptr) return MakeText(role->name());
+  const std::string_view name = GetRoleName(context.catalog, GetOid(arguments[0]));
+  if (!name.empty()) return MakeText(name);
   return Value::Text(fmt::format("unknown (OID={})", arguments[0].integer()));
 }
 
@@ -194,6 +194,7 @@ Result<Value> GetSerialSequence(Arguments arguments, Context context) {
 Result<Value> GetObjectDescription(Arguments arguments, Context context) {
   const types::Oid id = GetOid(arguments[0]);
   const catalog::Catalog& catalog = context.catalog;
+  if (id == kPublicSchema.oid) return MakeText(kPublicSchemaComment);
   if (const auto* table = catalog.FindTableOrView(id)) return MakeTextOrNull(table->comment());
   if (const auto* sequence = catalog.FindSequence(id)) return MakeTextOrNull(sequence->comment());
   if (const auto* index = catalog.FindIndex(id).index) return MakeTextOrNull(index->comment());
@@ -291,8 +292,8 @@ Result<Value> ReadRegrole(Arguments arguments, Context context) {
 }
 
 Result<Value> WriteRegrole(Arguments arguments, Context context) {
-  const catalog::Role* role = context.catalog.FindRole(GetOid(arguments[0]));
-  if (role != nullptr) return Value::Text(types::QuoteIdentifier(role->name()));
+  const std::string_view name = GetRoleName(context.catalog, GetOid(arguments[0]));
+  if (!name.empty()) return Value::Text(types::QuoteIdentifier(name));
   return FormatOid(arguments[0], std::nullopt);
 }
 

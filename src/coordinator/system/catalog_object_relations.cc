@@ -195,7 +195,7 @@ void ReadConstraints(const SystemContext& context, RowBuilder& rows) {
 }
 
 void ReadDescriptions(const SystemContext& context, RowBuilder& rows) {
-  const auto add = [&](types::Oid object, types::Oid kind, int column, const std::string& text) {
+  const auto add = [&](types::Oid object, types::Oid kind, int column, std::string_view text) {
     if (!text.empty()) rows.Add({object, kind, column, text});
   };
   const auto add_table = [&](const Table& table) {
@@ -213,7 +213,7 @@ void ReadDescriptions(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     add(sequence.id(), kClassOid, 0, sequence.comment());
   }
-  add(kPublicSchema.oid, kNamespaceOid, 0, "standard public schema");
+  add(kPublicSchema.oid, kNamespaceOid, 0, kPublicSchemaComment);
 }
 
 void ReadSequences(const SystemContext& context, RowBuilder& rows) {

@@ -10,6 +10,7 @@
 // Catalog objects as PostgreSQL prints them.
 namespace kintsugi::coordinator {
 
+inline constexpr std::string_view kPublicSchemaComment = "standard public schema";
 inline constexpr types::Oid kDefaultCollationOid = 100;
 inline constexpr types::Oid kCCollationOid = 950;
 

@@ -1,8 +1,6 @@
-#include <algorithm>
-
-#include "sql/binder/binder.h"
-#include "sql/binder/view_recorder.h"
 #include "sql/ddl/edits.h"
+#include "sql/lexer.h"
+#include "sql/view_compiler.h"
 #include "types/io.h"
 
 namespace kintsugi::sql::ddl {
@@ -63,64 +61,31 @@ Status SetViewOptions(catalog::ViewQuery* query, const NodeList& options, bool r
   return {};
 }
 
-Result<BoundStatement> BindText(Editor& editor, const catalog::Catalog& catalog,
-                                const std::string& text, ViewRecorder* recorder) {
-  ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(text));
-  StatementContext context;
-  Binder binder({.query = text,
-                 .catalog = &catalog,
-                 .system_catalog = editor.context().system_catalog,
-                 .literal_context = &editor.context().evaluation,
-                 .view_recorder = recorder},
-                &context);
-  Result<BoundStatement> bound = binder.BindStatement(*statements.at(0).node);
-  if (bound.ok()) return bound;
-  // The position refers to `text`, which the client did not send.
-  Error error = bound.status().error();
-  error.position = 0;
-  return error;
+Result<CompiledView> CompileInDraft(Editor& editor, const std::string& text) {
+  const catalog::Catalog catalog(editor.data());
+  return CompileView(text, {catalog, *editor.context().system_catalog},
+                     editor.context().evaluation);
 }
 
-Status CheckQuery(Editor& editor, const BoundStatement& bound) {
-  if (!editor.context().evaluation.is_public_in_search_path &&
-      !bound.unqualified_relation_name.empty()) {
-    return editor.ResolveRelation({.name = bound.unqualified_relation_name}).status();
-  }
-  if (!bound.parameter_types.empty()) {
-    return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}",
-                     bound.parameter_types.size());
-  }
-  if (!bound.modifying_tables.empty()) {
-    return MakeError(sqlstate::kFeatureNotSupported,
-                     "views must not contain data-modifying statements in WITH");
-  }
-  if (!bound.checked_sequence_ids.empty()) return MakeUnsupportedError("a sequence in a view");
-  if (std::ranges::any_of(bound.tables, &TableAccess::needs_update)) {
-    return MakeUnsupportedError("FOR UPDATE in a view");
-  }
-  return {};
-}
-
-Status AddViewColumns(const BoundQuery& query, const std::vector<std::string>& aliases,
-                      catalog::Table* view) {
-  if (aliases.size() > query.outputs.size()) {
+Status AddViewColumns(const std::vector<ResultColumn>& outputs,
+                      const std::vector<std::string>& aliases, catalog::Table* view) {
+  if (aliases.size() > outputs.size()) {
     return MakeError(sqlstate::kSyntaxError,
                      "CREATE VIEW specifies more column names than columns");
   }
-  for (size_t i = 0; i < query.outputs.size(); ++i) {
-    const NamedValue& output = query.outputs[i];
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    const ResultColumn& output = outputs[i];
     const std::string& name = i < aliases.size() ? aliases[i] : output.name;
     if (catalog::FindColumn(*view, name) != nullptr) {
       return MakeError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
     }
-    RETURN_IF_ERROR(CheckColumnType(name, output.value->type));
-    view->mutable_query()->add_output_names(output.name);
+    RETURN_IF_ERROR(CheckColumnType(name, output.type));
     view->set_last_column_id(i + 1);
     catalog::Column& column = *view->add_columns();
     column.set_id(i + 1);
     column.set_name(name);
-    column.set_type_oid(output.value->type.oid);
-    column.set_type_modifier(output.value->type.typmod);
+    column.set_type_oid(output.type.oid);
+    column.set_type_modifier(output.type.typmod);
   }
   return {};
 }
@@ -152,10 +117,8 @@ Status ReplaceView(catalog::Table* view, const catalog::Table& definition) {
 
 // Binds the stored form as a statement would.
 Status CheckStoredQuery(Editor& editor, const std::string& view_name) {
-  const catalog::Catalog catalog(editor.data());
   const Status status =
-      BindText(editor, catalog, "TABLE public." + types::QuoteIdentifier(view_name), nullptr)
-          .status();
+      CompileInDraft(editor, "SELECT FROM public." + types::QuoteIdentifier(view_name)).status();
   if (status.HasCode(sqlstate::kAmbiguousColumn) || status.HasCode(sqlstate::kSyntaxError)) {
     return AddErrorDetail(MakeUnsupportedError("this use of * in a view"), status.error().message,
                           "List the columns.");
@@ -171,14 +134,11 @@ Status CreateView(Editor& editor, const ParsedStatement& parsed) {
     return MakeUnsupportedError("WITH CHECK OPTION");
   }
   ASSIGN_OR_RETURN(const std::string text, ExtractQuery(parsed.text));
-  const catalog::Catalog catalog(editor.data());
-  ViewRecorder recorder(text);
-  ASSIGN_OR_RETURN(const BoundStatement bound, BindText(editor, catalog, text, &recorder));
-  RETURN_IF_ERROR(CheckQuery(editor, bound));
+  ASSIGN_OR_RETURN(const CompiledView compiled, CompileInDraft(editor, text));
   catalog::Table definition;
-  *definition.mutable_query() = recorder.MakeQuery();
+  *definition.mutable_query() = compiled.query;
   RETURN_IF_ERROR(SetViewOptions(definition.mutable_query(), statement.options(), false));
-  RETURN_IF_ERROR(AddViewColumns(bound.query, GetNames(statement.aliases()), &definition));
+  RETURN_IF_ERROR(AddViewColumns(compiled.columns, GetNames(statement.aliases()), &definition));
 
   const std::string& name = statement.view().relname();
   const Status creation = editor.CheckCreation(statement.view(), false).status();
