@@ -35,6 +35,7 @@ Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
     sql::ddl::SortById(table.mutable_constraints());
   }
   sql::ddl::SortById(data.mutable_sequences());
+  sql::ddl::SortById(data.mutable_views());
   sql::ddl::SortById(data.mutable_roles());
   sql::ddl::SortById(data.mutable_groups());
   return notices;

@@ -71,6 +71,8 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   edited.statement_context = context.statement;
   state.edited_catalog = Seal(std::move(edited));
   SetState(std::move(state));
+  if (const TableId table_id = FindUnmigratableTable())
+    CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
   co_return result;
 }
 
@@ -102,8 +104,7 @@ Task<Result<PrivateSequence*>> SchemaTransaction::Implementation::UseSequence(
                             : GetCatalog()->FindSequence(sequence_id)->start();
   SetState(std::move(state));
   // The session's currval outlasts a rollback, so no other sequence may get this id.
-  Task<Status> reservation = StageTables({}, {});
-  CO_RETURN_IF_ERROR(co_await reservation);
+  CO_RETURN_IF_ERROR(co_await PinIds());
   co_return counter.get();
 }
 

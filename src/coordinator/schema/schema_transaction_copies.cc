@@ -148,8 +148,10 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   const std::shared_ptr<const EditedCatalog> edited = GetState().edited_catalog;
   const catalog::Table& table = *edited->result->FindTable(table_id);
   const bool is_truncated = edited->draft.truncated_table_ids.contains(table_id);
-  if (!is_truncated && edited->draft.required_empty_tables.contains(table_id)) {
-    co_return ddl::MakeUnusableTableError(table, edited->draft);
+  ddl::Conversions conversions = edited->draft.conversions;
+  if (edited->draft.required_empty_tables.contains(table_id)) {
+    conversions[table_id][table.columns(0).id()] =
+        ddl::RenderRaise(ddl::MakeUnusableTableError(table, edited->draft).error());
   }
   AdjustDraft(std::bind_front(ddl::RenumberTable, table_id));
   if (is_truncated) co_return Status();
@@ -159,14 +161,13 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
   if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
       GetState().written_table_ids.contains(table_id)) {
-    CO_ASSIGN_OR_RETURN(const std::string rows,
-                        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(),
-                                                      edited->draft.conversions));
+    CO_ASSIGN_OR_RETURN(
+        const std::string rows,
+        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(), conversions));
     co_return AddReferenceRows(target, rows);
   }
-  Task<Status> copy =
-      CopyShardRows(stored_table->colocation_id(), target,
-                    ddl::RenderConvertedRows(*stored_table, table, edited->draft.conversions));
+  Task<Status> copy = CopyShardRows(stored_table->colocation_id(), target,
+                                    ddl::RenderConvertedRows(*stored_table, table, conversions));
   const Status status = co_await copy;
   co_return sql::TranslateUniqueViolation(ConvertStageError(status), *GetCatalog());
 }

@@ -179,9 +179,10 @@ Result<std::vector<catalog::Table>> PlanStaging(const StagingRequest& request) {
   for (const catalog::ColocationGroup& group : request.private_catalog.data().groups()) {
     if (request.stored_catalog.FindGroup(group.id()) == nullptr) *data.add_groups() = group;
   }
-  if (GenerateMigrations(request.stored_catalog, catalog::Catalog(std::move(data))).empty()) {
-    tables.clear();
-  }
+  const catalog::Catalog staged_catalog(std::move(data));
+  // Shards could not check such a foreign key.
+  if (!written_ids.empty()) RETURN_IF_ERROR(CheckForeignKeyDistribution(staged_catalog));
+  if (GenerateMigrations(request.stored_catalog, staged_catalog).empty()) tables.clear();
   return tables;
 }
 

@@ -64,6 +64,7 @@ void RenumberTable(TableId table_id, Draft* draft) {
     mapping.ApplyTo(table);
   }
   SortById(draft->catalog.mutable_tables());
+  for (catalog::Table& view : *draft->catalog.mutable_views()) mapping.ApplyTo(view);
   for (catalog::Sequence& sequence : *draft->catalog.mutable_sequences()) {
     sequence.set_owner_table_id(mapping.Map(sequence.owner_table_id()));
   }

@@ -37,7 +37,7 @@ SELECT sequence_name, numeric_precision, numeric_scale FROM information_schema.s
 ALTER SEQUENCE s AS smallint MINVALUE -32768 START -32768;
 ALTER SEQUENCE s AS int;
 SELECT minimum_value, maximum_value FROM information_schema.sequences WHERE sequence_name = 's';
-BEGIN; CREATE SEQUENCE uncommitted; SELECT setval('uncommitted', 5); -- refused
+BEGIN; CREATE SEQUENCE uncommitted; SELECT setval('uncommitted', 5);
 ROLLBACK;
 
 -- sequence privileges

@@ -1,0 +1,77 @@
+"""Deferrable foreign keys and SET CONSTRAINTS."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from schema_scripts import compare_script, drop_all_objects, get_sqlstate, run_script
+
+SCHEMA = """
+    CREATE TABLE parents (id int PRIMARY KEY);
+    {distribution};
+    CREATE TABLE children (
+        id int CONSTRAINT late REFERENCES parents DEFERRABLE INITIALLY DEFERRED, note text);
+    DISTRIBUTE children;
+    CREATE TABLE pets (id int, CONSTRAINT early FOREIGN KEY (id) REFERENCES parents
+                       ON DELETE RESTRICT DEFERRABLE);
+    DISTRIBUTE pets;
+"""
+REFERENCE_PARENTS = "SELECT 1 FROM create_reference_table('parents')"
+TRANSACTIONS = [
+    "INSERT INTO children SELECT generate_series(1, 700); "
+    "INSERT INTO parents SELECT generate_series(1, 700)",
+    "INSERT INTO children VALUES (1), (2), (701)",
+    "INSERT INTO children VALUES (701); DELETE FROM children WHERE id = 701",
+    "DELETE FROM parents WHERE id = 1; INSERT INTO parents VALUES (1)",
+    "DELETE FROM parents WHERE id > 9; DELETE FROM children WHERE id > 9",
+    "DELETE FROM parents WHERE id = 2",
+    "DELETE FROM parents WHERE id = 2; SET CONSTRAINTS late IMMEDIATE",
+    "INSERT INTO pets VALUES (20)",
+    "SET CONSTRAINTS early DEFERRED; INSERT INTO pets VALUES (20); INSERT INTO parents VALUES (20)",
+    "SET CONSTRAINTS ALL DEFERRED; INSERT INTO pets VALUES (21); SET CONSTRAINTS late IMMEDIATE",
+    "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO children VALUES (22)",
+    "INSERT INTO children VALUES (23); SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s; "
+    "INSERT INTO children VALUES (24); INSERT INTO parents VALUES (23), (24)",
+    "INSERT INTO children VALUES (25); SAVEPOINT s; INSERT INTO parents VALUES (25); "
+    "SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+    "INSERT INTO children VALUES (1); SAVEPOINT s; INSERT INTO children VALUES (26); ROLLBACK TO s",
+    "SET CONSTRAINTS missing DEFERRED",
+    "SET CONSTRAINTS parents_pkey DEFERRED",
+    "ALTER TABLE pets ALTER CONSTRAINT early INITIALLY DEFERRED; INSERT INTO pets VALUES (27); "
+    "INSERT INTO parents VALUES (27)",
+    "CREATE TABLE t (id int REFERENCES parents NOT DEFERRABLE INITIALLY DEFERRED)",
+    "SELECT * FROM parents; SELECT * FROM children; SELECT * FROM pets",
+    "SELECT conname, condeferrable, condeferred, pg_get_constraintdef(oid) FROM pg_constraint "
+    "WHERE contype = 'f'; SELECT constraint_name::text, is_deferrable, initially_deferred "
+    "FROM information_schema.table_constraints WHERE constraint_type = 'FOREIGN KEY'",
+]
+
+
+@pytest.mark.parametrize("kind, distribution", [
+    ("plain", "DISTRIBUTE parents"), ("distributed", "DISTRIBUTE parents"),
+    ("reference", "DISTRIBUTE parents"), ("distributed", REFERENCE_PARENTS)])
+def test_transactions_match_postgresql(module_cluster, postgres_url, kind, distribution):
+    drop_all_objects(module_cluster)
+    script = "".join(f"BEGIN; {text}; COMMIT; " for text in TRANSACTIONS).replace("; ", ";\n")
+    script += "INSERT INTO children VALUES (30);\nINSERT INTO children VALUES (1), (2), (30)"
+    compare_script(module_cluster, postgres_url, SCHEMA.format(distribution=distribution) + script,
+                   kind)
+
+
+def test_the_check_sees_concurrent_changes_of_a_reference_table(module_cluster):
+    drop_all_objects(module_cluster)
+    with module_cluster.connect(0) as first, module_cluster.connect(1) as second, \
+            ThreadPoolExecutor(1) as pool:
+        run_script(first, SCHEMA.format(distribution=REFERENCE_PARENTS))
+        first.execute("BEGIN; INSERT INTO children VALUES (1)")
+        # The read evicts the transaction from the shard's connection.
+        assert second.execute("SELECT * FROM children").fetchall() == []
+        second.execute("INSERT INTO parents VALUES (1)")
+        first.execute("COMMIT")
+
+        first.execute("BEGIN; INSERT INTO children VALUES (2)")
+        second.execute("INSERT INTO parents VALUES (2)")
+        deletion = pool.submit(get_sqlstate, second, "DELETE FROM parents WHERE id = 2")
+        assert (get_sqlstate(first, "COMMIT"), deletion.result()) in [(None, "23503"),
+                                                                      ("40001", None)]
+        assert first.execute("SELECT id FROM children EXCEPT TABLE parents").fetchall() == []
