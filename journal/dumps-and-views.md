@@ -52,6 +52,10 @@ To use or print the view, a gap is filled with the current name and an alias lis
 newer columns unused ones. The same text is bound and dumped, so `pg_get_viewdef` cannot disagree with the view. The test runs each printed definition
 on PostgreSQL, after renames and added columns, against PostgreSQL's own view.
 
+A differential test stores generated queries as views and generated calls as defaults, and runs the printed text on PostgreSQL.
+Sixty seeds (`KINTSUGI_DEFINITION_SEEDS=60`, `tests/differential/test_stored_definitions.py`) found no difference. Trying odd syntax found one:
+PostgreSQL ignores the label in `t.* AS x`, and after the expansion it named the last column. The stored text must now give the original's column names.
+
 ## The search path
 
 Sessions share plans, and a key per search path would have cost every statement a longer cache key. Only one schema has user

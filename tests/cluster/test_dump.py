@@ -12,7 +12,11 @@ from harness import run_command, wait_until
 from schema_scripts import drop_all_objects, get_sqlstate
 
 SCHEMA = (Path(__file__).parent / "dump" / "schema.sql").read_text()
-ROLES = """CREATE ROLE dump_reader LOGIN PASSWORD 'secret'; CREATE ROLE "Event Owner";"""
+ROLES = """
+    CREATE ROLE dump_reader LOGIN PASSWORD 'secret';
+    CREATE ROLE "Event Owner";
+    GRANT dump_reader TO "Event Owner";
+"""
 DISTRIBUTION = """
     BEGIN;
     SELECT create_reference_table('depots');
@@ -110,6 +114,8 @@ def test_restore_keeps_objects_rows_distribution_and_expiry(source, target, tmp_
         assert target.query(LIST_LAYOUT) == source.query(LIST_LAYOUT)
 
     run_psql(target.url, dump)
+    assert_target_equals_source()
+    restore_archive("--clean", "--single-transaction")
     assert_target_equals_source()
     restore_archive("--clean", "--jobs=3")
     assert_target_equals_source()

@@ -221,7 +221,10 @@ Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Cla
   Result<types::Type> resolved = ResolveTypeName(node.type_name());
   if (!resolved.ok() && options_.catalog != nullptr) {
     const std::string name = GetNames(node.type_name().names()).back();
-    if (options_.catalog->FindTable(name) != nullptr) resolved = MakeRowTypeError(name);
+    if (options_.catalog->FindTable(name) != nullptr ||
+        options_.catalog->FindView(name) != nullptr) {
+      resolved = MakeRowTypeError(name);
+    }
   }
   ASSIGN_OR_RETURN(const types::Type type, AddLocation(resolved, node.type_name().location()));
   const types::Oid element_type = types::GetElementType(type.oid);

@@ -87,7 +87,7 @@ Result<ExpressionPtr> Binder::BindNextValue(const pg_query::FuncCall& node, cons
     checked_sequence_ids_.insert(sequence->id());
     return DeferNextValue(sequence->id(), clause);
   }
-  if (options_.catalog->FindTable(name) != nullptr) {
+  if (options_.catalog->FindTable(name) != nullptr || options_.catalog->FindView(name) != nullptr) {
     return MakeError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", name);
   }
   return MakeUndefinedRelationError(name);

@@ -232,7 +232,10 @@ Status RenameRole(Editor& editor, const std::string& old_name, const std::string
 }
 
 Status GrantRoles(Editor& editor, const pg_query::GrantRoleStmt& statement) {
-  RETURN_IF_ERROR(CheckHandledFields(statement, {"granted_roles", "grantee_roles", "is_grant"}));
+  RETURN_IF_ERROR(
+      CheckHandledFields(statement, {"granted_roles", "grantee_roles", "is_grant", "grantor"}));
+  // A membership does not depend on its grantor, so that is not stored.
+  if (statement.has_grantor()) RETURN_IF_ERROR(editor.ResolveRole(statement.grantor()).status());
   for (const pg_query::Node& granted : statement.granted_roles()) {
     RETURN_IF_ERROR(CheckHandledFields(granted.access_priv(), {"priv_name"}));
     const std::string& role_name = granted.access_priv().priv_name();

@@ -1,6 +1,7 @@
 #include "sql/ddl/edits.h"
 #include "sql/lexer.h"
 #include "sql/view_compiler.h"
+#include "sql/view_query.h"
 #include "types/io.h"
 
 namespace kintsugi::sql::ddl {
@@ -115,15 +116,19 @@ Status ReplaceView(catalog::Table* view, const catalog::Table& definition) {
   return {};
 }
 
-// Binds the stored form as a statement would.
+// Binds the stored form, in which each star has become a list of column references.
 Status CheckStoredQuery(Editor& editor, const std::string& view_name) {
-  const Status status =
-      CompileInDraft(editor, "SELECT FROM public." + types::QuoteIdentifier(view_name)).status();
-  if (status.HasCode(sqlstate::kAmbiguousColumn) || status.HasCode(sqlstate::kSyntaxError)) {
-    return AddErrorDetail(MakeUnsupportedError("this use of * in a view"), status.error().message,
-                          "List the columns.");
+  const catalog::Catalog catalog(editor.data());
+  const catalog::Table& view = *catalog.FindView(view_name);
+  const Result<CompiledView> stored =
+      CompileInDraft(editor, FormatViewQuery(catalog, view, /*qualifies_names=*/true));
+  if (stored.ok()) {
+    if (std::ranges::equal(stored->query.output_names(), view.query().output_names())) return {};
+  } else if (!stored.status().HasCode(sqlstate::kAmbiguousColumn) &&
+             !stored.status().HasCode(sqlstate::kSyntaxError)) {
+    return stored.status();
   }
-  return status;
+  return AddErrorDetail(MakeUnsupportedError("this use of * in a view"), "", "List the columns.");
 }
 
 }  // namespace

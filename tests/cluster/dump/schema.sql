@@ -2,7 +2,7 @@ CREATE TABLE depots (id smallint PRIMARY KEY, code char(3) NOT NULL UNIQUE, open
 CREATE TABLE parcels (
     id bigint GENERATED ALWAYS AS IDENTITY (START 10 INCREMENT 5) PRIMARY KEY,
     obsolete integer,
-    depot_id smallint REFERENCES depots ON DELETE SET NULL,
+    depot_id smallint REFERENCES depots ON DELETE SET NULL DEFERRABLE,
     "Label Text" varchar(40) DEFAULT 'it''s new',
     weight numeric(7, 3) DEFAULT -1.5 CHECK (weight BETWEEN -2 AND 1000),
     state text DEFAULT 'new' CHECK (state IN ('new', 'sent') AND state NOT LIKE '%x'),

@@ -345,6 +345,28 @@ TEST_F(StateMachineTest, DroppingGroupCancelsRepairAndLeavesOlderSnapshotIntact)
   EXPECT_EQ(older.repairs.Find(id)->stage, Stage::kCopying);
 }
 
+TEST_F(StateMachineTest, AdvisoryLocksKeepTheirKeysAndOwnersInAnImage) {
+  LockId lock_id = 0;
+  const auto request_lock = [&](int32_t process_id, int64_t key, bool is_nowait) {
+    Command command;
+    LockRequest& request = *command.mutable_lock_request();
+    request.set_lock_id(++lock_id);
+    request.set_mode(LOCK_ADVISORY);
+    request.set_is_nowait(is_nowait);
+    request.mutable_advisory()->set_key(key);
+    request.mutable_advisory()->set_process_id(process_id);
+    return Run(command).sqlstate();
+  };
+  EXPECT_EQ(request_lock(1, -5, false), "");
+  EXPECT_EQ(request_lock(2, 6, false), "");
+  EXPECT_EQ(request_lock(2, -5, false), "");
+  ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(state())).ok());
+  EXPECT_EQ(state().FindLock(3)->grant_index, 0);
+  EXPECT_EQ(request_lock(3, 6, true), sqlstate::kLockNotAvailable);
+  EXPECT_EQ(request_lock(1, 6, false), sqlstate::kDeadlockDetected);
+  EXPECT_TRUE(state().draining_locks.empty());
+}
+
 TEST_F(StateMachineTest, RestoredImageBehavesLikeOriginal) {
   RepairId locked = StartRepair(2);
   RequestCutover(locked);
