@@ -69,7 +69,7 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
 void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
   InstallSignalStack();
-  if (lane >= Lane::kBulk) LowerThreadPriority();
+  if (lane == Lane::kBulk || lane == Lane::kArchive) LowerThreadPriority();
   std::unique_lock lock(queue.mutex);
   while (true) {
     ++queue.idle_thread_count;
