@@ -55,6 +55,10 @@ class SnapshotRegistry {
   bool HasSnapshotAfter(uint64_t number) const {
     return !open_snapshots_.empty() && open_snapshots_.rbegin()->first > number;
   }
+  bool HasSnapshotUpTo(uint64_t number) const {
+    return !open_snapshots_.empty() && open_snapshots_.begin()->first <= number;
+  }
+  uint64_t last_number() const { return last_number_; }
   // Keeps `commit` for the snapshots after `number`, and returns the number of the last one.
   uint64_t Retain(ShardId shard_id, const PinnedCommitPointer& commit, uint64_t number);
   // Returns the shard's last commit before the snapshot's opening, or null if it is not retained.

@@ -54,6 +54,7 @@ void Leader::Configure(const rpc::ShardConfig& config) {
     context_.is_log_final = false;
     if (verifier_) std::exchange(verifier_, nullptr)->Refuse();
     handover_ = {};
+    last_snapshot_before_epoch_ = host_.snapshots().last_number();
     participant_.SetAdmission(Handover::Admission::kAll);
   }
   writer_.set_epoch(context_.epoch);
@@ -66,6 +67,8 @@ void Leader::Drain(bool is_urgent) {
   if (context_.is_log_final) return;
   const auto follower = std::ranges::find(replicator_.replicas(), RepairId{0}, &Replica::repair_id);
   KINTSUGI_CHECK(follower != replicator_.replicas().end());
+  // The follower can serve a snapshot only if it was this leader's follower when that was opened.
+  const bool has_older_snapshot = host_.snapshots().HasSnapshotUpTo(last_snapshot_before_epoch_);
   const Handover::Output output =
       handover_.Step({.now_us = host_.GetRunningTimeUs(),
                       .is_urgent = is_urgent,
@@ -73,7 +76,8 @@ void Leader::Drain(bool is_urgent) {
                       .follower_applied_lsn = follower->applied_lsn,
                       .has_open_transactions = participant_.HasOpenTransactions(),
                       .has_marked_transactions = participant_.HasMarkedTransactions(),
-                      .has_long_reads = reader_.GetSnapshotReadCount() != 0 || verifier_,
+                      .has_long_reads = reader_.GetSnapshotReadCount() != 0 || verifier_ ||
+                                        (has_older_snapshot && !is_urgent),
                       .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
   if (output.marks_transactions) participant_.MarkTransactions();
   if (output.requests_replay) replicator_.AwaitReplay();

@@ -107,7 +107,8 @@ class Leader {
   bool is_blocked_by_repair_ = false;
   bool is_throttled_ = false;
   Handover handover_;
-  int64_t lease_expiry_us_ = 0;  // Of the previous leader.
+  uint64_t last_snapshot_before_epoch_ = 0;  // A number of the SnapshotRegistry.
+  int64_t lease_expiry_us_ = 0;              // Of the previous leader.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_reference_version_ = 0;
   Lifetime lifetime_;

@@ -101,6 +101,27 @@ TEST_F(SuspectedLeaderTest, ShortPauseAbortsNoTransaction) {
   EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
 }
 
+TEST_F(SuspectedLeaderTest, HandoverAfterAFailoverWaitsForAnOlderSnapshot) {
+  ASSERT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  ASSERT_TRUE(transaction_.QueryBlocking("BEGIN ISOLATION LEVEL REPEATABLE READ").ok());
+  ASSERT_EQ(transaction_.QueryBlocking("SELECT * FROM items").rows.size(), 2);
+  ASSERT_TRUE(InsertRow());
+  leader_->AdjustCondition(&Machine::Conditions::pause_count, 1);
+  RunUntilSuspected();
+  leader_->AdjustCondition(&Machine::Conditions::pause_count, -1);
+  scheduler_.RunFor(kMicrosecondsPerSecond);
+  const auto has_new_leader = testing::Contains(testing::ElementsAre(follower_->name(), "t"));
+  ASSERT_THAT(ListActivePlacements().rows, has_new_leader);
+
+  session_.QueryBlocking(
+      fmt::format("SELECT kintsugi.drain_worker('{}', wait => false)", follower_->name()));
+  scheduler_.RunFor(kMicrosecondsPerSecond);
+  EXPECT_EQ(transaction_.QueryBlocking("SELECT * FROM items").rows.size(), 2);
+  ASSERT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  scheduler_.RunFor(kMicrosecondsPerSecond);
+  EXPECT_THAT(ListActivePlacements().rows, testing::Not(has_new_leader));
+}
+
 TEST_F(SuspectedLeaderTest, SlowLeaderIsRemovedAsSoonAsItsTransactionHasCommitted) {
   cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
   RunUntilSuspected();
