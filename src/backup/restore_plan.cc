@@ -30,7 +30,8 @@ const ChunkLocation* FindChunk(const ShardFiles& files, EntryId entry) {
   for (int count = 0; candidate != files.chunks.end() && candidate->second.epoch == entry.first &&
                       (best == nullptr || count < kMaxCandidateCount);
        ++candidate, ++count) {
-    if (candidate->second.first_lsn <= (best == nullptr ? entry.second : best->first_lsn - 1)) {
+    if (candidate->second.first_lsn <=
+        (best == nullptr ? entry.second : Lsn(best->first_lsn - 1))) {
       best = &candidate->second;
     }
   }

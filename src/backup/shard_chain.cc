@@ -12,7 +12,7 @@ constexpr uint64_t kFinalIncrementSizeBytes = 32 << 20;
 // The previous leader writes its last entries in its next round.
 constexpr int kMaxSearchCount = 4;
 // A log this short is smaller than an image.
-const ShrinkableLimit<Lsn> kMaxImagelessEntryCount("backup.max_imageless_entry_count", 8, 0);
+const ShrinkableLimit<uint64_t> kMaxImagelessEntryCount("backup.max_imageless_entry_count", 8, 0);
 
 bool HasEntriesAfter(replication::Host& host, const replication::ShardStore& store, Lsn lsn) {
   if (lsn >= store.last_lsn()) return lsn == store.last_lsn();
@@ -86,7 +86,7 @@ ShardIncrement ShardChain::MakeIncrement(replication::Host& host, shard::Placeme
   }
   shard::Leader* leader = placement.leader();
   const replication::ShardStore& store = placement.store();
-  const Lsn last_lsn = leader == nullptr ? 0 : leader->replicator().commit_lsn();
+  const Lsn last_lsn = leader == nullptr ? Lsn() : leader->replicator().commit_lsn();
   ShardIncrement increment = SelectEntries(host, last_lsn, kIncrementSizeBytes);
   if (!closure_) return increment;
   if (!closure_->prepared_keys.empty() && IsStateSettled(placement)) {

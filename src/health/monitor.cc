@@ -178,7 +178,8 @@ Report Monitor::MakeReport() {
   for (const Endpoint& peer : topology_.peers) {
     const Symptom symptom = observer_.GetSymptom(peer.node_id);
     if (symptom == HEALTHY) continue;
-    if (std::ranges::count(own_report_.findings(), peer.node_id, &Finding::node_id) == 0) {
+    if (std::ranges::count(own_report_.findings(), uint32_t{peer.node_id}, &Finding::node_id) ==
+        0) {
       if (machine_load_ > kMaxMachineLoad && IsOnThisMachine(peer)) continue;
       finding_count_.Add();
     }

@@ -89,7 +89,7 @@ void ChooseFollowers(const Snapshot& snapshot,
   for (const Weights weights : {Weights{16, 1}, {0, 1}, {0, 4}, {0, 64}}) {
     for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
       const NodeId leader_id = placement.leader_node_ids(i);
-      NodeId& follower_id = placement.mutable_follower_node_ids()->at(i);
+      uint32_t& follower_id = placement.mutable_follower_node_ids()->at(i);
       add_follower(leader_id, follower_id, -1);
       std::pair<int64_t, int> best_rank{INT64_MAX, 0};
       for (NodeId id : follower_choices[leader_id]) {

@@ -116,7 +116,7 @@ void Replica::SendTo(const std::string& to, CoordinatorMessage message) {
 
 NodeId Replica::FindCoordinatorId(const std::string& name) const {
   const auto found = coordinator_ids_.find(name);
-  return found != coordinator_ids_.end() ? found->second : 0;
+  return found != coordinator_ids_.end() ? found->second : NodeId();
 }
 
 void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {

@@ -185,7 +185,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     nonce_ = loop_.GetRandom();
   }
   const Node* node = state_.FindNode(config_.name);
-  node_id_ = node != nullptr && node->IsCurrentCoordinator() ? node->id : 0;
+  node_id_ = node != nullptr && node->IsCurrentCoordinator() ? node->id : NodeId();
   if (node_id_ != 0 && node->incarnation != replaced_session_id_) SendRenewal();
 }
 

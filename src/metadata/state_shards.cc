@@ -26,8 +26,8 @@ void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& sha
   const Node* lost = state.FindNode(previous.former_node_ids[0]);
   const bool is_displaced =
       shard.GetActiveCount() == 2 && lost != nullptr && !lost->is_up && !shard.IsActiveOn(lost->id);
-  shard.displaced_node_id = is_displaced ? lost->id : 0;
-  shard.substitute_node_id = is_displaced ? shard.follower.node_id : 0;
+  shard.displaced_node_id = is_displaced ? lost->id : NodeId();
+  shard.substitute_node_id = is_displaced ? shard.follower.node_id : NodeId();
 }
 
 bool IsActivationValid(const Snapshot& state, const Shard& shard,

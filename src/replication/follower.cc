@@ -50,7 +50,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
     }
     if (lsn++ > store_.last_lsn()) store_.Append(entry.epoch(), entry.entry());
   }
-  commit_lsn_ = std::max(commit_lsn_, append.commit_lsn());
+  commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;
 }
 
@@ -114,7 +114,7 @@ void Follower::ContinueCatchUp(Lsn safe_lsn) {
     const uint64_t new_entry_count = slice_commit_lsn_ == 0 ? 0 : commit_lsn_ - slice_commit_lsn_;
     slice_commit_lsn_ = commit_lsn_;
     slice_end_lsn_ =
-        std::min(safe_lsn, store_.applied_lsn() + slice_entry_count_ + new_entry_count);
+        std::min<Lsn>(safe_lsn, store_.applied_lsn() + slice_entry_count_ + new_entry_count);
     StartReplay(slice_end_lsn_, safe_lsn);
   }
 }

@@ -148,7 +148,7 @@ void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
   if (result.durable_lsn() > replica->durable_lsn) {
     replica->last_progress_time_us = now_us;
   }
-  replica->durable_lsn = std::max(replica->durable_lsn, result.durable_lsn());
+  replica->durable_lsn = std::max<Lsn>(replica->durable_lsn, result.durable_lsn());
   if (result.status() == rpc::AppendResult::MISSING_ENTRIES) {
     replica->sent_lsn = replica->durable_lsn;
     return RestartStream(*replica);

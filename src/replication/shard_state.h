@@ -71,7 +71,7 @@ class ShardState {
   void ResetForNewCluster();
 
   Lsn applied_lsn() const { return applied_lsn_; }
-  Epoch applied_epoch() const { return epochs_.empty() ? 0 : epochs_.back().epoch; }
+  Epoch applied_epoch() const { return epochs_.empty() ? Epoch() : epochs_.back().epoch; }
   // Returns the epoch of an applied entry, unless it is too old to be remembered.
   std::optional<Epoch> GetEpochAt(Lsn lsn) const;
   // Returns the remembered epochs, newest first.

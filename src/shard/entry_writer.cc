@@ -122,7 +122,7 @@ void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
 
 Lsn EntryWriter::GetVisibleLsn(std::span<const uint64_t> key_hashes) const {
   if (key_hashes.size() != 1) {
-    return std::max(all_keys_lsn_, changed_keys_.empty() ? 0 : changed_keys_.back().first);
+    return std::max(all_keys_lsn_, changed_keys_.empty() ? Lsn() : changed_keys_.back().first);
   }
   for (auto changed = changed_keys_.rbegin(); changed != changed_keys_.rend(); ++changed) {
     if (changed->second == key_hashes.front()) return std::max(all_keys_lsn_, changed->first);

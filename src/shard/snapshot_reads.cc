@@ -200,7 +200,7 @@ void SnapshotReads::SendPart(Read& read) {
   }
   if (!response.is_partial()) reads_.erase(key);
   // One proof covers the snapshot, and a continuation shows that the first part was released.
-  replicator_.Respond(key.first, std::move(response), read.view ? read.view->last_lsn() : 0,
+  replicator_.Respond(key.first, std::move(response), read.view ? read.view->last_lsn() : Lsn(),
                       !std::exchange(read.has_responded, true));
   host_.SchedulePoll(store_.shard_id());
 }

@@ -75,7 +75,7 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system->ListDirectory(path));
   auto directory = std::make_shared<ShardDirectory>(file_system, path, options);
   for (const std::string& name : names) {
-    ShardId shard_id = 0;
+    uint32_t shard_id = 0;
     const char* suffix = std::from_chars(name.data(), name.data() + name.size(), shard_id).ptr;
     if (name.ends_with(".tmp")) {
       RETURN_IF_ERROR(file_system->Remove(fmt::format("{}/{}", path, name)));

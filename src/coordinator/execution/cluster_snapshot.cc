@@ -169,9 +169,9 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
       } else {
         KINTSUGI_PROBE("coordinator.snapshot_skips_worker");
         is_complete = false;
-        called_ids.insert(
-            std::ranges::find(leaders, call->request().shard_id(), &LeaderTarget::shard_id) -
-            leaders.begin());
+        called_ids.insert(std::ranges::find(leaders, ShardId(call->request().shard_id()),
+                                            &LeaderTarget::shard_id) -
+                          leaders.begin());
       }
       group.Release(*call);
     }

@@ -46,7 +46,7 @@ class SnapshotClusterView final : public ClusterView {
 
   Incarnation GetIncarnation(NodeId node_id) const override {
     const metadata::Node* node = metadata_.snapshot()->FindNode(node_id);
-    return node == nullptr ? 0 : node->incarnation;
+    return node == nullptr ? Incarnation() : node->incarnation;
   }
 
   size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/tagged_integer.h"
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/system/system_context.h"
 #include "sql/system_catalog.h"
@@ -80,6 +81,8 @@ struct Cell {
   Cell(std::nullptr_t) {}
   template <std::integral T>
   Cell(T number) : value(types::ValueView::Integer(static_cast<int64_t>(number))) {}
+  template <typename Tag, typename Integer>
+  Cell(TaggedInteger<Tag, Integer> id) : Cell(Integer{id}) {}
   Cell(std::string_view text) : value(types::ValueView::Text(text)) {}
   Cell(const std::string& text) : value(types::ValueView::Text(text)) {}
   Cell(const char* text) : value(types::ValueView::Text(text)) {}

@@ -50,7 +50,7 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
   context_.index.Build(*snapshot_);
   context_.metrics.is_primary.Set(1);
   const Node* node = snapshot_->FindNode(context_.config.name);
-  NodeId node_id = node != nullptr ? node->id : 0;
+  NodeId node_id = node != nullptr ? node->id : NodeId();
   if (snapshot_->catalog->version() == 0) {
     Command command;
     Bootstrap& bootstrap = *command.mutable_bootstrap();

@@ -59,7 +59,8 @@ void ProposalGate::Submit(const Node& proposer, rpc::WorkerMessage& message) {
   event.set_incarnation(proposer.incarnation);
   event.set_durable_position(message.durable_position());
   auto find_accused = [&](const rpc::ShardProposal& proposal) {
-    return IsProposalValid(context_.state(), proposer.id, proposal) ? FindAccused(proposal) : 0;
+    return IsProposalValid(context_.state(), proposer.id, proposal) ? FindAccused(proposal)
+                                                                    : NodeId();
   };
   Accuser* accuser = nullptr;
   for (const rpc::ShardProposal& proposal : message.proposals()) {

@@ -84,7 +84,7 @@ void LogIndex::SetTrimLsn(ShardId shard_id, Lsn lsn) {
 Epoch LogIndex::Shard::FindEpoch(Lsn lsn) const {
   const auto start = std::find_if(epoch_starts.rbegin(), epoch_starts.rend(),
                                   [lsn](const auto& other) { return other.first <= lsn; });
-  return start == epoch_starts.rend() ? 0 : start->second;
+  return start == epoch_starts.rend() ? Epoch() : start->second;
 }
 
 // The log is far smaller than the 4 TiB that the stored bits span.
