@@ -22,7 +22,7 @@ bool IsArray(Oid type) { return GetElementType(type) != oid::kInvalid; }
 // Whether `type` is an OID that is read and written as the name of a catalog object.
 bool IsObjectReference(Oid type) {
   return type == oid::kRegclass || type == oid::kRegtype || type == oid::kRegproc ||
-         type == oid::kRegnamespace || type == oid::kRegrole;
+         type == oid::kRegprocedure || type == oid::kRegnamespace || type == oid::kRegrole;
 }
 
 int64_t ParseObjectReference(Oid type, std::string_view input, const EvaluationContext& context) {

@@ -50,6 +50,7 @@ std::vector<TypeInfo> ListTypes() {
        kInteger},
       {oid::kInterval, "interval", "interval", 16, kTimespan, true, 0, 1187, kText, "interval"},
       {oid::kNumeric, "numeric", "numeric", -1, kNumeric, false, 0, 1231, kText, "numeric"},
+      {oid::kRegprocedure, "regprocedure", "regprocedure", 4, kNumeric, false, 0, 2207, kInteger},
       {oid::kRegclass, "regclass", "regclass", 4, kNumeric, false, 0, 2210, kInteger},
       {oid::kRegtype, "regtype", "regtype", 4, kNumeric, false, 0, 2211, kInteger},
       {oid::kUuid, "uuid", "uuid", 16, kUser, false, 0, 2951, kBlob},

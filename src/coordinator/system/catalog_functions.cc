@@ -306,6 +306,20 @@ Result<Value> WriteRegproc(Arguments arguments, Context) {
   return FormatOid(arguments[0], std::nullopt);
 }
 
+constexpr std::string_view kArrayInputSignature = "array_in(cstring,oid,integer)";
+
+Result<Value> ReadRegprocedure(Arguments arguments, Context) {
+  if (arguments[0].bytes() == kArrayInputSignature) return MakeOid(kArrayInputFunctionOid);
+  return MakeError(sqlstate::kFeatureNotSupported, "the OID of function \"{}\" is not supported",
+                   arguments[0].bytes());
+}
+
+Result<Value> WriteRegprocedure(Arguments arguments, Context) {
+  if (GetOid(arguments[0]) == kArrayInputFunctionOid)
+    return MakeText(std::string(kArrayInputSignature));
+  return FormatOid(arguments[0], std::nullopt);
+}
+
 Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
   const std::string_view text = arguments[0].bytes();
   Result<Value> oid = types::ParseText(types::oid::kRegtype, text, {});
@@ -351,6 +365,8 @@ constexpr CatalogFunction kFunctions[] = {
     {"regclassout", "", WriteRegclass},
     {"regnamespacein", "", ReadRegnamespace},
     {"regnamespaceout", "", WriteRegnamespace},
+    {"regprocedurein", "", ReadRegprocedure},
+    {"regprocedureout", "", WriteRegprocedure},
     {"regprocin", "", ReadRegproc},
     {"regprocout", "", WriteRegproc},
     {"regrolein", "", ReadRegrole},

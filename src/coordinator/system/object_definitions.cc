@@ -1,5 +1,6 @@
 #include "coordinator/system/object_definitions.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <vector>
@@ -63,9 +64,17 @@ std::string_view GetStorageCode(types::Oid type) {
   return types::GetTypeInfo(type).length < 0 ? "x" : "p";
 }
 
-std::string_view GetDefaultSource(const catalog::Column& column) {
+std::string GetDefaultSource(const catalog::Column& column) {
   if (column.identity() != catalog::IDENTITY_NONE) return {};
-  return column.default_value().source();
+  const std::string& source = column.default_value().source();
+  if (!source.starts_with('\'')) return source;
+  const std::string remainder = absl::StrReplaceAll(source.substr(1), {{"''", ""}});
+  if (remainder.find('\'') != remainder.size() - 1) return source;
+  // Clients recognize a string constant by its cast. The name "character" would mean character(1).
+  const types::Oid type = column.type_oid();
+  if (type == types::oid::kBpchar) return source + "::bpchar";
+  if (types::GetElementType(type) == types::oid::kBpchar) return source + "::bpchar[]";
+  return source + "::" + types::FormatType(type);
 }
 
 std::string QualifySequenceDefault(const SystemContext& context, std::string_view source) {

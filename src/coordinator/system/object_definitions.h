@@ -19,7 +19,7 @@ types::Oid GetCollationOid(types::Oid type);
 // pg_type.typstorage.
 std::string_view GetStorageCode(types::Oid type);
 // Empty if the column has no default, or is an identity column.
-std::string_view GetDefaultSource(const catalog::Column& column);
+std::string GetDefaultSource(const catalog::Column& column);
 
 // Adds the schema to the sequence of a nextval default, unless the search path finds it.
 std::string QualifySequenceDefault(const SystemContext& context, std::string_view source);

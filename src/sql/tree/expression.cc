@@ -34,7 +34,7 @@ ExpressionPtr MakeResolvedCall(const Result<types::ResolvedCall>& call, Expressi
 bool NamesCatalogObject(types::Oid type) {
   if (const types::Oid element = types::GetElementType(type)) type = element;
   return type == oid::kRegclass || type == oid::kRegnamespace || type == oid::kRegrole ||
-         type == oid::kRegproc || type == oid::kRegtype;
+         type == oid::kRegproc || type == oid::kRegprocedure || type == oid::kRegtype;
 }
 
 bool IsObjectNumber(types::Oid type) {
