@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "common/function.h"
@@ -16,7 +17,10 @@ namespace kintsugi::coordinator {
 class AdvisoryLocks {
  public:
   struct Key {
-    auto operator<=>(const Key&) const = default;
+    bool operator<(const Key& other) const {
+      return std::tie(value, is_pair, is_shared) <
+             std::tie(other.value, other.is_pair, other.is_shared);
+    }
 
     int64_t value = 0;
     bool is_pair = false;  // Two integers name another lock than the bigint with the same bits.
