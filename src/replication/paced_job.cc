@@ -4,7 +4,6 @@
 #include <future>
 
 #include "common/work_meter.h"
-#include "replication/core_backoff.h"
 #include "storage/pages/page_loader.h"
 
 namespace kintsugi::replication {
@@ -33,10 +32,9 @@ struct Pacer {
   std::weak_ptr<void> host_token;
   WorkClass work_class;
   YieldHandler yield_to_other_jobs = nullptr;
-  CoreBackoff backoff{loop};
 };
 
-constinit thread_local Pacer* current_pacer = nullptr;
+constinit thread_local const Pacer* current_pacer = nullptr;
 
 void WaitForNextSlice() {
   const Pacer& pacer = *current_pacer;
@@ -59,10 +57,8 @@ void RunPacedJob(Host& host, WorkClass work_class, uint64_t group_id, Callback w
     storage::TakeThreadDiskReads();
     current_pacer = &pacer;
     pacer.yield_to_other_jobs = SetYieldHandler([] {
-      current_pacer->backoff.EndSlice();
       WaitForNextSlice();
       current_pacer->yield_to_other_jobs();
-      current_pacer->backoff.BeginSlice();
     });
     work();
     WaitForNextSlice();
