@@ -52,6 +52,8 @@ void ConnectionScheduler::HandleFailure(const storage::ExecuteResult& result) {
     store_.ReportFault(result.status);
   } else if (result.is_transaction_rolled_back) {
     Revert();
+  } else if (result.has_reset_schema) {
+    schema_reset_lsn_ = store_.file_lsn() + 1;
   }
 }
 
@@ -74,7 +76,8 @@ void ConnectionScheduler::Poll() {
   }
   // A commit needs a moment with no entry in flight. Writes wait for one only when it is overdue.
   const int needed_urgency = replicator_.commit_lsn() < store_.applied_lsn() ? 2 : 1;
-  const bool is_requested = requested_commit_lsn_ > store_.file_lsn();
+  const bool is_requested = requested_commit_lsn_ > store_.file_lsn() ||
+                            std::min(schema_reset_lsn_, store_.applied_lsn()) > store_.file_lsn();
   if (holds_writes_ || std::max<int>(store_.GetCommitUrgency(), is_requested) >= needed_urgency)
     CommitFile();
 }

@@ -81,6 +81,7 @@ class ConnectionScheduler {
   // Whether a statement of the resident ran in the background, so that its undo may read the disk.
   bool has_blocking_undo_ = false;
   bool has_skipped_undo_ = false;
+  Lsn schema_reset_lsn_ = 0;  // Commit it once it is applied: see ExecuteResult::has_reset_schema.
   bool holds_writes_ = false;
   Lsn requested_commit_lsn_ = 0;
   Lifetime lifetime_;

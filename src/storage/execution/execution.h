@@ -106,6 +106,9 @@ struct ExecuteResult {
   bool is_transaction_rolled_back = false;
   // With kPageNotInMemory.
   uint32_t missing_page_number = 0;
+  // The open transaction has created pending triggers. Until it commits, SQLite parses the schema
+  // and every statement again after each failed write. Only the first such failure reports it.
+  bool has_reset_schema = false;
 
   std::string rows;  // Row codec.
   uint32_t column_count = 0;

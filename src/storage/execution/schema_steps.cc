@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/shrinkable_limit.h"
 #include "storage/execution/dropped_trees.h"
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/internal_sql.h"
@@ -12,6 +13,10 @@ namespace kintsugi::storage {
 namespace {
 
 using rpc::SchemaStep;
+
+// Writes to a larger shard may miss pages, and each miss would parse the schema again if a write
+// had created the triggers. See journal/resource-scheduler.md.
+const ShrinkableLimit<uint32_t> kMaxDeferringPageCount("pending_triggers.max_page_count", 1024, 16);
 
 Status ChangeFile(Database& database, absl::FunctionRef<int(sqlite3*)> change,
                   uint64_t row_bytes = 0) {
@@ -132,9 +137,10 @@ Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps) {
   for (const SchemaStep& step : steps) RETURN_IF_ERROR(ApplyStep(database, step));
   const bool adds_triggers =
       std::ranges::count(steps, SchemaStep::CREATE_TRIGGER, &SchemaStep::kind) != 0;
-  return adds_triggers && database.connection().vfs().writer() != nullptr
-             ? ChangeFile(database, CreateCostlyPendingTriggers)
-             : Status();
+  const PageWriter* writer = database.connection().vfs().writer();
+  if (!adds_triggers || writer == nullptr) return {};
+  const bool is_large = writer->GetPageCount() > kMaxDeferringPageCount;
+  return ChangeFile(database, is_large ? CreatePendingTriggers : CreateCostlyPendingTriggers);
 }
 
 }  // namespace kintsugi::storage

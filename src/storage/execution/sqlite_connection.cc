@@ -301,6 +301,7 @@ Status SqliteConnection::CreatePendingTriggers() {
     if (!HasPendingTriggers(connection) || vfs_.has_missing_page()) return SQLITE_OK;
     // The failure of a control statement is a permanent fault.
     std::ignore = RunControlStatement("SAVEPOINT t");
+    has_created_triggers = true;
     const int code = storage::CreatePendingTriggers(connection);
     if (vfs_.has_missing_page()) std::ignore = RunControlStatement("ROLLBACK TO t");
     if (code == SQLITE_OK || vfs_.has_missing_page())

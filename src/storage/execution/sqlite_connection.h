@@ -86,6 +86,7 @@ class SqliteConnection {
   int open_cursor_count = 0;
   // The size of the rows that were written since the last commit.
   uint64_t written_row_bytes = 0;
+  bool has_created_triggers = false;  // See ExecuteResult::has_reset_schema.
   std::shared_ptr<ChangedRowFilter> changed_row_filter;
 
  private:

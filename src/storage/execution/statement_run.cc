@@ -161,6 +161,7 @@ void StatementRun::Deactivate() {
   } else if (has_savepoint_ &&
              CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
     CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+    result_->has_reset_schema = std::exchange(connection_.has_created_triggers, false);
   }
   // Closing is all that is left to do with such a connection, and that discards the transaction.
   if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
