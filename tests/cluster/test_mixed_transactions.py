@@ -212,6 +212,33 @@ def test_only_a_table_that_is_changed_and_then_used_is_locked(empty_cluster, con
         assert other.execute("SELECT * FROM second").fetchall() == []
 
 
+def test_no_cascade_passes_a_foreign_key_whose_drop_is_rolled_back(empty_cluster, connection):
+    run_script(connection, """
+        CREATE TABLE zones (id int PRIMARY KEY);
+        SELECT create_reference_table('zones');
+        CREATE TABLE routes (id int PRIMARY KEY REFERENCES zones ON DELETE CASCADE);
+        CREATE TABLE stops (id int CONSTRAINT route REFERENCES routes);
+        INSERT INTO zones VALUES (1); INSERT INTO routes VALUES (1); INSERT INTO stops VALUES (1);
+        BEGIN; ALTER TABLE stops DROP CONSTRAINT route, ADD a int; SELECT * FROM stops;
+    """)
+    assert empty_cluster.query("SELECT * FROM kintsugi.locks")
+    with empty_cluster.connect(1) as other:
+        deletion = "DELETE FROM zones"
+        assert get_sqlstate(other, f"SET LOCAL lock_timeout = '200ms'; {deletion}") == "55P03"
+        connection.execute("ROLLBACK")
+        assert get_sqlstate(other, deletion) == "23503"
+
+
+def test_copy_fills_a_new_table(connection):
+    connection.execute("BEGIN; CREATE TABLE t (id serial, a int); "
+                       "SELECT create_distributed_table('t', 'id', colocate_with => 'none')")
+    with connection.cursor().copy("COPY t (a) FROM STDIN") as copy:
+        copy.write("1\n" * 100_000)
+    connection.execute("ALTER TABLE t ADD b int DEFAULT 2; UPDATE t SET a = a + b WHERE id <= 10; "
+                       "ALTER TABLE t ADD PRIMARY KEY (id); COMMIT; INSERT INTO t (a) VALUES (0)")
+    assert connection.execute("SELECT sum(a), max(id) FROM t").fetchall() == [(100_020, 100_001)]
+
+
 def test_writes_that_wait_for_its_row_locks_do_not_block_its_commit(empty_cluster, connection):
     connection.execute("BEGIN; UPDATE items SET size = 100 WHERE id = 1")
     with ThreadPoolExecutor(3) as pool:

@@ -12,8 +12,8 @@
 namespace kintsugi::sql::ddl {
 namespace {
 
-bool ChangesRows(catalog::ReferentialAction action) {
-  return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
+bool ChangesRows(const catalog::Constraint& key) {
+  return std::max(key.on_delete(), key.on_update()) >= catalog::ACTION_CASCADE;
 }
 
 // Adds the tables on shards that referential actions connect to `table_ids`.
@@ -22,8 +22,7 @@ void AddCascadingTables(const catalog::Catalog& catalog, std::set<TableId>* tabl
     for (const catalog::Table& table : catalog.data().tables()) {
       for (const catalog::Constraint& key : table.constraints()) {
         const TableId parent_id = key.referenced_table_id();
-        if ((ChangesRows(key.on_delete()) || ChangesRows(key.on_update())) &&
-            catalog.FindTable(parent_id)->kind() != catalog::TABLE_REFERENCE &&
+        if (ChangesRows(key) && catalog.FindTable(parent_id)->kind() != catalog::TABLE_REFERENCE &&
             (table_ids->contains(table.id()) || table_ids->contains(parent_id))) {
           table_ids->insert({table.id(), parent_id});
         }
@@ -140,6 +139,14 @@ std::set<TableId> FindInteractingTables(const catalog::Catalog& catalog,
     }
   }
   AddCascadingTables(catalog, &table_ids);
+  // A reference write cascades without the table locks of the rows that it changes.
+  for (const TableId id : std::set(table_ids)) {
+    const catalog::Table* table = catalog.FindTable(id);
+    if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) continue;
+    for (const catalog::Constraint& key : table->constraints()) {
+      if (ChangesRows(key)) table_ids.insert(key.referenced_table_id());
+    }
+  }
   return table_ids;
 }
 

@@ -28,7 +28,9 @@ std::string GetObjectKeyword(pg_query::ObjectType type) {
 
 // The built-in extension always exists. A tool that lists extensions may ask for it again.
 Status CreateExtension(const pg_query::CreateExtensionStmt& statement) {
-  if (statement.extname() == "kintsugi" && statement.if_not_exists()) return {};
+  // Every PostgreSQL database has plpgsql, so schema dumps name it whether they use it or not.
+  const bool is_built_in = statement.extname() == "kintsugi" || statement.extname() == "plpgsql";
+  if (is_built_in && statement.if_not_exists()) return {};
   return MakeUnsupportedError("CREATE EXTENSION");
 }
 

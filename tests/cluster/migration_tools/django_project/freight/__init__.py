@@ -1,0 +1,1 @@
+"""An application with schema and data migrations."""

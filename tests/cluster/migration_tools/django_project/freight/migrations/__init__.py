@@ -1,0 +1,1 @@
+"""Each migration is one transaction."""
