@@ -30,6 +30,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
 | [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
+| [mixed-transactions.md](mixed-transactions.md) | Schema changes and writes in one transaction |
 | [multi-shard-writes.md](multi-shard-writes.md) | Multi-shard writes, COPY and commit on the coordinator |
 | [operator-trial.md](operator-trial.md) | A trial as a new operator |
 | [order-of-evaluation.md](order-of-evaluation.md) | Steps against PostgreSQL's order of evaluation |
