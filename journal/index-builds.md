@@ -60,5 +60,5 @@ One run on 8 cores, with 10 million events on 3 shards at 10,000 operations/s:
 | `alter-behind-transaction` | ends 29 ms after the client | 33 ms | 18 ms |
 | `alter-behind-unread-result` | ends 18 ms after the client | 19 ms | 16 ms |
 
-With 5 million events, the index is usable after 7.6 s, against 2.9 s of stopped traffic in 0.3. Dropping a hidden index is not sliced, so a late
-cancellation on larger shards will exceed 100 ms.
+With 5 million events, the index is usable after 7.6 s, against 2.9 s of stopped traffic in 0.3. The cancelled build still freed its pages at once;
+[that changed later](isolating-long-work.md#drops-in-constant-time).

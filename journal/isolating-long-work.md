@@ -79,3 +79,52 @@ from 1,772 to 179 ms.
 Compaction in rounds of 4 MiB took a drop of 4 million rows from 254 to 175 ms. Each round reads all interior pages, so a large shard
 waits until it is idle instead. Letting reads pass the migration took theirs to 34 ms.
 Writers still wait while `DROP TABLE` frees its pages: 255 ms.
+
+## Drops in constant time
+
+SQLite's `DROP` reads every leaf to find its overflow pages, so the writers' wait grew with the table.
+
+| option | verdict |
+|---|---|
+| Rename the table, and delete its rows in slices | Rejected on paper: it rebalances and rewrites pages that are about to be free. |
+| Cut subtrees off in slices | Rejected on paper: each slice would hold the connection while it reads from the disk. |
+| Remove the schema rows, list the pages on snapshots, and add them to the freelist at once | Chosen. Nothing can change a tree that no schema row names, so the scan needs no connection and survives commits. Freeing writes one page per 4 MB. |
+
+The roots wait in a table, so a restart or a copy repeats only the scan. `dbstat` tells whether a tree has 32 pages; a smaller
+one is dropped as before, because detaching reloads the schema. Beside 4 million rows, the slowest request was 66 ms for `DROP TABLE`,
+39 ms for `DROP INDEX` and 46 ms for `TRUNCATE`. Reads no longer need to pass the migration, so that code is gone.
+
+A compaction round had a budget of 6,666 page reads, which is 20 ms in memory but seconds on a cold disk. And a large shard that
+had been idle for 5 s paused until all its pages had moved. Both were found by reading. Now a waiting request cancels the round after
+20 ms. Cancelled rounds back off, and undisturbed ones double in size.
+
+## Readers beside a mass delete
+
+**A wrong measurement.** The parcel mix showed reads of 449 ms beside a delete that took 587 ms. Its waiting writes had filled all
+the load generator's connections, so the reads waited in the client. Sessions that only read waited for 117 ms (1.2 million rows on 3 shards): the time for which
+the shard's file commits the changed pages.
+
+| option | verdict |
+|---|---|
+| Flush SQLite's pages before the write is logged | Rejected on paper: the commit stays proportional to the write, and each batch of a load would flush the same index pages. |
+| Serve reads from the previous commit, and answer the write only after the new one | Chosen: 10 ms. The write's answer comes later by that commit, which the next write would have waited for anyway. |
+
+Until then nothing may reveal the write, so requests for decisions, repeated requests and reads with a cluster snapshot wait. With the answer sent early,
+the simulator reports a stale read.
+
+## Reports on 4,800 shards and four cores
+
+This still misses 100 ms. Without any report, the nine nodes need 3.3 of the four cores for 5,000 requests/s, and the slowest request takes 42 to 71 ms.
+Each worker has 1,600 placements and keeps 1,024 open, so it reopens files all the time. Each row below is one cluster, with the slowest
+request beside successive sets of eight reports.
+
+| attempt | ms |
+|---|---|
+| unchanged | 171 / 207 |
+| no busy polling on coordinators | 238 / 334 / 370 |
+| all nodes in one session, so that `nice` acts across them | 1,073 / 1,236, and 693 / 1,155 without polling. We expected a gain, and did not find the cause. |
+| long jobs pause while they and the event loop wait for a core (commit ba65d29) | 216 / 255 / 351. The reports fell from 1.35 to 0.55 cores, and the other threads took the rest. |
+| `max_open_shard_count = 2048` | 210 / 116, and 143 / 106 with those pauses |
+| 1,000 requests/s | 56 / 99 |
+
+While reading that code we found that the threads that read pages for short statements ran at the low priority of bulk work. That is fixed, and was not timed.

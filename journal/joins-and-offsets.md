@@ -50,11 +50,25 @@ differential run shared the cores during the third. The slower distributed join 
 
 A subquery for the first rows in an index's order gets no temporary index: the scan stops at its first match, where the index would return the whole group.
 
+## A search for other quadratic shapes
+
+We ran 76 statements on tables of 40,000 rows beside PostgreSQL. These reached the timeout of 1,200 ms. Each figure is one run on a busy machine, in milliseconds.
+
+| shape | cause | change | now | PostgreSQL |
+|---|---|---|---|---|
+| A join of one tenant's rows on an unindexed column | The primary key's prefix counted as an index search. | That tenant's rows are copied and indexed, which reads no more than one search did. | 40 | 17 |
+| A join across shards on an integer and a `numeric` | `kintsugi_rows` hashes only columns without a collation. | A temporary index on all keys. | 64 | 23 |
+| `(a, b) IN (SELECT ...)` without an index | It became a join that nothing indexed. | It stays a lookup in a set. | 70 | 32 |
+| `(a, b) NOT IN (SELECT ...)` | After each miss SQLite scans the set for NULLs. | Only the members with a NULL are scanned. | 81 | 25 |
+| `<> ALL` of 20,000 elements | The array was unnested for each row. | A set, as for `= ANY`. | 32 | 14 |
+| `avg` of a `numeric` over a moving frame; also `sum`, variances and `bool_or` | The frame was added up again for each row. | Exact accumulators remove the row that leaves. | 180 | 42 |
+
 ## Left
 
 - The temporary index is a B-tree that one thread fills in random order; its functions lead the self-join's profile. A hash table would need a new virtual table.
-- An index that serves part of a join's equalities is trusted, so a join on the distribution column and an unindexed one is quadratic within a key.
+- An index that serves part of a join's equalities is trusted, so a join on the distribution column and an unindexed one is quadratic within a key, unless the statement names that key.
+  Without statistics a copy could be far worse: ten rows that join a large table would copy all of it.
+- A join on only a range is quadratic with a reference table or with rows from other shards, which have no ordered index. So is subscripting each element of a long array.
 - A search of a spilled intermediate result decoded a 256 KiB batch for each row. Searched batches are now cached, up to 128 MiB for each input. Beyond that the cost remains. This was not timed.
 - A fault that 0.3 has too: `UNION` or `IN` over the `bpchar` values `' '`, `''`, `' '` in that order fails with `XX001` (differential seed 702381).
   SQLite alone does so under `RTRIM`. A second column avoids it in `UNION`.
-- Multi-shard updates are unchanged: see [slow-corners.md](slow-corners.md).

@@ -61,6 +61,23 @@ Two designs were rejected on paper:
 
 The shape stays below one unreplicated server: it logs six entries on two placements each, where PostgreSQL writes one commit.
 
+## Fewer messages
+
+With 32 clients on six cores, over half of the profile is the kernel's sends, wake-ups and syncs. An update of three shards took about 32 messages between
+nodes, without its batched cleanup. Each row below alternated with its predecessor, in updates per second:
+
+| change | messages | 32 clients, before | after | 256 clients, before | after |
+|---|---|---|---|---|---|
+| The write also prepares, and needs no proof of leadership, because no client sees its result before the commit. | 22 | 3,103 / 2,966 | 3,198 / 4,082 | 6,550 / 6,904 | 7,379 / 7,612 |
+| An answered `COMMIT_PREPARED` goes to the follower with the next entry, or at the next tick. | 18 | 3,476 / 3,342 / 2,870 | 4,367 / 3,994 / 3,546 | 8,855 / 8,673 / 6,906 | 8,882 / 9,377 / 8,115 |
+
+One client gained nothing. The deciding shard is written first, so the four round trips remain. If all were written at once, a prepared shard could ask it
+before it knows the transaction, abort, and then see it commit. For the same reason a statement that restarts takes a new transaction id.
+Writing the deciding shard last, together with the decision, would save a round trip and two messages. It needs a fence against that race that survives a failover, and was not built.
+
+Half of PostgreSQL's rate is out of reach for this design at 32 clients. A single-row update ran at 13,000/s there, so three replicated writes
+allow about 4,300/s, and PostgreSQL made 21,700 of the three-row updates.
+
 ## Bugs found
 
 | symptom | cause |
