@@ -91,3 +91,11 @@ With 2,001 tiny shards and no load, in one run: the first backup took 2.6 s, the
 On an otherwise idle 8-core machine at 15,000 operations/s, single runs: the slowest request through a rack kill took 77 and
 59 ms beside backups and 52 ms without, and 359 ms through a paused rack beside backups, which has no control. Expiry removed
 3,205 rows/s, and raised p99 from 8.1 to 9.9 ms.
+
+At `01d512e` we alternated runs with and without backups, at 5,000 operations/s on 100,000 parcels, on the shared machine at a load average of 20 to 40.
+No request failed. We did not find out why two pauses without a backup were slow.
+
+| slowest request, ms | without backups | beside backups |
+|---|---|---|
+| a rack is killed | 27, 36, 47 | 38, 21, 68 |
+| a rack is paused | 336, 445, 55 | 43, 68, 46 |

@@ -80,6 +80,12 @@ void BackupWorkload::RecordResult(int64_t write_id, const QueryResult& result) {
 
 std::string BackupWorkload::DrawWriteStatement(int64_t write_id) {
   if (random_.DrawPercent(3)) return fmt::format("INSERT INTO backup_marks VALUES ({})", write_id);
+  if (context_.has_schema_changes && random_.DrawPercent(10)) {
+    writes_[write_id].is_mixed = true;
+    return fmt::format(
+        "INSERT INTO backup_marks VALUES ({0}); INSERT INTO backup_ledger VALUES ({0}, {1}, 0)",
+        write_id, kFirstKey);
+  }
   if (random_.DrawPercent(25)) {
     return fmt::format("INSERT INTO backup_notes VALUES ({0}, '1990-01-01'), ({0}, '2990-01-01')",
                        write_id);
@@ -99,9 +105,9 @@ void BackupWorkload::CheckRestoredWrites(const Tables& tables, int64_t min_time_
   const auto report = [this](std::string_view violation, int64_t number) {
     context_.verdict->ReportViolation(fmt::format("wrong restore: {} {}", violation, number));
   };
-  std::set<int64_t> present_ids;
+  std::map<int64_t, std::set<std::string_view>> table_names_by_write;
   for (const char* name : {"backup_ledger", "backup_marks", "backup_notes"}) {
-    for (const auto& row : tables.at(name)) present_ids.insert(std::stoll(row[0]));
+    for (const auto& row : tables.at(name)) table_names_by_write[std::stoll(row[0])].insert(name);
   }
   for (const auto& row : tables.at("backup_children")) {
     if (!std::ranges::binary_search(tables.at("backup_parents"), std::vector{row[1]})) {
@@ -119,15 +125,15 @@ void BackupWorkload::CheckRestoredWrites(const Tables& tables, int64_t min_time_
   }
   for (int64_t id = 0; id < std::ssize(writes_); ++id) {
     const Write& write = writes_[id];
-    if (!present_ids.contains(id)) {
+    if (!table_names_by_write.contains(id)) {
       if (write.state == WriteState::kAcknowledged && write.end_time_us < min_time_us) {
         report("lost write", id);
       }
-    } else if (sums_by_write[id] != 0) {
+    } else if (sums_by_write[id] != 0 || (write.is_mixed && table_names_by_write[id].size() != 2)) {
       report("partial transaction", id);
     } else if (write.state == WriteState::kRefused || write.start_time_us > max_time_us) {
       report("refused or later write", id);
-    } else if (write.predecessor_id >= 0 && !present_ids.contains(write.predecessor_id)) {
+    } else if (write.predecessor_id >= 0 && !table_names_by_write.contains(write.predecessor_id)) {
       report("missing predecessor of write", id);
     }
   }

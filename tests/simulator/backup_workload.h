@@ -33,6 +33,7 @@ class BackupWorkload : public WorkloadModule {
     int64_t end_time_us = 0;
     WriteState state = WriteState::kUndecided;
     int64_t predecessor_id = -1;  // The acknowledged write before it on the same connection.
+    bool is_mixed = false;        // It writes a reference table and a shard.
   };
   using Rows = std::vector<std::vector<std::string>>;
   using Tables = std::map<std::string, Rows>;
