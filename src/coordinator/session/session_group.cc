@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "common/log.h"
-#include "coordinator/activity/session_directory.h"
 #include "coordinator/session/authentication.h"
+#include "coordinator/session/session_directory.h"
 
 namespace kintsugi::coordinator {
 namespace {

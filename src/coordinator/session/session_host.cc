@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "coordinator/activity/backend_functions.h"
 #include "coordinator/admin/functions.h"
+#include "coordinator/session/backend_functions.h"
 #include "coordinator/session/session_context.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_definitions.h"

@@ -1,7 +1,7 @@
 #include "coordinator/session/sql_server.h"
 
-#include "coordinator/activity/session_directory.h"
 #include "coordinator/session/server_state.h"
+#include "coordinator/session/session_directory.h"
 #include "coordinator/session/session_group.h"
 
 namespace kintsugi::coordinator {

@@ -1,11 +1,11 @@
-#include "coordinator/activity/backend_functions.h"
+#include "coordinator/session/backend_functions.h"
 
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 
 #include "common/log.h"
-#include "coordinator/activity/session_directory.h"
+#include "coordinator/session/session_directory.h"
 #include "coordinator/system/relation.h"
 
 namespace kintsugi::coordinator {

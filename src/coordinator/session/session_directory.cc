@@ -1,4 +1,4 @@
-#include "coordinator/activity/session_directory.h"
+#include "coordinator/session/session_directory.h"
 
 #include <map>
 
