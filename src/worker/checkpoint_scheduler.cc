@@ -31,6 +31,8 @@ constexpr double kOverduePoolShare = 0.8;
 // The same for one shard's eviction file, whose current pages its checkpoint loads into the pool.
 constexpr double kDueEvictionFileShare = 0.25;
 constexpr double kOverdueEvictionFileShare = 0.6;
+// Obsolete versions in that file take only disk space, so its size counts less.
+constexpr uint64_t kEvictionFileSizeDivisor = 4;
 // On a nearly full disk, the log gives way to data.
 constexpr int64_t kMinLogRetentionBytes = 1 << 20;
 constexpr int64_t kAvailableBytesPerLogByte = 4;
@@ -65,8 +67,9 @@ void CheckpointScheduler::Poll() {
     if (store == nullptr) return true;
     const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
     if (backlog.IsEmpty()) return backlog.file_excess == storage::FileExcess::kNone;
-    largest_eviction_file =
-        std::max(largest_eviction_file, {backlog.eviction.file_bytes, shard_id});
+    const uint64_t eviction_bytes = std::max(
+        backlog.eviction.evicted_bytes, backlog.eviction.file_bytes / kEvictionFileSizeDivisor);
+    largest_eviction_file = std::max(largest_eviction_file, {eviction_bytes, shard_id});
     const bool frees_space =
         needs_disk_space || backlog.file_excess == storage::FileExcess::kReleasable;
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
@@ -181,6 +184,7 @@ void CheckpointScheduler::StartStep(int64_t size_bytes) {
       continue;
     }
     checkpointing_shard_ids_.insert(shard_id);
+    step_count_.Add();
     const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
     return store->RunCheckpointStep(
         size_bytes, lifetime_.Guard([this, shard_id, start_time_us](bool is_finished) {

@@ -46,6 +46,8 @@ class CheckpointScheduler {
   const std::shared_ptr<storage::ShardDirectory> directory_;
   StoreFinder find_store_;
   Function<int64_t()> get_request_count_;
+  Metric& step_count_ = host_.loop().metrics().AddCounter(
+      "kintsugi_checkpoint_steps_total", "Steps of checkpoints that have started.");
   std::set<ShardId> dirty_shard_ids_;
   std::deque<ShardId> due_shard_ids_;
   std::set<ShardId> checkpointing_shard_ids_;

@@ -24,6 +24,7 @@ enum class FileExcess : uint8_t {
 struct EvictionSizes {
   uint64_t evictable_bytes = 0;  // Committed pages that are not evicted.
   uint64_t file_bytes = 0;       // With obsolete versions of pages.
+  uint64_t evicted_bytes = 0;    // Without them.
 };
 
 }  // namespace kintsugi::storage

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/probe.h"
+#include "storage/pages/cached_blocks.h"
 #include "storage/pages/page_checksum.h"
 
 namespace kintsugi::storage {
@@ -36,6 +37,7 @@ EvictionFile::~EvictionFile() {
 
 Status EvictionFile::EvictPages(std::span<PageHandle> pages) {
   KINTSUGI_PROBE("storage.pages_evicted");
+  DropObsoleteSlots();
   const uint64_t start_offset = GetSizeBytes();
   // Linux caches each write as one folio, in which one hot page would keep obsolete ones cached.
   for (PageHandle& page : pages) {
@@ -48,6 +50,19 @@ Status EvictionFile::EvictPages(std::span<PageHandle> pages) {
   }
   file_->Advise(start_offset, 0, CacheAdvice::kStartWriteback);
   return {};
+}
+
+void EvictionFile::MarkObsolete(uint64_t slot) {
+  const std::lock_guard lock(mutex_);
+  obsolete_slots_.push_back(slot);
+}
+
+void EvictionFile::DropObsoleteSlots() {
+  std::unique_lock lock(mutex_);
+  std::vector<uint64_t> slots = std::exchange(obsolete_slots_, {});
+  lock.unlock();
+  std::ranges::sort(slots);
+  AdviseBlocks(*file_, slots, CacheAdvice::kDontNeed);
 }
 
 Result<size_t> EvictionFile::LoadPages(std::span<PageHandle> pages) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "storage/pages/page_pool.h"
 
@@ -28,15 +30,22 @@ class EvictionFile : public std::enable_shared_from_this<EvictionFile> {
   // The most that LoadPages reads.
   static constexpr uint64_t kMaxLoadPageCount = 128;
 
+  // Thread-safe. The next EvictPages drops the slot from the operating system's cache.
+  void MarkObsolete(uint64_t slot);
+
   uint64_t GetSizeBytes() const { return slot_count_ * kPageSize; }
   File& file() const { return *file_; }
   const std::string& path() const { return path_; }
 
  private:
+  void DropObsoleteSlots();
+
   PagePool& pool_;
   const std::string path_;
   std::unique_ptr<File> file_;
   std::atomic<uint64_t> slot_count_ = 0;
+  std::mutex mutex_;
+  std::vector<uint64_t> obsolete_slots_;
 };
 
 }  // namespace kintsugi::storage

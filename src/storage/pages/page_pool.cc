@@ -38,6 +38,7 @@ PooledPage::~PooledPage() {
     --pool_->memory_page_count_;
   } else if (eviction_file_) {
     --pool_->evicted_page_count_;
+    eviction_file_->MarkObsolete(slot_);
   } else {
     --pool_->spilled_page_count_;
     pool_->FreeSlot(slot_);

@@ -1,6 +1,7 @@
 // The part of PageStore that moves pages to and from its EvictionFile.
 
 #include "common/shrinkable_limit.h"
+#include "storage/pages/cached_blocks.h"
 #include "storage/pages/eviction_file.h"
 #include "storage/pages/page_store.h"
 
@@ -17,6 +18,14 @@ const ShrinkableLimit<size_t> kMaxMeanRunLength("eviction.max_mean_run_length", 
 size_t CountRuns(const PageMap& pages) {
   return std::ranges::count_if(pages,
                                [&](const auto& page) { return !pages.contains(page.first - 1); });
+}
+
+// Makes room for the evicted `pages` in the operating system's cache.
+void DropOldVersions(File& file, const PageMap& pages) {
+  std::vector<uint64_t> block_indexes;
+  block_indexes.reserve(pages.size());
+  for (const auto& [page_number, page] : pages) block_indexes.push_back(page_number - 1);
+  AdviseBlocks(file, block_indexes, CacheAdvice::kNoReuse);
 }
 
 }  // namespace
@@ -48,6 +57,7 @@ uint64_t PageStore::EvictPages() {
   std::vector<PageHandle> copies;
   for (const auto& [page_number, page] : pages) copies.push_back(page);
   if (!eviction_file_->EvictPages(copies).ok()) return 0;
+  if (file_) DropOldVersions(*file_->file(), pages);
   const std::lock_guard lock(mutex_);
   auto copy = copies.begin();
   for (const auto& [page_number, page] : pages) {
@@ -67,7 +77,7 @@ EvictionSizes PageStore::GetEvictionSizes() const {
   KINTSUGI_CHECK(evicted_page_count_ <= committed_pages_.size());
   if (!needs_checkpoint_) return {};
   return {(committed_pages_.size() - evicted_page_count_) * kPageSize,
-          eviction_file_ ? eviction_file_->GetSizeBytes() : 0};
+          eviction_file_ ? eviction_file_->GetSizeBytes() : 0, evicted_page_count_ * kPageSize};
 }
 
 // A checkpoint reads each page twice, in an order that is random in the EvictionFile.

@@ -7,9 +7,9 @@
 namespace kintsugi::storage {
 namespace {
 
-// One more operation costs a disk as much as 16 more pages in an operation.
+// One more operation costs a disk as much as 24 more pages in an operation.
 constexpr int32_t kOperationCost = 1 << 16;
-constexpr int32_t kPageCost = kOperationCost / 16;
+constexpr int32_t kPageCost = kOperationCost / 24;
 constexpr int32_t kRememberedMissCount = 256;
 // A few coincidences must not start reading ahead.
 constexpr int32_t kMinGain = 4 * kOperationCost;

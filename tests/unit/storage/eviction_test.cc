@@ -76,6 +76,18 @@ TEST_F(EvictionTest, KeepsEveryVersionThroughEvictionsAndCheckpoints) {
   EXPECT_EQ(disk_.ListDirectory("/shards"), std::vector<std::string>{"1.db"});
 }
 
+TEST_F(EvictionTest, CountsOnlyCurrentVersionsAsEvicted) {
+  constexpr uint64_t kChangedBytes = kPageCount / 3 * kPageSize;
+  ASSERT_OK(FinishCheckpoint());
+  for (const char value : {'b', 'c', 'd'}) {
+    CommitPages(/*stride=*/3, value);
+    EvictAll();
+  }
+  EXPECT_EQ(store_->GetEvictionSizes().file_bytes, 3 * kChangedBytes);
+  EXPECT_EQ(store_->GetEvictionSizes().evicted_bytes, kChangedBytes);
+  EXPECT_EQ(ReadValues(*store_->CreateSnapshot()), expected_values_);
+}
+
 TEST_F(EvictionTest, NeverCheckpointsADamagedPage) {
   ASSERT_OK(FinishCheckpoint());
   CommitPages(/*stride=*/3, 'b');
