@@ -319,7 +319,8 @@ void Balancer::ShedLoad() {
     const Shard* shard = state.FindShard(shard_id);
     if (shard == nullptr || shard->leader.node_id != leader_id || !IsSettled(*shard)) return 0;
     const NodeId id = shard->follower.node_id;
-    return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id : 0;
+    return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id
+                                                                                        : NodeId();
   };
   for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower)) {
     ProposeSwap(*state.FindShard(id));

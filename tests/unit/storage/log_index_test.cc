@@ -22,7 +22,7 @@ TEST(LogIndexTest, OffsetsSurviveTheWraparoundOfTheirStoredBits) {
 TEST(LogIndexTest, EpochsFollowTruncationAndTrimming) {
   LogIndex index;
   for (Lsn lsn = 5; lsn <= 8; ++lsn)
-    index.ApplyRecord(MakeHeader(RecordType::kAppend, uint64_t{lsn}, lsn), lsn);
+    index.ApplyRecord(MakeHeader(RecordType::kAppend, lsn, uint64_t{lsn}), lsn);
   EXPECT_EQ(index.GetEpoch(1, 4), std::nullopt);
   index.ApplyRecord(MakeHeader(RecordType::kTruncate, 7, 7), 9);
   index.ApplyRecord(MakeHeader(RecordType::kAppend, 8, 7), 10);

@@ -91,7 +91,7 @@ TEST(StatementLogTest, ChangesOfOneIterationShareASync) {
 TEST(StatementLogTest, TruncateResetAndRemoveSurviveARestart) {
   LogMachine machine;
   for (ShardId shard_id = 1; shard_id <= 3; ++shard_id) {
-    for (Lsn lsn = 1; lsn <= 3; ++lsn) machine.log->Append(shard_id, uint64_t{lsn}, lsn, "old");
+    for (Lsn lsn = 1; lsn <= 3; ++lsn) machine.log->Append(shard_id, lsn, uint64_t{lsn}, "old");
   }
   machine.log->Truncate(1, 1);
   machine.log->Append(1, 2, 5, "new");
