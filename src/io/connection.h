@@ -13,6 +13,8 @@ namespace kintsugi {
 class TlsContext;  // io/tls.h
 class WorkingSet;  // io/working_set.h
 enum class TlsRole { kClient, kServer };
+// A responder's peer paces the requests, so the first output after any input is sent at once.
+enum class PacingRole { kRequester, kResponder };
 
 // A reliable byte stream, used on one event loop. It may be destroyed at any time, in its own
 // handlers too; no handler runs after that. Destruction sends as much pending output as the socket
@@ -45,6 +47,10 @@ class Connection {
   void Write(std::string_view bytes) { GetOutputBuffer().append(bytes); }
   // Bytes that the socket has not taken yet. The owner bounds this, and waits for on_drained.
   virtual size_t GetPendingOutputSize() const = 0;
+
+  // Sends about once per `interval_us` at most, so that the output in between shares a packet.
+  // Large output, and the first after a longer pause, is not delayed.
+  virtual void SetSendInterval(int64_t /*interval_us*/, PacingRole /*role*/) {}
 
   // Whether it is open, and buffers neither input nor output.
   virtual bool IsIdle() const { return false; }

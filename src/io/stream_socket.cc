@@ -110,6 +110,7 @@ void StreamSocket::ScheduleDelivery() {
 void StreamSocket::HandleReceived(std::string_view bytes) {
   driver_.CountReceive();
   if (!is_open()) return;
+  if (pacer_.RecordInput() && !output_.empty()) ScheduleFlush();
   if (tls_ == nullptr && input_.empty() && !is_paused_) {
     input_ = bytes.substr(CallDataHandler(bytes));  // Complete messages are never copied.
     return;
@@ -178,10 +179,21 @@ void StreamSocket::PrepareOutput() {
   if (!status.ok() && is_open()) Close(status);
 }
 
+bool StreamSocket::DelaySend() {
+  const int64_t delay_us = pacer_.RequestSend(loop_.GetMonotonicTimeUs(), output_.size());
+  if (delay_us == 0) {
+    send_timer_.Cancel();
+  } else if (!send_timer_.is_pending()) {
+    send_timer_.Start(delay_us, [this] { ScheduleFlush(); });
+  }
+  return delay_us != 0;
+}
+
 void StreamSocket::Flush() {
   is_flush_scheduled_ = false;
   if (state_ == State::kClosed) output_.clear();
   if (!is_open() || is_sending_) return;
+  if (pacer_.is_enabled() && !output_.empty() && DelaySend()) return;
   PrepareOutput();
   if (sending_.empty() || !is_open()) return;
   is_sending_ = true;
@@ -210,6 +222,7 @@ void StreamSocket::HandleError(std::string_view operation, int error) {
 void StreamSocket::CloseDescriptor() {
   const bool was_open = is_open();
   state_ = State::kClosed;
+  send_timer_.Cancel();
   if (!descriptor_.is_open()) return;
   if (was_open && !IsSendInFlight()) {
     PrepareOutput();

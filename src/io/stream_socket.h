@@ -6,6 +6,7 @@
 
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
+#include "io/send_pacer.h"
 #include "io/socket_address.h"
 #include "io/tls_session.h"
 
@@ -69,6 +70,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   }
   size_t GetPendingOutputSize() const { return output_.size() + GetUnsentBytes().size(); }
   bool IsIdle() const { return is_open() && input_.empty() && GetPendingOutputSize() == 0; }
+  SendPacer& pacer() { return pacer_; }
   void PauseReading() { is_paused_ = true; }
   void ResumeReading();
   void StartTls(const TlsContext& context, TlsRole role);
@@ -109,6 +111,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   void DeliverBufferedInput();
   size_t CallDataHandler(std::string_view input);
   bool DecryptInput(std::string_view ciphertext);
+  // Returns true, and schedules a later flush, if the pacer does not allow a send yet.
+  bool DelaySend();
   void PrepareOutput();
   void Close(Status reason);
   void CloseDescriptor();
@@ -126,6 +130,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   std::string output_;   // Appended by the owner.
   std::string sending_;  // As it goes on the wire; its first sent_size_ bytes have been sent.
   size_t sent_size_ = 0;
+  SendPacer pacer_;
+  Timer send_timer_{loop_};
   std::unique_ptr<TlsSession> tls_;
   std::string output_before_tls_;
   bool is_input_encrypted_ = false;  // input_ was received before StartTls(), and is ciphertext.

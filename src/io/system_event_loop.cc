@@ -42,6 +42,9 @@ class SocketConnection final : public Connection {
   std::string& GetOutputBuffer() override { return socket_->GetOutputBuffer(); }
   size_t GetPendingOutputSize() const override { return socket_->GetPendingOutputSize(); }
   bool IsIdle() const override { return socket_->IsIdle(); }
+  void SetSendInterval(int64_t interval_us, PacingRole role) override {
+    socket_->pacer().SetInterval(interval_us, role);
+  }
   void PauseReading() override { socket_->PauseReading(); }
   void ResumeReading() override { socket_->ResumeReading(); }
   void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) override {

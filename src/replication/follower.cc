@@ -33,7 +33,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   // The leader has given up the older connection, and would not hear a REFUSED on it.
   if (connection_id < connection_id_) return;
   if (connection_id != connection_id_ || append.stream_id() != stream_id_) needs_result_ = true;
-  if (append.entries().empty()) needs_result_ = true;
+  if (append.entries().empty() && append.is_replay_awaited()) needs_result_ = true;
   is_repair_target_ = append.repair_id() != 0;
   may_defer_replay_ = !append.entries().empty() && !is_repair_target_;
   connection_id_ = connection_id;

@@ -12,8 +12,11 @@ namespace {
 const ShrinkableLimit<uint64_t> kMaxAppendBytes("replicator.max_append_bytes", 256 << 10, 512);
 const ShrinkableLimit<uint64_t> kMaxUnacknowledgedBytes("replicator.max_unacknowledged_bytes",
                                                         2 << 20, 8 << 10);
-// How often an idle replica learns the commit LSN.
-constexpr int64_t kAnnounceIntervalUs = 20 * kMicrosecondsPerMillisecond;
+// A follower learns the commit LSN with the next entry, or after this time without one. It replays
+// no more often than this, so an earlier notice would only cost a packet.
+constexpr int64_t kCommitNoticeDelayUs = 200 * kMicrosecondsPerMillisecond;
+// How often a repair target is asked for its position, and when a stalled replica is first probed.
+constexpr int64_t kProgressIntervalUs = 20 * kMicrosecondsPerMillisecond;
 // A replica that refuses a stream is usually about to learn the same configuration, or to take
 // over.
 constexpr int64_t kRetryIntervalUs = 5 * kMicrosecondsPerMillisecond;
@@ -359,7 +362,8 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
       replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
   const bool is_update_due =
       now_us - replica.last_send_time_us >=
-      kAnnounceIntervalUs * (replica.repair_id != 0 ? 1 : store_.GetDeferralFactor());
+      (replica.repair_id != 0 ? kProgressIntervalUs
+                              : kCommitNoticeDelayUs * store_.GetDeferralFactor());
   const bool needs_replay =
       replica.requested_replay_lsn < awaited_lsn_ && awaited_lsn_ <= commit_lsn_;
   if (replica.is_established && (needs_replay || (has_update && is_update_due))) {
@@ -378,7 +382,7 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
 
 void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
   const int64_t stalled_us = now_us - replica.last_progress_time_us;
-  if (stalled_us < kAnnounceIntervalUs || !replica.failure.empty()) return;
+  if (stalled_us < kProgressIntervalUs || !replica.failure.empty()) return;
   // The interval between probes doubles while the stall lasts.
   if (now_us - replica.last_probe_time_us >= std::min(stalled_us / 2, kMaxProbeIntervalUs)) {
     replica.last_probe_time_us = now_us;

@@ -113,6 +113,10 @@ class FramedChannel final : public Channel {
     return state_ == State::kOpen ? connection_->GetPendingOutputSize() : queued_output_.size();
   }
 
+  void SetSendInterval(int64_t interval_us, PacingRole role) override {
+    if (state_ == State::kOpen) connection_->SetSendInterval(interval_us, role);
+  }
+
   void PauseReading() override {
     is_paused_ = true;
     if (state_ == State::kOpen) connection_->PauseReading();

@@ -64,6 +64,8 @@ class Channel {
   virtual void SendSerialized(std::string_view message, std::string_view payload = {}) = 0;
   // The owner bounds this, and waits for on_drained.
   virtual size_t GetPendingOutputSize() const = 0;
+  // See Connection. Has no effect before the handshake has succeeded.
+  virtual void SetSendInterval(int64_t interval_us, PacingRole role) = 0;
   // While paused, on_message does not run and the peer sees backpressure.
   virtual void PauseReading() = 0;
   virtual void ResumeReading() = 0;

@@ -69,7 +69,12 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
     return Close(connection_id);
   }
   request_count_.Add(received_batch_.requests_size());
-  clients_.at(connection_id).unanswered_request_count += received_batch_.requests_size();
+  Client& client = clients_.at(connection_id);
+  client.unanswered_request_count += received_batch_.requests_size();
+  const int64_t send_interval_us =
+      std::min<int64_t>(received_batch_.send_interval_us(), 2 * host_.config().batch_interval_us);
+  client.channel->SetSendInterval(send_interval_us, PacingRole::kResponder);
+  host_.log().SuggestSyncInterval(send_interval_us);
   ScheduleClientCheck();
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());

@@ -96,6 +96,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       shard_runner_(MakeShardRunner(*this)) {
   shard_client_->set_requests_confirmations(config().read_proof ==
                                             ReadProof::kParallelConfirmation);
+  shard_client_->send_interval_policy().set_max_interval_us(2 * config().batch_interval_us);
   metadata.set_commit_time_source([this] { return shard_client_->commit_time_us(); });
   // This listener comes first, so that the others can send requests under the new session.
   metadata.AddListener(lifetime_.Guard([this] { OnMetadataChanged(); }));

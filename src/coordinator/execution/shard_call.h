@@ -167,6 +167,7 @@ class ShardCall final : private Cancellation::Observer {
   State state_ = State::kIdle;
   NodeId node_id_ = 0;
   WorkerConnection* connection_ = nullptr;
+  int64_t start_time_us_ = 0;
   uint64_t first_sequence_ = 0;  // Each attempt has a sequence of its own.
   Epoch leader_epoch_ = 0;       // Under which the attempt in flight was sent.
   Proof proof_ = Proof::kByLeader;

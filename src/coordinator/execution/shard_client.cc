@@ -100,7 +100,10 @@ void ShardClient::OnClusterChanged() {
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
-  if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
+  if (call.listener_ == nullptr) {
+    batch_interval_policy_.CountCall(call.batch_window_time_us_);
+    call.start_time_us_ = loop_.GetMonotonicTimeUs();
+  }
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(call.first_sequence_ = next_sequence_++);
   call.request_.clear_first_sequence();
@@ -330,7 +333,12 @@ void ShardClient::HandleRows(ShardCall& call, rpc::Response& response) {
     }
   }
   call.response_.Swap(&response);
-  if (!call.response_.is_partial()) return FinishCall(call, Status());
+  if (!call.response_.is_partial()) {
+    if (call.listener_ == nullptr) {
+      send_interval_policy_.RecordFinishedCall(loop_.GetMonotonicTimeUs() - call.start_time_us_);
+    }
+    return FinishCall(call, Status());
+  }
   EnqueueReadyCall(call);
   call.is_paused_ = true;
 }

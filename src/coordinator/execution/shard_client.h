@@ -18,6 +18,7 @@
 #include "common/metrics.h"
 #include "coordinator/execution/batch_interval.h"
 #include "coordinator/execution/cluster_view.h"
+#include "coordinator/execution/send_interval.h"
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/worker_connection.h"
 #include "io/event_loop.h"
@@ -43,6 +44,7 @@ class ShardClient {
   // Makes reads ask the follower for their proof while the leader executes them, which saves the
   // round trip between the two workers.
   void set_requests_confirmations(bool is_enabled) { requests_confirmations_ = is_enabled; }
+  SendIntervalPolicy& send_interval_policy() { return send_interval_policy_; }
 
   // Must precede the first call, and follow every change of the coordinator's session, whose id is
   // zero while it has none.
@@ -134,8 +136,9 @@ class ShardClient {
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;
-  // It counts only single-shard statements. A few clients' fan-outs would look like many clients.
+  // These count only single-shard statements. A few clients' fan-outs would look like many clients.
   BatchIntervalPolicy batch_interval_policy_;
+  SendIntervalPolicy send_interval_policy_;
   size_t ungrouped_call_count_ = 0;    // The calls in flight that have no listener.
   rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
 
@@ -153,9 +156,8 @@ class ShardClient {
   absl::btree_set<uint64_t> exactly_once_sequences_;
   std::vector<ShardCall*> ready_calls_;  // Null for a call that was abandoned.
 
-  // The sequences of reads that began to await a confirmation in this tick and in the previous one.
-  std::vector<uint64_t> unconfirmed_sequences_;
-  std::vector<uint64_t> overdue_sequences_;
+  // (tick, sequence) of each read whose rows arrived before its confirmation.
+  std::vector<std::pair<uint64_t, uint64_t>> unconfirmed_reads_;
 
   bool requests_confirmations_ = false;
   bool is_deferred_work_scheduled_ = false;

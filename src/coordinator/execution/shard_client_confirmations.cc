@@ -10,11 +10,15 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Repeating a read helps only if the leader reaches the follower and this loop does not. If the
+// follower is merely slow, it adds to the load.
+constexpr uint64_t kConfirmationTimeoutTickCount = 5;
+
 // A busy loop whose calls are spread over many workers would pay a packet for each confirmation, so
 // it leaves the proofs to the leaders.
 bool AreConfirmationsCostly(size_t call_count, size_t worker_count) {
   constexpr size_t kBusyCallCount = 64;
-  constexpr size_t kCallsPerBatchedWorker = 6;
+  constexpr size_t kCallsPerBatchedWorker = 2;
   return call_count > kBusyCallCount && call_count < kCallsPerBatchedWorker * worker_count;
 }
 
@@ -47,7 +51,7 @@ void ShardClient::HandleUnprovenRows(ShardCall& call, rpc::Response& response) {
   if (call.proof_ != ShardCall::Proof::kRequested) return ResendCall(call, /*is_delayed=*/false);
   call.proof_ = ShardCall::Proof::kAwaited;
   call.response_.Swap(&response);
-  unconfirmed_sequences_.push_back(call.request_.sequence());
+  unconfirmed_reads_.emplace_back(tick_count_, call.request_.sequence());
 }
 
 void ShardClient::HandleConfirmation(uint64_t sequence, bool is_granted) {
@@ -66,11 +70,18 @@ void ShardClient::HandleConfirmation(uint64_t sequence, bool is_granted) {
 }
 
 void ShardClient::ExpireConfirmations() {
-  for (const uint64_t sequence : overdue_sequences_) {
-    HandleConfirmation(sequence, /*is_granted=*/false);
+  for (const auto& [tick, sequence] : std::exchange(unconfirmed_reads_, {})) {
+    const auto entry = calls_in_flight_.find(sequence);
+    if (entry == calls_in_flight_.end()) continue;
+    const rpc::Request& request = entry->second->request_;
+    const std::optional<ShardLocation> location = cluster_.LocateShard(request.shard_id());
+    if (tick_count_ - tick < kConfirmationTimeoutTickCount && location &&
+        location->epoch == request.epoch()) {
+      unconfirmed_reads_.emplace_back(tick, sequence);
+    } else {
+      HandleConfirmation(sequence, /*is_granted=*/false);
+    }
   }
-  overdue_sequences_.clear();
-  overdue_sequences_.swap(unconfirmed_sequences_);
 }
 
 }  // namespace kintsugi::coordinator

@@ -120,6 +120,8 @@ void ShardClient::ScheduleDeferredWork() {
   loop_.Defer(lifetime_.Guard([this] {
     NotifyReadyCalls();
     is_deferred_work_scheduled_ = false;
+    if (connections_to_flush_.empty()) return;
+    send_interval_policy_.RecordIteration(loop_.GetMonotonicTimeUs());
     for (WorkerConnection* connection : connections_to_flush_) {
       connection->is_flush_scheduled = false;
       if (connection->is_open()) SendBatch(*connection);
@@ -133,6 +135,7 @@ void ShardClient::SendBatch(WorkerConnection& connection) {
       batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), ungrouped_call_count_);
   loop_.SuggestBatchInterval(interval_us);
   connection.control_fields().set_batch_interval_us(interval_us);
+  connection.control_fields().set_send_interval_us(send_interval_policy_.interval_us());
   connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
   clock_.CopyTo(connection.control_fields().mutable_clock());
   connection.control_fields().mutable_clock()->set_commit_time_us(commit_time_us_);

@@ -53,6 +53,7 @@ void WorkerConnection::AppendRequest(const rpc::Request& request,
 }
 
 void WorkerConnection::SendBatch(uint32_t origin, uint64_t sequence_floor) {
+  channel_->SetSendInterval(control_fields_.send_interval_us(), PacingRole::kRequester);
   control_fields_.set_origin(origin);
   control_fields_.set_connection_sequence(connection_sequence_);
   control_fields_.set_sequence_floor(sequence_floor);

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "coordinator/execution/shard_client.h"
 #include "coordinator/session/session_group.h"
 
 namespace kintsugi::coordinator {
@@ -28,7 +29,8 @@ void SessionGroup::ReportUtilization() {
   const int64_t now_us = loop().GetMonotonicTimeUs();
   if (now_us - report_time_us_ < LoopBalancer::kReportIntervalUs) return;
   report_time_us_ = now_us;
-  server_.balancer.ReportUtilization(index_, loop().MeasureUtilization(), now_us);
+  const double iteration_load = context_.shard_client().send_interval_policy().iteration_load();
+  server_.balancer.ReportUtilization(index_, loop().MeasureUtilization() * iteration_load, now_us);
 }
 
 void SessionGroup::MigrateClient(int32_t process_id) {

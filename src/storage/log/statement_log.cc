@@ -113,6 +113,7 @@ class SegmentedLog : public StatementLog {
     return RequestSync();
   }
   SyncSequence RequestSync() override;
+  void SuggestSyncInterval(int64_t interval_us) override { sync_interval_us_ = interval_us; }
 
   std::optional<LogRange> GetRange(ShardId shard_id) const override {
     return index_.GetRange(shard_id);
@@ -175,6 +176,9 @@ class SegmentedLog : public StatementLog {
   LogOffset open_batch_offset_ = 0;
   Histogram& sync_durations_ = loop_->metrics().AddHistogram(
       "kintsugi_log_sync_duration_seconds", "Time to write and sync a batch of log entries.");
+  int64_t sync_interval_us_ = 0;
+  int64_t write_start_time_us_ = 0;
+  Timer write_timer_{*loop_};
   Lifetime lifetime_;
 };
 
@@ -251,6 +255,9 @@ SyncSequence SegmentedLog::AddRecord(RecordType type, ShardId shard_id, Lsn lsn,
 }
 
 void SegmentedLog::ScheduleWrite() {
+  const int64_t delay_us =
+      write_start_time_us_ + std::exchange(sync_interval_us_, 0) - loop_->GetMonotonicTimeUs();
+  if (delay_us > 0) return write_timer_.Start(delay_us, [this] { ScheduleWrite(); });
   loop_->Defer(lifetime_.Guard([this] { StartWrite(); }));
 }
 
@@ -282,6 +289,7 @@ std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
 }
 
 void SegmentedLog::StartWrite() {
+  write_start_time_us_ = loop_->GetMonotonicTimeUs();
   running_write_ = TakeOpenBatch();
   const int64_t start_time_us = loop_->GetMonotonicTimeUs();
   loop_->RunLogSync(

@@ -89,6 +89,9 @@ class StatementLog {
   // Only raises the durable position.
   virtual SyncSequence RequestSync() = 0;
 
+  // Makes the next sync start at least `interval_us` after the start of the previous one.
+  virtual void SuggestSyncInterval(int64_t interval_us) = 0;
+
   // A range survives Trim, but a shard whose records were all trimmed has none after a restart, so
   // store the applied LSN and its epoch in the shard's state.
   virtual std::optional<LogRange> GetRange(ShardId shard_id) const = 0;

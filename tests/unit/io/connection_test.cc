@@ -77,6 +77,29 @@ TEST_P(ConnectionTest, DeliversMoreThanTheSocketBuffersInBothDirections) {
   EXPECT_EQ(client_.connection->GetPendingOutputSize(), 0);
 }
 
+TEST_P(ConnectionTest, DelayedOutputIsSentAfterInputOrAtTheClose) {
+  server_.connection->SetSendInterval(100 * kTimeoutUs, PacingRole::kResponder);
+  server_.connection->Write("a");
+  ASSERT_TRUE(RunUntil([&] { return client_.received == "a"; }));
+  server_.connection->Write("b");
+  RunBriefly();
+  EXPECT_EQ(client_.received, "a");
+  client_.connection->Write("request");
+  ASSERT_TRUE(RunUntil([&] { return client_.received == "ab"; }));
+  server_.connection->Write("c");
+  RunBriefly();
+  server_.connection = nullptr;
+  EXPECT_TRUE(RunUntil([&] { return client_.received == "abc"; }));
+}
+
+TEST_P(ConnectionTest, DelayedOutputIsSentAfterTheInterval) {
+  client_.connection->SetSendInterval(kQuietPeriodUs, PacingRole::kRequester);
+  client_.connection->Write("a");
+  ASSERT_TRUE(RunUntil([&] { return server_.received == "a"; }));
+  client_.connection->Write("b");
+  EXPECT_TRUE(RunUntil([&] { return server_.received == "ab"; }));
+}
+
 TEST_P(ConnectionTest, OffersUnconsumedInputAgain) {
   std::vector<std::string> offers;
   server_.on_data = [&](std::string_view input) {
