@@ -211,7 +211,8 @@ NextPoll Replicator::Flush() {
 }
 
 void Replicator::SetHasOpenTransactions(bool value) {
-  if (value != has_open_transactions()) min_takeover_lsn_ = value ? UINT64_MAX : store_.last_lsn();
+  if (value != has_open_transactions())
+    min_takeover_lsn_ = value ? Lsn(UINT64_MAX) : store_.last_lsn();
 }
 
 Lsn Replicator::LimitToStoredPosition(Lsn durable_lsn) {
