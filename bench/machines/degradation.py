@@ -2,18 +2,23 @@
 
 import contextlib
 import os
+import signal
 import subprocess
+import time
+import tomllib
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
 
-from local_nodes import find_nodes
+from local_nodes import find_nodes, stop_nodes
 from machine import Machine
 from packet_delay import delay_packets
 from packet_filter import accept_node_packets, drop_node_packets
 
 BUSY_PROCESSES_PER_CORE = 16
+RESTART_INTERVAL_SECONDS = 3
 BLOCK_CGROUP = Path("/sys/fs/cgroup/blkio/kintsugi-bench")
 
 
@@ -52,6 +57,23 @@ def throttle_disk(machine: Machine, limit_name: str, limit: int) -> Iterator[Non
 
 
 @contextlib.contextmanager
+def restart_in_turn(machine: Machine) -> Iterator[None]:
+    """Restarts this machine's workers at a time that depends on its index."""
+    def restart_nodes() -> None:
+        time.sleep(RESTART_INTERVAL_SECONDS * machine.worker_hosts.index(machine.host))
+        machine.wait_for_redundancy()
+        for node in find_nodes(machine.directory):
+            command = Path(f"/proc/{node.get_pid()}/cmdline").read_text().split("\0")[:-1]
+            stop_nodes([node], signal.SIGTERM)
+            node.start_process(command, tomllib.loads(node.config_file.read_text()))
+
+    with ThreadPoolExecutor(1) as executor:
+        restart = executor.submit(restart_nodes)
+        yield
+    restart.result()
+
+
+@contextlib.contextmanager
 def run_fault_commands(_machine: Machine) -> Iterator[None]:
     subprocess.run(os.environ["KINTSUGI_DEGRADE_COMMAND"], shell=True, check=True)
     try:
@@ -68,5 +90,6 @@ CONDITIONS: dict[str, Callable[[Machine], AbstractContextManager[None]]] = {
     "slow-disk": partial(throttle_disk, limit_name="write_iops", limit=20),
     "stuck-disk": partial(throttle_disk, limit_name="write_bps", limit=1),
     "cpu": starve_cpu,
+    "restart": restart_in_turn,
     "command": run_fault_commands,
 }

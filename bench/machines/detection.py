@@ -3,6 +3,7 @@
 import copy
 import json
 import re
+import shutil
 import signal
 import time
 import urllib.request
@@ -27,12 +28,14 @@ VICTIMS = {"worker": "worker-{number}", "rack": "rack-{number}", "primary": "pri
 FAULTS = {
     "silent-rack": {"cut": "rack-{number}"},
     "silent-rack-and-primary": {"cut": "rack-{number}+primary"},
+    "rolling-restart": {"degrade": "+".join(f"rack-{index + 1}" for index in range(RACK_COUNT)),
+                        "condition": "restart", "duration": "45"},
     **{f"{victim}-{condition}": {"degrade": names, "condition": condition}
        for victim, names in VICTIMS.items() for condition in CONDITIONS},
 }
 DEFAULT_FAULTS = ("silent-rack+silent-rack-and-primary+worker-delay+worker-loss+worker-inbound-loss"
                   "+worker-slow-disk+worker-stuck-disk+worker-cpu+rack-delay+rack-slow-disk"
-                  "+primary-delay+primary-stuck-disk")
+                  "+primary-delay+primary-stuck-disk+rolling-restart")
 METRICS = {"suspicions": "kintsugi_agreed_suspicions_total",
            "deactivated_placements": "kintsugi_placements_deactivated_total",
            "degraded_shard_ms": "kintsugi_degraded_shard_milliseconds_total"}
@@ -148,16 +151,20 @@ def compare_binaries(machine: Machine, measurements: dict[str, Measurement], bas
                           flush=True)
                 for figure, value in figures.items():
                     results[name][figure][label].append(value)
+            machine.barrier.gather_values()
+            for node in find_nodes(machine.directory):
+                log_name = time.strftime(f"{node.name}-%Y%m%d-%H%M%S-{label}.log")
+                shutil.copy(node.directory / "log", machine.output_directory / log_name)
     return results
 
 
 def compare_faults(machine: Machine, names: str = DEFAULT_FAULTS, baseline: str = "",
                    rounds: str = "3", rate: str = "", **options: str) -> Report:
     """Erases the cluster. Measures the disruption by each fault of `names`, joined by +:
-    silent-rack, silent-rack-and-primary, or worker-, rack- or primary- and a condition of
-    `traffic`. The binary alternates with the one at `baseline`. The default `rate` is 65% of the
-    first turn's saturation through the same coordinators. It needs 12 workers. Other options go
-    to `traffic`."""
+    silent-rack, silent-rack-and-primary, rolling-restart, or worker-, rack- or primary- and a
+    condition of `traffic`. The binary alternates with the one at `baseline`. The default `rate` is
+    65% of the first turn's saturation through the same coordinators. It needs 12 workers. Other
+    options go to `traffic`."""
     measurements: dict[str, Measurement] = {name: partial(measure_fault, name, index, options)
                                             for index, name in enumerate(names.split("+"))}
     return compare_binaries(machine, measurements, baseline, rounds, rate)

@@ -88,7 +88,8 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     A cut ends after `heal_after` seconds. Without that, the nodes are killed after the run. The
     script exits on the machines of `external`, so that you can destroy them during the run.
     The fault `degrade` imposes a `condition` until the run ends: loss or inbound-loss (10%),
-    inbound-cut, cpu, or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
+    inbound-cut, delay (150 ms), slow-disk (20 writes/s), stuck-disk, cpu, restart (one machine
+    every 3 s), or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
     Clients do not use the coordinators of `avoid`.
     Reports the mean and maximum usage of the machines in each role, and writes a file for
     timeline.py."""
