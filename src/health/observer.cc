@@ -20,6 +20,7 @@ constexpr int64_t kMaxJitterMs = 250;
 constexpr uint64_t kWarmUpHeartbeatCount = 80;
 // A longer path has more queues, and so more jitter.
 constexpr int64_t kRoundTripsPerTimeout = 8;
+constexpr int64_t kRoundTripsPerShortSilence = 4;
 
 // More consecutive losses are an outage, which must not outlast its end as a finding.
 constexpr uint64_t kMaxLossBurstLength = 3;
@@ -182,7 +183,7 @@ int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
 int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
   return ComputeTimeoutUs(
       ScaleToUs(link, kShortSilenceMs) - link.interval_us +
-          kRoundTripsPerTimeout * link.reference_round_trip_us,
+          kRoundTripsPerShortSilence * link.reference_round_trip_us,
       std::min(GetJitterUs(link, &Link::network), ScaleToUs(link, kMaxShortSilenceJitterMs)));
 }
 
