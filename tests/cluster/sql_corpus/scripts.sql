@@ -33,6 +33,7 @@ INSERT INTO invoices SELECT nextval('s'), currval(pg_get_serial_sequence('pairs'
 
 -- sequence definitions
 CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY, number serial);
+SELECT sequence_name FROM information_schema.sequences;
 SELECT sequence_name, numeric_precision, numeric_scale FROM information_schema.sequences;
 ALTER SEQUENCE s AS smallint MINVALUE -32768 START -32768;
 ALTER SEQUENCE s AS int;
