@@ -110,7 +110,8 @@ class Executor::Implementation {
   Result<DdlContext> MakeDdlContext(catalog::RoleId role_id, catalog::RoleId session_role_id) {
     DdlContext ddl{.role_id = role_id,
                    .session_role_id = session_role_id,
-                   .is_in_transaction_block = session.is_in_transaction};
+                   .is_in_transaction_block = session.is_in_transaction,
+                   .system_catalog = &session.host.GetSystemCatalog()};
     session.FillContext(ddl.statement);
     ddl.evaluation.transaction_timestamp = ddl.statement.transaction_timestamp_us();
     ddl.evaluation.statement_timestamp = ddl.statement.statement_timestamp_us();

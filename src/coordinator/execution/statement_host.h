@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "coordinator/execution/row_sink.h"
 #include "io/task.h"
+#include "sql/system_catalog.h"
 #include "types/context.h"
 #include "types/value.h"
 
@@ -28,6 +29,7 @@ class StatementHost {
   // A long step calls these on a background thread, while the session awaits the statement, and
   // never after the statement's task has ended or been destroyed.
   virtual types::HostFunctions* GetHostFunctions() = 0;
+  virtual const sql::SystemCatalog& GetSystemCatalog() const = 0;
 };
 
 }  // namespace kintsugi::coordinator

@@ -7,7 +7,6 @@
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
-#include "coordinator/system/system_catalog.h"
 #include "pgwire/scram.h"
 
 namespace kintsugi::coordinator {
@@ -181,7 +180,7 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
       .is_time_zone_utc = time_zone.empty() || time_zone == "UTC" || time_zone == "Etc/UTC",
       .is_in_transaction_block = context.is_in_transaction_block,
       .default_shard_count = service_.config().default_shard_count,
-      .system_catalog = &GetSystemCatalog()};
+      .system_catalog = context.system_catalog};
   edit_context.make_password_verifier = [salt](std::string_view password) {
     if (pgwire::ParseScramVerifier(password).has_value()) return std::string(password);
     return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(password, salt));

@@ -14,6 +14,7 @@
 #include "sql/ddl/statement.h"
 #include "sql/parser.h"
 #include "sql/plan.h"
+#include "sql/system_catalog.h"
 #include "types/context.h"
 
 namespace kintsugi::storage {
@@ -31,6 +32,7 @@ struct DdlContext {
   types::EvaluationContext evaluation;
   rpc::StatementContext statement;  // The same timestamps and time zone.
   bool is_in_transaction_block = false;
+  const sql::SystemCatalog* system_catalog = nullptr;  // For the queries of views.
 };
 
 struct DdlResult {

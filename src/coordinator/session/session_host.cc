@@ -85,6 +85,10 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
   co_return batch;
 }
 
+const sql::SystemCatalog& SessionHost::GetSystemCatalog() const {
+  return coordinator::GetSystemCatalog();
+}
+
 Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Arguments arguments) {
   constexpr auto kFirstAdvisoryId = static_cast<uint32_t>(SessionRoutine::kFirstAdvisoryFunction);
   if (routine_id >= kFirstAdvisoryId) {

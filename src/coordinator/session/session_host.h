@@ -21,6 +21,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
                                      std::span<const types::ValueView> arguments) override;
   bool RunsWithoutLease(uint32_t routine_id) const override;
   types::HostFunctions* GetHostFunctions() override { return this; }
+  const sql::SystemCatalog& GetSystemCatalog() const override;
   Result<types::Value> Call(std::string_view name,
                             std::span<const types::ValueView> arguments) override;
 
