@@ -37,9 +37,9 @@ class Barrier:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.streams = [connection.makefile("rw") for connection in connections]
 
-    def gather_values(self, value: object = None) -> dict[str, Any]:
+    def gather_values(self, value: object = None, should_broadcast: bool = True) -> dict[str, Any]:
         """Waits until every machine has called it, and returns the values other than None by
-        host."""
+        host. Without `should_broadcast`, only the root gets those of other machines."""
         values: dict[str, Any] = {} if value is None else {self.host: value}
         if not self.is_root:
             print(json.dumps(values), file=self.streams[0], flush=True)
@@ -51,6 +51,7 @@ class Barrier:
             else:
                 raise EOFError("the run has ended on the --client machine")
         if self.is_root:
+            line = json.dumps(values if should_broadcast else {})
             for stream in self.streams:
-                print(json.dumps(values), file=stream, flush=True)
+                print(line, file=stream, flush=True)
         return values

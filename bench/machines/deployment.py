@@ -6,11 +6,14 @@ from local_nodes import LocalNode, erase_nodes, find_nodes, stop_nodes
 from machine import (COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, SQL_PORT_OFFSET,
                      WORKER_PORT_OFFSET, Machine)
 
+VOTER_COUNT = 3
+
 
 def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
                   workers_per_machine: str = "1", **settings: str) -> None:
     """Starts the nodes that are not running. The first `machines` hosts of --workers are assigned
-    to `racks` racks in turn, and run `workers_per_machine` workers. Other options are settings."""
+    to `racks` racks in turn, and run `workers_per_machine` workers. Coordinators beyond three join
+    the running cluster. Other options are settings."""
     hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
     local_count = int(workers_per_machine)
     worker_ports = [machine.port + WORKER_PORT_OFFSET + index for index in range(local_count)]
@@ -19,28 +22,32 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
     coordinators = [f"coordinator-{index + 1}={host}:{port}"
                     for index, (host, port) in enumerate(coordinator_endpoints)]
 
-    def start_node(name: str, port: int, **role_settings: str) -> None:
+    def start_node(name: str, port: int, **role_settings: object) -> None:
         node = LocalNode(machine.directory / name)
         command = [str(machine.binary), node.role, f"--config={node.config_file}",
                    *(f"--set={key}={value}" for key, value in settings.items())]
         node.start_process(command, {
             "name": name, "data_directory": str(node.directory / "data"),
-            "coordinators": coordinators, "cluster_secret": machine.secret,
+            "coordinators": coordinators[:VOTER_COUNT], "cluster_secret": machine.secret,
             "listen_address": f"0.0.0.0:{port}",
             "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
         })
 
-    for index, (host, port) in enumerate(coordinator_endpoints):
-        if host == machine.host:
-            start_node(f"coordinator-{index + 1}", port,
-                       admin_password=machine.secret,
-                       sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
     if machine.host in hosts:
         host_index = hosts.index(machine.host)
         for index, port in enumerate(worker_ports):
             start_node(f"worker-{host_index * local_count + index + 1}", port,
                        rack=f"rack-{host_index % int(racks) + 1}",
                        advertise_address=f"{machine.host}:{port}")
+    for index, (host, port) in enumerate(coordinator_endpoints):
+        if host != machine.host:
+            continue
+        if index >= VOTER_COUNT:
+            machine.wait_until("SELECT count(*) = 1 FROM kintsugi.nodes WHERE is_primary")
+        members = dict.fromkeys([*coordinators[:VOTER_COUNT], coordinators[index]])
+        start_node(f"coordinator-{index + 1}", port, coordinators=list(members),
+                   admin_password=machine.secret,
+                   sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
     if machine.is_client:
         machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
                            "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)

@@ -22,7 +22,7 @@ Report = dict[str, Any]
 @dataclass
 class Machine:
     host: str
-    client_host: str
+    client_hosts: list[str]
     coordinator_hosts: list[str]
     worker_hosts: list[str]
     port: int
@@ -32,7 +32,8 @@ class Machine:
     output_directory: Path
 
     def __post_init__(self) -> None:
-        hosts = {self.client_host, *self.coordinator_hosts, *self.worker_hosts}
+        self.client_host = self.client_hosts[0]  # The others only generate load.
+        hosts = {*self.client_hosts, *self.coordinator_hosts, *self.worker_hosts}
         if self.host not in hosts:
             raise SystemExit(f"--host {self.host} is not in --client, --coordinators or --workers")
         self.barrier = Barrier(self.host, self.client_host, self.port, len(hosts))

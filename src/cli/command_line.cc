@@ -201,6 +201,12 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--server-timeout-ms", options->server_timeout_ms, 0,
              "Leaves a URL that is silent for this long while another answers");
 
+  add_number("--partitions", options->partition.count, 1,
+             "Generators that divide the parcels and --rate; a line of input starts the load")
+      ->excludes("--saturation-fraction");
+  add_number("--partition", options->partition.index, 0,
+             "This generator's index; those above 0 run until their input ends");
+
   CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
   CLI::Option* pause =
       command->add_option("--pause", options->pause_names, "Racks or nodes to pause");
@@ -216,7 +222,22 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
       ->default_str("");
   command->add_flag("!--no-verify-placements", options->should_verify_placements);
   command->add_option("--json", options->json_file, "Writes the report to this file");
+  command->add_option("--recording", options->recording_file,
+                      "Writes every request's latency to this file, for bench-merge");
   dispatcher.SetAction(command, [=] { return RunBench(*options); });
+}
+
+void AddBenchMergeCommand(CLI::App& app, Dispatcher& dispatcher) {
+  auto recording_files = std::make_shared<std::vector<std::string>>();
+  auto json_file = std::make_shared<std::string>();
+  CLI::App* command =
+      app.add_subcommand("bench-merge", "Computes one report for the partitions of a bench run");
+  command
+      ->add_option("recordings", *recording_files, "The files of --recording, in partition order")
+      ->required()
+      ->default_str("");
+  command->add_option("--json", *json_file, "Writes the report to this file");
+  dispatcher.SetAction(command, [=] { return MergeRecordings(*recording_files, *json_file); });
 }
 
 void AddDemoCommand(CLI::App& app, Dispatcher& dispatcher) {
@@ -248,6 +269,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddStatusCommand(app, dispatcher);
   AddBackupCommands(app, dispatcher);
   AddBenchCommand(app, dispatcher);
+  AddBenchMergeCommand(app, dispatcher);
   AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
   AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);
   dispatcher.SetAction(app.add_subcommand("settings", "Prints every setting as commented TOML"),

@@ -1,13 +1,18 @@
 #include "cli/bench/bench.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <future>
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "cli/bench/cpu_meter.h"
 #include "cli/bench/fault.h"
 #include "cli/bench/periodic_statements.h"
+#include "cli/bench/recording.h"
 #include "cli/bench/report.h"
 #include "cli/interrupt.h"
 #include "cli/polling.h"
@@ -53,6 +58,18 @@ Result<Generators> ConnectGenerators(const BenchOptions& options,
   return generators;
 }
 
+Status WaitForStartLine() {
+  fmt::print("Waiting for a line on standard input\n");
+  std::string line;
+  if (std::getline(std::cin, line)) return {};
+  return MakeBenchError("standard input ended before the line that starts the load");
+}
+
+bool HasInputEnded() {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  return poll(&input, 1, 0) > 0;
+}
+
 // One period of load, with a line of output per second.
 class LoadRun {
  public:
@@ -63,7 +80,8 @@ class LoadRun {
         time_origin_us_(GetTimeUs() + options.warmup_seconds * kMicrosecondsPerSecond),
         cpu_meter_(options.location.directory, options.server_pids) {
     measurement_.shard_map = shard_map;
-    if (shard_map.is_kintsugi()) monitor_.emplace(urls, time_origin_us_);
+    if (shard_map.is_kintsugi() && options.partition.index == 0)
+      monitor_.emplace(urls, time_origin_us_);
   }
 
   // They run until Measure() returns.
@@ -113,6 +131,7 @@ class LoadRun {
  private:
   bool ShouldContinue(int second, int duration_seconds) const {
     if (second < duration_seconds) return true;
+    if (options_.partition.index > 0) return !HasInputEnded();
     if (!fault_result_.valid()) return false;
     const bool is_fault_running =
         fault_result_.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
@@ -202,6 +221,7 @@ class LoadRun {
 Result<Measurement> GenerateLoad(const BenchOptions& options, const std::vector<DatabaseUrl>& urls,
                                  Checker& checker, const ShardMap& shard_map, Fault* fault) {
   ASSIGN_OR_RETURN(Generators generators, ConnectGenerators(options, urls, checker, shard_map));
+  if (options.partition.count > 1) RETURN_IF_ERROR(WaitForStartLine());
   double rate = options.rate;
   std::optional<double> saturation_rate;
   if (options.saturation_fraction > 0) {
@@ -272,6 +292,10 @@ Status RunBench(const BenchOptions& options) {
     return MakeBenchError("--fault-at {} is not below --duration {}", options.fault_second,
                           options.duration_seconds);
   }
+  if (options.partition.index >= options.partition.count) {
+    return MakeBenchError("--partition {} is not below --partitions {}", options.partition.index,
+                          options.partition.count);
+  }
   if (options.should_load) {
     fmt::print("Loading {} parcels into {} shards\n", options.load.parcel_count,
                options.load.shard_count);
@@ -285,7 +309,8 @@ Status RunBench(const BenchOptions& options) {
   if (options.duration_seconds == 0) return {};
 
   SqlClient client(urls, kVerificationTimeoutUs);
-  ASSIGN_OR_RETURN(const std::unique_ptr<Checker> checker, Checker::Create(client));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Checker> checker,
+                   Checker::Create(client, options.partition));
   ASSIGN_OR_RETURN(const ShardMap shard_map, ShardMap::Fetch(client));
   CatchInterrupts();  // So that paused nodes are resumed.
   ASSIGN_OR_RETURN(Measurement measurement,
@@ -296,7 +321,21 @@ Status RunBench(const BenchOptions& options) {
     return MakeBenchError("verification did not finish: {}", verification.ToString());
   }
   RETURN_IF_ERROR(WriteReport(measurement, options.json_file));
+  if (!options.recording_file.empty()) {
+    RETURN_IF_ERROR(WriteRecording(measurement, options.recording_file));
+  }
   return Judge(measurement);
+}
+
+Status MergeRecordings(const std::vector<std::string>& recording_files,
+                       const std::string& json_file) {
+  ASSIGN_OR_RETURN(Measurement total, ReadRecording(recording_files.at(0)));
+  for (const std::string& path : std::span(recording_files).subspan(1)) {
+    ASSIGN_OR_RETURN(const Measurement other, ReadRecording(path));
+    MergeMeasurement(other, total);
+  }
+  RETURN_IF_ERROR(WriteReport(total, json_file));
+  return Judge(total);
 }
 
 }  // namespace kintsugi::cli

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/bench/loader.h"
+#include "cli/bench/workload.h"
 #include "cli/cluster/location.h"
 
 namespace kintsugi::cli {
@@ -31,6 +32,11 @@ struct BenchOptions {
   int request_timeout_seconds = 30;
   int server_timeout_ms = 0;  // See TrafficOptions.
 
+  // With several partitions the load starts at a line on standard input. That of the partitions
+  // above 0 goes on until the end of the input, and they leave faults and monitoring to partition
+  // 0.
+  Partition partition;
+
   // At most one fault: racks or nodes of a local cluster to kill or to pause, or a shell command.
   std::vector<std::string> kill_names;
   std::vector<std::string> pause_names;
@@ -42,10 +48,16 @@ struct BenchOptions {
   std::vector<pid_t> server_pids;
   bool should_verify_placements = true;
   std::string json_file;
+  std::string recording_file;
 };
 
 // Runs the parcel mix and prints a report. Fails on a wrong answer, a lost write, placements that
 // differ, or redundancy that is not restored in time.
 Status RunBench(const BenchOptions& options);
+
+// Prints one report for the recordings of all partitions, of which the first is partition 0's.
+// Fails as RunBench() does.
+Status MergeRecordings(const std::vector<std::string>& recording_files,
+                       const std::string& json_file);
 
 }  // namespace kintsugi::cli

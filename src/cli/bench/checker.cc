@@ -3,34 +3,48 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 namespace kintsugi::cli {
 namespace {
 
 constexpr size_t kMaxExampleCount = 10;
-constexpr std::string_view kUpdatedParcelsSql =
-    "SELECT parcel_id, scan_count, depot_id FROM parcels WHERE scan_count > 0";
 constexpr std::string_view kDepotNamePrefix = "Depot ";
 
 uint64_t GetDepotBit(int64_t depot_id) { return uint64_t{1} << (depot_id & 63); }
 
+Result<Response> ReadPartition(SqlClient& client, const Partition& partition,
+                               std::string_view select, std::string condition = "") {
+  if (partition.count > 1) {
+    condition += fmt::format("{}parcel_id % {} = {}", condition.empty() ? "" : " AND ",
+                             partition.count, partition.index);
+  }
+  return client.Read(fmt::format("{}{}{}", select, condition.empty() ? "" : " WHERE ", condition));
+}
+
+Result<Response> ReadUpdatedParcels(SqlClient& client, const Partition& partition) {
+  return ReadPartition(client, partition, "SELECT parcel_id, scan_count, depot_id FROM parcels",
+                       "scan_count > 0");
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Checker>> Checker::Create(SqlClient& client) {
+Result<std::unique_ptr<Checker>> Checker::Create(SqlClient& client, Partition partition) {
   ASSIGN_OR_RETURN(const Response parcels,
                    client.Read("SELECT count(*), max(parcel_id) FROM parcels"));
-  ASSIGN_OR_RETURN(const Response events,
-                   client.Read("SELECT count(*), max(event_id) FROM parcel_events"));
+  ASSIGN_OR_RETURN(
+      const Response events,
+      ReadPartition(client, partition, "SELECT count(*), max(event_id) FROM parcel_events"));
   const int64_t parcel_count = parcels.GetInteger(0, 0);
-  if (parcel_count <= 0 || parcel_count != parcels.GetInteger(0, 1) ||
-      events.GetInteger(0, 0) < parcel_count * kLoadedEventsPerParcel) {
+  if (parcel_count < partition.count || parcel_count != parcels.GetInteger(0, 1) ||
+      events.GetInteger(0, 0) < parcel_count / partition.count * kLoadedEventsPerParcel) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "the parcel tables are not fully loaded: {} parcels and {} events",
                      parcel_count, events.GetInteger(0, 0));
   }
-  auto checker = std::make_unique<Checker>(parcel_count, events.GetInteger(0, 1));
+  auto checker = std::make_unique<Checker>(parcel_count, events.GetInteger(0, 1), partition);
   checker->initial_event_count_ = events.GetInteger(0, 0);
-  ASSIGN_OR_RETURN(const Response updated, client.Read(kUpdatedParcelsSql));
+  ASSIGN_OR_RETURN(const Response updated, ReadUpdatedParcels(client, partition));
   for (size_t row = 0; row < updated.row_count(); ++row) {
     if (!checker->IsParcelId(updated.GetInteger(row, 0))) continue;
     Parcel& parcel = checker->parcels_[updated.GetInteger(row, 0)];
@@ -41,8 +55,8 @@ Result<std::unique_ptr<Checker>> Checker::Create(SqlClient& client) {
   return checker;
 }
 
-Checker::Checker(int64_t parcel_count, int64_t last_event_id)
-    : parcels_(parcel_count + 1), first_event_id_(last_event_id + 1) {}
+Checker::Checker(int64_t parcel_count, int64_t last_event_id, Partition partition)
+    : parcels_(parcel_count + 1), first_event_id_(last_event_id + 1), partition_(partition) {}
 
 void Checker::Begin(Request& request) {
   std::lock_guard lock(GetMutex(request.parcel_id));
@@ -159,24 +173,26 @@ void Checker::Report(int64_t CheckResult::*counter, int64_t count, std::string d
 }
 
 Status Checker::Verify(SqlClient& client) {
-  ASSIGN_OR_RETURN(const Response parcels, client.Read(kUpdatedParcelsSql));
+  ASSIGN_OR_RETURN(const Response parcels, ReadUpdatedParcels(client, partition_));
   VerifyParcels(parcels);
   ASSIGN_OR_RETURN(
       const Response events,
-      client.Read(fmt::format(
-          "SELECT parcel_id, event_id, depot_id FROM parcel_events WHERE event_id >= {}",
-          first_event_id_)));
+      ReadPartition(client, partition_, "SELECT parcel_id, event_id, depot_id FROM parcel_events",
+                    fmt::format("event_id >= {}", first_event_id_)));
   VerifyEvents(events);
-  const std::pair<std::string, int64_t> initial_counts[] = {
-      {"parcels", parcel_count()},
-      {fmt::format("parcel_events WHERE event_id < {}", first_event_id_), initial_event_count_}};
-  for (const auto& [relation, expected] : initial_counts) {
-    ASSIGN_OR_RETURN(const Response response, client.Read("SELECT count(*) FROM " + relation));
+  const std::tuple<std::string, Partition, std::string, int64_t> initial_counts[] = {
+      {"parcels", Partition(), "", parcel_count()},
+      {"parcel_events", partition_, fmt::format("event_id < {}", first_event_id_),
+       initial_event_count_}};
+  for (const auto& [relation, partition, condition, expected] : initial_counts) {
+    ASSIGN_OR_RETURN(
+        const Response response,
+        ReadPartition(client, partition, "SELECT count(*) FROM " + relation, condition));
     const int64_t actual = response.GetInteger(0, 0);
     if (actual == expected) continue;
     Report(actual < expected ? &CheckResult::lost_write_count : &CheckResult::wrong_answer_count,
            std::abs(expected - actual),
-           fmt::format("{} has {} rows, expected {}", relation, actual, expected));
+           fmt::format("{} has {} initial rows, expected {}", relation, actual, expected));
   }
   return {};
 }

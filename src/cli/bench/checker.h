@@ -20,17 +20,19 @@ struct CheckResult {
 
 // Checks each answer against a model of every parcel. A read must show each write that was
 // acknowledged, or shown to another read, before it was sent, and no write that was refused or
-// never sent. Nothing else may write to the tables meanwhile. Thread-safe, except where noted.
+// never sent. Nothing else may write to the partition's parcels meanwhile. Thread-safe, except
+// where noted.
 class Checker {
  public:
   enum class Outcome { kApplied, kRefused, kUnknown };
 
   // Reads the initial state of the parcel tables.
-  static Result<std::unique_ptr<Checker>> Create(SqlClient& client);
+  static Result<std::unique_ptr<Checker>> Create(SqlClient& client, Partition partition);
   // Models parcels as they are loaded, with no event id above `last_event_id`.
-  Checker(int64_t parcel_count, int64_t last_event_id);
+  Checker(int64_t parcel_count, int64_t last_event_id, Partition partition = {});
 
   int64_t parcel_count() const { return parcels_.size() - 1; }
+  const Partition& partition() const { return partition_; }
 
   // Called once before a write's first attempt, and before every attempt of a read. Assigns an
   // insert's event_id.
@@ -75,6 +77,7 @@ class Checker {
 
   std::vector<Parcel> parcels_;  // Indexed by parcel_id.
   int64_t first_event_id_;
+  const Partition partition_;
   int64_t initial_event_count_ = 0;
   std::array<std::mutex, 4096> mutexes_;
   std::atomic<int64_t> acknowledged_write_count_ = 0;

@@ -9,6 +9,9 @@ namespace kintsugi::cli {
 class ShardMap {
  public:
   static Result<ShardMap> Fetch(SqlClient& client);
+  ShardMap() = default;
+  ShardMap(ShardId first_shard_id, uint32_t shard_count)
+      : first_shard_id_(first_shard_id), shard_count_(shard_count) {}
 
   bool is_kintsugi() const { return first_shard_id_ != 0; }
   uint32_t shard_count() const { return shard_count_; }

@@ -147,8 +147,6 @@ void TrafficGenerator::ScheduleArrivals() {
     } else {
       ready_.push_back(request);
     }
-    const double uniform = ((loop_->GetRandom() >> 11) + 1) * 0x1p-53;
-    next_arrival_time_us_ -= std::log(uniform) * kMicrosecondsPerSecond / requests_per_second_;
   }
   Dispatch(now_us);
   arrival_timer_.Start(std::ceil(next_arrival_time_us_ - GetTimeUs()),
@@ -156,7 +154,15 @@ void TrafficGenerator::ScheduleArrivals() {
 }
 
 Request TrafficGenerator::CreateRequest(int64_t scheduled_time_us) {
-  Request request = chooser_.Choose(*loop_, scheduled_time_us);
+  // Each partition thins the whole arrival process, so together they have its key distribution.
+  Request request;
+  do {
+    request = chooser_.Choose(*loop_, scheduled_time_us);
+    if (requests_per_second_ > 0) {
+      const double uniform = ((loop_->GetRandom() >> 11) + 1) * 0x1p-53;
+      next_arrival_time_us_ -= std::log(uniform) * kMicrosecondsPerSecond / requests_per_second_;
+    }
+  } while (!checker_.partition().Contains(request.parcel_id));
   if (IsWrite(request.operation)) checker_.Begin(request);
   ++unfinished_count_;
   return request;

@@ -39,6 +39,7 @@ class TrafficGenerator {
 
   // Opens all connections and prepares the statements.
   Status Connect();
+  // `requests_per_second` includes those of other partitions, which are skipped.
   // Schedules Poisson arrivals until `should_stop`, and returns when all requests have ended. With
   // `requests_per_second` 0 it keeps every connection's pipeline full instead.
   void Run(double requests_per_second, int64_t time_origin_us,
@@ -69,6 +70,7 @@ class TrafficGenerator {
   bool IsServerSilent(const Slot& slot) const;
   void Maintain();
   void ScheduleArrivals();
+  // Also advances next_arrival_time_us_ in an open loop.
   Request CreateRequest(int64_t scheduled_time_us);
   void Dispatch(int64_t now_us);
   Slot* FindSlot();

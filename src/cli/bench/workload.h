@@ -38,6 +38,14 @@ struct Request {
   uint32_t read_bound = 0;           // The checker's record of what a read must see.
 };
 
+// The parcels that one of several generator processes reads and writes.
+struct Partition {
+  bool Contains(int64_t parcel_id) const { return count == 1 || parcel_id % count == index; }
+
+  int index = 0;
+  int count = 1;
+};
+
 // Chooses operations, and parcels: 10% among ten, 40% among the hottest 1%, the rest uniformly.
 class RequestChooser {
  public:
