@@ -20,6 +20,7 @@ from machine import Machine, Report
 from memory_limit import limit_memory
 from placements import check_placements
 from reference import run_reference_scenario
+from target import run_target_scenario
 from traffic import run_traffic
 
 STEPS: dict[str, Callable[..., Report | None]] = {
@@ -28,6 +29,7 @@ STEPS: dict[str, Callable[..., Report | None]] = {
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
     "limit-memory": limit_memory, "reference": run_reference_scenario,
     "faults": compare_faults, "false-suspicion": compare_false_suspicion,
+    "target": run_target_scenario,
 }
 
 
@@ -49,8 +51,9 @@ def parse_arguments() -> argparse.Namespace:
             f"  {name}\n{textwrap.indent(inspect.getdoc(step) or '', '    ')}"
             for name, step in STEPS.items()))
     parser.add_argument("--host", required=True, help="this machine")
-    parser.add_argument("--client", dest="client_host", required=True,
-                        help="the machine that generates the load")
+    parser.add_argument("--client", dest="client_hosts", required=True, metavar="HOST,...",
+                        type=lambda text: text.split(","),
+                        help="the machines that generate the load; the first prints the reports")
     for role in ["coordinator", "worker"]:
         parser.add_argument(f"--{role}s", dest=f"{role}_hosts", required=True, metavar="HOST,...",
                             type=lambda text: text.split(","))

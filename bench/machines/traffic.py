@@ -4,13 +4,11 @@ import contextlib
 import copy
 import json
 import signal
-import subprocess
 import threading
 import time
-from collections.abc import Iterator
-from pathlib import Path
 
 from degradation import CONDITIONS
+from generators import run_generators
 from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
 from packet_filter import accept_node_packets, drop_node_packets
@@ -24,24 +22,6 @@ FAULT_LINE = "--- "
 END_LINE = "Verifying"
 
 
-def run_bench(machine: Machine, options: dict[str, str], log_file: Path,
-              prefixes: list[str]) -> Iterator[str]:
-    """Yields each of `prefixes` when the load generator prints a line that starts with it."""
-    remaining = list(prefixes)
-    is_running = False  # The measurement of saturation is over.
-    with log_file.open("w", buffering=1) as log, subprocess.Popen(
-            machine.build_bench_command(options), stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT, text=True) as process:
-        assert process.stdout is not None
-        for line in process.stdout:
-            log.write(line)
-            is_running |= line.startswith("Running")
-            if is_running and remaining and line.startswith(remaining[0]):
-                yield remaining.pop(0)
-    if process.returncode != 0:
-        raise RuntimeError(f"kintsugi bench exited with {process.returncode}: see {log_file}")
-
-
 def resolve_names(machine: Machine, names: str) -> list[str]:
     primary_name = None
     if machine.is_client:
@@ -52,15 +32,20 @@ def resolve_names(machine: Machine, names: str) -> list[str]:
     return names.replace("primary", values[machine.client_host]).split("+")
 
 
-def exclude_coordinators(machine: Machine, names: list[str]) -> Machine:
+def select_coordinators(machine: Machine, count: int, excluded_names: list[str],
+                        victim_names: list[str]) -> Machine:
+    """The generator's monitoring and checks use the first and the last URL without a short timeout,
+    so those of `victim_names` go between them."""
+    urls = {f"coordinator-{index + 1}": url for index, url in enumerate(machine.urls[:count])}
+    names = [name for name in urls if name not in excluded_names]
     result = copy.copy(machine)
-    result.urls = [url for index, url in enumerate(machine.urls)
-                   if f"coordinator-{index + 1}" not in names]
+    result.urls = [urls[name] for name in names if name not in victim_names]
+    result.urls[1:1] = [urls[name] for name in names if name in victim_names]
     return result
 
 
 def summarize_usage(machine: Machine, rates: dict[str, Counters]) -> Report:
-    groups = {"client": [machine.client_host], "coordinators": machine.coordinator_hosts,
+    groups = {"client": machine.client_hosts, "coordinators": machine.coordinator_hosts,
               "workers": [host for host in machine.worker_hosts
                           if host in rates and rates[host]["node_cores"] > 0]}
     return {name: summarize_rates([rates[host] for host in set(hosts) & set(rates)])
@@ -82,7 +67,8 @@ def describe_repairs(machine: Machine, start_time: float) -> Report:
 
 def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = "",
                 heal_after: str = "", external: str = "", degrade: str = "",
-                condition: str = "loss", avoid: str = "", **options: str) -> Report | None:
+                condition: str = "loss", avoid: str = "", coordinators: str = "",
+                **options: str) -> Report | None:
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
     is `kill`, `pause` or `cut` (all packets are dropped): nodes, racks or `primary`, joined by +.
     A cut ends after `heal_after` seconds. Without that, the nodes are killed after the run. The
@@ -90,18 +76,21 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     The fault `degrade` imposes a `condition` until the run ends: loss or inbound-loss (10%),
     inbound-cut, delay (150 ms), slow-disk (20 writes/s), stuck-disk, cpu, restart (one machine
     every 3 s), or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
-    Clients do not use the coordinators of `avoid`.
+    Clients use the first `coordinators` coordinators (by default all), except those of `avoid`.
+    `rate` is for all --client machines together, and `connections` for each.
     Reports the mean and maximum usage of the machines in each role, and writes a file for
     timeline.py."""
     nodes = [node for node in find_nodes(machine.directory) if node.role != "ballast"]
-    victims = find_nodes(machine.directory, resolve_names(machine, kill or pause or cut))
+    victim_names = resolve_names(machine, kill or pause or cut)
+    victims = find_nodes(machine.directory, victim_names)
     is_degraded = bool(find_nodes(machine.directory, resolve_names(machine, degrade)))
-    client = exclude_coordinators(machine, resolve_names(machine, avoid))
+    client = select_coordinators(machine, int(coordinators or len(machine.urls)),
+                                 resolve_names(machine, avoid), victim_names)
     if find_nodes(machine.directory, external.split("+")):
         raise SystemExit()
     start_time = time.time()
     report_file = machine.output_directory / time.strftime("traffic-%Y%m%d-%H%M%S.json")
-    options = {**DEFAULT_OPTIONS, **options, "json": str(report_file)}
+    options = {**DEFAULT_OPTIONS, **options}
     prefixes, windows = [FIRST_SECOND_LINE, END_LINE], ["whole_run"]
     if kill or pause or cut or degrade:
         options["fault_command"] = "true"  # Each machine signals its own nodes.
@@ -111,8 +100,7 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     timelines: dict[str, Timeline] = {}
     conditions = contextlib.ExitStack()
     try:
-        for prefix in (run_bench(client, options, report_file.with_suffix(".log"), prefixes)
-                       if machine.is_client else prefixes):
+        for prefix in run_generators(client, options, report_file, prefixes):
             machine.barrier.gather_values()
             if prefix == FIRST_SECOND_LINE:
                 timelines = conditions.enter_context(record_timeline(nodes))
@@ -134,7 +122,7 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     usage = {
         window: summarize_usage(machine, machine.barrier.gather_values(end.compute_rates(start)))
         for window, start, end in zip(windows, samples, samples[1:])}
-    for values in machine.barrier.gather_values(timelines).values():
+    for values in machine.barrier.gather_values(timelines, should_broadcast=False).values():
         timelines |= values
     if not machine.is_client:
         return None
