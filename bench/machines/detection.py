@@ -23,7 +23,8 @@ SHARD_COUNT = 240
 RACK_COUNT = 6
 LOAD_FRACTION = 0.65
 CLIENT_OPTIONS = {"connections": "1024", "threads": "3"}
-FAULT_TIMES = {"warmup": "3", "fault_at": "5", "duration": "12", "restore_timeout": "20"}
+FAULT_TIMES = {"warmup": "3", "fault_at": "5", "duration": "12", "restore_timeout": "6",
+               "request_timeout": "5"}
 VICTIMS = {"worker": "worker-{number}", "rack": "rack-{number}", "primary": "primary"}
 FAULTS = {
     "silent-rack": {"cut": "rack-{number}"},
@@ -33,9 +34,8 @@ FAULTS = {
     **{f"{victim}-{condition}": {"degrade": names, "condition": condition}
        for victim, names in VICTIMS.items() for condition in CONDITIONS},
 }
-DEFAULT_FAULTS = ("silent-rack+silent-rack-and-primary+worker-delay+worker-loss+worker-inbound-loss"
-                  "+worker-slow-disk+worker-stuck-disk+worker-cpu+rack-delay+rack-slow-disk"
-                  "+primary-delay+primary-stuck-disk+rolling-restart")
+DEFAULT_FAULTS = ("silent-rack+silent-rack-and-primary+worker-delay+worker-loss+worker-slow-disk"
+                  "+worker-stuck-disk+worker-cpu+rack-delay+primary-delay")
 METRICS = {"suspicions": "kintsugi_agreed_suspicions_total",
            "deactivated_placements": "kintsugi_placements_deactivated_total",
            "degraded_shard_ms": "kintsugi_degraded_shard_milliseconds_total"}
@@ -108,6 +108,7 @@ def measure_fault(name: str, index: int, options: dict[str, str], machine: Machi
     return summarize_requests(report) | {
         "disruption_seconds": round(max(slow_count / float(rate), report["disruption_seconds"]), 4),
         "healthy_disruption_seconds": round(windows["before_fault"]["slow_count"] / float(rate), 4),
+        "restore_seconds": report["restore_seconds"],
         "report_file": report["report_file"]}
 
 

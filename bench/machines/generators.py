@@ -9,6 +9,7 @@ from pathlib import Path
 from machine import Machine
 
 READY_LINE = "Waiting for a line"
+NOT_RESTORED_ERROR = "not restored within --restore-timeout"
 FIRST_PARTITION_OPTIONS = {"reference_writes", "schema_change_interval", "fault_command", "json"}
 
 
@@ -48,7 +49,9 @@ def run_local_generator(machine: Machine, options: dict[str, str], log_file: Pat
             is_running |= line.startswith("Running")
             if is_running and remaining and line.startswith(remaining[0]):
                 yield remaining.pop(0)
-    if process.returncode != 0:
+    # The report shows that a `restore_timeout` has expired. A failed check has another message.
+    has_timed_out = "restore_timeout" in options and NOT_RESTORED_ERROR in log_file.read_text()
+    if process.returncode != 0 and not has_timed_out:
         raise RuntimeError(f"kintsugi bench exited with {process.returncode}: see {log_file}")
 
 

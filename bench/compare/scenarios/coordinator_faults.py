@@ -14,13 +14,12 @@ from pathlib import Path
 from typing import Any
 
 from scenarios.detection import find_primary
-from scenarios.maintenance import wait_for_redundancy, wait_until_true
+from scenarios.maintenance import list_workers, wait_for_redundancy, wait_until_true
 from system_run import Figures, Run, Scenarios
 from systems import Kintsugi, run_command, run_sql
 
-COPY_SECONDS = 10
+BYTES_PER_SECOND = 10_000_000
 SECONDS_BETWEEN_FAULTS = 30
-SERVICE_TIMEOUT_SECONDS = 30
 
 
 def find_node(system: Kintsugi, name: str) -> Any:
@@ -33,8 +32,12 @@ def restart_node(system: Kintsugi, name: str, erases_disk: bool = False) -> None
     time.sleep(1)
     if erases_disk:
         shutil.rmtree(node["data_directory"])
-    run_command("timeout", SERVICE_TIMEOUT_SECONDS, system.binary, "cluster", "start-node",
-                "--dir", system.directory, name, cores=system.cores)
+    start_node(system, name)
+
+
+def start_node(system: Kintsugi, name: str) -> None:
+    run_command(system.binary, "cluster", "start-node", "--dir", system.directory, name,
+                cores=system.cores)
 
 
 def reset_connections(system: Kintsugi, name: str) -> None:
@@ -53,29 +56,29 @@ def read_sent_bytes(system: Kintsugi, name: str) -> int:
 
 def measure_interrupted_copy(run: Run, title: str,
                              interrupt: Callable[[Kintsugi, str], None]) -> Figures:
-    """Calls `interrupt` with the target's name when half of a throttled repair is copied."""
+    """Kills a worker, and calls `interrupt` with the target's name when the first of its shards is
+    half copied."""
     system = run.system
     if not isinstance(system, Kintsugi):
         return {}
     url = system.urls[0]
-    shard_id, size_bytes, source, follower = run_sql(
-        url, "SELECT shard_id, size_bytes, min(node_name) FILTER (WHERE is_leader), min(node_name) "
-        "FILTER (WHERE NOT is_leader) FROM kintsugi.shards JOIN kintsugi.placements USING "
-        "(shard_id) WHERE state = 'active' AND shard_id NOT IN (SELECT shard_id FROM "
-        "kintsugi.repairs) GROUP BY 1, 2 ORDER BY 2 DESC LIMIT 1").split("|")
-    copy = f"FROM kintsugi.repairs WHERE shard_id = {shard_id} AND phase = 'copy'"
-    initial_bytes = read_sent_bytes(system, source)
-    run_sql(url, f"SELECT kintsugi.set_repair_bandwidth({int(size_bytes) // COPY_SECONDS})")
-    run_sql(url, f"SELECT kintsugi.deactivate_placement({shard_id}, '{follower}')")
-    wait_until_true(system, f"SELECT bytes_copied * 2 > bytes_total {copy}")
-    start_time = time.monotonic()
-    interrupt(system, run_sql(url, f"SELECT target_node_name {copy}"))
-    wait_for_redundancy(system)
-    seconds = time.monotonic() - start_time
+    lost_name, *names = [worker["name"] for worker in list_workers(system)]
+    wait_until_true(system, "SELECT bool_and(is_up) FROM kintsugi.nodes")
+    run_sql(url, "SELECT kintsugi.rebalance()")
+    start_time = run_sql(url, "SELECT now()")
+    initial_bytes = sum(read_sent_bytes(system, name) for name in names)
+    run_sql(url, f"SELECT kintsugi.set_repair_bandwidth({BYTES_PER_SECOND})")
+    os.kill(find_node(system, lost_name)["pid"], signal.SIGKILL)
+    half_copied = "FROM kintsugi.repairs WHERE phase = 'copy' AND bytes_copied * 2 > bytes_total"
+    wait_until_true(system, f"SELECT count(*) > 0 {half_copied} AND bytes_total > 1000000")
+    interrupt(system, run_sql(url, f"SELECT min(target_node_name) {half_copied}"))
     run_sql(url, "SELECT kintsugi.set_repair_bandwidth(0)")
-    sent_bytes = read_sent_bytes(system, source) - initial_bytes
-    return {f"{title}, bytes sent, % of the shard": 100 * sent_bytes / int(size_bytes),
-            f"{title}, rest of a {COPY_SECONDS} s copy, s": seconds}
+    wait_for_redundancy(system)
+    sent_bytes = sum(read_sent_bytes(system, name) for name in names) - initial_bytes
+    image_bytes = int(run_sql(url, "SELECT sum(bytes_copied) FROM kintsugi.repairs "
+                              f"WHERE phase = 'done' AND started_at > '{start_time}'"))
+    start_node(system, lost_name)
+    return {f"{title}, bytes sent, % of the images": 100 * sent_bytes / image_bytes}
 
 
 def measure_second_coordinator_fault(run: Run) -> Figures:
