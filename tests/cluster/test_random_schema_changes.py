@@ -110,8 +110,11 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
             statements = remove_failing_statements(
                 postgres, ["BEGIN", *generate_transaction(generator)])
             statements, expected = run_until_failure(postgres, statements)
-            # PostgreSQL alters no table that has deferred checks.
-            if expected == "55006":
+            # PostgreSQL alters no table that has deferred checks, and it also indexes the rows
+            # that the transaction has removed.
+            has_dead_rows = any(text.startswith(("UPDATE", "DELETE")) for text in statements)
+            if expected == "55006" or (expected == "22012" and has_dead_rows
+                                       and statements[-1].startswith("CREATE INDEX")):
                 postgres.execute("ROLLBACK")
                 continue
             expected = expected or get_sqlstate(postgres, "SET CONSTRAINTS ALL IMMEDIATE")

@@ -25,11 +25,13 @@ void Simulation::InterruptMigrations(const Cast& /*cast*/) {
     Machine& worker = *random_.DrawElement(cluster_.workers());
     if (random_.DrawPercent(30)) {
       Impose(random_.DrawElement(faults), worker);
-    } else if (const Machine* other = random_.DrawElement(cluster_.workers()); other != &worker) {
-      // A prepared participant may then be unable to ask for the decision.
-      Cut(worker, *other);
+    } else {
+      // A prepared participant is then unable to ask for the decision.
+      for (const Machine* other : cluster_.workers()) {
+        if (other != &worker) Cut(worker, *other);
+      }
     }
-    RunFor(random_.DrawBetween(kSecondUs / 10, 8 * kSecondUs));
+    RunFor(random_.DrawPercent(25) ? random_.DrawBetween(0, 2 * kSecondUs) : 8 * kSecondUs);
     Heal();
     RequireHealth();
   }

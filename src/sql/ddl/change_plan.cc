@@ -238,6 +238,7 @@ class ChangePlanner {
       AddRowRule(table, "1", RenderRaise(MakeUnusableTableError(table, draft_).error()));
     }
     if (IsRewritten(table)) PlanConversions(table);
+    const ptrdiff_t first_rule_index = std::ssize(plan_.validations);
     for (const catalog::Column& column : table.columns()) {
       const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
       const bool has_no_nulls = old_column != nullptr
@@ -283,6 +284,11 @@ class ChangePlanner {
         PlanIndexBuild(table, index);
       } else if (!rules.empty()) {
         PlanIndexValidation(table, index);
+        // PostgreSQL builds a new primary key before it looks for NULLs, unless it rewrites the
+        // table.
+        if (!index.is_primary() || IsRewritten(table)) continue;
+        std::rotate(plan_.validations.begin() + first_rule_index, plan_.validations.end() - 1,
+                    plan_.validations.end());
       }
     }
   }
