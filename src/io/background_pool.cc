@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/real_time.h"
 #include "io/thread_stacks.h"
 
 namespace kintsugi {
@@ -70,6 +71,9 @@ void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
   InstallSignalStack();
   if (lane == Lane::kBulk || lane == Lane::kArchive) LowerThreadPriority();
+  if ((lane == Lane::kLogSync || lane == Lane::kPageReads) && MayPrioritizeRequestPath()) {
+    SetRealTimePriority(kRequestPathPriority);
+  }
   std::unique_lock lock(queue.mutex);
   while (true) {
     ++queue.idle_thread_count;

@@ -19,10 +19,6 @@ bool AreInSameRack(const Snapshot& snapshot, NodeId left, NodeId right) {
   return snapshot.FindNode(left)->rack == snapshot.FindNode(right)->rack;
 }
 
-std::string_view GetHost(const Node& node) {
-  return std::string_view(node.address).substr(0, node.address.rfind(':'));
-}
-
 // A cluster on loopback addresses emulates one machine per worker.
 bool AreOnSameMachine(const Snapshot& snapshot, NodeId left, NodeId right) {
   const std::string_view host = GetHost(*snapshot.FindNode(left));
@@ -106,6 +102,10 @@ void ChooseFollowers(const Snapshot& snapshot,
 }
 
 }  // namespace
+
+std::string_view GetHost(const Node& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
 
 PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config,
                                  std::set<NodeId> suspended_ids)

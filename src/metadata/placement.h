@@ -11,6 +11,8 @@
 
 namespace kintsugi::metadata {
 
+std::string_view GetHost(const Node& node);
+
 // What each worker holds or is about to hold, indexed by node id.
 struct WorkerLoad {
   int64_t placement_count = 0;

@@ -15,7 +15,7 @@ constexpr int64_t kMaxPollingWork = 200'000;
 constexpr size_t kMaxCloseAttemptCount = 16;
 constexpr double kRateWeight = 0.5;
 // The primary moves no leadership away from a worker with a shorter delay.
-constexpr uint32_t kMinShardReportDelayUs = 1000;
+constexpr uint32_t kMinShardReportDelayUs = 500;
 
 }  // namespace
 

@@ -23,6 +23,7 @@
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
 #include "io/file_system.h"
+#include "io/real_time.h"
 #include "io/system_event_loop.h"
 #include "io/thread_stacks.h"
 #include "storage/pages/page_arena.h"
@@ -104,6 +105,8 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
     ASSIGN_OR_RETURN(loops[index], SystemEventLoop::Create(loop_options));
   }
   if (config.role == NodeRole::kWorker) {
+    // A cluster on loopback addresses shares its machine with its coordinators and clients.
+    if (!config.listen_address.starts_with("127.")) ClaimRequestPathPriority();
     // The copy loop has its own background threads, because they inherit its low priority.
     ASSIGN_OR_RETURN(loops.emplace_back(), SystemEventLoop::Create({.metrics = options.metrics}));
   }
@@ -115,8 +118,7 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
 void StartProbeThread(SystemEventLoop& loop) {
   std::thread([&loop] {
     pthread_setname_np(pthread_self(), "probe-loop");
-    const sched_param parameters{.sched_priority = 1};
-    sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+    if (!SetRealTimePriority(kProbePriority)) SetRealTimePriority(kRequestPathPriority);
     InstallSignalStack();
     loop.Run();
   }).detach();
@@ -130,6 +132,7 @@ void StartProbeThread(SystemEventLoop& loop) {
       const char* other_name = is_worker ? "copy-loop" : "sql-loop";
       pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : other_name);
       if (is_worker) i == 0 ? storage::ReservePrefaultedPagesForThread() : LowerThreadPriority();
+      if (is_worker && i == 0) PrioritizeLoopThread(loop);
       InstallSignalStack();
       loop.Run();
     }).detach();

@@ -319,6 +319,8 @@ void Balancer::ShedLoad() {
     const Shard* shard = state.FindShard(shard_id);
     if (shard == nullptr || shard->leader.node_id != leader_id || !IsSettled(*shard)) return 0;
     const NodeId id = shard->follower.node_id;
+    // Workers on one machine wait for the same cores.
+    if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
     return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id
                                                                                         : NodeId();
   };

@@ -8,10 +8,10 @@ namespace kintsugi::metadata {
 namespace {
 
 // The delay at which the pressure is 0.
-constexpr double kNegligibleDelayUs = 500;
-// Pressures: 1 ms, and 1.5 ms.
-constexpr double kMinLoadedPressure = 0.7;
-constexpr double kMinSheddingPressure = 1.1;
+constexpr double kNegligibleDelayUs = 200;
+// Pressures: 0.3 ms, and 1 ms.
+constexpr double kMinLoadedPressure = 0.4;
+constexpr double kMinSheddingPressure = 1.6;
 constexpr double kReportWeight = 0.15;
 // The predicted change of pressure when a worker's requests change by their own number.
 constexpr double kElasticity = 2.5;
@@ -30,6 +30,7 @@ void LoadModel::RecordReport(NodeId id, const rpc::LoadReport& report, int64_t n
   const double weight = report.loop_delay_us() == 0 ? 1 : kReportWeight;
   worker.pressure += (pressure - worker.pressure) * weight;
   worker.requests_per_second = report.requests_per_second();
+  worker.has_shed &= worker.pressure >= kMinLoadedPressure;
   worker.report_time_us = now_us;
   worker.swap_count = 0;
   worker.shard_rates.clear();
@@ -57,7 +58,7 @@ std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_
 bool LoadModel::IsLoaded(NodeId id, int64_t now_us) const {
   const auto found = workers_.find(id);
   return found != workers_.end() && now_us - found->second.report_time_us <= kMaxReportAgeUs &&
-         found->second.pressure >= kMinLoadedPressure;
+         found->second.has_shed;
 }
 
 bool LoadModel::MaySwap(const Worker& worker, int64_t now_us) const {
@@ -93,6 +94,7 @@ ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder f
     worker->requests_per_second += sign * rate;
     ++worker->swap_count;
   }
+  leader.has_shed = true;
   return best.shard_id;
 }
 

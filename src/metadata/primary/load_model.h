@@ -24,7 +24,7 @@ class LoadModel {
   void RecordReport(NodeId id, const rpc::LoadReport& report, int64_t now_us);
   // Returns the shards to swap, and counts them as swapped.
   std::vector<ShardId> ChooseSwaps(int64_t now_us, FollowerFinder find_follower);
-  // Whether the worker is so near to shedding load that it must get no leadership for its count.
+  // Whether the worker has shed leaderships and is still delayed, so that they must not return.
   bool IsLoaded(NodeId id, int64_t now_us) const;
 
  private:
@@ -33,6 +33,7 @@ class LoadModel {
     double requests_per_second = 0;
     std::map<ShardId, double> shard_rates;  // Requests per second.
     int64_t report_time_us = 0;
+    bool has_shed = false;
     int swap_count = 0;  // In either direction, since the last report.
   };
 

@@ -99,7 +99,10 @@ TEST_F(LoadModelTest, SilentWorkersGetNoLeadership) {
   EXPECT_EQ(RunRounds(40), 0);
 }
 
-TEST_F(LoadModelTest, WorkerIsLoadedUntilItsTrafficEnds) {
+TEST_F(LoadModelTest, WorkerThatHasShedIsLoadedUntilItsTrafficEnds) {
+  RunRounds(40);
+  EXPECT_FALSE(model_.IsLoaded(1, now_us_));
+  capacities_[1] = 1800;
   RunRounds(40);
   EXPECT_TRUE(model_.IsLoaded(1, now_us_));
   model_.RecordReport(1, {}, now_us_);

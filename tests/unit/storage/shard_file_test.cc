@@ -324,6 +324,24 @@ TEST_F(PendingTriggerTest, FirstWriteCreatesTheTriggersWithoutChangingTheDigest)
   EXPECT_EQ(CommitAndComputeDigest(), digest);
 }
 
+TEST_F(PendingTriggerTest, FirstFailureAfterCreatingThemReportsASchemaReset) {
+  AddTrigger("a", 1);
+  ASSERT_OK(shard_.Commit(""));
+  const rpc::Statement insert = MakeStatement("INSERT INTO t(v) VALUES (1)");
+  EXPECT_TRUE(shard_.database().Execute(insert).has_reset_schema);
+  ASSERT_OK(shard_.Commit(""));
+  EXPECT_FALSE(shard_.database().Execute(insert).has_reset_schema);
+}
+
+TEST_F(PendingTriggerTest, LargeShardCreatesThemInTheMigration) {
+  ASSERT_OK(shard_.database().ExecuteScript("INSERT INTO t(v) VALUES (zeroblob(5000000))").status);
+  AddTrigger("a", 1);
+  EXPECT_EQ(FormatResult(shard_.database().Execute(MakeStatement("PRAGMA user_version"),
+                                                   {.is_read_only = true})),
+            "1");
+  EXPECT_TRUE(IsRefused(1));
+}
+
 TEST_F(PendingTriggerTest, TriggersSurviveEveryKindOfRollback) {
   AddTrigger("a", 1);
   ASSERT_OK(shard_.Commit(""));
