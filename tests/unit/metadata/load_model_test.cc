@@ -37,7 +37,7 @@ class LoadModelTest : public testing::Test {
     }
     const double idle_share = 1 - report.requests_per_second() / capacities_[worker_id];
     const double noise = std::uniform_real_distribution(0.8, 1.2)(random_);
-    report.set_loop_delay_us(static_cast<uint32_t>(noise * 700 / std::max(idle_share, 0.04)));
+    report.set_loop_delay_us(static_cast<uint32_t>(noise * 470 / std::max(idle_share, 0.04)));
     return report;
   }
 
