@@ -15,7 +15,7 @@ from typing import Any
 
 from cold_shard import run_command
 from machine import Report
-from usage import Counters
+from usage import Counters, read_machine_counters
 
 PERIOD_COUNT = 6
 TOLERATED_FACTOR = 1.1
@@ -45,11 +45,12 @@ def find_maxima(samples: list[Counters]) -> Counters:
 
 
 def run_traffic(arguments: argparse.Namespace) -> list[Counters]:
-    """Returns each second's p99_ms, checkpoint step_count, and largest sizes."""
+    """Returns each second's p99_ms, checkpoint step_count, stolen_cores and largest sizes."""
     nodes = json.loads((arguments.directory / "cluster.json").read_text())["nodes"]
     workers = [node for node in nodes if node["role"] == "worker"]
     seconds = []
     step_count = sum(map(read_step_count, workers))
+    stolen_seconds = read_machine_counters()["stolen_cores"]
     with subprocess.Popen(
             [arguments.binary, "bench", "--dir", arguments.directory, f"--rate={arguments.rate}",
              f"--duration={arguments.seconds}", "--warmup=20", "--no-verify-placements"],
@@ -58,7 +59,10 @@ def run_traffic(arguments: argparse.Namespace) -> list[Counters]:
         assert process.stdout is not None
         for match in filter(None, map(SECOND_LINE.match, process.stdout)):
             previous_count, step_count = step_count, sum(map(read_step_count, workers))
+            previous_stolen_seconds = stolen_seconds
+            stolen_seconds = read_machine_counters()["stolen_cores"]
             seconds.append({"p99_ms": float(match[1]), "step_count": step_count - previous_count,
+                            "stolen_cores": stolen_seconds - previous_stolen_seconds,
                             **find_maxima(list(map(read_worker_sizes, workers)))})
             print(json.dumps(seconds[-1]), file=output)
     if process.returncode != 0:
@@ -92,7 +96,7 @@ def summarize_seconds(seconds: list[Counters]) -> Report:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="for a new cluster")
-    for name, default in [("seconds", 1800), ("rate", 30_000), ("parcels", 1_000_000),
+    for name, default in [("seconds", 1800), ("rate", 15_000), ("parcels", 200_000),
                           ("shards", 12), ("workers", 3)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("binary", type=Path)

@@ -29,8 +29,9 @@ constexpr double kLowPoolShare = 0.55;
 constexpr double kHighPoolShare = 0.6;
 constexpr double kOverduePoolShare = 0.8;
 // The same for one shard's eviction file, whose current pages its checkpoint loads into the pool.
-constexpr double kDueEvictionFileShare = 0.25;
-constexpr double kOverdueEvictionFileShare = 0.6;
+// Shards grow alike, so the range is wide: all of them must take their turn within it.
+constexpr double kDueEvictionFileShare = 0.05;
+constexpr double kOverdueEvictionFileShare = 0.35;
 // Obsolete versions in that file take only disk space, so its size counts less.
 constexpr uint64_t kEvictionFileSizeDivisor = 4;
 // On a nearly full disk, the log gives way to data.
@@ -121,7 +122,7 @@ void CheckpointScheduler::RelievePool() {
   double excess_bytes = directory_->GetPoolUsedBytes() - kLowPoolShare * limit_bytes;
   for (auto size = sizes.begin(); size != sizes.end() && excess_bytes > 0; ++size) {
     const ShardId shard_id = size->second;
-    if (checkpointing_shard_ids_.contains(shard_id)) continue;
+    if (size->first == 0 || checkpointing_shard_ids_.contains(shard_id)) continue;
     excess_bytes -= static_cast<double>(size->first);
     if (needs_disk_space || unevictable_shard_ids_.contains(shard_id)) {
       if (std::ranges::count(due_shard_ids_, shard_id) == 0) due_shard_ids_.push_back(shard_id);
@@ -156,6 +157,7 @@ CheckpointUrgency CheckpointScheduler::UpdateUrgency() {
       kHighPoolShare, kOverduePoolShare);
   if (IsIdle()) urgency.SetMaximum();
   budget_.SetCheckpointUrgency(urgency.value());
+  urgency_percent_.Set(std::llround(100 * urgency.value()));
   return urgency;
 }
 

@@ -48,6 +48,8 @@ class CheckpointScheduler {
   Function<int64_t()> get_request_count_;
   Metric& step_count_ = host_.loop().metrics().AddCounter(
       "kintsugi_checkpoint_steps_total", "Steps of checkpoints that have started.");
+  Metric& urgency_percent_ = host_.loop().metrics().AddGauge(
+      "kintsugi_checkpoint_urgency_percent", "The pace of the last step: 100 is unpaced.");
   std::set<ShardId> dirty_shard_ids_;
   std::deque<ShardId> due_shard_ids_;
   std::set<ShardId> checkpointing_shard_ids_;
