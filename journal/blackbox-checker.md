@@ -153,3 +153,11 @@ not traced further. Outside that period of slow disks and packet loss, the longe
 - "Other shards see no added delay" is checked only against the 2 s bound.
 - The checker's client uses the text format only.
 - Bulk loads are read for 2 s and then deleted, so only other tables show a later loss.
+
+## Migrations, deferred keys and advisory locks
+
+The first run with these workloads failed with 8 appends that waited over 2 s in a repair window. The machine was overloaded, but the
+record showed another cause: counter increments, which take no contended lock, waited 0.17 s at most. Three new sessions each kept a
+transaction open while they inserted a parent on another connection. That insert queued behind another session's delete of a parent,
+which waits for the open transactions of the children's co-location group, the one that also holds the lists. The cycle ran through the client, so only the
+5 s limit for idle lock holders ended it. The deferred race now has one session and its own tables and group. No check or limit changed.

@@ -30,6 +30,8 @@ EXPECTED_CODES_BY_KIND = {
     "append": {NO_ROW_CHANGED, DIVISION_BY_ZERO},
     "generated": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
     "insert_child": {FOREIGN_KEY_VIOLATION},
+    "deferred_insert": {FOREIGN_KEY_VIOLATION},
+    "invalid_migration": {CHECK_VIOLATION},
     "delete_parent": {FOREIGN_KEY_VIOLATION},
     "violate_constraint": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
     "invalid_bulk_load": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, NOT_NULL_VIOLATION},

@@ -8,7 +8,7 @@ from collections import Counter
 from .client import Client, QueryError
 from .generated_workload import read_group_summaries
 from .history import ACKNOWLEDGED, Operation
-from .schema import LIST_TABLES, select_intact_keys
+from .schema import LIST_TABLES, SELECT_MIGRATIONS, select_intact_keys
 from .workloads import LONG_TIMEOUT
 
 POLL_TIMEOUT = 1
@@ -104,7 +104,15 @@ def read_state(url):
                          client.execute(f"SELECT key, items FROM {table}")}
                  for table in LIST_TABLES}
         for table in ("parents", "children"):
-            state[table] = {int(key) for key, in client.execute(f"SELECT key FROM {table}")}
+            state[table] = {int(key) for key, _ in
+                            client.execute(f"TABLE {table} UNION ALL TABLE deferred_{table}")}
+        state["line_counts"] = Counter(
+            int(write_id) for write_id, in client.execute("SELECT write_id FROM order_lines"))
+        state["orphan_lines"] = client.execute(
+            "TABLE order_lines EXCEPT TABLE orders ORDER BY 1, 2")
+        state["migration_versions"] = sorted(
+            int(version) for version, in client.execute("TABLE reference_migrations"))
+        state["migration_rows"] = client.execute(SELECT_MIGRATIONS)
         state["balances"] = client.execute("SELECT balance FROM accounts ORDER BY key FOR UPDATE")
         state["intact_static_keys"] = sorted(
             select_intact_keys(client.execute("SELECT key, payload FROM static_rows")))
@@ -120,4 +128,6 @@ def read_state(url):
             "SELECT shard_id, is_consistent FROM kintsugi.verify_placements()"))
         state["shard_ids"] = {shard_id for shard_id, in
                               client.execute("SELECT shard_id FROM kintsugi.shards")}
+        state["advisory_locks"] = client.execute(
+            "SELECT objid, mode, pid FROM pg_locks WHERE locktype = 'advisory' ORDER BY pid")
         return state

@@ -8,7 +8,7 @@ import threading
 import time
 import traceback
 
-from . import monitor, row_workloads, snapshot_workloads, workloads
+from . import migration_workloads, monitor, row_workloads, snapshot_workloads, workloads
 from .generated_workload import GeneratedWorkload
 from .history import HistoryWriter
 from .schema import COUNTERS_PER_SESSION
@@ -42,6 +42,8 @@ def plan_sessions(coordinator_count, rate):
               (snapshot_workloads.run_snapshot_read, 0.02, 1, SHORT_TIMEOUT),
               (snapshot_workloads.run_snapshot_read, 0.02, 1, LONG_TIMEOUT),
               (workloads.run_foreign_key_race, 0.002, 1, LONG_TIMEOUT),
+              (migration_workloads.run_migration_read, 0.02, 1, LONG_TIMEOUT),
+              (migration_workloads.run_deferred_insert, 0.01, 1, LONG_TIMEOUT),
               (row_workloads.run_event_insert, 0.02, 1, SHORT_TIMEOUT),
               (row_workloads.run_event_insert, 0.02, 1, LONG_TIMEOUT),
               (row_workloads.run_sequence, 0.005, 1, SHORT_TIMEOUT)]
@@ -69,6 +71,9 @@ def plan_sessions(coordinator_count, rate):
     sessions += [(row_workloads.run_session_state, 1, SHORT_TIMEOUT)] * coordinator_count
     sessions += [(GeneratedWorkload(), rate * 0.1 / len(GENERATED_SESSION_TIMEOUTS), timeout)
                  for timeout in GENERATED_SESSION_TIMEOUTS]
+    sessions.append((partial(workloads.run_foreign_key_race, is_deferred=True), 3, LONG_TIMEOUT))
+    sessions.append((migration_workloads.run_migration, 2, LONG_TIMEOUT))
+    sessions += [(migration_workloads.run_advisory_lock, 2, LONG_TIMEOUT)] * (2 * coordinator_count)
     return sessions
 
 

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from . import checks, row_checks
+from . import checks, migration_checks, row_checks
 from .history import ACKNOWLEDGED, get_first_key
 from .list_checks import check_lists
 from .schema import LIST_TABLES
@@ -39,7 +39,7 @@ def summarize_repair_waits(waits, repairs, counter_shard_ids):
 
 
 def build_report(operations, state, static_row_count, state_violations=(), time_limit=None):
-    """With time_limit, keys that clients began to use after that time are not checked."""
+    """With time_limit, keys that clients began to use after it, and migrations, are unchecked."""
     by_kind = defaultdict(list)
     for operation in operations:
         by_kind[operation.kind].append(operation)
@@ -64,8 +64,14 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
             checks.check_truncates(select("truncate", "read_before_truncate",
                                           "read_after_truncate")),
             checks.check_defaults(select("set_default", "read_default")),
-            row_checks.check_event_inserts(select("insert_events", "violate_constraint"),
-                                           state["event_counts"], id_limit),
+            row_checks.check_inserts(select("insert_events", "violate_constraint"),
+                                     state["event_counts"], id_limit),
+            migration_checks.check_migrations(select("migration", "invalid_migration"),
+                                              by_kind["read_migrations"], state)
+            if time_limit is None else (),
+            migration_checks.check_deferred_inserts(by_kind["deferred_insert"], state, id_limit),
+            migration_checks.check_advisory_locks(
+                by_kind["advisory_lock"], state["advisory_locks"] if time_limit is None else []),
             row_checks.check_expected_values(select("count_events", "read_column",
                                                     "read_dropped_column", "read_session_state")),
             row_checks.check_bulk_loads(select("invalid_bulk_load", "read_bulk_load")),

@@ -8,7 +8,7 @@ from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
 from .row_workloads import BULK_ROW_COUNT, SCAN_ROW_COUNT
 
 
-def check_event_inserts(inserts, row_counts, id_limit=math.inf):
+def check_inserts(inserts, row_counts, id_limit=math.inf):
     """row_counts maps each id to its rows in the final table."""
     for insert in inserts:
         row_count = row_counts.get(insert.data["id"], 0)
@@ -17,11 +17,11 @@ def check_event_inserts(inserts, row_counts, id_limit=math.inf):
         if insert.kind == "violate_constraint" and insert.outcome == ACKNOWLEDGED:
             yield "constraint_ignored", str(insert)
         elif insert.outcome == REFUSED and row_count:
-            yield "refused_write_applied", f"events has {row_count} rows of {insert}"
+            yield "refused_write_applied", f"the table has {row_count} rows of {insert}"
         elif insert.outcome == ACKNOWLEDGED and not row_count:
-            yield "lost_write", f"events lacks {insert}"
+            yield "lost_write", f"the table lacks {insert}"
         elif row_count not in (0, insert.data["row_count"]):
-            yield "atomicity", f"events has {row_count} rows of {insert}"
+            yield "atomicity", f"the table has {row_count} rows of {insert}"
 
 
 def check_bulk_loads(operations):

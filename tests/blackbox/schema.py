@@ -20,6 +20,12 @@ GENERATED_TABLES = {
 }
 ODD_ID_STATEMENTS = ["CREATE TABLE odd_ids (id bigint)",
                      "INSERT INTO odd_ids VALUES (1), (3), (5), (7), (9), (11)"]
+MIGRATED_ROW_COUNT = 4
+SELECT_MIGRATIONS = "SELECT max, count FROM ({}) summaries ORDER BY table_index".format(
+    " UNION ALL ".join(
+        f"SELECT {index} AS table_index, max(version), count(*) FROM {table}"
+        for index, table in enumerate(["reference_migrations", "plain_migrations", "migrated_rows",
+                                       "rebuilt_rows", "last_migration"])))
 
 
 def generate_static_payload(key):
@@ -77,6 +83,43 @@ def create_generated_tables(client):
         client.execute(sql)
 
 
+def format_migration_steps(version):
+    """Returns lists of statements. The lists may run in any order."""
+    rows = ", ".join(f"({key})" for key in range(MIGRATED_ROW_COUNT))
+    return [[f"INSERT INTO reference_migrations VALUES ({version})"],
+            [f"INSERT INTO plain_migrations VALUES ({version})"],
+            [f"ALTER TABLE migrated_rows ALTER COLUMN version SET DEFAULT {version}",
+             f"INSERT INTO migrated_rows VALUES {rows}"],
+            [f"CREATE OR REPLACE VIEW last_migration AS SELECT {version}::bigint AS version"]]
+
+
+def format_rebuilt_table(version):
+    return ["CREATE TABLE rebuilt_rows (version bigint PRIMARY KEY)",
+            "SELECT create_distributed_table('rebuilt_rows', 'version', "
+            "colocate_with => 'migrated_rows')",
+            f"INSERT INTO rebuilt_rows VALUES ({version})"]
+
+
+def create_migration_tables(client):
+    client.execute("CREATE TABLE plain_migrations (version bigint PRIMARY KEY)")
+    client.execute("CREATE TABLE reference_migrations (version bigint PRIMARY KEY)")
+    client.execute("SELECT create_reference_table('reference_migrations')")
+    colocation = "colocate_with => 'none', shard_count => 3"
+    for table, column in [("migrated_rows", "version"), ("orders", "write_id"),
+                          ("order_lines", "write_id")]:
+        client.execute(
+            f"CREATE TABLE {table} (key bigint, {column} bigint, PRIMARY KEY (key, {column}))")
+        client.execute(f"SELECT create_distributed_table('{table}', 'key', {colocation})")
+        colocation = f"colocate_with => '{table}'"
+    client.execute("ALTER TABLE migrated_rows ADD FOREIGN KEY (version) "
+                   "REFERENCES reference_migrations INITIALLY DEFERRED")
+    client.execute("ALTER TABLE order_lines ADD FOREIGN KEY (key, write_id) "
+                   "REFERENCES orders INITIALLY DEFERRED")
+    for statements in [*format_migration_steps(0), format_rebuilt_table(0)]:
+        for sql in statements:
+            client.execute(sql)
+
+
 def create_tables(client, coordinator_count, shard_count, static_row_count):
     """static_rows is never written again. It makes copies last long enough to meet faults."""
     def create_colocated_table(table, columns):
@@ -95,6 +138,13 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     create_reference_table("parents", "name text")
     create_colocated_table("children", "parent_key bigint NOT NULL")
     client.execute("ALTER TABLE children ADD FOREIGN KEY (parent_key) REFERENCES parents (key)")
+    # A DELETE of a parent waits for the open transactions of its children's co-location group, and
+    # the deferred child's transaction waits for an INSERT of a parent. So one session owns these.
+    create_reference_table("deferred_parents", "name text")
+    client.execute("CREATE TABLE deferred_children (key bigint PRIMARY KEY, "
+                   "parent_key bigint REFERENCES deferred_parents INITIALLY DEFERRED)")
+    client.execute("SELECT create_distributed_table('deferred_children', 'key', "
+                   "colocate_with => 'none', shard_count => 2)")
     create_colocated_table("accounts", "balance bigint NOT NULL")
     for key in range(ACCOUNT_COUNT):
         client.execute("INSERT INTO accounts VALUES ($1, $2)", key, INITIAL_BALANCE)
@@ -115,6 +165,7 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     client.execute("CREATE INDEX events_write_id ON events (write_id)")
     create_bulk_rows(client)
     create_generated_tables(client)
+    create_migration_tables(client)
     client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
         # Its long transactions would stall each DELETE of parents, which waits for shards of lists.

@@ -10,6 +10,7 @@ from . import checks, row_checks
 from .history import (ACKNOWLEDGED, REFUSED, UNKNOWN, HistoryWriter, Operation, read_history,
                       summarize_list)
 from .list_checks import check_lists
+from .migration_checks import get_expected_migration_rows
 from .report import build_report
 from .schema import ACCOUNT_COUNT, INITIAL_BALANCE
 
@@ -183,7 +184,7 @@ def test_vote_of_a_dead_coordinator_is_replaced(last_vote_time, dead_coordinator
     (UNKNOWN, 0, set()), (UNKNOWN, 3, set()), (UNKNOWN, 4, {"atomicity"})])
 def test_event_insert_checks(outcome, row_count, expected):
     insert = make_operation("insert_events", {"id": 7, "row_count": 3}, outcome=outcome)
-    assert get_names(row_checks.check_event_inserts([insert], {7: row_count})) == expected
+    assert get_names(row_checks.check_inserts([insert], {7: row_count})) == expected
 
 
 @pytest.mark.parametrize("steps, expected", [
@@ -203,6 +204,8 @@ def make_state(**changes):
     return {"lists": {0: "1,"}, "plain_lists": {}, "reference_lists": {}, "parents": set(),
             "children": set(), "balances": [[INITIAL_BALANCE]] * ACCOUNT_COUNT,
             "event_counts": {}, "counters": {}, "counter_shard_ids": {0: "1"}, "key_groups": {},
+            "migration_versions": [0], "migration_rows": get_expected_migration_rows(0, 1),
+            "line_counts": {}, "orphan_lines": [], "advisory_locks": [],
             "intact_static_keys": [0, 1], "placements": {"1": "t"}, "shard_ids": {"1"}, **changes}
 
 
@@ -211,6 +214,9 @@ def make_state(**changes):
     ([], {"lists": {}}, {"lost_write"}),
     ([], {"intact_static_keys": [0]}, {"lost_write"}),
     ([], {"children": {7}}, {"orphan"}),
+    ([], {"orphan_lines": [["1", "7"]]}, {"orphan"}),
+    ([], {"migration_rows": get_expected_migration_rows(0, 2)}, {"partial_migration"}),
+    ([], {"advisory_locks": [["0"]]}, {"advisory_lock_leak"}),
     ([], {"placements": {"1": "f"}}, {"placements_differ"}),
     ([], {"placements": {}}, {"placements_differ"}),
     ([], {"balances": [[1]] * ACCOUNT_COUNT}, {"atomicity"}),

@@ -199,31 +199,51 @@ def run_transfer(session):
     session.perform("transfer", [keys, amount], transfer, is_transaction=True)
 
 
-def run_foreign_key_race(session):
+def run_foreign_key_race(session, is_deferred=False):
     """Inserts a reference row, then deletes it while a shard row that references it is inserted.
 
-    The parent and the child have the same key, which is data["key"].
+    The parent and the child have the same key, which is data["key"]. With is_deferred, the child
+    is inserted before the parent, and its COMMIT races with the delete.
     """
     key = session.generate_id()
-    session.perform_statement("insert_parent", {"key": key},
-                              "INSERT INTO parents VALUES ($1, 'parent')", key)
+    parents = "deferred_parents" if is_deferred else "parents"
     delete_coordinator, insert_coordinator = random.sample(range(len(session.clients)), 2)
+
+    def insert_parent(coordinator):
+        session.perform("insert_parent", {"key": key}, lambda client: execute_statement(
+            client, f"INSERT INTO {parents} VALUES ($1, 'parent')", key), coordinator)
 
     def delete_parent():
         time.sleep(random.uniform(0, 0.02))
         data = {"key": key}
 
         def delete(client):
-            data["values"] = client.execute("DELETE FROM parents WHERE key = $1 RETURNING key", key)
+            data["values"] = client.execute(
+                f"DELETE FROM {parents} WHERE key = $1 RETURNING key", key)
 
         session.perform("delete_parent", data, delete, delete_coordinator)
 
     thread = threading.Thread(target=delete_parent)
-    thread.start()
-    time.sleep(random.uniform(0, 0.05))
-    session.perform("insert_child", {"key": key},
-                    lambda client: client.execute("INSERT INTO children VALUES ($1, $1)", key),
-                    insert_coordinator, is_transaction=random.random() < 0.5)
+
+    def start_race(parent_coordinator):
+        insert_parent(parent_coordinator)
+        thread.start()
+        time.sleep(random.uniform(0, 0.05))
+
+    def insert_deferred_child(client):
+        client.execute("INSERT INTO deferred_children VALUES ($1, $1)", key)
+        start_race(delete_coordinator)
+
+    if is_deferred:
+        session.perform("insert_child", {"key": key}, insert_deferred_child, insert_coordinator,
+                        is_transaction=True)
+        if thread.ident is None:
+            start_race(delete_coordinator)
+    else:
+        start_race(random.randrange(len(session.clients)))
+        session.perform("insert_child", {"key": key},
+                        lambda client: client.execute("INSERT INTO children VALUES ($1, $1)", key),
+                        insert_coordinator, is_transaction=random.random() < 0.5)
     thread.join()
 
 
