@@ -16,6 +16,16 @@ struct nlohmann::adl_serializer<std::optional<T>> {
   }
 };
 
+template <typename Tag, typename Integer>
+struct nlohmann::adl_serializer<kintsugi::TaggedInteger<Tag, Integer>> {
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  static void to_json(json& output, Integer value) { output = value; }
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  static void from_json(const json& input, kintsugi::TaggedInteger<Tag, Integer>& value) {
+    value = input.get<Integer>();
+  }
+};
+
 // There are millions, so they are stored as their bytes.
 template <>
 struct nlohmann::adl_serializer<std::vector<kintsugi::cli::Sample>> {
