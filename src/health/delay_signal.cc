@@ -9,8 +9,8 @@ namespace {
 // Of the last 32 samples.
 constexpr int kSustainedExcessCount = 20;
 constexpr int kRecoveredExcessCount = 12;
-// An episode ends with three normal samples.
-constexpr uint32_t kEpisodeEndMask = 0b111;
+// An episode ends with two normal samples.
+constexpr uint32_t kEpisodeEndMask = 0b11;
 // A half-life of 12,000 intervals.
 constexpr double kJitterDecayFactor = 0.999942;
 

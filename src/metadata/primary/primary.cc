@@ -130,7 +130,10 @@ void Primary::UpdateSuspicions() {
       suspicions_.Update(!planner_ || planner_->degraded_count() > 0);
   if (outcome.is_changed) workers_.SendHealthConfigs();
   if (!planner_) return;
-  for (const NodeId id : outcome.recovered_ids) planner_->HandleRecovery(id);
+  for (const NodeId id : outcome.recovered_ids) {
+    scheduler_->HandleRecovery(id);
+    planner_->HandleRecovery(id);
+  }
 }
 
 void Primary::Tick() {

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "metadata/primary/repair_scheduler.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -112,7 +113,9 @@ void RepairPlanner::RecordFailure(const Repair& repair) {
   Need& need = entry->second;
   if (need.failed_target_id != repair.target.node_id) need.target_failure_count = 0;
   need.failed_target_id = repair.target.node_id;
-  if (repair.started_at_us != 0) ++need.target_failure_count;
+  if (repair.started_at_us != 0 && repair.end_reason != kLongCatchUpReason) {
+    ++need.target_failure_count;
+  }
   need.retry_at_us = context_.GetTimeUs() +
                      (kFirstRetryDelayUs << std::min(need.failure_count++, kMaxRetryDoublings));
 }

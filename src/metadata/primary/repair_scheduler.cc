@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -13,6 +14,10 @@ constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kWorkerLossTimeoutUs = 2 * kMicrosecondsPerSecond;
 // In addition to the session lease, for which a dead coordinator still counts as live.
 constexpr int64_t kUnreachableTargetTimeoutMs = 3000;
+// Bounds the time for which a rejoin that has not caught up delays schema changes.
+const ShrinkableLimit<int64_t> kEarlyCutoverTimeoutUs("repair.early_cutover_timeout_us",
+                                                      2 * kMicrosecondsPerSecond,
+                                                      10 * kMicrosecondsPerMillisecond);
 
 }  // namespace
 
@@ -51,6 +56,17 @@ void RepairScheduler::AdmitTask(const Repair& repair, Task& task) {
   KINTSUGI_PROBE("repair.rejoins");
   MarkStarted(task);
   ProposeStart(repair.id);
+}
+
+void RepairScheduler::HandleRecovery(NodeId node_id) {
+  workers_[node_id].early_cutovers_until_us = context_.GetTimeUs() + kEarlyCutoverTimeoutUs;
+}
+
+void RepairScheduler::RequestCutover(RepairId id, Task& task) {
+  const int64_t now_us = context_.GetTimeUs();
+  if (!std::exchange(task.is_cutover_requested, true) && !TryStartCutover(id, now_us)) {
+    postponed_cutovers_.emplace(id, now_us);
+  }
 }
 
 void RepairScheduler::MarkStarted(Task& task) {
@@ -96,6 +112,12 @@ void RepairScheduler::UpdateTask(RepairId id) {
     unacknowledged_cutovers_.emplace(repair->stage_index, id);
   }
   if (repair->stage == Repair::Stage::kCopying) KINTSUGI_PROBE("repair.copy_locked");
+  if (repair->stage == Repair::Stage::kCopying && task.is_rejoin && !task.is_cutover_requested &&
+      context_.GetTimeUs() < workers_[task.target_id].early_cutovers_until_us) {
+    KINTSUGI_PROBE("repair.early_cutover");
+    task.catch_up_deadline_us = context_.GetTimeUs() + kEarlyCutoverTimeoutUs;
+    RequestCutover(id, task);
+  }
   if (repair->stage == Repair::Stage::kCutoverGranted) KINTSUGI_PROBE("repair.cutover_granted");
 }
 
@@ -214,17 +236,17 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
   }
   if (report.bytes_total() != 0 && std::exchange(task.is_rejoin, false)) {
     OccupySlots(task);
-    if (std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
+    if (task.catch_up_deadline_us != 0 ||
+        std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
                            workers_[task.target_id].target_count) >
-        context_.GetRepairConcurrency()) {
+            context_.GetRepairConcurrency()) {
       return Abandon(entry->first, task,
                      "the placement needs a copy, which must wait in the queue");
     }
   }
-  if (report.is_ready_for_cutover() && task.is_started &&
-      !std::exchange(task.is_cutover_requested, true)) {
-    const int64_t now_us = context_.GetTimeUs();
-    if (!TryStartCutover(entry->first, now_us)) postponed_cutovers_.emplace(entry->first, now_us);
+  if (report.is_ready_for_cutover() && task.is_started) {
+    task.catch_up_deadline_us = 0;
+    RequestCutover(entry->first, task);
   }
 }
 
@@ -277,6 +299,10 @@ void RepairScheduler::Tick() {
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;
   checked_at_us_ = now_us;
   for (auto& [id, task] : tasks_) {
+    if (task.catch_up_deadline_us != 0 && now_us > task.catch_up_deadline_us) {
+      KINTSUGI_PROBE("repair.early_cutover_abandoned");
+      Abandon(id, task, kLongCatchUpReason);
+    }
     for (NodeId node_id : {task.source_id, task.target_id}) {
       const Node& node = *context_.state().FindNode(node_id);
       bool is_lost =

@@ -8,6 +8,10 @@
 
 namespace kintsugi::metadata {
 
+// Ends a rejoin through no fault of its target.
+inline constexpr const char* kLongCatchUpReason =
+    "the catch-up is long, and must continue without the cutover lock";
+
 // Takes queued repairs and moves through their stages. Each worker is the source of at most
 // repair_concurrency running ones, and the target of as many. Every step follows an event, and
 // costs time in proportion to a worker's partners at most.
@@ -22,6 +26,8 @@ class RepairScheduler {
   // Every coordinator with a live session has applied `index`.
   void OnAppliedEverywhere(LogIndex index);
   void OnApplied(const Snapshot& previous, const Changes& changes);
+  // The worker is no longer suspected. Its rejoins take their cutover locks while they catch up.
+  void HandleRecovery(NodeId node_id);
   void Tick();
 
   bool has_tasks() const { return !tasks_.empty(); }
@@ -41,12 +47,15 @@ class RepairScheduler {
     bool is_cutover_requested = false;
     bool is_cutover_locked = false;
     bool is_ending = false;
+    // Nonzero while its cutover is requested although the target has not caught up.
+    int64_t catch_up_deadline_us = 0;
   };
   struct WorkerState {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
     std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
     std::multiset<NodeId> running_target_ids;     // One for each copy that this worker sends.
     uint64_t queued_count = 0;                    // In `queues`.
+    int64_t early_cutovers_until_us = 0;
     uint64_t target_count = 0;
   };
 
@@ -58,6 +67,7 @@ class RepairScheduler {
   void MarkStarted(Task& task);
   void OccupySlots(const Task& task);
   void ProposeStart(RepairId id);
+  void RequestCutover(RepairId id, Task& task);
   void StartQueuedTasks();
   bool TryStartTask(NodeId source_id);
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
