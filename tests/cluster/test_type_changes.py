@@ -38,6 +38,11 @@ SCRIPT = """
     COMMIT;
     ALTER TABLE u ALTER a TYPE int;
     SELECT * FROM u;
+    CREATE TABLE defaults (a text DEFAULT 3, b text DEFAULT '3', c numeric DEFAULT '1.5', d serial);
+    ALTER TABLE defaults ALTER a TYPE int USING a::int, ALTER c TYPE int;
+    ALTER TABLE defaults ALTER b TYPE int USING b::int;
+    ALTER TABLE defaults ALTER d TYPE uuid USING NULL;
+    INSERT INTO defaults DEFAULT VALUES RETURNING *;
 """
 
 

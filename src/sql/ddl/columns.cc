@@ -299,6 +299,31 @@ Status PlanConversion(Editor& editor, const catalog::Table& table, const catalog
   return {};
 }
 
+// Casts the default expression from its own type to the column's new one.
+Status ConvertDefault(Editor& editor, const catalog::Table& table, catalog::Column* column,
+                      types::Oid old_type) {
+  const auto make_mismatch = [column] {
+    return MakeError(sqlstate::kDatatypeMismatch,
+                     "default for column \"{}\" cannot be cast automatically to type {}",
+                     column->name(), types::FormatType(column->type_oid()));
+  };
+  if (column->sequence_id() != 0) {
+    return types::CanCoerce(types::oid::kInt8, column->type_oid(),
+                            types::CoercionContext::kAssignment)
+               ? Status()
+               : make_mismatch();
+  }
+  const std::string source = column->default_value().source();
+  ASSIGN_OR_RETURN(pg_query::Node tree, ParseExpression(source));
+  // A string constant has taken the column's old type.
+  if (tree.a_const().has_sval() && !IsWidening(old_type, column->type_oid())) {
+    ASSIGN_OR_RETURN(tree, ParseExpression(fmt::format("{}::\"{}\"", source,
+                                                       types::GetTypeInfo(old_type).name)));
+  }
+  const Status status = SetDefault(editor, table, column, tree);
+  return status.HasCode(sqlstate::kDatatypeMismatch) ? make_mismatch() : status;
+}
+
 Status ChangeIdentityType(Editor& editor, const catalog::Column& column, types::Oid type) {
   if (!IsIntegerType(type)) {
     return MakeError(sqlstate::kInvalidParameterValue,
@@ -449,21 +474,14 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
       (is_converted || type.oid != column->type_oid())) {
     return MakeUnsupportedError("changing the type or the values of a distribution column");
   }
-  if (column->has_default_value() &&
-      !types::CanCoerce(column->type_oid(), type.oid, types::CoercionContext::kAssignment)) {
-    return MakeError(sqlstate::kDatatypeMismatch,
-                     "default for column \"{}\" cannot be cast automatically to type {}",
-                     column->name(), types::FormatType(type.oid));
-  }
+  const types::Oid old_type = column->type_oid();
   if (column->identity() != catalog::IDENTITY_NONE) {
     RETURN_IF_ERROR(ChangeIdentityType(editor, *column, type.oid));
   }
   column->set_type_oid(type.oid);
   column->set_type_modifier(type.typmod);
-  if (column->has_default_value() && column->sequence_id() == 0) {
-    ASSIGN_OR_RETURN(const pg_query::Node tree, ParseExpression(column->default_value().source()));
-    RETURN_IF_ERROR(SetDefault(editor, *table, column, tree));
-  }
+  if (column->has_default_value())
+    RETURN_IF_ERROR(ConvertDefault(editor, *table, column, old_type));
   RETURN_IF_ERROR(CheckAllForeignKeyTypes(editor));
   return RecompileExpressions(editor, table, *column, column->name());
 }
