@@ -31,7 +31,7 @@ Task<Status> CheckShard(SessionState& session, ShardId shard_id,
     session.schema_transaction.AttachReferenceChange(*request.mutable_statement());
     session.shard_transaction->AttachRead(request);
     const Result<rpc::Response> response =
-        co_await CallShard(session.context, std::move(request), &session.cancellation);
+        co_await CallShard(session.context, std::move(request), &session.statement.cancellation());
     CO_RETURN_IF_ERROR(response.status());
   }
   co_return Status();

@@ -138,7 +138,7 @@ Executor::~Executor() = default;
 void Executor::UseWorkingSet(WorkingSet& set) {
   set.AddObject(*implementation_);
   implementation_->control.AddToWorkingSet(set);
-  implementation_->session.call.UseWorkingSet(set);
+  implementation_->session.statement.call().UseWorkingSet(set);
 }
 
 ExecutionSettings& Executor::settings() { return implementation_->session.settings; }
@@ -188,7 +188,8 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
                                              catalog::RoleId session_role_id) {
   Implementation& self = *implementation_;
   const TransactionControl::StatementScope scope(self.control);
-  CO_RETURN_IF_ERROR(co_await self.session.context.WaitUntilServing(&self.session.cancellation));
+  CO_RETURN_IF_ERROR(
+      co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
   Result<DdlResult> result =
       co_await self.session.schema_transaction.ExecuteDdl(std::move(statement), std::move(context));
@@ -222,7 +223,7 @@ Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
   Implementation& self = *implementation_;
   // Every batch counts as activity of the transaction, but the wait for the next does not.
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(false);
-  Status status = self.session.cancellation.reason();
+  Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.copy->run.SpoolCopyRows(batch);
   if (status.ok()) co_return status;
   status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
@@ -233,7 +234,7 @@ Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
 Task<Result<uint64_t>> Executor::FinishCopy() {
   Implementation& self = *implementation_;
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(true);
-  Status status = self.session.cancellation.reason();
+  Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
@@ -291,9 +292,11 @@ int64_t Executor::transaction_timestamp() const {
   return types::ConvertUnixToTimestamp(implementation_->session.transaction_start_time_us);
 }
 
-void Executor::Cancel(Status reason) { implementation_->control.Cancel(std::move(reason)); }
+void Executor::Cancel(Status reason) {
+  implementation_->session.statement.Cancel(std::move(reason));
+}
 
-Cancellation& Executor::cancellation() { return implementation_->session.cancellation; }
+Cancellation& Executor::cancellation() { return implementation_->session.statement.cancellation(); }
 
 Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id) const {
   const auto& values = implementation_->session.sequences.current_values;

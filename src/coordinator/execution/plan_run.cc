@@ -159,21 +159,21 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
                                             : session_.context.snapshot()->references;
   }
   co_return co_await session_.context.local_engine().Run(std::move(local), sink,
-                                                         &session_.cancellation);
+                                                         &session_.statement.cancellation());
 }
 
 Task<Status> PlanRun::RunReferenceWrite(const sql::Step& step, RowSink* sink) {
   rpc::Statement statement;
   FillStatement(step, statement);
   CO_RETURN_IF_ERROR(co_await AddInputs(step, 0, statement));
-  CO_RETURN_IF_ERROR(session_.cancellation.reason());
+  CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
   has_written_ = true;
   CO_ASSIGN_OR_RETURN(const ReferenceWriteResult result,
                       co_await session_.schema_transaction.WriteReferenceTable(
                           step.written_table_id, std::move(statement)));
   CountChangedRows(step, result.changed_row_count);
   const RowBatchView rows{result.rows, result.row_count, step.column_count};
-  co_return co_await SendRows(sink, rows, &session_.cancellation);
+  co_return co_await SendRows(sink, rows, &session_.statement.cancellation());
 }
 
 Task<Status> PlanRun::RunSequenceStep(const sql::Step& step, RowSink* sink) {
@@ -203,7 +203,7 @@ Task<Status> PlanRun::RunSequenceStep(const sql::Step& step, RowSink* sink) {
             &output.rows);
       }
     }
-    CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.cancellation));
+    CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.statement.cancellation()));
   }
   co_return Status();
 }
@@ -218,7 +218,7 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
     std::vector<types::ValueView> values(batch.column_count);
     for (uint64_t i = 0; i < batch.row_count; ++i) {
       if (++call_count % kRoutineCallsPerYield == 0) co_await Sleep(session_.context.loop(), 0);
-      CO_RETURN_IF_ERROR(session_.cancellation.reason());
+      CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
       const std::optional<std::string_view> input_row = ReadRow(reader, values);
       if (!input_row) co_return MakeMalformedRowsError(batch);
       has_called_routine_ = true;
@@ -235,7 +235,8 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
         if (!result_row) co_return MakeMalformedRowsError(result);
         output.rows.append(*input_row).append(*result_row);
       }
-      CO_RETURN_IF_ERROR(co_await SendRows(sink, output.view(), &session_.cancellation));
+      CO_RETURN_IF_ERROR(
+          co_await SendRows(sink, output.view(), &session_.statement.cancellation()));
     }
   }
   co_return Status();
@@ -276,10 +277,7 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
   }
   session_.FillContext(*statement.mutable_context());
   // A CHECK constraint must not see an earlier clock than the step that computed its row.
-  const int64_t clock_offset_us =
-      plan_.steps.size() == 1
-          ? 0
-          : session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  const int64_t clock_offset_us = plan_.steps.size() == 1 ? 0 : session_.statement.GetElapsedUs();
   statement.mutable_context()->set_clock_offset_us(std::max<int64_t>(clock_offset_us, 0));
 }
 

@@ -44,11 +44,13 @@ Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
   const sql::RowSource& input = step.inputs.at(0);
   if (input.kind == sql::RowSource::Kind::kCopyRows) {
     if (copy_rows_->IsFull()) {
-      CO_RETURN_IF_ERROR(co_await copy_rows_->WaitUntilWritable(&session_.cancellation));
+      CO_RETURN_IF_ERROR(
+          co_await copy_rows_->WaitUntilWritable(&session_.statement.cancellation()));
     }
     co_return copy_rows_->AppendRows(batch);
   }
-  co_return co_await results_.at(input.index)->rows.SendTo(*copy_rows_, &session_.cancellation);
+  co_return co_await results_.at(input.index)
+      ->rows.SendTo(*copy_rows_, &session_.statement.cancellation());
 }
 
 Task<Status> PlanRun::WriteCopyRows() {
@@ -57,7 +59,7 @@ Task<Status> PlanRun::WriteCopyRows() {
   const sql::Step& step = plan_.steps.back();
   ShardStatement statement{.splits_input = step.is_splittable};
   copy_rows_->FillStatement(statement);
-  const catalog::Catalog& catalog = *session_.published_catalog;
+  const catalog::Catalog& catalog = *session_.statement.published_catalog();
   const catalog::Table* table = catalog.FindTable(step.written_table_id);
   if (table != nullptr &&
       copy_rows_->row_count() >= storage::kMinLargeInputRowCount * statement.targets.size()) {

@@ -47,7 +47,7 @@ Task<Status> PlanRun::RunShardStep(const sql::Step& step, RowSink* sink) {
 
 Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
-  ShardCall& call = session_.call;
+  ShardCall& call = session_.statement.call();
   call.Abandon();
   rpc::Request& request = call.request();
   request.clear_key_hashes();
@@ -91,7 +91,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     }
     if (!status.ok() || !call.has_more_rows()) break;
     while (status.ok() && sink != nullptr && sink->IsFull()) {
-      status = co_await sink->WaitUntilWritable(&session_.cancellation);
+      status = co_await sink->WaitUntilWritable(&session_.statement.cancellation());
     }
     if (!status.ok()) break;
     call.Continue();
@@ -118,7 +118,7 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   RowPartitioner partitioner(session_.context, step, *group, temporary_space_);
   RowSpool buffer(session_.context);
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
-  CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.cancellation));
+  CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.statement.cancellation()));
   partitioner.FillStatement(statement);
   // A split input needs a transaction even on one shard.
   statement.splits_input = step.is_splittable && input->size_bytes() > kMaxShardInputBytes / 16;
@@ -211,7 +211,7 @@ Result<const metadata::Group*> PlanRun::FindGroup(const sql::Step& step) {
 
 CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
   // The triggers of a write may read reference tables.
-  return {.cancellation = &session_.cancellation,
+  return {.cancellation = &session_.statement.cancellation(),
           .schema_guard = this,
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
           .reference_table_ids = &step.reference_table_ids,
@@ -239,13 +239,13 @@ ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_sing
 Status PlanRun::CheckSchema() {
   const metadata::Client& metadata = session_.context.metadata();
   const catalog::CatalogPtr& catalog = metadata.snapshot()->catalog;
-  if (catalog == session_.published_catalog) return {};
+  if (catalog == session_.statement.published_catalog()) return {};
   // Without the table locks, a change that leaves the definitions alone may be a TRUNCATE.
   bool is_valid = metadata.session_id() == session_.lock_session_id;
   for (const sql::TableAccess& access : plan_.tables) {
-    is_valid =
-        is_valid && HaveSameDefinition(session_.published_catalog->FindTable(access.table_id),
-                                       catalog->FindTable(access.table_id));
+    is_valid = is_valid && HaveSameDefinition(
+                               session_.statement.published_catalog()->FindTable(access.table_id),
+                               catalog->FindTable(access.table_id));
   }
   // The transaction that drains these tables may hold the row locks that this statement waits for.
   if (std::ranges::any_of(plan_.steps, &sql::Step::TakesLocks)) {
@@ -253,7 +253,7 @@ Status PlanRun::CheckSchema() {
                                plan_.tables, {}, session_.schema_transaction.operation_id());
   }
   if (!is_valid) return MakeError(kCatalogChanged, "a table changed during the statement");
-  session_.published_catalog = catalog;
+  session_.statement.set_published_catalog(catalog);
   if (MayReadPartialCascade(plan_.steps[results_.size()])) {
     return MakeError(kSnapshotLost, "a cascade from a reference table began during the statement");
   }

@@ -66,8 +66,7 @@ bool PlanRun::IsPlanRestartable() const {
 }
 
 bool PlanRun::CanRestart() const {
-  const int64_t elapsed_us =
-      session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  const int64_t elapsed_us = session_.statement.GetElapsedUs();
   return !session_.UsesTransactionSnapshot() && !output_.has_forwarded_rows() &&
          std::ranges::none_of(std::span(plan_.steps).first(results_.size()),
                               HasIrreversibleEffects) &&
@@ -78,8 +77,7 @@ bool PlanRun::CanRestart() const {
 bool PlanRun::IsRestartCheap() const {
   return restart_count_ < kMaxCheapRestartCount && CanRestart() &&
          std::ranges::none_of(plan_.steps, &sql::Step::TakesLocks) &&
-         session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us <
-             kMaxCheapRestartElapsedUs;
+         session_.statement.GetElapsedUs() < kMaxCheapRestartElapsedUs;
 }
 
 Task<Status> PlanRun::PrepareRestart() {
@@ -89,18 +87,18 @@ Task<Status> PlanRun::PrepareRestart() {
   changed_row_count_ = 0;
   if (session_.shard_transaction != nullptr) {
     CO_RETURN_IF_ERROR(
-        co_await session_.shard_transaction->RollBackStatement(&session_.cancellation));
+        co_await session_.shard_transaction->RollBackStatement(&session_.statement.cancellation()));
   }
   co_await Sleep(session_.context.loop(),
                  kRestartDelayUs * std::min(restart_count_++, kMaxRestartCount));
-  co_return session_.cancellation.reason();
+  co_return session_.statement.cancellation().reason();
 }
 
 Task<Status> PlanRun::UseTransactionSnapshot() {
   // Only such a plan is admitted without a lease.
   if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
   if (session_.transaction_snapshot == nullptr) {
-    ClusterSnapshot::OpenOptions options{.cancellation = &session_.cancellation};
+    ClusterSnapshot::OpenOptions options{.cancellation = &session_.statement.cancellation()};
     session_.context.snapshot()->shards.Visit(
         [&options](const metadata::Shard& shard) { options.shard_ids.push_back(shard.id); });
     auto snapshot = std::make_unique<ClusterSnapshot>(session_.context);
@@ -112,7 +110,8 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
   for (const sql::TableAccess& access : plan_.tables) {
     const catalog::Table* table = snapshot_->metadata().catalog->FindTable(access.table_id);
     if (table != nullptr &&
-        !HaveSameDefinition(table, session_.published_catalog->FindTable(access.table_id))) {
+        !HaveSameDefinition(table,
+                            session_.statement.published_catalog()->FindTable(access.table_id))) {
       co_return MakeError(sqlstate::kSerializationFailure,
                           "table \"{}\" was altered after the transaction took its snapshot",
                           table->name());
@@ -161,7 +160,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
                                             std::span<const ShardTarget> first_targets) {
   const bool can_restart = IsPlanRestartable();
   ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
-                                       .cancellation = &session_.cancellation};
+                                       .cancellation = &session_.statement.cancellation()};
   std::set<ColocationId> whole_group_ids;
   for (const sql::Step& step : GetRemainingSteps(first_step)) {
     if (!step.RunsOnShards() || !ReadsTables(step)) continue;

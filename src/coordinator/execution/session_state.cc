@@ -8,8 +8,9 @@ namespace kintsugi::coordinator {
 SessionState::SessionState(LoopContext& loop_context, StatementHost& statement_host)
     : context(loop_context),
       host(statement_host),
-      schema_transaction(loop_context.schema_service()),
-      call(loop_context.shard_client()) {}
+      statement(loop_context,
+                [this](Status reason) { schema_transaction.Interrupt(std::move(reason)); }),
+      schema_transaction(loop_context.schema_service()) {}
 
 ShardTransaction& SessionState::GetShardTransaction() {
   if (shard_transaction == nullptr) {
@@ -23,7 +24,7 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   statement_context.set_transaction_timestamp_us(
       types::ConvertUnixToTimestamp(transaction_start_time_us));
   statement_context.set_statement_timestamp_us(
-      types::ConvertUnixToTimestamp(statement_start_time_us));
+      types::ConvertUnixToTimestamp(statement.start_time_us()));
   if (statement_context.time_zone() != settings.time_zone) {
     statement_context.set_time_zone(settings.time_zone);
   }
@@ -41,7 +42,8 @@ Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::Obj
   Task<Result<std::vector<int64_t>>> draw =
       schema_transaction.IsPrivateSequence(sequence_id)
           ? schema_transaction.DrawSequenceValues(sequence_id, value_count)
-          : context.sequence_cache().DrawValues(sequence_id, value_count, &cancellation);
+          : context.sequence_cache().DrawValues(sequence_id, value_count,
+                                                &statement.cancellation());
   Result<std::vector<int64_t>> values = co_await draw;
   if (values.ok() && !values->empty()) {
     sequences.current_values[sequence_id] = values->back();

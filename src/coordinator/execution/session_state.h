@@ -5,12 +5,11 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/executor.h"
 #include "coordinator/execution/loop_context.h"
-#include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/shard_transaction.h"
+#include "coordinator/execution/statement_execution.h"
 #include "coordinator/execution/statement_host.h"
 #include "coordinator/schema/schema_transaction.h"
 #include "rpc/data.pb.h"
@@ -33,12 +32,11 @@ struct SessionState {
   LoopContext& context;
   StatementHost& host;
   ExecutionSettings settings;
-  Cancellation cancellation;
+  StatementExecution statement;
 
   bool is_in_transaction = false;
   // Since the Unix epoch.
   int64_t transaction_start_time_us = 0;
-  int64_t statement_start_time_us = 0;
   SchemaTransaction schema_transaction;
   std::unique_ptr<ShardTransaction> shard_transaction;            // Null before the first write.
   std::shared_ptr<const rpc::TransactionState> constraint_modes;  // Null before SET CONSTRAINTS.
@@ -46,13 +44,8 @@ struct SessionState {
   std::unique_ptr<ClusterSnapshot> transaction_snapshot;
   // The metadata session under which the transaction took its table locks.
   metadata::SessionId lock_session_id = 0;
-  // A published catalog under which the running plan is valid.
-  catalog::CatalogPtr published_catalog;
 
   SequenceValues sequences;
-
-  // For single-shard steps, which thus reuse the buffers of its messages.
-  ShardCall call;
 };
 
 }  // namespace kintsugi::coordinator

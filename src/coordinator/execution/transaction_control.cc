@@ -68,7 +68,8 @@ Task<Status> TransactionControl::CommitTransaction() {
   if (session_.shard_transaction != nullptr) {
     // Without a lease, the session may have expired unnoticed.
     if (!session_.context.is_serving()) {
-      CO_RETURN_IF_ERROR(co_await session_.context.WaitUntilServing(&session_.cancellation));
+      CO_RETURN_IF_ERROR(
+          co_await session_.context.WaitUntilServing(&session_.statement.cancellation()));
     }
     CO_RETURN_IF_ERROR(CheckTableLocks());
   }
@@ -80,12 +81,12 @@ Task<Status> TransactionControl::CommitTransaction() {
     CO_RETURN_IF_ERROR(co_await checks);
   }
   if (session_.shard_transaction != nullptr && !is_joint_commit) {
-    Task<Status> commit =
-        ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);
+    Task<Status> commit = ShardTransaction::Commit(std::move(session_.shard_transaction),
+                                                   &session_.statement.cancellation());
     CO_RETURN_IF_ERROR(co_await commit);
   }
   if (!session_.schema_transaction.is_active()) co_return Status();
-  CO_RETURN_IF_ERROR(session_.cancellation.reason());
+  CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
   if (!is_joint_commit) ReleaseTables(0);
   co_return co_await session_.schema_transaction.Commit();
 }
@@ -124,18 +125,11 @@ Status TransactionControl::FailStatement(Status status) {
   return status;
 }
 
-void TransactionControl::Cancel(Status reason) {
-  if (!is_running_ || session_.cancellation.is_cancelled()) return;
-  session_.cancellation.Cancel(reason);
-  session_.schema_transaction.Interrupt(std::move(reason));
-}
-
 bool TransactionControl::ShouldRetry(const Status& status, int retry_count) const {
-  const int64_t elapsed_us =
-      session_.context.loop().GetWallTimeUs() - session_.statement_start_time_us;
+  const int64_t elapsed_us = session_.statement.GetElapsedUs();
   return (status.HasCode(sqlstate::kSerializationFailure) ||
           status.HasCode(sqlstate::kDeadlockDetected)) &&
-         retry_count < kMaxRetryCount && !session_.cancellation.is_cancelled() &&
+         retry_count < kMaxRetryCount && !session_.statement.cancellation().is_cancelled() &&
          !session_.schema_transaction.is_active() && CheckTableLocks().ok() &&
          elapsed_us < session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond;
 }
@@ -170,8 +164,8 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   if (savepoint.shards.empty()) {
     session_.shard_transaction.reset();
   } else {
-    CO_RETURN_IF_ERROR(
-        co_await session_.shard_transaction->RollBackTo(savepoint.shards, &session_.cancellation));
+    CO_RETURN_IF_ERROR(co_await session_.shard_transaction->RollBackTo(
+        savepoint.shards, &session_.statement.cancellation()));
   }
   session_.schema_transaction.RollBackTo(savepoint.schema);
   session_.constraint_modes = savepoint.constraint_modes;
@@ -180,28 +174,16 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
 }
 
 void TransactionControl::BeginStatement() {
-  KINTSUGI_CHECK(!is_running_);
-  is_running_ = true;
-  session_.cancellation.Reset();
+  session_.statement.Begin(session_.settings.statement_timeout_ms);
   session_.schema_transaction.set_lock_timeout_ms(session_.settings.lock_timeout_ms);
-  session_.statement_start_time_us = session_.context.loop().GetWallTimeUs();
   if (!session_.is_in_transaction) {
-    session_.transaction_start_time_us = session_.statement_start_time_us;
+    session_.transaction_start_time_us = session_.statement.start_time_us();
   }
   if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(true);
-  if (session_.settings.statement_timeout_ms > 0) {
-    timeout_timer_.Start(
-        session_.settings.statement_timeout_ms * kMicrosecondsPerMillisecond, [this] {
-          Cancel(
-              MakeError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout"));
-        });
-  }
 }
 
 void TransactionControl::EndStatement() {
-  is_running_ = false;
-  timeout_timer_.Cancel();
-  session_.call.Abandon();
+  session_.statement.End();
   if (!session_.is_in_transaction) return EndTransaction();
   if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(false);
   ReleaseTables(retained_table_count_);
@@ -216,7 +198,8 @@ bool TransactionControl::RunsWithoutLease(const sql::Plan& plan) const {
 
 Task<Status> TransactionControl::CheckCatalog(std::optional<uint64_t> catalog_version) {
   if (!session_.context.is_serving()) {
-    CO_RETURN_IF_ERROR(co_await session_.context.WaitUntilServing(&session_.cancellation));
+    CO_RETURN_IF_ERROR(
+        co_await session_.context.WaitUntilServing(&session_.statement.cancellation()));
   }
   if (catalog_version && *catalog_version != GetCatalogVersion()) {
     co_return MakeCatalogChangedError();
@@ -239,9 +222,7 @@ bool TransactionControl::TryLockTables(const sql::Plan& plan) {
     return false;
   }
   session_.lock_session_id = session_.context.metadata().session_id();
-  const catalog::CatalogPtr& catalog = session_.context.snapshot()->catalog;
-  // The comparison avoids a reference count that all loops share.
-  if (session_.published_catalog != catalog) session_.published_catalog = catalog;
+  session_.statement.set_published_catalog(session_.context.snapshot()->catalog);
   return true;
 }
 
@@ -261,7 +242,8 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
     if (timeout_us > 0 && loop.GetMonotonicTimeUs() - start_us >= timeout_us) {
       co_return MakeLockTimeoutError();
     }
-    CO_RETURN_IF_ERROR(co_await session_.context.WaitForMetadataChange(&session_.cancellation));
+    CO_RETURN_IF_ERROR(
+        co_await session_.context.WaitForMetadataChange(&session_.statement.cancellation()));
   }
 }
 
@@ -289,7 +271,8 @@ Task<Status> TransactionControl::WaitWhileReserved(const sql::Plan& plan) {
     }
     const std::optional<uint64_t> any_catalog_version;
     CO_RETURN_IF_ERROR(co_await CheckCatalog(any_catalog_version));
-    CO_RETURN_IF_ERROR(co_await session_.context.WaitForMetadataChange(&session_.cancellation));
+    CO_RETURN_IF_ERROR(
+        co_await session_.context.WaitForMetadataChange(&session_.statement.cancellation()));
   }
   shards_.SetBusy(true);
   co_return Status();

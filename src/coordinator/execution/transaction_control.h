@@ -35,8 +35,7 @@ class TransactionControl {
     TransactionControl& control_;
   };
 
-  explicit TransactionControl(SessionState& session)
-      : session_(session), timeout_timer_(session.context.loop()), shards_(session, *this) {
+  explicit TransactionControl(SessionState& session) : session_(session), shards_(session, *this) {
     session.schema_transaction.set_shards(shards_);
   }
   ~TransactionControl() { EndTransaction(); }
@@ -51,10 +50,8 @@ class TransactionControl {
   const TableLocks::Holder& held_tables() const { return tables_; }
   // Fails if the locks were lost before.
   Status ReleaseAllTables();
-  bool is_running() const { return is_running_; }
   // Without a savepoint, a failed transaction can only be rolled back, so its locks go at once.
   Status FailStatement(Status status);
-  void Cancel(Status reason);
 
   // SET CONSTRAINTS, for all deferrable constraints if `constraint_ids` is empty.
   Task<Status> SetConstraints(std::vector<catalog::ObjectId> constraint_ids, bool is_deferred);
@@ -97,8 +94,6 @@ class TransactionControl {
 
   SessionState& session_;
   std::vector<Savepoint> savepoints_;
-  bool is_running_ = false;
-  Timer timeout_timer_;
   TableLocks::Holder tables_;
   size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
   TransactionShards shards_;

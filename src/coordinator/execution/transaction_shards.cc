@@ -74,7 +74,7 @@ Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {
   co_return rows.status();
 }
 
-bool TransactionShards::IsStatementRunning() const { return control_.is_running(); }
+bool TransactionShards::IsStatementRunning() const { return session_.statement.is_running(); }
 
 void TransactionShards::SetBusy(bool is_busy) {
   if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(is_busy);
@@ -82,7 +82,8 @@ void TransactionShards::SetBusy(bool is_busy) {
 
 Task<Status> TransactionShards::CommitDurably() {
   session_.shard_transaction->RequireDurableCommit();
-  return ShardTransaction::Commit(std::move(session_.shard_transaction), &session_.cancellation);
+  return ShardTransaction::Commit(std::move(session_.shard_transaction),
+                                  &session_.statement.cancellation());
 }
 
 Status TransactionShards::ReleaseTableLocks() { return control_.ReleaseAllTables(); }
