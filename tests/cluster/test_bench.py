@@ -1,10 +1,12 @@
 """`kintsugi bench` against a real PostgreSQL, where each fault's effect is known."""
 
+import json
 import shlex
+import subprocess
 
 import pytest
 
-from harness import run_bench, run_command
+from harness import BINARY, run_bench, run_command
 
 
 def run_with_sql_fault(url, sql, check=True):
@@ -75,3 +77,30 @@ def test_server_timeout_moves_requests_off_a_silent_coordinator(cluster):
                        "--server-timeout-ms=300", "--no-verify-placements")
     assert report["windows"]["incident"]["reads"]["retried_count"] > 0
     assert report["windows"]["incident"]["reads"]["failed_count"] == 0
+
+
+@pytest.mark.parametrize("deleted_count", [0, 1])
+def test_partitions_share_the_rate_and_merge_their_checks(postgres_url, tmp_path, deleted_count):
+    run_command(BINARY, "bench", "--url", postgres_url, "--load", "--parcels=1000", "--duration=0")
+    recordings = [tmp_path / str(index) for index in range(3)]
+    processes = [subprocess.Popen(
+        [BINARY, "bench", "--url", postgres_url, "--rate=1500", "--warmup=0", "--duration=2",
+         "--connections=8", "--partitions=3", f"--partition={index}", f"--recording={recording}"],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        for index, recording in enumerate(recordings)]
+    for process in processes:
+        assert process.stdout.readline().startswith("Waiting for a line")
+    run_command("psql", "--no-psqlrc", postgres_url, "--command",
+                f"DELETE FROM parcel_events WHERE parcel_id = 8 AND event_id <= {deleted_count}")
+    for process in processes:
+        print(file=process.stdin, flush=True)
+    for process in processes:
+        process.communicate()
+    assert [process.returncode for process in processes] == [0, 0, deleted_count]
+
+    report_file = tmp_path / "report.json"
+    merge = subprocess.run([BINARY, "bench-merge", f"--json={report_file}", *recordings])
+    assert merge.returncode == deleted_count
+    report = json.loads(report_file.read_text())
+    assert report["lost_write_count"] == deleted_count
+    assert report["windows"]["whole_run"]["all"]["request_count"] == pytest.approx(3000, rel=0.1)
