@@ -41,11 +41,10 @@ std::string RenderRemovalRecord(const ddl::ForeignKey& foreign_key, bool is_upda
               foreign_key.RenderParentExists(catalog::GetPhysicalTableName(foreign_key.parent.id()),
                                              ddl::RenderParameters(column_count, 2));
   }
-  return fmt::format("SELECT kintsugi_defer({}, OLD.rowid, {}, {}) WHERE {} AND {}",
-                     ddl::RenderText(record), ddl::Join(old_key), ddl::Join(new_key),
-                     ddl::RenderAllNotNull(old_key),
-                     ddl::RenderKeyDifference(foreign_key.parent, foreign_key.parent_column_ids(),
-                                              old_key, new_key));
+  return fmt::format(
+      "SELECT kintsugi_defer({}, OLD.rowid, {}, {}) WHERE {} AND {}", ddl::RenderText(record),
+      ddl::Join(old_key), ddl::Join(new_key), ddl::RenderAllNotNull(old_key),
+      ddl::RenderKeyChange(foreign_key.parent, foreign_key.parent_column_ids(), old_key, new_key));
 }
 
 std::vector<ddl::SchemaObject> GenerateCaptureTriggers(const catalog::Catalog& catalog,

@@ -121,6 +121,21 @@ std::string RenderKeyDifference(const catalog::Table& table, ColumnIdSpan column
   return CompareKeys(table, column_ids, left, "IS NOT", right, " OR ");
 }
 
+std::string RenderKeyChange(const catalog::Table& table, ColumnIdSpan column_ids,
+                            const Key& old_key, const Key& new_key) {
+  std::vector<std::string> terms;
+  for (size_t i = 0; i < column_ids.size(); ++i) {
+    const uint32_t type_oid = catalog::FindColumn(table, column_ids[i])->type_oid();
+    const bool is_float = type_oid == types::oid::kFloat4 || type_oid == types::oid::kFloat8;
+    terms.push_back(
+        is_float ? fmt::format("{} IS NOT {}", RenderValueText(old_key[i], type_oid),
+                               RenderValueText(new_key[i], type_oid))
+                 : fmt::format("{} IS NOT {}{}", old_key[i], new_key[i],
+                               types::GetCollation(type_oid).empty() ? "" : " COLLATE BINARY"));
+  }
+  return "(" + Join(terms, " OR ") + ")";
+}
+
 std::string RenderKeyExists(std::string_view relation, const catalog::Table& table,
                             ColumnIdSpan column_ids, const Key& key) {
   return fmt::format("EXISTS (SELECT 1 FROM {} AS m WHERE {})", relation,

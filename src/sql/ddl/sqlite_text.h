@@ -51,6 +51,9 @@ std::string RenderKeyEquality(const catalog::Table& table, ColumnIdSpan column_i
                               const Key& right);
 std::string RenderKeyDifference(const catalog::Table& table, ColumnIdSpan column_ids,
                                 const Key& left, const Key& right);
+// Whether an update changed the key, if only to an equal value, such as 1.0 to 1.00 or -0 to 0.
+std::string RenderKeyChange(const catalog::Table& table, ColumnIdSpan column_ids,
+                            const Key& old_key, const Key& new_key);
 // Whether `relation`, which has the columns of `table`, holds a row whose columns equal `key`.
 std::string RenderKeyExists(std::string_view relation, const catalog::Table& table,
                             ColumnIdSpan column_ids, const Key& key);

@@ -227,7 +227,7 @@ std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
   if (is_update) {
     condition = fmt::format(
         "{} AND {}",
-        RenderKeyDifference(foreign_key.parent, foreign_key.parent_column_ids(), old_key, new_key),
+        RenderKeyChange(foreign_key.parent, foreign_key.parent_column_ids(), old_key, new_key),
         condition);
   }
   return fmt::format("SELECT {} WHERE {}", RenderDeferral(sql, arguments), condition);

@@ -1,0 +1,25 @@
+"""Referential actions on keys that change to an equal value with another representation."""
+
+import pytest
+
+from schema_scripts import compare_script, drop_all_objects
+
+EQUAL_VALUES = [("numeric", "1.0", "1.00"), ("float8", "-0", "0"), ("float4", "0", "-0"),
+                ("interval", "1 day", "24 hours"), ("float8", "NaN", "NaN")]
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "RESTRICT", "NO ACTION"])
+@pytest.mark.parametrize("kind", ["plain", "distributed", "reference"])
+def test_action_follows_a_change_of_representation(module_cluster, postgres_url, kind, action):
+    drop_all_objects(module_cluster)
+    compare_script(module_cluster, postgres_url, "".join(f"""
+        CREATE TABLE parents (key {type_name} PRIMARY KEY);
+        SELECT 1 {"" if kind == "plain" else "FROM create_reference_table('parents')"};
+        CREATE TABLE children (id int, key {type_name} REFERENCES parents ON UPDATE {action});
+        DISTRIBUTE children;
+        INSERT INTO parents VALUES ('{old_key}');
+        INSERT INTO children VALUES (1, '{old_key}');
+        UPDATE parents SET key = '{new_key}';
+        SELECT key::text FROM children;
+        DROP TABLE children, parents;
+        """ for type_name, old_key, new_key in EQUAL_VALUES), kind)
