@@ -201,6 +201,7 @@ def test_unsupported_use_is_refused(connection):
                 "TABLE parcels WITH CHECK OPTION", "TABLE parcels FOR UPDATE", "TABLE numbers",
                 "SELECT nextval('numbers')", "SELECT 'parcels'::regclass",
                 "SELECT to_json(p) FROM parcels p", "SELECT p.* AS ignored FROM parcels p",
+                "SELECT * FROM (parcels CROSS JOIN (SELECT 1 AS one) s) j (a)",
                 "SELECT 1 FROM (SELECT * FROM (SELECT 1 AS a, 2 AS a) s) t"))):
         assert get_sqlstate(connection, statement) == "0A000", statement
     assert get_sqlstate(connection, "COPY simple TO STDOUT") == "42809"

@@ -245,6 +245,10 @@ Result<Binder::FromItem> Binder::BindJoin(const pg_query::JoinExpr& node, Scope*
     item.has_visible_columns = false;
     if (node.has_alias()) item.name.clear();
   }
+  // The aliases are positional, and a table of the join may gain or lose columns.
+  if (options_.view_recorder != nullptr && !node.alias().colnames().empty()) {
+    return MakeUnsupportedError("a join with column aliases in a view");
+  }
   if (node.has_alias()) RETURN_IF_ERROR(ApplyAlias(node.alias(), &join));
   result.items = std::move(scope.items);
   result.items.push_back(std::move(join));

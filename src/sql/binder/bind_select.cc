@@ -256,6 +256,10 @@ Status Binder::BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope,
   }
   if (!node.distinct_clause().empty()) RETURN_IF_ERROR(BindDistinctClause(node, scope, clauses));
   clauses->keeps_ties = node.limit_option() == pg_query::LIMIT_OPTION_WITH_TIES;
+  if (clauses->keeps_ties && node.limit_count().a_const().isnull()) {
+    return MakeError(sqlstate::kInvalidRowCountInLimit,
+                     "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+  }
   if (node.has_limit_offset()) {
     ASSIGN_OR_RETURN(clauses->offset, BindRowCount(node.limit_offset(), "OFFSET", scope));
   }

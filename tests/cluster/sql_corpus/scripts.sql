@@ -160,3 +160,6 @@ SELECT time '12:00 Europe/Paris'; -- fails
 SELECT time '2027-01-01 12:00 Europe/Paris', time '12:00 UTC';
 SELECT variance(8e131071 + id) FROM t;
 SELECT var_pop(x) * 1e1000 FROM (SELECT (id - 2) * (15e-501 - 1e-16000) AS x FROM t) q;
+
+-- null row count with ties
+CREATE VIEW tied AS SELECT v FROM t ORDER BY v FETCH FIRST NULL ROWS WITH TIES -- fails
