@@ -59,6 +59,7 @@ The key lock covers a co-located parent and its children, and a removed referenc
 - A rollback dropped a staged table before its hidden index, which made both placements faulty. The simulator found it in 7 of the first 60 seeds.
 - The lock set missed reference tables that cascade into a neighbour of a staged table. Such a cascade could pass a foreign key whose drop was then
   rolled back. Found by review.
+- A second `USING` clause in one statement read the first one's result, where PostgreSQL gives both the old row. PostgreSQL's `alter_table.sql` showed it.
 - Rails needed no transaction feature beyond the others', but the type `regprocedure` to connect, and `::type` after a string default to read it.
 
 ## Checks

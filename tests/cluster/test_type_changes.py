@@ -38,11 +38,18 @@ SCRIPT = """
     COMMIT;
     ALTER TABLE u ALTER a TYPE int;
     SELECT * FROM u;
-    CREATE TABLE defaults (a text DEFAULT 3, b text DEFAULT '3', c numeric DEFAULT '1.5', d serial);
+    CREATE TABLE defaults (a text DEFAULT 3, b text DEFAULT '3', c numeric DEFAULT '1.5', d serial,
+                           id int);
     ALTER TABLE defaults ALTER a TYPE int USING a::int, ALTER c TYPE int;
     ALTER TABLE defaults ALTER b TYPE int USING b::int;
     ALTER TABLE defaults ALTER d TYPE uuid USING NULL;
     INSERT INTO defaults DEFAULT VALUES RETURNING *;
+    DISTRIBUTE defaults;
+    ALTER TABLE defaults ALTER a TYPE text USING c::text || b, ALTER c TYPE bigint USING a * 10;
+    SELECT * FROM defaults;
+    ALTER TABLE defaults ALTER a TYPE text USING a || b, DROP b;
+    ALTER TABLE defaults ALTER c TYPE int, ALTER c TYPE text;
+    SELECT * FROM defaults;
 """
 
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -184,7 +185,11 @@ class TableAlteration {
       case pg_query::AT_DropNotNull:
         return DropNotNull(column);
       case pg_query::AT_AlterColumnType:
-        return ChangeColumnType(editor_, table_, column, command.def().column_def());
+        if (!retyped_column_ids_.insert(column->id()).second) {
+          return MakeError(sqlstate::kFeatureNotSupported,
+                           "cannot alter type of column \"{}\" twice", column->name());
+        }
+        return ChangeColumnType(editor_, table_, column, command.def().column_def(), original_);
       case pg_query::AT_AddIdentity:
         RETURN_IF_ERROR(CheckIdentityCanBeAdded(*column));
         return AddIdentity(editor_, *table_, column, command.def().constraint());
@@ -241,6 +246,8 @@ class TableAlteration {
 
   Editor& editor_;
   catalog::Table* table_;
+  const OriginalTable original_{*table_, editor_.draft().conversions};
+  std::set<catalog::ColumnId> retyped_column_ids_;
   std::vector<pg_query::Constraint> constraints_;
 };
 

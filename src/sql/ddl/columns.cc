@@ -243,8 +243,9 @@ pg_query::Node MakeCast(const pg_query::Node& operand, const pg_query::TypeName&
 
 // Records how the column's stored values become values of `type`. Every placement computes them, so
 // only what an index may compute is allowed, unless the table is empty.
-Status PlanConversion(Editor& editor, const catalog::Table& table, const catalog::Column& column,
+Status PlanConversion(Editor& editor, const OriginalTable& original, const catalog::Column& column,
                       const pg_query::ColumnDef& definition, types::Type type) {
+  const catalog::Table& table = original.table;
   pg_query::Node operand = definition.raw_default();
   auto context = types::CoercionContext::kAssignment;
   if (!definition.has_raw_default()) {
@@ -287,14 +288,14 @@ Status PlanConversion(Editor& editor, const catalog::Table& table, const catalog
   if (!is_utc_cast && !compile(MakeCast(operand, definition.type_name())).ok()) {
     return require_empty_table();
   }
-  auto& conversions = editor.draft().conversions[table.id()];
   Replacements earlier_conversions;
   for (const catalog::Column& other : table.columns()) {
-    if (!conversions.contains(other.id())) continue;
+    if (!IsConverted(original.conversions, table.id(), other.id())) continue;
     earlier_conversions[catalog::GetPhysicalColumnName(other.id())] =
-        fmt::format("(({}){})", conversions[other.id()], RenderCollation(other.type_oid()));
+        fmt::format("(({}){})", original.conversions.at(table.id()).at(other.id()),
+                    RenderCollation(other.type_oid()));
   }
-  conversions[column.id()] = types::RenderCast(
+  editor.draft().conversions[table.id()][column.id()] = types::RenderCast(
       ReplaceIdentifiers(value->sql(), earlier_conversions), value->type_oid(), type, context);
   return {};
 }
@@ -462,13 +463,13 @@ Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column*
 }
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
-                        const pg_query::ColumnDef& definition) {
+                        const pg_query::ColumnDef& definition, const OriginalTable& original) {
   ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
   if (IsColumnUsedByView(editor.data(), table->id(), column->id())) {
     return MakeError(sqlstate::kFeatureNotSupported,
                      "cannot alter type of a column used by a view or rule");
   }
-  RETURN_IF_ERROR(PlanConversion(editor, *table, *column, definition, type));
+  RETURN_IF_ERROR(PlanConversion(editor, original, *column, definition, type));
   const bool is_converted = IsConverted(editor.draft().conversions, table->id(), column->id());
   if (column->id() == table->distribution_column_id() &&
       (is_converted || type.oid != column->type_oid())) {

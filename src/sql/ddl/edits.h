@@ -42,8 +42,13 @@ Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* 
                   const pg_query::Node& expression);
 Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column* column,
                    const pg_query::Constraint& identity);
+// A table before its ALTER TABLE statement. Every USING clause reads these rows.
+struct OriginalTable {
+  catalog::Table table;
+  Conversions conversions;
+};
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
-                        const pg_query::ColumnDef& definition);
+                        const pg_query::ColumnDef& definition, const OriginalTable& original);
 Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& old_name,
                     const std::string& new_name);
 std::string FormatSequenceDefault(const catalog::Sequence& sequence);
