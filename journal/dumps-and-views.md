@@ -72,4 +72,13 @@ coordinator; ReadyForQuery now waits for the release. And a coordinator that is 
 connection is closed when the lease ends, which is before any other session can get the lock.
 
 Our first fault test killed the primary, restarted it, and at once killed the holder's coordinator. The last lock request failed after 30 s.
-We read this as a lost quorum, because a restarted voter counts only after it has heard from all the others. The test now pauses the primary instead.
+We read this as a lost quorum, because a restarted voter counts only after it has heard from all the others, and made the test pause the primary.
+A later review reproduced the failure in 5 of 5 runs. The logs show the second kill 12 to 40 ms after the restarted node began to listen, before it had
+opened a session, and no election afterwards. Starting the killed node ended the outage, and with 2 s between the faults the lock was granted after 2.7 s.
+So the cause was the documented limit. But the replacement was weaker, because a paused primary never reloads the lock table. The test now also kills
+and restarts the primary, and waits for its readiness as the runbook says.
+
+A deadlock through an advisory lock and a table lock hung until the statement timeout of our trial, 40 s, in 6 of 6 shapes: an `ALTER`, `TRUNCATE`, `DROP` or `CREATE INDEX`, a reference write,
+and a read of a table under migration. Table locks are counts in each SQL thread, without owners, so a detector would have needed a new protocol on the path of
+every statement. Every such cycle contains a session that waits for an advisory lock while it holds other locks, so that wait now ends at `request_timeout_ms`, as a
+wait for a row lock does. A migration tool takes its lock first, and still waits without limit.

@@ -87,16 +87,43 @@ def test_deadlock_fails_the_last_request_and_disconnect_releases(module_cluster)
         assert waiter.result(timeout=30) is None
 
 
-def test_lock_survives_the_primary_and_ends_with_its_own_coordinator(start_cluster):
+def test_deadlock_with_row_or_table_locks_ends_at_the_request_timeout(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, request_timeout_ms=2000)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1);"
+                  "CREATE TABLE zones (id int); SELECT create_reference_table('zones')")
+    options = "-c statement_timeout=30s"
+    with (ThreadPoolExecutor() as pool, cluster.connect(0, options=options) as holder,
+          cluster.connect(1, options=options) as waiter, cluster.connect(2) as unrelated):
+        holder.execute("SELECT pg_advisory_lock(1)")
+        unrelated.execute("BEGIN; SELECT * FROM items")
+        unlimited_wait = pool.submit(get_sqlstate, unrelated, "SELECT pg_advisory_xact_lock(1)")
+        for locking_sql, blocked_sql in [
+                ("BEGIN; UPDATE items SET id = 2", "ALTER TABLE items ADD size int"),
+                ("BEGIN; INSERT INTO zones VALUES (1)", "INSERT INTO zones VALUES (2)"),
+                ("BEGIN; ALTER TABLE items ADD a int; UPDATE items SET a = 1", "TABLE items"),
+                ("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE items", "DROP TABLE items")]:
+            waiter.execute(locking_sql)
+            blocked = pool.submit(get_sqlstate, holder, blocked_sql)
+            assert get_sqlstate(waiter, "SELECT pg_advisory_lock(1)") == "55P03", locking_sql
+            assert blocked.result() is None
+            waiter.execute("ROLLBACK")
+        holder.execute("SELECT pg_advisory_unlock(1)")
+        assert unlimited_wait.result() is None
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_lock_survives_the_primary_and_ends_with_its_own_coordinator(start_cluster, is_killed):
     cluster = start_cluster(workers=2, racks=2)
     names = cluster.get_node_names("coordinator")
     primary_name = cluster.get_primary_name()
     holder_index, other_index = (i for i, name in enumerate(names) if name != primary_name)
     holder = cluster.connect(holder_index)
     holder.execute("SELECT pg_advisory_lock(1)")
-    cluster.pause(primary_name)
+    (cluster.kill if is_killed else cluster.pause)(primary_name)
     assert not cluster.query_value("SELECT pg_try_advisory_lock(1)", coordinator=other_index)
-    cluster.resume(primary_name)
+    (cluster.start_node if is_killed else cluster.resume)(primary_name)
+    # Until a restarted voter is ready, the loss of another one leaves no majority.
+    wait_until(lambda: cluster.get_metrics(primary_name)["kintsugi_ready"])
     assert not cluster.query_value("SELECT pg_try_advisory_lock(1)",
                                    coordinator=names.index(primary_name))
     cluster.kill(names[holder_index])

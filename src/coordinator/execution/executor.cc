@@ -286,6 +286,12 @@ Task<Status> Executor::RollbackToSavepoint(size_t index) {
   return implementation_->control.RollbackToSavepoint(index);
 }
 
+bool Executor::HoldsLocks() const {
+  const SessionState& session = implementation_->session;
+  return !implementation_->control.held_tables().empty() || session.shard_transaction != nullptr ||
+         session.schema_transaction.is_active() || session.schema_transaction.operation_id() != 0;
+}
+
 bool Executor::is_in_transaction() const { return implementation_->session.is_in_transaction; }
 
 int64_t Executor::transaction_timestamp() const {

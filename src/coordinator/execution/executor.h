@@ -111,6 +111,8 @@ class Executor {
   // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
   Task<Status> RollbackToSavepoint(size_t index);
   bool is_in_transaction() const;
+  // Whether another session may have to wait for the transaction or the running statement.
+  bool HoldsLocks() const;
   // The value of now() in the open transaction or running statement, as a timestamptz.
   int64_t transaction_timestamp() const;
 

@@ -213,15 +213,26 @@ Task<Result<Value>> SessionHost::CallAdvisoryFunction(uint32_t flags, Arguments 
     }
     co_return Value::Boolean(was_held);
   }
+  int64_t timeout_ms = session_.settings.effective().lock_timeout_ms;
+  // No detector sees a cycle through both advisory and other locks, but each has such a wait.
+  const bool may_deadlock = timeout_ms == 0 && session_.executor.HoldsLocks();
+  if (may_deadlock) timeout_ms = session_.context.config().request_timeout_ms;
   const AdvisoryLocks::Request request{
       .key = key,
       .is_transaction_level = (flags & advisory_flag::kTransactionLevel) != 0,
       .waits = (flags & advisory_flag::kTry) == 0,
-      .timeout_us = session_.settings.effective().lock_timeout_ms * kMicrosecondsPerMillisecond,
+      .timeout_us = timeout_ms * kMicrosecondsPerMillisecond,
       .savepoint_count = session_.transaction.savepoint_count()};
-  CO_ASSIGN_OR_RETURN(const bool is_acquired, co_await session_.advisory_locks.Acquire(
-                                                  request, &session_.executor.cancellation()));
-  co_return request.waits ? MakeVoid() : Value::Boolean(is_acquired);
+  const Result<bool> is_acquired =
+      co_await session_.advisory_locks.Acquire(request, &session_.executor.cancellation());
+  if (may_deadlock && is_acquired.status().HasCode(sqlstate::kLockNotAvailable)) {
+    co_return MakeError(sqlstate::kLockNotAvailable,
+                        "deadlock suspected: the transaction holds row or table locks, and has "
+                        "waited request_timeout_ms ({}) for an advisory lock",
+                        timeout_ms);
+  }
+  CO_RETURN_IF_ERROR(is_acquired.status());
+  co_return request.waits ? MakeVoid() : Value::Boolean(*is_acquired);
 }
 
 Task<Result<Value>> SessionHost::SleepFor(ValueView seconds) {
