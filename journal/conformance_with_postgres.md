@@ -40,3 +40,18 @@ be indexed.
 | Character classes | RE2's general categories; the C library's tables; ICU's properties. | ICU's, cut to Unicode 14, because the C library's locales may not be installed. With the categories, `\w` missed 1,404 of the first 131,071 code points, among them the vowel signs of Hindi. The corrected functions have new ids, since an index that 0.3 built must keep its keys. |
 | A client's half-close | Treat it as a close; ignore it until the next read, as PostgreSQL does; probe. | Probe with a ParameterStatus message. Ignoring it would let the query of a client that has gone run on. |
 | Literals of a prepared statement | Extra parameters; a plan of the session's own. | Its own plan, for `PREPARE` and for a named statement that has such a literal. Other statements still share plans. |
+
+## A second run, with views and transactional schema changes
+
+These features admit about 350 more of the statements, and blocks that create tables now stay transactions. We also ran the files for views and `ALTER TABLE`, and 500
+random sequences of transactions that mix schema changes, writes, savepoints and deferred keys.
+
+| finding | change |
+|---|---|
+| `ON UPDATE CASCADE` ignored a change to an equal value, such as `-0` to `0` or `1.0` to `1.00`. | Referential actions compare representations, as PostgreSQL's do. |
+| A view over `(a CROSS JOIN b) j (p, q, ...)` returned other columns after `a` had gained one. | Such a view is refused. |
+| A cascade from a reference table got a false `23503` if another foreign key covered the same column. | That cascade now carries the unpublished reference rows. |
+| A view accepted `FETCH FIRST NULL ROWS WITH TIES`. | It gets PostgreSQL's error. |
+
+A model that had classified none of the earlier differences checked them again. For all 13 that were called bugs of 15.18, the branch's expected output agrees with Kintsugi.
+Two statements read internals that Kintsugi lacks, and still differ: a sequence's `log_cnt` is 0, and `pg_proc` lists no `RI_FKey` functions. `pg_dump` reads both relations, so neither is refused.

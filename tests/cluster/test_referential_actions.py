@@ -1,4 +1,4 @@
-"""Referential actions on keys that change to an equal value with another representation."""
+"""Referential actions of updates, compared with PostgreSQL's."""
 
 import pytest
 
@@ -23,3 +23,24 @@ def test_action_follows_a_change_of_representation(module_cluster, postgres_url,
         SELECT key::text FROM children;
         DROP TABLE children, parents;
         """ for type_name, old_key, new_key in EQUAL_VALUES), kind)
+
+
+@pytest.mark.parametrize("other_key", ["parents", "parents INITIALLY DEFERRED", "subtypes"])
+def test_cascade_satisfies_another_key_of_the_column(module_cluster, postgres_url, other_key):
+    drop_all_objects(module_cluster)
+    compare_script(module_cluster, postgres_url, f"""
+        CREATE TABLE parents (key int PRIMARY KEY);
+        SELECT 1 FROM create_reference_table('parents');
+        CREATE TABLE subtypes (key int PRIMARY KEY REFERENCES parents ON UPDATE CASCADE);
+        SELECT 1 FROM create_reference_table('subtypes');
+        CREATE TABLE children (id int,
+                               key int REFERENCES parents ON UPDATE CASCADE REFERENCES {other_key});
+        DISTRIBUTE children;
+        INSERT INTO parents VALUES (1);
+        INSERT INTO subtypes VALUES (1);
+        INSERT INTO children SELECT generate_series(1, 9), 1;
+        UPDATE parents SET key = 2;
+        TABLE children;
+        UPDATE parents SET key = 3; UPDATE parents SET key = 4;
+        TABLE children;
+        """, "distributed")

@@ -14,6 +14,17 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Whether another foreign key checks a column to which the removal cascades new keys.
+bool CascadesToOtherForeignKey(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  if (!removal.is_update || GetAction(catalog, removal) != catalog::ACTION_CASCADE) return false;
+  const catalog::TableConstraint entry = catalog.FindConstraint(removal.constraint_id);
+  return std::ranges::any_of(entry.table->constraints(), [&](const catalog::Constraint& other) {
+    return other.kind() == catalog::CONSTRAINT_FOREIGN_KEY && other.id() != removal.constraint_id &&
+           std::ranges::find_first_of(other.column_ids(), entry.constraint->column_ids()) !=
+               other.column_ids().end();
+  });
+}
+
 // A removal's constraint is absent if the same transaction has added it.
 bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   const catalog::Table* child = catalog.FindConstraint(removal.constraint_id).table;
@@ -104,8 +115,11 @@ class ReferenceCommit {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
-        RemovalStatements statements =
-            CompileRemoval(catalog, removal, removal.is_deferred ? change_ : "");
+        std::string visible_change = removal.is_deferred ? change_ : "";
+        if (CascadesToOtherForeignKey(catalog, removal)) {
+          visible_change = MergeEffects({effects_.data(), &effect + 1});
+        }
+        RemovalStatements statements = CompileRemoval(catalog, removal, visible_change);
         if (statements.is_cascading) cascading_ids.insert(removal.constraint_id);
         writes_new_keys_ |= statements.writes_new_keys;
         statements_[statements.colocation_id].push_back(std::move(statements));
