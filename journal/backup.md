@@ -32,7 +32,9 @@ with such an index too, so a restore had a write that began after its time. The 
 
 The coordinator's loop already merged the commit time of every response. Two gaps were left. A leader that had logged nothing since a restart or
 handover answered reads with a time below its shard's, so it now inherits that time. Slices of an index build have no timestamp and were replayed
-after the writes that they had read were cut, so they are now cut with them. We found the second by reading, and have no failing seed for it.
+after the writes that they had read were cut, so they are now cut with them. We found both by reading, and no seed failed without them.
+The scenario missed the first because removing a key logs a schema change on every shard, which raises the time anyway; it now also makes a reference write that only reads the shard.
+The second leaves wrong entries in a hidden index, which the restored cluster drops, so a unit test of the shard builder covers it.
 
 ## Where the log goes
 

@@ -267,7 +267,9 @@ bool Leader::PrepareState() {
     participant_.LoadPreparedTransactions();
     context_.history.LoadState();
     // The answer to a read carries a commit time of at least every write that it has seen.
-    host_.snapshots().RaiseCommitTime(store_.state().max_commit_time_us());
+    if (KINTSUGI_SAFETY_RULE("leader_inherits_commit_time")) {
+      host_.snapshots().RaiseCommitTime(store_.state().max_commit_time_us());
+    }
   }
   if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
     if (store_.GetDatabase() == nullptr) return false;

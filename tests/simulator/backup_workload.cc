@@ -113,6 +113,10 @@ void BackupWorkload::CheckRestoredWrites(const Tables& tables, int64_t min_time_
     if (!std::ranges::binary_search(tables.at("backup_parents"), std::vector{row[1]})) {
       report("missing referenced key", std::stoll(row[1]));
     }
+    // The negated key is inserted after a read has shown the child's deletion.
+    if (std::ranges::binary_search(tables.at("backup_parents"), std::vector{"-" + row[1]})) {
+      report("reference write without the write that it read", std::stoll(row[1]));
+    }
   }
   std::map<int64_t, int64_t> sums_by_write;
   std::map<std::string, int64_t> sums_by_key;

@@ -42,6 +42,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"limit_suspects", "detect_general_slowness"},
       {"hidden_index_may_lack_entries", "interrupt_index_builds"},
       {"index_expressions_validated_first", "interrupt_index_builds"},
+      {"leader_inherits_commit_time", "remove_key_after_clock_jump"},
       {"log_sync", "restart_all_with_old_disk"},
       {"loop_avoids_disk", "restart_with_cold_caches"},
       {"metadata_follows_commit_times", "remove_key_after_clock_jump"},

@@ -7,6 +7,7 @@ namespace {
 
 // The first backup must be complete, by every clock, at the time of the restore.
 constexpr int64_t kBackupDelayUs = 4 * kSecondUs;
+constexpr int64_t kClockJumpUs = 4 * kSecondUs;
 
 }  // namespace
 
@@ -43,21 +44,30 @@ void Simulation::RemoveKeyAfterClockJump(const Cast& cast) {
     if (!session.QueryBlocking(sql).ok() || !cast.leader.is_running()) return;
   }
   ++counters_["fault/clock_jump"];
-  cast.leader.process().ShiftWallClock(4 * kSecondUs);
+  cast.leader.process().ShiftWallClock(kClockJumpUs);
   const std::string condition = fmt::format("parent_id = {}", id);
   if (!session.QueryBlocking("DELETE FROM backup_children WHERE key = 0 AND " + condition).ok()) {
     return;
   }
+  if (cast.leader.is_running()) cast.leader.process().ShiftWallClock(-kClockJumpUs);
   Impose("crash", cast.leader);
   Impose("crash", cast.secondary);
-  // After a restart of both placements, the leader logs nothing before its first read.
+  // After a restart of all nodes, only the shard's state has the commit time, and its leader logs
+  // nothing before its first read.
   if (random_.DrawPercent(50)) {
-    Impose("crash", cast.follower);
+    for (Machine* machine : cluster_.machines()) {
+      if (machine->is_running()) Impose("crash", *machine);
+    }
     Heal();
+    RunFor(kSecondUs / 2);
   }
   session.Disconnect();
   session.PinCoordinator(&cast.primary);
   session.set_timeout_us(kSecondUs);
+  // Unlike the removal of a key, this change logs nothing on the shard that it depends on.
+  if (session.QueryBlocking("SELECT 1 FROM backup_children WHERE key = 0 AND " + condition).ok()) {
+    session.QueryBlocking(fmt::format("INSERT INTO backup_parents VALUES ({})", -id));
+  }
   session.QueryBlocking("DELETE FROM backup_parents WHERE " + condition);
   RunFor(kMaxWallClockSkewUs);
   backups->RequestRestore(scheduler_.now_us());
