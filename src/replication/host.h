@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "io/resource_scheduler.h"
 #include "replication/budget_overruns.h"
+#include "replication/page_read_queue.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
 #include "rpc/peer.pb.h"
@@ -137,11 +138,13 @@ class Host {
                                 Function<void(const rpc::Response&)> done) = 0;
 
   BudgetOverruns& budget_overruns() { return budget_overruns_; }
+  PageReadQueue& page_reads() { return page_reads_; }
   // Expires when the host is destroyed.
   std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
 
  private:
   BudgetOverruns budget_overruns_;
+  PageReadQueue page_reads_{*this};
   Lifetime host_lifetime_;
 };
 

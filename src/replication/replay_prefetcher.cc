@@ -79,7 +79,8 @@ Status ReplayPrefetcher::PrefetchGroup(std::span<const storage::LogRecord> recor
       writes.push_back(std::move(write));
     }
     RETURN_IF_ERROR(database.RollBackSavepoint());
-    file_.PrefetchPages(page_numbers);
+    for (const uint32_t page_number : page_numbers) file_.StartPrefetch(page_number);
+    for (const uint32_t page_number : page_numbers) file_.FinishPrefetch(page_number);
   }
   return {};
 }

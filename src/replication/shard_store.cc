@@ -1,7 +1,5 @@
 #include "replication/shard_store.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
 
 #include "common/log.h"
@@ -35,25 +33,6 @@ bool HasLongPreparedTransaction(const ShardState& state) {
   return std::any_of(state.prepared().begin(), state.prepared().end(),
                      [](const auto& prepared) { return prepared.second.statements.is_long(); });
 }
-
-// The disk reads of a background job that short statements wait for.
-struct ForegroundReads {
-  void Measure(EventLoop& loop, absl::FunctionRef<void()> work) {
-    storage::TakeThreadDiskReads();
-    const int64_t start_time_us = loop.GetMonotonicTimeUs();
-    work();
-    duration_us = loop.GetMonotonicTimeUs() - start_time_us;
-    cost = storage::TakeThreadDiskReads();
-  }
-
-  void Report(ResourceScheduler& resources) const {
-    if (cost.operation_count == 0) return;
-    resources.RecordForegroundIo(cost, duration_us / cost.operation_count);
-  }
-
-  DiskCost cost;
-  int64_t duration_us = 0;
-};
 
 bool MayReplayMassWrite(const ShardState& state) {
   return state.has_fragments() || HasLongPreparedTransaction(state);
@@ -344,16 +323,7 @@ void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> sna
 }
 
 void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
-  auto reads = std::make_shared<ForegroundReads>();
-  host_.loop().RunInBackground(
-      Lane::kPageReads,
-      [core = core_, &loop = host_.loop(), reads, page_number] {
-        reads->Measure(loop, [&] { core->file.PrefetchPages({&page_number, 1}); });
-      },
-      lifetime_.Guard([this, reads, done = std::move(done)]() mutable {
-        reads->Report(host_.resources());
-        done();
-      }));
+  host_.page_reads().AddRead({core_, &core_->file}, page_number, std::move(done));
 }
 
 ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {

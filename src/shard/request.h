@@ -79,7 +79,6 @@ struct PendingRequest {
   bool needs_migration = false;  // It may not run on an older schema.
   bool is_waiting_for_page = false;
   int page_wait_count = 0;
-  uint32_t submitted_page_number = 0;  // Missed by the last attempt, and awaited by no thread.
   std::atomic<bool> is_cancelled = false;
   bool has_lock_timed_out = false;  // The cause of `is_cancelled`, if set.
   int64_t blocked_since_us = 0;     // When it first waited for a lock, or zero.

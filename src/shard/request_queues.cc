@@ -51,16 +51,8 @@ Step RequestQueues::WaitForPage(const RequestPointer& request,
     needs_wake_ = true;
     host_.SchedulePoll(store_.shard_id());
   });
-  const uint32_t page_number = result.missing_page_number;
-  // The miss has submitted the read, which a fast disk finishes before a busy loop's next
-  // iteration. Handing it to a thread would cost more CPU time than the statement.
-  if (std::exchange(request->submitted_page_number, page_number) != page_number) {
-    request->is_long = ++request->page_wait_count == kMaxPageWaitCount;
-    host_.loop().Post(std::move(wake));
-  } else {
-    request->submitted_page_number = 0;
-    store_.PrefetchPage(page_number, std::move(wake));
-  }
+  request->is_long = ++request->page_wait_count == kMaxPageWaitCount;
+  store_.PrefetchPage(result.missing_page_number, std::move(wake));
   return Step::kBlocked;
 }
 

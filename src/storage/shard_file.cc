@@ -317,8 +317,12 @@ uint64_t ShardFile::GetSizeBytes() const {
   return store_ ? uint64_t{store_->GetPageCount()} * kPageSize : closed_size_bytes_;
 }
 
-void ShardFile::PrefetchPages(std::span<const uint32_t> page_numbers) const {
-  if (const std::shared_ptr<PageStore> store = GetStore()) store->PrefetchPages(page_numbers);
+void ShardFile::StartPrefetch(uint32_t page_number) const {
+  if (const std::shared_ptr<PageStore> store = GetStore()) store->StartPrefetch(page_number);
+}
+
+void ShardFile::FinishPrefetch(uint32_t page_number) const {
+  if (const std::shared_ptr<PageStore> store = GetStore()) store->FinishPrefetch(page_number);
 }
 
 Status ShardFile::Checkpoint() {

@@ -130,8 +130,9 @@ class ShardFile {
   // The size as of the last commit, or zero if the shard was never opened.
   uint64_t GetSizeBytes() const;
 
-  // Blocking. Reads pages into the caches, all at once. Errors are left to their next reads.
-  void PrefetchPages(std::span<const uint32_t> page_numbers) const;
+  // Blocking. See PageStore::StartPrefetch.
+  void StartPrefetch(uint32_t page_number) const;
+  void FinishPrefetch(uint32_t page_number) const;
 
   // Blocking. Makes every commit that preceded the call durable, whether the shard is open or not.
   // After a failure the commits stay in memory, and it may be called again. It fails

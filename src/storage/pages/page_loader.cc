@@ -12,8 +12,6 @@ namespace {
 static_assert(kPageSize == kDirectIoAlignment);
 
 constexpr int kProbeCountAfterMiss = 256;
-// With more, the device's queue may be full, and submitting a read would then wait.
-constexpr int kMaxWaitingThreadCount = 16;
 
 constinit thread_local DiskCost thread_disk_reads;
 
@@ -43,13 +41,7 @@ Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState
                                     PageNumber page_number, char* output, ReadMode mode) {
   const uint64_t offset = GetPageOffset(page_number);
   const PageKey key = state.MakeKey(page_number);
-  if (mode == ReadMode::kPrefetch) {
-    StartRead(*file, key, {.file = file, .page_number = page_number}, /*is_read_next=*/true);
-    ++waiting_thread_count_;
-    Result<size_t> size = file->Read(offset, {output, kPageSize});
-    --waiting_thread_count_;
-    return size;
-  }
+  if (mode == ReadMode::kPrefetch) return file->Read(offset, {output, kPageSize});
   const int64_t distance = state.NoteRead(page_number);
   // A failed ReadIfCached starts to read its page alone, which rules out one read of several.
   const bool probes = state.has_recent_miss();
@@ -66,19 +58,20 @@ Result<size_t> PageLoader::ReadPage(const std::shared_ptr<File>& file, FileState
   state.remaining_probe_count_ = kProbeCountAfterMiss;
   const bool is_scan = mode == ReadMode::kScan;
   const size_t context = ReadAheadPredictor::ComputeContext(distance, is_scan);
-  const bool may_block = mode != ReadMode::kOnlyCached;
-  if (may_block || waiting_thread_count_ < kMaxWaitingThreadCount) {
-    StartRead(*file, key,
-              {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan},
-              /*is_read_next=*/may_block);
+  if (mode == ReadMode::kOnlyCached) {
+    GetMissContext(page_number) = static_cast<uint8_t>(context);
+    return MakeError(kNotCachedCode, "not cached");
   }
-  if (!may_block) return MakeError(kNotCachedCode, "not cached");
+  StartRead(*file, key,
+            {.file = file, .page_number = page_number, .context = context, .is_scan = is_scan},
+            /*is_read_next=*/true);
   return file->Read(offset, {output, kPageSize});
 }
 
 void PageLoader::StartPrefetch(const std::shared_ptr<File>& file, FileState& state,
                                PageNumber page_number) {
-  StartRead(*file, state.MakeKey(page_number), {.file = file, .page_number = page_number},
+  StartRead(*file, state.MakeKey(page_number),
+            {.file = file, .page_number = page_number, .context = GetMissContext(page_number)},
             /*is_read_next=*/false);
 }
 

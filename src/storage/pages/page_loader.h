@@ -49,7 +49,7 @@ class PageLoader {
   };
 
   // Returns the number of bytes read. Requires that `mode` is not kUncached. A miss with
-  // kOnlyCached submits the read, and does not wait for it.
+  // kOnlyCached leaves the read to StartPrefetch, and kPrefetch then waits for it.
   Result<size_t> ReadPage(const std::shared_ptr<File>& file, FileState& state, uint32_t page_number,
                           char* output, ReadMode mode);
   // Starts to read a page that kOnlyCached has missed, and does not wait for it.
@@ -78,9 +78,14 @@ class PageLoader {
   // the caller's read starts it.
   void StartRead(File& file, PageKey key, Window window, bool is_read_next);
   static void ReleasePages(const Window& window);
+  std::atomic<uint8_t>& GetMissContext(uint32_t page_number) {
+    return miss_contexts_[page_number % miss_contexts_.size()];
+  }
 
   std::atomic<uint64_t> last_file_id_ = 0;
-  std::atomic<int> waiting_thread_count_ = 0;  // In a read with kPrefetch.
+  // The predictor's contexts of recent misses, by page number. A collision costs only a wrong
+  // guess.
+  std::array<std::atomic<uint8_t>, 4096> miss_contexts_{};
 
   std::mutex mutex_;
   ReadAheadPredictor predictor_;

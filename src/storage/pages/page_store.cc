@@ -250,30 +250,28 @@ bool PageStore::IsCached(uint64_t offset, uint64_t size_bytes) const {
   return file == nullptr || file->IsCached(offset, size_bytes);
 }
 
-void PageStore::PrefetchPages(std::span<const PageNumber> page_numbers) const {
+std::pair<PageHandle, bool> PageStore::FindPrefetchSources(PageNumber page_number) const {
+  const std::lock_guard lock(mutex_);
+  PageHandle page = FindPage(page_number);
+  // A snapshot may need the file's version of a page that has changed since.
+  const bool reads_file =
+      page_number <= file_page_count_ &&
+      (!page || !std::ranges::all_of(snapshots_, &std::weak_ptr<PageSnapshot>::expired));
+  return {std::move(page), reads_file};
+}
+
+// The miss of a spilled or evicted page has already started its read.
+void PageStore::StartPrefetch(PageNumber page_number) const {
+  if (!FindPrefetchSources(page_number).second) return;
+  pool_->loader().StartPrefetch(GetFile()->file(), read_state_, page_number);
+}
+
+void PageStore::FinishPrefetch(PageNumber page_number) const {
   char bytes[kPageSize];
-  absl::InlinedVector<PageNumber, 1> file_page_numbers;
-  for (const PageNumber page_number : page_numbers) {
-    std::unique_lock lock(mutex_);
-    const PageHandle page = FindPage(page_number);
-    // A snapshot may need the file's version of a page that has changed since.
-    const bool reads_file = page_number <= file_page_count_ &&
-                            (!page || !std::ranges::all_of(snapshots_, [](const auto& snapshot) {
-                              return snapshot.expired();
-                            }));
-    lock.unlock();
-    // The miss has already started this read.
-    if (page) std::ignore = page->Read(bytes);
-    if (!reads_file) continue;
-    file_page_numbers.push_back(page_number);
-    if (page_numbers.size() > 1) {
-      pool_->loader().StartPrefetch(GetFile()->file(), read_state_, page_number);
-    }
-  }
+  const auto [page, reads_file] = FindPrefetchSources(page_number);
+  if (page) std::ignore = page->Read(bytes);
   // Beside a checkpoint, a read may see a torn page.
-  for (const PageNumber page_number : file_page_numbers) {
-    std::ignore = ReadFilePage(page_number, bytes, ReadMode::kPrefetch);
-  }
+  if (reads_file) std::ignore = ReadFilePage(page_number, bytes, ReadMode::kPrefetch);
 }
 
 PageNumber PageStore::GetPageCount() const {

@@ -53,8 +53,10 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   uint64_t EvictPages();
   EvictionSizes GetEvictionSizes() const;
   bool IsCached(uint64_t offset, uint64_t size_bytes) const;
-  // Loads the pages that reads with kOnlyCached have missed. Errors are left to their next reads.
-  void PrefetchPages(std::span<const PageNumber> page_numbers) const;
+  // These load a page that a read with kOnlyCached has missed: the first submits the read, and the
+  // second waits for it. Errors are left to the page's next read.
+  void StartPrefetch(PageNumber page_number) const;
+  void FinishPrefetch(PageNumber page_number) const;
 
   PageNumber GetPageCount() const;
   uint64_t GetUncheckpointedPageCount() const;
@@ -70,6 +72,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   PageHandle FindPage(PageNumber page_number) const;
   std::vector<std::shared_ptr<PageSnapshot>> CollectLiveSnapshots();
   const PageFile* GetFile() const;
+  // Returns the page if it has changed, and whether a reader may need the file's version.
+  std::pair<PageHandle, bool> FindPrefetchSources(PageNumber page_number) const;
   // Reads and verifies the file's version of a page, through the caches.
   Status ReadFilePage(PageNumber page_number, char* output, ReadMode mode) const;
   // Caches a page whose read began after `checkpoint_count` checkpoints, unless it is outdated.

@@ -60,11 +60,11 @@ class PageLoaderTest : public testing::Test {
   // Reads as a statement on the event loop does.
   void ReadAfterPrefetch(uint32_t page_number) {
     const int64_t operation_count = file_->operation_count;
-    const bool is_cached = ReadPage(page_number, ReadMode::kOnlyCached).ok();
-    ASSERT_EQ(file_->operation_count, operation_count + (is_cached ? 0 : 1));
-    if (!is_cached) {
-      ASSERT_OK(ReadPage(page_number, ReadMode::kPrefetch));
-    }
+    if (ReadPage(page_number, ReadMode::kOnlyCached).ok()) return;
+    ASSERT_EQ(file_->operation_count, operation_count);
+    loader_.StartPrefetch(file_, state_, page_number);
+    ASSERT_OK(ReadPage(page_number, ReadMode::kPrefetch));
+    ASSERT_EQ(file_->operation_count, operation_count + 1);
   }
   Status ReadPage(uint32_t page_number, ReadMode mode) {
     char page[kPageSize];
