@@ -212,7 +212,7 @@ def test_an_idle_holder_loses_to_a_waiter_but_a_busy_one_does_not(sessions, acco
         time.sleep(0.2)
     assert not update.done()
     update.result(timeout=10)
-    with pytest.raises(errors.SerializationFailure):
+    with pytest.raises(errors.SerializationFailure, match="idle for 5 s while another request"):
         holder.execute("COMMIT")
     assert get_changes(reader, account_ids) == [10, 0, 0]
 

@@ -250,10 +250,13 @@ bool ShardClient::ExpireCall(ShardCall& call) {
 void ShardClient::RetryLostAttempt(ShardCall& call, bool is_delayed) {
   if (!call.IsBoundToConnection()) return ResendCall(call, is_delayed);
   KINTSUGI_PROBE("coordinator.transaction_lost_leader");
+  const char* cause = call.connection_->is_open()
+                          ? "the shard's leader changed"
+                          : "the connection to the shard's leader was closed";
   WithdrawCall(call);
   FinishCall(call, MakeError(sqlstate::kSerializationFailure,
-                             "the transaction lost its connection to the leader of shard {}",
-                             call.request_.shard_id()));
+                             "the transaction was aborted on shard {}: {}",
+                             call.request_.shard_id(), cause));
 }
 
 void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
