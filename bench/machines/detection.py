@@ -31,6 +31,8 @@ FAULTS = {
     "silent-rack-and-primary": {"cut": "rack-{number}+primary"},
     "rolling-restart": {"degrade": "+".join(f"rack-{index + 1}" for index in range(RACK_COUNT)),
                         "condition": "restart", "duration": "45"},
+    **{f"returning-rack-{seconds}s": {"cut": "rack-{number}", "heal_after": str(seconds),
+                                      "duration": str(seconds + 20)} for seconds in (10, 120, 600)},
     **{f"{victim}-{condition}": {"degrade": names, "condition": condition}
        for victim, names in VICTIMS.items() for condition in CONDITIONS},
 }
@@ -105,7 +107,13 @@ def measure_fault(name: str, index: int, options: dict[str, str], machine: Machi
     # The incident ends with the restore, but a slow node stays slow until the end of the run.
     windows = {window: groups["all"] for window, groups in report["windows"].items()}
     slow_count = windows["whole_run"]["slow_count"] - windows["before_fault"]["slow_count"]
-    return summarize_requests(report) | {
+    figures = summarize_requests(report)
+    if "heal_after" in fault:
+        text = (machine.output_directory / report["report_file"]).read_text()
+        first_second = int(report["fault_time_seconds"]) + int(fault["heal_after"])
+        figures["slow_requests_after_return"] = sum(
+            second["all"]["slow_count"] for second in json.loads(text)["seconds"][first_second:])
+    return figures | {
         "disruption_seconds": round(max(slow_count / float(rate), report["disruption_seconds"]), 4),
         "healthy_disruption_seconds": round(windows["before_fault"]["slow_count"] / float(rate), 4),
         "restore_seconds": report["restore_seconds"],
@@ -162,10 +170,10 @@ def compare_binaries(machine: Machine, measurements: dict[str, Measurement], bas
 def compare_faults(machine: Machine, names: str = DEFAULT_FAULTS, baseline: str = "",
                    rounds: str = "3", rate: str = "", **options: str) -> Report:
     """Erases the cluster. Measures the disruption by each fault of `names`, joined by +:
-    silent-rack, silent-rack-and-primary, rolling-restart, or worker-, rack- or primary- and a
-    condition of `traffic`. The binary alternates with the one at `baseline`. The default `rate` is
-    65% of the first turn's saturation through the same coordinators. It needs 12 workers. Other
-    options go to `traffic`."""
+    silent-rack, silent-rack-and-primary, rolling-restart, returning-rack-10s (or 120s or 600s), or
+    worker-, rack- or primary- and a condition of `traffic`. The binary alternates with the one at
+    `baseline`. The default `rate` is 65% of the first turn's saturation through the same
+    coordinators. It needs 12 workers. Other options go to `traffic`."""
     measurements: dict[str, Measurement] = {name: partial(measure_fault, name, index, options)
                                             for index, name in enumerate(names.split("+"))}
     return compare_binaries(machine, measurements, baseline, rounds, rate)
