@@ -83,6 +83,8 @@ void AddOidCasts(Registry& registry) {
     registry.AddIdentityCast(type, kOid, kImplicit);
     registry.AddIdentityCast(kOid, type, kImplicit);
   }
+  registry.AddIdentityCast(kRegproc, kRegprocedure, kImplicit);
+  registry.AddIdentityCast(kRegprocedure, kRegproc, kImplicit);
   for (Oid type : {kText, kVarchar}) {
     registry.AddCast(
         type, kRegclass, kImplicit,
