@@ -43,7 +43,7 @@ be indexed.
 
 ## A second run, with views and transactional schema changes
 
-These features admit about 350 more of the statements, and blocks that create tables now stay transactions. We also ran the files for views and `ALTER TABLE`, and 500
+These features admit about 350 more of the statements, and blocks that create tables now stay transactions. We also ran the files for views and `ALTER TABLE`, and about 1,400
 random sequences of transactions that mix schema changes, writes, savepoints and deferred keys.
 
 | finding | change |
@@ -51,6 +51,7 @@ random sequences of transactions that mix schema changes, writes, savepoints and
 | `ON UPDATE CASCADE` ignored a change to an equal value, such as `-0` to `0` or `1.0` to `1.00`. | Referential actions compare representations, as PostgreSQL's do. |
 | A view over `(a CROSS JOIN b) j (p, q, ...)` returned other columns after `a` had gained one. | Such a view is refused. |
 | A cascade from a reference table got a false `23503` if another foreign key covered the same column. | That cascade now carries the unpublished reference rows. |
+| Removing a reference key under a deferred foreign key, and then dropping that constraint, always got `40001`. | The transaction is staged, as with an immediate key. |
 | A view accepted `FETCH FIRST NULL ROWS WITH TIES`. | It gets PostgreSQL's error. |
 
 A model that had classified none of the earlier differences checked them again. For all 13 that were called bugs of 15.18, the branch's expected output agrees with Kintsugi.

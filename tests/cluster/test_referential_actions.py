@@ -1,8 +1,8 @@
-"""Referential actions of updates, compared with PostgreSQL's."""
+"""Updates of referenced keys."""
 
 import pytest
 
-from schema_scripts import compare_script, drop_all_objects
+from schema_scripts import compare_script, drop_all_objects, get_sqlstate, run_script
 
 EQUAL_VALUES = [("numeric", "1.0", "1.00"), ("float8", "-0", "0"), ("float4", "0", "-0"),
                 ("interval", "1 day", "24 hours"), ("float8", "NaN", "NaN")]
@@ -44,3 +44,21 @@ def test_cascade_satisfies_another_key_of_the_column(module_cluster, postgres_ur
         UPDATE parents SET key = 3; UPDATE parents SET key = 4;
         TABLE children;
         """, "distributed")
+
+
+@pytest.mark.parametrize("ending, expected", [
+    ("DROP TABLE children", None),
+    ("ALTER TABLE children DROP CONSTRAINT late", None),
+    ("ALTER TABLE children DROP CONSTRAINT late, ADD FOREIGN KEY (id) REFERENCES parents", "23503"),
+    ("ALTER TABLE children ADD note text", "23503")])
+def test_schema_change_follows_a_deferred_removal(module_cluster, ending, expected):
+    drop_all_objects(module_cluster)
+    with module_cluster.connect() as connection:
+        run_script(connection, """
+            CREATE TABLE parents (id int PRIMARY KEY);
+            SELECT create_reference_table('parents');
+            CREATE TABLE children (id int CONSTRAINT late REFERENCES parents INITIALLY DEFERRED);
+            DISTRIBUTE children;
+            INSERT INTO parents VALUES (1);
+            INSERT INTO children VALUES (1)""")
+        assert get_sqlstate(connection, f"UPDATE parents SET id = 2; {ending}") == expected

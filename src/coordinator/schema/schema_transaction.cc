@@ -49,9 +49,8 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   const Call call(*this);
   CO_RETURN_IF_ERROR(Rebase());
   // The edit may drop the foreign key.
-  if (HasRemoval(GetState().applied_effect_count, [this](const KeyRemoval& removal) {
-        return !removal.is_deferred && MayBeReferenced(removal);
-      })) {
+  if (HasRemoval(GetState().applied_effect_count,
+                 std::bind_front(&Implementation::MayBeReferenced, this))) {
     CO_RETURN_IF_ERROR(co_await ApplyRemovals());
   }
   edit.context = MakeEditContext(context);
