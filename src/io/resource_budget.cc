@@ -43,7 +43,7 @@ constexpr double kDiskIncreaseFactor = 1.03;
 constexpr double kDiskHoldFactor = 1.0002;
 
 // A target relative to the delay without background work would load the busiest machines most.
-constexpr double kTargetLoopDelayUs = 5000;
+constexpr double kTargetLoopDelayUs = 3000;
 constexpr double kThreadGain = 0.1;
 // A limit that is far above the achieved rate would allow a burst when the bottleneck goes away.
 constexpr double kMaxHeadroomFactor = 2;

@@ -61,6 +61,8 @@ class PlacementPolicy {
   NodeId ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
                       const TargetQuery& query) const;
 
+  // Requires that `id` is a node of the constructor's snapshot.
+  const std::vector<NodeId>& GetPartnerIds(NodeId id) const { return partner_ids_[id]; }
   const std::vector<NodeId>& worker_ids() const { return ring_; }
 
  private:

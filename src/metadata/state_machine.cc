@@ -115,6 +115,8 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return ApplyWorkerEvent(command.worker_event());
     case Command::kPlainPlacement:
       return PlacePlainShard(command.plain_placement());
+    case Command::kRepairRedirection:
+      return RedirectRepair(command.repair_redirection());
     case Command::kStartedRepairId:
       return AdvanceRepair(command.started_repair_id(), Stage::kQueued, Stage::kAwaitingCopyLock);
     case Command::kCutoverRepairId:

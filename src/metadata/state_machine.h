@@ -130,6 +130,7 @@ class StateMachine {
   Status RequestRepair(const RepairRequest& request, CommandResult& result);
   Status AdvanceRepair(RepairId id, Repair::Stage from, Repair::Stage to);
   Status AbandonRepair(RepairId id, const std::string& reason);
+  Status RedirectRepair(const RepairRedirection& redirection);
   Status ApplyRepairEnd(const RepairEnd& end);
   void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
   void AbandonRepairs(Function<bool(const Repair&)> predicate, const std::string& reason);

@@ -23,6 +23,11 @@ void SetMembership(std::set<Key>& set, const Key& key, bool is_member) {
   }
 }
 
+bool MayBeTarget(const Node* node, const Shard& shard) {
+  return node != nullptr && node->role == NodeRole::kWorker && node->membership == MEMBER &&
+         !shard.IsActiveOn(node->id);
+}
+
 }  // namespace
 
 void StateMachine::IndexRepair(const Repair& repair, int delta) {
@@ -74,8 +79,7 @@ Status StateMachine::RequestRepair(const RepairRequest& request, CommandResult& 
   const Node* target = state_.FindNode(request.target_node_id());
   if (shard == nullptr || shard->epoch != request.expected_epoch() || shard->epoch == 0 ||
       shard->is_distrusted || shard->follower.node_id != request.replaced_node_id() ||
-      target == nullptr || target->role != NodeRole::kWorker || target->membership != MEMBER ||
-      shard->IsActiveOn(target->id)) {
+      !MayBeTarget(target, *shard)) {
     return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
                      request.shard_id());
   }
@@ -112,6 +116,20 @@ Status StateMachine::RequestRepair(const RepairRequest& request, CommandResult& 
 Status StateMachine::AdvanceRepair(RepairId id, Stage from, Stage to) {
   const Repair* repair = state_.repairs.Find(id);
   if (repair != nullptr && repair->stage == from) SetRepairStage(id, to);
+  return {};
+}
+
+Status StateMachine::RedirectRepair(const RepairRedirection& redirection) {
+  const RepairId id = redirection.repair_id();
+  const Repair* repair = state_.repairs.Find(id);
+  if (repair == nullptr || repair->stage != Stage::kQueued) return {};
+  const Node* target = state_.FindNode(redirection.target_node_id());
+  if (repair->is_manual || !MayBeTarget(target, *state_.FindShard(repair->shard_id))) {
+    return AbandonRepair(id, "its target could not be changed");
+  }
+  KINTSUGI_PROBE("repair.redirected");
+  changes_.shard_ids.push_back(repair->shard_id);
+  SetRepairStage(id, Stage::kAwaitingCopyLock).target = {target->id, target->incarnation};
   return {};
 }
 

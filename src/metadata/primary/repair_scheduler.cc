@@ -18,6 +18,13 @@ constexpr int64_t kUnreachableTargetTimeoutMs = 3000;
 const ShrinkableLimit<int64_t> kEarlyCutoverTimeoutUs("repair.early_cutover_timeout_us",
                                                       2 * kMicrosecondsPerSecond,
                                                       10 * kMicrosecondsPerMillisecond);
+// The bytes of such a shard, and not the round trips of its repair, decide how long that takes.
+const ShrinkableLimit<uint64_t> kMinLargeShardBytes("repair.min_large_shard_bytes", 32 << 20, 0);
+// As a number of placements. See journal/repair-targets.md.
+constexpr int64_t kCostPerUnsentCopy = 2;
+constexpr int64_t kCostOfFullTarget = 2;
+// One unsent copy more or less is chance.
+const ShrinkableLimit<int64_t> kRedirectionMargin("repair.redirection_margin", 2, -8);
 
 }  // namespace
 
@@ -129,6 +136,7 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   } else if (repair != nullptr) {
     context_.metrics.repairs_abandoned.Add();
     if (repair->started_at_us != 0) {
+      failed_target_ids_.insert(repair->target.node_id);
       LOG_INFO("repair abandoned", "repair_id", id, "shard_id", repair->shard_id, "target",
                state.GetNodeName(repair->target.node_id), "reason", repair->end_reason);
     }
@@ -160,12 +168,19 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
   if (source.running_target_ids.size() >= concurrency) return false;
   // Copies between two workers share one network path, so a source spreads over its targets.
   const QueueKey* best = nullptr;
+  NodeId best_target_id;
   std::tuple<Priority, size_t, RepairId> best_rank;
-  for (const auto& [target_id, queue] : source.queues) {
+  for (const auto& [planned_id, queue] : source.queues) {
     const QueueKey& key = *queue.begin();
+    NodeId target_id = planned_id;
+    if (key.first == Priority::kRepair && tasks_.at(key.second).size_bytes >= kMinLargeShardBytes) {
+      if (source.running_target_ids.size() >= (concurrency + 1) / 2) continue;
+      if (const NodeId id = ChooseRedirection(key.second); id != 0) target_id = id;
+    }
     const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
     if (workers_[target_id].target_count < concurrency && (!best || rank < best_rank)) {
       best = &key;
+      best_target_id = target_id;
       best_rank = rank;
     }
   }
@@ -174,12 +189,55 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
     startable_source_ids_.insert(source_id);
     return false;
   }
-  const RepairId id = best->second;
+  StartTask(best->second, best_target_id);
+  return true;
+}
+
+int64_t RepairScheduler::ComputeTargetCost(NodeId id) {
+  const WorkerState& worker = workers_[id];
+  const uint64_t unsent_count = worker.queued_count + worker.running_target_ids.size();
+  return context_.index.loads()[id].placement_count +
+         kCostPerUnsentCopy * static_cast<int64_t>(unsent_count) +
+         (worker.target_count >= context_.GetRepairConcurrency() ? kCostOfFullTarget : 0);
+}
+
+NodeId RepairScheduler::ChooseRedirection(RepairId id) {
+  const State& state = context_.state();
+  const Repair* repair = state.repairs.Find(id);
+  if (repair == nullptr || repair->has_ended()) return {};
+  const Task& task = tasks_.at(id);
+  const auto& former_ids = state.FindShard(repair->shard_id)->former_node_ids;
+  // A former placement may need no copy.
+  if (std::ranges::count(former_ids, task.target_id) != 0) return {};
+  const PlacementPolicy& policy = context_.GetPolicy();
+  NodeId best_id;
+  // The planned target's count includes this shard.
+  int64_t best_cost = ComputeTargetCost(task.target_id) - 1 - kRedirectionMargin;
+  for (const NodeId node_id : policy.GetPartnerIds(task.source_id)) {
+    const int64_t cost = ComputeTargetCost(node_id);
+    if (cost < best_cost && workers_[node_id].target_count < context_.GetRepairConcurrency() &&
+        !failed_target_ids_.contains(node_id) && std::ranges::count(former_ids, node_id) == 0 &&
+        policy.CanReceive(state, node_id,
+                          task.size_bytes + context_.index.loads()[node_id].incoming_bytes)) {
+      best_id = node_id;
+      best_cost = cost;
+    }
+  }
+  return best_id;
+}
+
+void RepairScheduler::StartTask(RepairId id, NodeId target_id) {
   Task& task = tasks_.at(id);
   Dequeue(id, task);
+  const NodeId planned_id = std::exchange(task.target_id, target_id);
   MarkStarted(task);
-  ProposeStart(id);
-  return true;
+  if (target_id == planned_id) return ProposeStart(id);
+  context_.index.loads()[planned_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
+  context_.index.loads()[target_id].incoming_bytes += static_cast<int64_t>(task.size_bytes);
+  Command command;
+  command.mutable_repair_redirection()->set_repair_id(id);
+  command.mutable_repair_redirection()->set_target_node_id(target_id);
+  context_.Propose(std::move(command));
 }
 
 void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes) {
@@ -289,6 +347,7 @@ void RepairScheduler::Tick() {
   RetryPostponedCutovers();
   if (tasks_.empty()) {
     start_quota_ = {};
+    failed_target_ids_.clear();
   } else if (start_quota_.is_exhausted()) {
     start_quota_.AdjustLimit(context_.loop.GetRunnableThreadsPerCore() > 1);
     StartQueuedTasks();

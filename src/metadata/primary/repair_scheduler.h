@@ -16,6 +16,9 @@ inline constexpr const char* kLongCatchUpReason =
 // repair_concurrency running ones, and the target of as many. Every step follows an event, and
 // costs time in proportion to a worker's partners at most.
 //
+// Large shards use only half of a source's slots, which leaves a choice among targets. A shard has
+// only one source, so its copy is redirected at its start if the target has much left to send.
+//
 // A rejoin, which follows a short absence, needs no copy. It starts at once, outside those limits.
 class RepairScheduler {
  public:
@@ -70,6 +73,11 @@ class RepairScheduler {
   void RequestCutover(RepairId id, Task& task);
   void StartQueuedTasks();
   bool TryStartTask(NodeId source_id);
+  // Lower is better.
+  int64_t ComputeTargetCost(NodeId id);
+  // Returns a better target with a free slot for a queued repair, or 0.
+  NodeId ChooseRedirection(RepairId id);
+  void StartTask(RepairId id, NodeId target_id);
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
   // reachable.
   bool TryStartCutover(RepairId id, int64_t ready_at_us);
@@ -80,6 +88,8 @@ class RepairScheduler {
   std::map<RepairId, Task> tasks_;
   std::map<NodeId, WorkerState> workers_;
   std::set<NodeId> startable_source_ids_;
+  // Since there were no tasks. They are idle, and would attract every redirection.
+  std::set<NodeId> failed_target_ids_;
   std::map<RepairId, int64_t> postponed_cutovers_;  // With the time at which each became ready.
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;

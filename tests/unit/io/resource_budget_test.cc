@@ -99,7 +99,7 @@ TEST_F(ResourceBudgetTest, PrefersRepairButStarvesNoClass) {
 
 TEST_F(ResourceBudgetTest, KeepsTheLoopDelayNearItsTarget) {
   slice_duration_us_ = 5000;
-  loop_delay_per_thread_us_ = 2000;
+  loop_delay_per_thread_us_ = 1110;
   RunLoad(10, {});
   RunLoad(20, {kRepair});
   EXPECT_GT(recent_thread_count_, 1.5);

@@ -206,6 +206,29 @@ TEST_F(StateMachineTest, RepairLocksColocatedAndReferencedTables) {
   EXPECT_TRUE(state().write_blocked_table_ids.empty());
 }
 
+TEST_F(StateMachineTest, RedirectionStartsOnlyAQueuedRepairOnAValidTarget) {
+  const auto redirect = [&](RepairId id, NodeId target_id) {
+    Command command;
+    command.mutable_repair_redirection()->set_repair_id(id);
+    command.mutable_repair_redirection()->set_target_node_id(target_id);
+    Apply(command);
+    return GetStage(id);
+  };
+  Propose(kShardId, leader_id_, leader_id_, 0);
+  Command request;
+  request.mutable_repair_request()->set_shard_id(kShardId);
+  request.mutable_repair_request()->set_expected_epoch(GetShard(kShardId).epoch);
+  request.mutable_repair_request()->set_target_node_id(follower_id_);
+  EXPECT_EQ(redirect(Run(request).value(), leader_id_), Stage::kAbandoned);
+
+  NodeId other_id = kFirstWorkerId;
+  while (other_id == leader_id_ || other_id == follower_id_) ++other_id;
+  const RepairId id = Run(request).value();
+  EXPECT_EQ(redirect(id, other_id), Stage::kCopying);
+  EXPECT_EQ(redirect(id, follower_id_), Stage::kCopying);
+  EXPECT_EQ(state().repairs.Find(id)->target.node_id, other_id);
+}
+
 TEST_F(StateMachineTest, BlockWritesModeSerializesRepairsAndFreezesReferencingTables) {
   RepairId first = StartRepair(2, /*blocks_writes=*/true);
   RepairId second = StartRepair(3, /*blocks_writes=*/true);
