@@ -1,5 +1,6 @@
 """The step that runs checked load, with or without a fault."""
 
+import collections
 import contextlib
 import copy
 import json
@@ -35,11 +36,14 @@ def resolve_names(machine: Machine, names: str) -> list[str]:
 def select_coordinators(machine: Machine, count: int, excluded_names: list[str],
                         victim_names: list[str]) -> Machine:
     """The generator's monitoring and checks use the first and the last URL without a short timeout,
-    so those of `victim_names` go between them."""
+    so those of `victim_names` go between them. Each --client starts with another URL."""
     urls = {f"coordinator-{index + 1}": url for index, url in enumerate(machine.urls[:count])}
     names = [name for name in urls if name not in excluded_names]
     result = copy.copy(machine)
-    result.urls = [urls[name] for name in names if name not in victim_names]
+    survivors = collections.deque(urls[name] for name in names if name not in victim_names)
+    if len(machine.client_hosts) > 1 and machine.host in machine.client_hosts:
+        survivors.rotate(machine.client_hosts.index(machine.host) + 1)
+    result.urls = list(survivors)
     result.urls[1:1] = [urls[name] for name in names if name in victim_names]
     return result
 
