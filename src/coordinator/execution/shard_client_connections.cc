@@ -14,6 +14,8 @@ constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
 constexpr int kPingTickCount = 2;
 constexpr int kSuspicionTickCount = 5;
 constexpr int kSuspicionIntervalTickCount = 10;
+constexpr int64_t kSendIntervalPerGraceTickUs = 1000;
+constexpr int64_t kMaxGraceTickCount = 4;
 // Bounds the pings of a statement that waits long for hundreds of workers.
 constexpr size_t kRepeatedPingsPerTick = 16;
 // A new connection replaces one whose retransmissions are backing off after a partition.
@@ -228,7 +230,11 @@ void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& c
 }
 
 void ShardClient::CheckSilence(WorkerConnection& connection) {
-  const int tick_count = connection.CountSilentTick();
+  // The send interval rises with the calls' mean latency. Where that is near the thresholds, most
+  // requests to one of hundreds of workers would otherwise cause a ping.
+  const int64_t grace_tick_count = std::min(
+      send_interval_policy_.interval_us() / kSendIntervalPerGraceTickUs, kMaxGraceTickCount);
+  const int tick_count = connection.CountSilentTick(static_cast<int>(grace_tick_count));
   if (tick_count == kPingTickCount) {
     connection.RequestPing(static_cast<int>(GetNodeCount() / kRepeatedPingsPerTick));
     ScheduleFlush(connection);

@@ -64,8 +64,14 @@ void WorkerConnection::SendBatch(uint32_t origin, uint64_t sequence_floor) {
   if (encoded_requests_.capacity() > kMaxRetainedBufferBytes) std::string().swap(encoded_requests_);
 }
 
-int WorkerConnection::CountSilentTick() {
+int WorkerConnection::CountSilentTick(int grace_tick_count) {
   const int64_t receive_time_us = channel_->last_receive_time_us();
+  if (receive_time_us != last_receive_time_us_) {
+    remaining_grace_tick_count_ = grace_tick_count;
+  } else if (remaining_grace_tick_count_ > 0) {
+    --remaining_grace_tick_count_;
+    return 0;
+  }
   silent_tick_count_ =
       receive_time_us == last_receive_time_us_ ? silent_tick_count_ + 1 : -ping_backoff_tick_count_;
   last_receive_time_us_ = receive_time_us;

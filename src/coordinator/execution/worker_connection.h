@@ -44,7 +44,8 @@ class WorkerConnection {
 
   // Counts one tick, and returns the number of consecutive ticks in which no byte arrived. Counting
   // ticks and not time keeps a pause of this process from looking like the worker's silence.
-  int CountSilentTick();
+  // The first `grace_tick_count` ticks of a silence do not count.
+  int CountSilentTick(int grace_tick_count);
   // Adds a ping to the batch. Until the next request, each ping doubles the number of ticks after
   // its answer that CountSilentTick() does not count, up to `max_backoff_tick_count`.
   void RequestPing(int max_backoff_tick_count);
@@ -66,6 +67,7 @@ class WorkerConnection {
   int64_t last_receive_time_us_ = 0;
   int silent_tick_count_ = 0;  // Negative during the ping backoff.
   int ping_backoff_tick_count_ = 0;
+  int remaining_grace_tick_count_ = 0;
   int64_t backoff_us_ = 0;
   int64_t next_open_time_us_ = 0;
 };

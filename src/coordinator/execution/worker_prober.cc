@@ -10,6 +10,8 @@ namespace {
 constexpr int64_t kTickIntervalMs = 20;
 constexpr int64_t kFirstAnswerDelayUs = 500;
 constexpr int kPingIntervalTickCount = 10;
+constexpr int64_t kPingIntervalUs =
+    kPingIntervalTickCount * kTickIntervalMs * kMicrosecondsPerMillisecond;
 constexpr int kTimeoutTickCount = 50;
 constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
 
@@ -23,6 +25,12 @@ WorkerProber::WorkerProber(ShardClient& client, Function<void(std::vector<NodeId
 
 void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
                               const std::vector<NodeId>& down_ids) {
+  if ((!probed_ids.empty() || !down_ids.empty()) && !tick_timer_.is_pending()) {
+    tick_timer_.Start(0, [this] { Tick(); });
+  }
+  if (probed_ids == probed_ids_ && down_ids == down_ids_) return;
+  probed_ids_ = probed_ids;
+  down_ids_ = down_ids;
   std::map<NodeId, Worker> previous = std::exchange(workers_, {});
   const auto add_worker = [&](NodeId node_id, bool is_down) {
     Worker& worker = workers_[node_id] = previous[node_id];
@@ -35,10 +43,9 @@ void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
   for (auto& [node_id, worker] : workers_) {
     if (worker.is_down || worker.tick_count != 0) continue;
     ++worker.tick_count;
-    client_.SendPing(node_id);
+    if (!HasAnsweredWithin(node_id, kPingIntervalUs)) client_.SendPing(node_id);
     AwaitAnswers(kFirstAnswerDelayUs);
   }
-  if (!workers_.empty() && !tick_timer_.is_pending()) tick_timer_.Start(0, [this] { Tick(); });
 }
 
 void WorkerProber::AwaitAnswers(int64_t delay_us) {
@@ -49,13 +56,16 @@ void WorkerProber::AwaitAnswers(int64_t delay_us) {
   });
 }
 
+bool WorkerProber::HasAnsweredWithin(NodeId node_id, int64_t max_age_us) const {
+  const WorkerConnection* connection = client_.FindOpenConnection(node_id);
+  return connection != nullptr && connection->has_completed_handshake() &&
+         client_.loop().GetMonotonicTimeUs() - connection->last_receive_time_us() <= max_age_us;
+}
+
 void WorkerProber::ReportReachableWorkers() {
   std::vector<NodeId> reachable_ids;
   for (const auto& [node_id, worker] : workers_) {
-    const WorkerConnection* connection = client_.FindOpenConnection(node_id);
-    if (!worker.is_down && connection != nullptr && connection->has_completed_handshake() &&
-        client_.loop().GetMonotonicTimeUs() - connection->last_receive_time_us() <=
-            kMaxAnswerAgeUs) {
+    if (!worker.is_down && HasAnsweredWithin(node_id, kMaxAnswerAgeUs)) {
       reachable_ids.push_back(node_id);
     }
   }
@@ -88,6 +98,7 @@ void WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
   const int64_t receive_time_us = connection->last_receive_time_us();
   const bool has_received =
       std::exchange(worker.last_receive_time_us, receive_time_us) != receive_time_us;
+  if (has_received) worker.tick_count = 1;  // Any answer postpones the next ping.
   worker.silent_tick_count = has_received ? 0 : worker.silent_tick_count + 1;
   // The requests of a worker that is up have a longer timeout of their own.
   if (worker.silent_tick_count >= kTimeoutTickCount &&

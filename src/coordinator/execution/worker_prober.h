@@ -30,6 +30,7 @@ class WorkerProber {
   };
 
   void Tick();
+  bool HasAnsweredWithin(NodeId node_id, int64_t max_age_us) const;
   void ProbeWorker(NodeId node_id, Worker& worker);
   void ReportReachableWorkers();
   // A rejoin waits for the answer to the first ping, so this looks for it before the next tick.
@@ -37,6 +38,8 @@ class WorkerProber {
 
   ShardClient& client_;
   Function<void(std::vector<NodeId>)> report_;
+  std::vector<NodeId> probed_ids_;
+  std::vector<NodeId> down_ids_;
   std::map<NodeId, Worker> workers_;
   std::vector<NodeId> reachable_ids_;
   Timer tick_timer_;
