@@ -4,6 +4,16 @@
 #include "common/probe.h"
 
 namespace kintsugi::metadata {
+namespace {
+
+// A worker's heartbeats take about 1% of a core. More workers on one machine get no observers.
+constexpr int kMaxObservedWorkersPerMachine = 128;
+
+std::string GetMachineName(const health::Arbiter::Worker& worker) {
+  return worker.host.starts_with("127.") ? "localhost" : worker.host;
+}
+
+}  // namespace
 
 SuspicionTracker::SuspicionTracker(PrimaryContext& context, const health::Reports& reports)
     : context_(context),
@@ -20,6 +30,11 @@ void SuspicionTracker::UpdateWorkers() {
     ring.push_back(
         {id, node.incarnation, node.rack, node.is_up, std::string(health::GetHost(node.address))});
   }
+  std::map<std::string, int> worker_counts;
+  for (const health::Arbiter::Worker& worker : ring) ++worker_counts[GetMachineName(worker)];
+  std::erase_if(ring, [&](const health::Arbiter::Worker& worker) {
+    return worker_counts[GetMachineName(worker)] > kMaxObservedWorkersPerMachine;
+  });
   arbiter_.SetWorkers(ring);
 }
 
