@@ -16,6 +16,7 @@ constexpr int64_t kMinFailureTimeoutMs = 150;
 constexpr int kTransmissionCount = 3;
 // In intervals.
 constexpr int64_t kReportPeriod = 7;
+constexpr int64_t kIdleTickPeriod = 8;  // A node without peers only looks for announcements.
 constexpr int64_t kReportLifetime = 35;
 // An election waits for the slower of two observers, and a needless one exposes no data.
 constexpr int64_t kMaxCoordinatorJitter = 4;
@@ -78,6 +79,7 @@ void Monitor::SetTopology(Topology topology) {
   loop_.Post(lifetime_.Guard([this, topology = std::move(topology)]() mutable {
     // The peers ignore this node until they have learnt its new incarnation.
     if (topology.self != topology_.self) observer_.SetPeers({});
+    if (socket_ != nullptr) ResolveNewRecipients(topology);
     topology_ = std::move(topology);
     observer_.SetPeers(topology_.peers);
     has_local_peer_ = std::ranges::any_of(
@@ -85,22 +87,30 @@ void Monitor::SetTopology(Topology topology) {
   }));
 }
 
-void Monitor::Announce(Announcement announcement, std::vector<Endpoint> recipients) {
-  loop_.Post(lifetime_.Guard(
-      [this, announcement = std::move(announcement), recipients = std::move(recipients)]() mutable {
-        if (socket_ == nullptr) return;
-        announcement_ = std::move(announcement);
-        announcement_recipients_ = std::move(recipients);
-        remaining_announcement_count_ = kTransmissionCount;
-        next_tick_time_us_ = 0;
-        Tick();
-      }));
+void Monitor::ResolveNewRecipients(const Topology& topology) {
+  for (const auto list : {&Topology::report_recipients, &Topology::announcement_recipients}) {
+    for (const Endpoint& recipient : topology.*list) {
+      if (std::ranges::count(topology_.*list, recipient) == 0) socket_->Send(recipient.address, "");
+    }
+  }
+}
+
+void Monitor::Announce(Announcement announcement) {
+  loop_.Post(lifetime_.Guard([this, announcement = std::move(announcement)]() mutable {
+    if (socket_ == nullptr) return;
+    announcement_ = std::move(announcement);
+    remaining_announcement_count_ = kTransmissionCount;
+    next_tick_time_us_ = 0;
+    Tick();
+  }));
 }
 
 void Monitor::Tick() {
   ReceiveDatagrams();
-  next_tick_time_us_ += interval_us_;
-  if (next_tick_time_us_ <= now_us_) next_tick_time_us_ = now_us_ + interval_us_;
+  const bool is_idle = topology_.peers.empty() && remaining_announcement_count_ == 0;
+  const int64_t delay_us = interval_us_ * (is_idle ? kIdleTickPeriod : 1);
+  next_tick_time_us_ += delay_us;
+  if (next_tick_time_us_ <= now_us_) next_tick_time_us_ = now_us_ + delay_us;
   tick_timer_.Start(next_tick_time_us_ - now_us_, [this] { Tick(); });
 
   observer_.Tick(stall_meter_.MeasureStallUs(loop_));
@@ -112,7 +122,7 @@ void Monitor::Tick() {
   if (remaining_announcement_count_ > 0) {
     --remaining_announcement_count_;
     *datagram.mutable_announcement() = announcement_;
-    for (const Endpoint& recipient : announcement_recipients_) Send(datagram, recipient);
+    for (const Endpoint& recipient : topology_.announcement_recipients) Send(datagram, recipient);
   }
   if (has_local_peer_) SampleMachineLoad();
   SendReport();

@@ -25,6 +25,7 @@ class Monitor {
     Endpoint self;
     std::vector<Endpoint> peers;
     std::vector<Endpoint> report_recipients;
+    std::vector<Endpoint> announcement_recipients;
   };
   // A worker sets only the first, and a coordinator only the second.
   struct Handlers {
@@ -39,7 +40,7 @@ class Monitor {
   // Call it before the loops run. Without its UDP port the node relies on failure_timeout_ms.
   void Start();
   void SetTopology(Topology topology);
-  void Announce(Announcement announcement, std::vector<Endpoint> recipients);
+  void Announce(Announcement announcement);
   void NoteActivity() { stall_meter_.NoteActivity(); }
 
  private:
@@ -50,6 +51,8 @@ class Monitor {
 
   // These run on the probe loop.
   void Tick();
+  // So that the first report or announcement waits for no name lookup.
+  void ResolveNewRecipients(const Topology& topology);
   void ReceiveDatagrams();
   void HandleDatagram(const Datagram& datagram, int64_t received_at_us);
   void StoreReport(const Datagram& datagram, int64_t received_at_us);
@@ -85,7 +88,6 @@ class Monitor {
   bool are_reports_changed_ = false;
 
   Announcement announcement_;
-  std::vector<Endpoint> announcement_recipients_;
   int remaining_announcement_count_ = 0;
 
   bool has_local_peer_ = false;

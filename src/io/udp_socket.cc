@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "io/socket_address.h"
 
@@ -14,7 +15,9 @@ namespace {
 
 constexpr int kBatchSize = 16;
 constexpr int kMaxBatchesPerCall = 64;
+constexpr int kBufferSizeBytes = 2 << 20;
 constexpr int64_t kLookupIntervalUs = 10 * kMicrosecondsPerSecond;
+constexpr int64_t kBurstDurationUs = kMicrosecondsPerSecond;
 
 int64_t GetAgeUs(msghdr& header, int64_t wall_time_us) {
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
@@ -39,12 +42,16 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
 
   void Send(const std::string& address, std::string_view bytes) override {
     Destination& destination = destinations_[address];
-    if (loop_.GetMonotonicTimeUs() >= destination.next_lookup_time_us) {
-      ResolveDestination(address, destination);
+    const int64_t now_us = loop_.GetMonotonicTimeUs();
+    // A burst to hundreds of idle destinations, as in an election, must not wait for their lookups.
+    if (now_us - std::exchange(destination.sent_at_us, now_us) > kLookupIntervalUs &&
+        destination.address && !bytes.empty()) {
+      destination.next_lookup_time_us =
+          std::max(destination.next_lookup_time_us, now_us + kBurstDurationUs);
     }
-    if (!destination.address) return;
-    sendto(socket_.get(), bytes.data(), bytes.size(), 0, destination.address->get(),
-           destination.address->size);
+    if (now_us >= destination.next_lookup_time_us) ResolveDestination(address, destination);
+    if (destination.address) return SendTo(*destination.address, bytes);
+    destination.unsent_bytes = bytes;
   }
 
   void Receive(DatagramSocket::Handler handler) override {
@@ -71,6 +78,8 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
   struct Destination {
     std::optional<SocketAddress> address;
     int64_t next_lookup_time_us = 0;
+    int64_t sent_at_us = 0;
+    std::string unsent_bytes;  // The latest datagram, while there is no address.
   };
   struct Buffer {
     std::array<char, kMaxSizeBytes> bytes{};
@@ -79,6 +88,11 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
   };
 
   void HandleEvents(uint32_t /*events*/) override { on_readable_(); }
+
+  void SendTo(const SocketAddress& address, std::string_view bytes) {
+    if (bytes.empty()) return;
+    sendto(socket_.get(), bytes.data(), bytes.size(), 0, address.get(), address.size);
+  }
 
   void ResolveDestination(const std::string& address, Destination& destination) {
     destination.next_lookup_time_us = INT64_MAX;
@@ -91,7 +105,8 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
     loop_.RunInBackground(
         Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
         lifetime_.Guard([this, resolved, &destination] {
-          if (resolved->ok()) destination.address = **resolved;
+          const std::string unsent_bytes = std::exchange(destination.unsent_bytes, {});
+          if (resolved->ok()) SendTo(destination.address.emplace(**resolved), unsent_bytes);
           destination.next_lookup_time_us = loop_.GetMonotonicTimeUs() + kLookupIntervalUs;
         }));
   }
@@ -117,6 +132,10 @@ Result<std::unique_ptr<DatagramSocket>> OpenUdpSocket(EventLoop& loop, Poller& p
   if (!descriptor.is_open() || bind(descriptor.get(), resolved.get(), resolved.size) != 0 ||
       setsockopt(descriptor.get(), SOL_SOCKET, SO_TIMESTAMP, &enabled, sizeof(enabled)) != 0) {
     return MakeSocketError("open the UDP port", address, errno);
+  }
+  // The default holds about 250 datagrams. The kernel limits the size, by default to twice that.
+  for (const int option : {SO_SNDBUF, SO_RCVBUF}) {
+    setsockopt(descriptor.get(), SOL_SOCKET, option, &kBufferSizeBytes, sizeof(kBufferSizeBytes));
   }
   return std::make_unique<UdpSocket>(loop, poller, std::move(descriptor), std::move(on_readable));
 }

@@ -53,22 +53,22 @@ void CoordinatorHealth::AnnounceCandidacy() {
   announcement.set_term(raft.term());
   announcement.set_node_name(self->name);
   announcement.set_address(self->address);
-  std::vector<health::Endpoint> workers;
-  log_.state().nodes.Visit([&](const Node& node) {
-    if (node.role == NodeRole::kWorker && !node.IsForgotten())
-      workers.push_back(MakeEndpoint(node));
-  });
-  monitor_.Announce(std::move(announcement), std::move(workers));
+  UpdateTopology();
+  monitor_.Announce(std::move(announcement));
 }
 
 void CoordinatorHealth::UpdateTopology() {
   const consensus::Configuration& configuration = log_.raft().configuration();
   health::Monitor::Topology topology{.cluster_id = log_.state().cluster_id};
+  const bool is_voter = IsVoter(configuration, config_.name);
   log_.state().nodes.Visit([&](const Node& node) {
+    if (is_voter && node.role == NodeRole::kWorker && !node.IsForgotten()) {
+      topology.announcement_recipients.push_back(MakeEndpoint(node));
+    }
     if (!node.IsCurrentCoordinator()) return;
     if (node.name == config_.name) {
       topology.self = MakeEndpoint(node);
-    } else if (IsVoter(configuration, node.name) && IsVoter(configuration, config_.name)) {
+    } else if (is_voter && IsVoter(configuration, node.name)) {
       topology.peers.push_back(MakeEndpoint(node));
     }
   });
