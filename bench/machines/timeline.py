@@ -30,7 +30,7 @@ COUNTER_COLUMNS = {
 GAUGE_COLUMNS = {
     "delay_us": "kintsugi_scheduler_loop_delay_us", "limit%": "kintsugi_scheduler_thread_percent",
     "limit_ops": "kintsugi_scheduler_disk_operations_per_second",
-    "leaders": "kintsugi_worker_leaders", "load%": "kintsugi_worker_load_percent"}
+    "leaders": "kintsugi_worker_leaders", "limit_bytes": "kintsugi_scheduler_disk_bytes_per_second"}
 NANOSECONDS_PER_PERCENT = 1e7
 
 Timeline = list[Counters]
