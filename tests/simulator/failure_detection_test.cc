@@ -122,6 +122,23 @@ TEST_F(SuspectedLeaderTest, HandoverAfterAFailoverWaitsForAnOlderSnapshot) {
   EXPECT_THAT(ListActivePlacements().rows, testing::Not(has_new_leader));
 }
 
+TEST_F(SuspectedLeaderTest, RepairLeavesATargetThatStaysSlow) {
+  session_.QueryBlocking("SELECT kintsugi.pause_repairs()");
+  session_.QueryBlocking(
+      fmt::format("SELECT kintsugi.deactivate_placement(1, '{}')", follower_->name()));
+  scheduler_.RunFor(5 * kMicrosecondsPerSecond);
+  const auto find_target = [this] {
+    return session_
+        .QueryBlocking("SELECT target_node_name FROM kintsugi.repairs WHERE ended_at IS NULL")
+        .rows.at(0)
+        .at(0);
+  };
+  const std::string slow_target = find_target();
+  cluster_.network().SetExtraDelay(slow_target, 100 * kMicrosecondsPerMillisecond);
+  scheduler_.RunFor(4 * kMicrosecondsPerSecond);
+  EXPECT_NE(find_target(), slow_target);
+}
+
 TEST_F(SuspectedLeaderTest, SlowLeaderIsRemovedAsSoonAsItsTransactionHasCommitted) {
   cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
   RunUntilSuspected();

@@ -362,6 +362,12 @@ void RepairScheduler::Tick() {
       KINTSUGI_PROBE("repair.early_cutover_abandoned");
       Abandon(id, task, kLongCatchUpReason);
     }
+    task.suspected_check_count =
+        context_.suspected_ids.contains(task.target_id) ? task.suspected_check_count + 1 : 0;
+    if (task.priority == Priority::kRepair &&
+        task.suspected_check_count * kCheckIntervalUs > kWorkerLossTimeoutUs) {
+      Abandon(id, task, context_.state().FindNode(task.target_id)->name + " stays suspected");
+    }
     for (NodeId node_id : {task.source_id, task.target_id}) {
       const Node& node = *context_.state().FindNode(node_id);
       bool is_lost =

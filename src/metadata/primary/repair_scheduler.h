@@ -52,6 +52,7 @@ class RepairScheduler {
     bool is_ending = false;
     // Nonzero while its cutover is requested although the target has not caught up.
     int64_t catch_up_deadline_us = 0;
+    int suspected_check_count = 0;  // Consecutive checks at which the target was suspected.
   };
   struct WorkerState {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
