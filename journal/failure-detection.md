@@ -111,8 +111,68 @@ of it in the kernel. OpenSSL's one-shot HMAC spent more on looking its algorithm
 - **Removing a slow worker always helps.** In three of three overloaded rack losses, the slowest survivor was removed during the restore. Its
   shards were rebuilt too: 34 GB instead of 22, in twice the time. During another rack's repair, only silence now counts.
 
-## Open at ef9f7c7
+## A suspicion aborted bulk loads
 
-On an idle 32-core VM, loading 2,950,000 parcels into 24 shards failed with `40001` in 2 of 3 runs, and in none of 0.3's. The
-logs were lost. A false suspicion during the load's large syncs is a guess: six loads on saturated machines, where local nodes
-fall back to the long timeouts, passed. Peak throughput was 9% below 0.3's, against 4% at 5f0b5cb; the cause is not isolated.
+On an idle 32-core VM, loading 2,950,000 parcels failed with `40001` in 2 of 3 runs of ef9f7c7, and the logs were lost. Seven loads on saturated
+machines passed, because nodes that share such a machine ignore heartbeats. The failing runs had their servers pinned to half of the cores, so
+the machine as a whole looked less busy than they were. With that rule disabled (a preloaded `sysconf` reported 480 cores), an 8-core VM
+suspected workers for `STALL` in 3 of 5 loads, for 30 to 270 ms each.
+
+Those loads still passed, because the coordinator repeats a statement that is younger than `request_timeout_ms`, and all those suspicions came
+early. So the original failure was never seen again unprovoked. Pausing one worker for 200 ms during the second `COPY`, with that timeout
+at 4 s, failed 3 of 3 loads before the change below and 0 of 3 after it.
+
+The root is that a takeover aborts the shard's open transactions, so a false suspicion cost more than time.
+
+| option | verdict |
+|---|---|
+| Longer timeouts during large syncs | Makes it rarer. Any pause of a VM would still abort a `COPY` of an hour. |
+| The coordinator repeats the transaction on the new leader, and compares the answers | It would keep a copy of every write and of every answer, and the locks would lapse in between. Not built. |
+| Spare only old transactions | Short ones would still fail without a fault. Not built. |
+| **The follower defers its takeover while a transaction is open** | Chosen. A write in a transaction already waits for the follower's confirmation, so a field in the same batch tells the follower in time. |
+
+The price is that a worker which is really silent keeps such shards for 300 ms, and a slow one for up to 3 s. The parcel mix has no
+transactions, so no figure here shows that. The simulator's check that a slow worker has no active placement after a second then failed in 3 of 140
+runs, all with a deferred takeover. In such a run it now requires that of the followers only, and of the leaders 2.5 s later.
+
+Looking for other aborts without a fault found one more. A snapshot survives the failover, but not the return of the leadership to a placement
+that has rejoined since. A handover now waits for the snapshots that are older than its epoch.
+
+## Two timeouts
+
+One timeout had to be short for a silent rack, and long for the pauses of single machines. Learning the pauses made it long for racks too.
+But machines pause independently, and one silent worker of twelve fills the clients' pools half as fast as a rack does. So a short timeout,
+which learns at most 23 ms, counts only for most of a rack or for the primary. The timeouts for one worker rose by 50 ms.
+
+`faults,baseline=a2bf1b7` on twelve 2-core workers, at 25,500 operations/s (21,700 through two coordinators). Each fault lasts 7 s.
+The first column is a single run on the same machines. Disruption is in seconds.
+
+| fault | one timeout (c1ced7c) | two timeouts (57c085c) | no heartbeats (a2bf1b7) |
+|---|---|---|---|
+| silent rack | 0.026 | 0.007 / 0.019 / 0.032 | 0.63 / 0.58 / 0.63 |
+| with the primary | 0.79 at 25,400/s | 0.028 / **0.176** / **0.051** | 4.5 / 4.4 / 5.9 |
+| one worker, 150 ms of delay | 0.015 | 0.011 / 0.014 / 0.025 | 6.8 / 6.8 / 6.8 |
+| 10% packet loss | 0.002 | 0.005 / 0.007 / 0.001 | 1.3 / 1.7 / 1.4 |
+| 20 disk writes/s | | 0.021 / 0.015 / 0.014 | 0.95 / 1.5 / 0.66 |
+| a stuck disk | 0.001 | 0.004 / 0.008 / 0.003 | 6.7 / 6.7 / 6.6 |
+| 32 busy processes | | **0.052** / 0.047 / 0.041 | 6.5 / 6.8 / 6.3 |
+| a rack, 150 ms of delay | | 0.013 / 0.019 / 0.007 | 6.9 / 6.9 / 6.9 |
+| the primary, 150 ms of delay | 0.23 at 25,400/s | 0.125 / 0.071 / 0.091 | 1.9 / 2.3 / 2.1 |
+
+- The first column's gaps are runs whose victim had no placements, because it was still suspended after the previous fault. The step now
+  restarts each victim and waits for an even distribution.
+- The runs at 25,400/s sent 65% of three coordinators' saturation through two. The step now measures saturation through the coordinators that it uses.
+- A slow primary gives its role up at no cost. Its slow requests all belong to the schema change, whose exclusive lock waits for the slow
+  coordinator. That lock used to time out ten times first. It now measures the wait with the drain lock, and blocks once. At about 24,000/s that
+  changed nothing (0.23 and 0.24 s), because the one successful attempt is the cost.
+- The first of two candidates was ignored if the other voter had not yet given the primary up, and the other then waited for its turn. The voter now keeps that
+  request, and campaigns at once if its own log is newer. In a unit test, no election waits for a timer any more. This and the step from eight
+  round trips to four were not measured alone.
+- In one run the worker without CPU time was cleared for half a second. Its repairs were cancelled in its favour, and 27 shards were still degraded after 7 s. A repair now
+  leaves a target that stays suspected for 2 s.
+
+## Cost, again
+
+On a slower 8-core VM, heartbeats took 2.19% of a core. The profile was flat and two thirds kernel: each wake-up finds cold caches. So
+workers now send every 15 ms instead of 10, with the same timeouts, which gave 1.38 / 1.26 / 2.06% there. In the third run the machine also loaded
+data a third slower. With 1,000 workers on one 32-core VM it was 0.93% (one sample of 10 s).

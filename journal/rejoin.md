@@ -52,6 +52,11 @@ A rejoin needs five Raft commits, and in 0.3 it spent its time between them:
 The other changes were not measured one by one. A rejoin that the leader decides alone would need one Raft commit, but
 would activate a placement without the cutover lock, so it was not built.
 
+After a suspicion, the primary now takes and grants the cutover lock while the placement still catches up. That removes two of the five commits from the critical path.
+The source still waits for the catch-up, so the lock is only held longer, for at most about 2 s. In four simulated runs of `detect_short_pauses`,
+the median time from the end of a suspicion to the activation fell from 26 to 14 ms. It was not measured alone on real machines, where the fastest rejoins
+had taken 45 to 50 ms at a round trip of 3 ms.
+
 ## Handover
 
 0.3 held new transactions for 40 ms and tried again a second later, so overlapping 200 ms transactions blocked it for ever.
