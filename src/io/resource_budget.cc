@@ -180,6 +180,7 @@ void ResourceBudget::AdjustDiskLimits(int64_t now_us, const Window& window) {
   // An operation's latency includes two waits for a core: at its submission and its completion.
   const int64_t stall_us = window.io_latency.max_us - 2 * window.loop_delay.max_us;
   const bool has_stalled = stall_us >= kMinStallUs;
+  if (has_stalled) disk_stall_us_ += stall_us;
   const bool is_congested =
       has_stalled ||
       window.io_latency.GetMeanUs() - 2 * window.loop_delay.GetMeanUs() >
@@ -215,6 +216,11 @@ void ResourceBudget::AdjustThreadLimit(int64_t now_us, const Window& window) {
     return thread_seconds_.SetLimit(std::min(limit, max_limit));
   }
   thread_seconds_.SetLimit(limit * (1 + kThreadGain * error));
+}
+
+int64_t ResourceBudget::TakeDiskStallUs() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(disk_stall_us_, 0);
 }
 
 ResourceBudget::Limits ResourceBudget::GetLimits() const {

@@ -43,6 +43,8 @@ class ResourceBudget {
   void RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCost device_cost);
 
   Limits GetLimits() const;
+  // Returns how long the disk has stalled since the last call.
+  int64_t TakeDiskStallUs();
 
  private:
   // One window's samples of a delay.
@@ -89,6 +91,7 @@ class ResourceBudget {
   DiskCost unmatched_cost_;
   int64_t idle_time_us_ = 0;  // From then on, the foreground counts as idle.
   Window window_;
+  int64_t disk_stall_us_ = 0;
   double baseline_io_latency_us_ = 0;
 };
 

@@ -47,7 +47,9 @@ void LoadMonitor::NoteActivity(uint64_t activity_count) {
 
 int64_t LoadMonitor::TakeMeanDelayUs() {
   const uint64_t count = sample_count_ - std::exchange(reported_sample_count_, sample_count_);
-  return std::exchange(unreported_delay_us_, 0) / std::max<int64_t>(count, 1);
+  const int64_t sum_us = std::exchange(unreported_delay_us_, 0) +
+                         budget_.TakeDiskStallUs() / kSampleIntervalUs * kMaxReportedDelayUs;
+  return count == 0 ? 0 : sum_us / static_cast<int64_t>(count);
 }
 
 void LoadMonitor::ScheduleSample() {

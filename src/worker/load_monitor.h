@@ -15,7 +15,8 @@ class LoadMonitor {
 
   // `activity_count` is the number of requests and log syncs so far.
   void NoteActivity(uint64_t activity_count);
-  // Returns the mean queueing delay since the last call, or 0 without foreground work.
+  // Returns the mean queueing delay since the last call, or 0 without foreground work. A disk that
+  // stalls at its quota counts too, because it leaves the loop idle.
   int64_t TakeMeanDelayUs();
 
  private:

@@ -88,6 +88,17 @@ TEST_F(ResourceBudgetTest, UsesWhatOthersLeaveOfAQuotaAndRarelyExceedsIt) {
   EXPECT_LE(stall_count_, 8);
 }
 
+TEST_F(ResourceBudgetTest, ReportsEachDiskStallOnce) {
+  quota_mib_per_second_ = 100;
+  RunLoad(1, {});
+  EXPECT_EQ(budget_.TakeDiskStallUs(), 0);
+  unreported_mib_per_second_ = 150;
+  RunLoad(3, {});
+  ASSERT_GT(stall_count_, 5);
+  EXPECT_NEAR(budget_.TakeDiskStallUs(), stall_count_ * kStallUs, 1.5 * kStallUs);
+  EXPECT_EQ(budget_.TakeDiskStallUs(), 0);
+}
+
 TEST_F(ResourceBudgetTest, PrefersRepairButStarvesNoClass) {
   quota_mib_per_second_ = 250;
   auto rates = RunLoad(60, {kCheckpoint, kMaintenance, kLong, kRepair});
