@@ -29,6 +29,13 @@ def build_partition_options(machine: Machine, options: dict[str, str],
             "recording": str(get_recording_file(machine, report_file, machine.host))}
 
 
+def check_exit_code(exit_code: int, options: dict[str, str], log_file: Path) -> None:
+    # The report shows that a `restore_timeout` has expired. A failed check has another message.
+    has_timed_out = "restore_timeout" in options and NOT_RESTORED_ERROR in log_file.read_text()
+    if exit_code != 0 and not has_timed_out:
+        raise RuntimeError(f"kintsugi exited with {exit_code}: see {log_file}")
+
+
 def run_local_generator(machine: Machine, options: dict[str, str], log_file: Path,
                         prefixes: list[str]) -> Iterator[str]:
     remaining = list(prefixes)
@@ -49,13 +56,10 @@ def run_local_generator(machine: Machine, options: dict[str, str], log_file: Pat
             is_running |= line.startswith("Running")
             if is_running and remaining and line.startswith(remaining[0]):
                 yield remaining.pop(0)
-    # The report shows that a `restore_timeout` has expired. A failed check has another message.
-    has_timed_out = "restore_timeout" in options and NOT_RESTORED_ERROR in log_file.read_text()
-    if process.returncode != 0 and not has_timed_out:
-        raise RuntimeError(f"kintsugi bench exited with {process.returncode}: see {log_file}")
+    check_exit_code(process.returncode, options, log_file)
 
 
-def merge_recordings(machine: Machine, report_file: Path) -> None:
+def merge_recordings(machine: Machine, options: dict[str, str], report_file: Path) -> None:
     text = None
     if machine.host in machine.client_hosts:
         own_file = get_recording_file(machine, report_file, machine.host)
@@ -69,8 +73,12 @@ def merge_recordings(machine: Machine, report_file: Path) -> None:
     files = {host: get_recording_file(machine, report_file, host) for host in machine.client_hosts}
     for host, file in files.items():
         file.write_bytes(base64.b64decode(texts[host]))
-    subprocess.run([machine.binary, "bench-merge", f"--json={report_file}", *files.values()],
-                   stdout=subprocess.DEVNULL, check=True)
+    log_file = report_file.with_suffix(".txt")
+    with log_file.open("w") as log:
+        exit_code = subprocess.call(
+            [machine.binary, "bench-merge", f"--json={report_file}", *files.values()],
+            stdout=log, stderr=log)
+    check_exit_code(exit_code, options, log_file)
     for file in files.values():
         file.unlink()
 
@@ -89,4 +97,4 @@ def run_generators(machine: Machine, options: dict[str, str], report_file: Path,
             machine.barrier.gather_values()
         yield from prefixes
     if is_partitioned:
-        merge_recordings(machine, report_file)
+        merge_recordings(machine, options, report_file)

@@ -20,9 +20,9 @@ FAULT_OPTIONS = {"warmup": "4", "fault_at": "15", "duration": "20", "cut": "rack
 def run_target_scenario(machine: Machine, workers: str = "400", rate: str = "120000",
                         repeats: str = "3", **options: str) -> Report | None:
     """Divides `workers` among the machines of --workers in 20 racks, and loads 160 shards for each
-    unless they exist. Measures saturation through 3, 6, 12, ... coordinators. Then, `repeats`
-    times, measures it through all, and cuts a rack and the primary off at `rate`; they return
-    afterwards. Prints a line for each measurement. Options go to `traffic`."""
+    unless they exist. `repeats` times, cuts a rack and the primary off at `rate`, brings them back,
+    and measures saturation. Then measures saturation through 3, 6, 12, ... coordinators. Prints a
+    line for each measurement. Options go to `traffic`."""
     start_options = {"racks": str(RACK_COUNT), "cache_size_bytes": str(CACHE_SIZE_BYTES),
                      "workers_per_machine": str(int(workers) // len(machine.worker_hosts))}
 
@@ -36,15 +36,15 @@ def run_target_scenario(machine: Machine, workers: str = "400", rate: str = "120
             "SELECT 1 FROM pg_class WHERE relname = 'parcels'"):
         load_parcels(machine, shards=str(SHARDS_PER_WORKER * int(workers)),
                      parcels=str(PARCELS_PER_WORKER * int(workers)))
+    for _ in range(int(repeats)):
+        measure_traffic({**FAULT_OPTIONS, "rate": rate})
+        start_cluster(machine, **start_options)
+        rebalance_cluster(machine)
+        measure_traffic(SATURATION_OPTIONS)
     coordinator_count = VOTER_COUNT
     while coordinator_count < len(machine.urls):
         connection_count = int(CLIENT_OPTIONS["connections"]) * coordinator_count
         measure_traffic({**SATURATION_OPTIONS, "coordinators": str(coordinator_count),
                          "connections": str(connection_count // len(machine.urls))})
         coordinator_count *= 2
-    for _ in range(int(repeats)):
-        measure_traffic(SATURATION_OPTIONS)
-        measure_traffic({**FAULT_OPTIONS, "rate": rate})
-        start_cluster(machine, **start_options)
-        rebalance_cluster(machine)
     return None

@@ -9,7 +9,8 @@ TEST(DatagramSocketTest, SendsTheFirstDatagramOnceTheHostNameIsResolved) {
   const std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create();
   // As in a node, the UDP socket takes the port number of a TCP listener.
   const auto listener = *loop->Listen("127.0.0.1:0", [](auto /*connection*/) {});
-  const std::string address = "localhost" + listener->GetAddress().substr(listener->GetAddress().rfind(':'));
+  const std::string address =
+      "localhost" + listener->GetAddress().substr(listener->GetAddress().rfind(':'));
   std::string received;
   std::unique_ptr<DatagramSocket> socket;
   socket = *loop->OpenDatagramSocket(address, [&] {
