@@ -14,6 +14,7 @@ constexpr int64_t kSilenceTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
 // The primary may be registering hundreds of workers at once.
 constexpr int64_t kRegistrationTimeoutUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kOverdueCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kRecentAttemptUs = 300 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReconnectStepUs = 3 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 
@@ -57,6 +58,13 @@ void ControlClient::Connect() {
 void ControlClient::FollowPrimary(uint64_t term, CoordinatorAddress coordinator) {
   if (term <= term_) return;
   term_ = term;
+  // The primary may have accepted this registration, and would take its closing for a crash.
+  if (channel_ != nullptr && !is_synchronized_ && channel_->peer_name() == coordinator.name &&
+      host_.loop().GetMonotonicTimeUs() - connect_time_us_ < kRecentAttemptUs) {
+    announced_primary_ = GetCoordinator();
+    return;
+  }
+  announced_primary_.reset();
   const auto known = std::ranges::find(coordinators_, coordinator.name, &CoordinatorAddress::name);
   if (channel_ != nullptr && channel_->peer_name() != coordinator.name) {
     failed_primary_address_ = GetCoordinator().address;
@@ -125,6 +133,7 @@ void ControlClient::HandleMessage(std::string_view message) {
     term_ = std::max(term_, update.term());
     failed_attempt_count_ = 0;
     failed_primary_address_.clear();
+    announced_primary_.reset();
   }
   if (!is_synchronized_) return;
   if (!update.coordinators().empty()) UpdateCoordinators(update);
@@ -141,7 +150,7 @@ const CoordinatorAddress& ControlClient::GetCoordinator() const {
 void ControlClient::HandleNotPrimary(const rpc::PrimaryMessage& reply) {
   const bool was_redirected = redirect_.has_value();
   Reconnect();
-  if (was_redirected || reply.nodes().empty()) return;
+  if (was_redirected || redirect_ || reply.nodes().empty()) return;
   const rpc::NodeState& primary = reply.nodes(0);
   // Another attempt at a primary that has just failed could take a whole timeout.
   if (primary.address() != failed_primary_address_)
@@ -177,6 +186,7 @@ void ControlClient::Reconnect() {
   if (!std::exchange(redirect_, std::nullopt) || was_synchronized) {
     coordinator_index_ = (coordinator_index_ + 1) % coordinators_.size();
   }
+  redirect_ = std::exchange(announced_primary_, std::nullopt);
   timer_.Start(std::min(failed_attempt_count_++ * kReconnectStepUs, kMaxReconnectDelayUs),
                [this] { Connect(); });
 }

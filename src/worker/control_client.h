@@ -62,6 +62,8 @@ class ControlClient {
   size_t coordinator_index_ = 0;
   // The primary that another coordinator named, while it is being tried or used.
   std::optional<CoordinatorAddress> redirect_;
+  // A candidate that announced itself during the current attempt to reach it.
+  std::optional<CoordinatorAddress> announced_primary_;
   std::string failed_primary_address_;
   int failed_attempt_count_ = 0;
   bool is_synchronized_ = false;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/log.h"
+#include "io/working_set.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -80,9 +81,12 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   worker.feed = {};
   worker.feed.MarkComplete(state, node, context_.log.raft().term());
   worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
+  // Failovers wait while a new primary does this for every worker, so the cache misses overlap.
+  std::vector<const Shard*> shards;
   for (ShardId shard_id : context_.index.GetShardIds(id)) {
-    worker.feed.AddShard(state, *state.FindShard(shard_id));
+    PrefetchMemory(shards.emplace_back(state.FindShard(shard_id)), sizeof(Shard));
   }
+  for (const Shard* shard : shards) worker.feed.AddShard(state, *shard);
   if (registration.reference_version() == state.reference_version) return Flush(worker);
   Flush(worker, GetSerializedReferences());
 }
