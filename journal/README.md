@@ -26,6 +26,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [isolating-long-work.md](isolating-long-work.md) | Keeping long work away from short statements |
 | [joins-and-offsets.md](joins-and-offsets.md) | Joins without an index, and large offsets |
 | [key-locks.md](key-locks.md) | Transactions lock distribution keys, not shards |
+| [leader-balance.md](leader-balance.md) | Leaders by measured load |
 | [load_generator.md](load_generator.md) | Load generator |
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
@@ -42,6 +43,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [raft.md](raft.md) | Raft that survives old and empty disks |
 | [reference-writes.md](reference-writes.md) | Reference writes |
 | [rejoin.md](rejoin.md) | Resumed copies, rejoins and handovers |
+| [repair-targets.md](repair-targets.md) | Choosing a repair's target when it starts |
 | [repair.md](repair.md) | Repair: a snapshot, the log, and a cutover that does not hold writes |
 | [replay.md](replay.md) | Replay that cannot fail |
 | [replication.md](replication.md) | Replication: execute first, log after, commit rarely |
@@ -61,6 +63,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [stable-index-expressions.md](stable-index-expressions.md) | Index expressions that are the same everywhere |
 | [statement-snapshots.md](statement-snapshots.md) | One snapshot per statement: the coordinator |
 | [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
+| [thread-priorities.md](thread-priorities.md) | Real-time priority for the request path |
 | [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
 | [tree-review.md](tree-review.md) | Review of the whole tree |
 | [types_on_sqlite.md](types_on_sqlite.md) | PostgreSQL's types on SQLite |
