@@ -127,4 +127,8 @@ request beside successive sets of eight reports.
 | `max_open_shard_count = 2048` | 210 / 116, and 143 / 106 with those pauses |
 | 1,000 requests/s | 56 / 99 |
 
+Three later runs gave 277 / 226 / 278 ms, against 3,266 / 3,246 / 3,229 for 0.3. In them 45 / 67 / 45 shards got a new epoch, and none did in 0.3.
+With 24 shards on seven cores, the pauses gave 84 / 88 / 87 ms against 159 / 88 / 102 for a slightly older build. Their cost to reports
+was not measured, so they are not kept.
+
 While reading that code we found that the threads that read pages for short statements ran at the low priority of bulk work. That is fixed, and was not timed.
