@@ -19,8 +19,8 @@ constexpr int64_t kIntervalsPerLatency = 3;
 constexpr int64_t kMinIntervalUs = 500;
 
 // An iteration is long if it reaches either limit.
-constexpr double kLongIterationUs = 500;
-constexpr double kLongIterationLatencyShare = 0.4;
+constexpr int64_t kLongIterationUs = 500;
+constexpr int64_t kLongIterationLatencyPercent = 22;
 
 }  // namespace
 
@@ -43,11 +43,10 @@ void SendIntervalPolicy::RecordIteration(int64_t now_us) {
       std::bit_floor<uint64_t>(excess_us / call_count / kIntervalsPerLatency / kMinIntervalUs);
   interval_us_ = std::min(static_cast<int64_t>(factor) * kMinIntervalUs, max_interval_us_);
 
-  const double latency_us = static_cast<double>(window_latency_sum_us_) / call_count;
-  const double iteration_us = static_cast<double>(elapsed_us) / window_iteration_count_;
-  iteration_load_ = std::min(
-      iteration_us / std::clamp(latency_us * kLongIterationLatencyShare, 1.0, kLongIterationUs),
-      1.0);
+  const int64_t latency_us = window_latency_sum_us_ / call_count;
+  has_short_iterations_ =
+      elapsed_us / window_iteration_count_ <
+      std::min(latency_us * kLongIterationLatencyPercent / 100, kLongIterationUs);
 
   window_start_time_us_ = now_us;
   window_iteration_count_ = window_call_count_ = window_latency_sum_us_ = 0;

@@ -17,14 +17,14 @@ class SendIntervalPolicy {
 
   // Zero while few calls are concurrent.
   int64_t interval_us() const { return interval_us_; }
-  // Between 0 and 1. It is low if the iterations are short compared with the wait for workers. Such
-  // a loop takes more load in larger batches, however busy it is.
-  double iteration_load() const { return iteration_load_; }
+  // Whether the iterations are short compared with the wait for workers. Such a loop takes more
+  // load in larger batches, however busy it is.
+  bool has_short_iterations() const { return has_short_iterations_; }
 
  private:
   int64_t max_interval_us_ = 0;
   int64_t interval_us_ = 0;
-  double iteration_load_ = 1;
+  bool has_short_iterations_ = false;
 
   int64_t window_start_time_us_ = 0;
   int64_t window_iteration_count_ = 0;

@@ -1,6 +1,7 @@
 // How a SessionGroup passes a session to another loop. A session migrates only between two
 // transactions, when it holds no lock and has no call in flight.
 
+#include <algorithm>
 #include <utility>
 
 #include "coordinator/execution/shard_client.h"
@@ -12,6 +13,8 @@ namespace {
 // A session stays on a loop for at least this many transactions. Logins, short connections and bulk
 // loads, which gain nothing from batching, thus stay spread over all loops.
 constexpr int kTransactionsPerMigrationCheck = 8;
+// At this utilization the LoopBalancer keeps two loops, and tries to reduce a higher count.
+constexpr double kMaxUtilizationWithShortIterations = 0.6;
 
 }  // namespace
 
@@ -29,8 +32,11 @@ void SessionGroup::ReportUtilization() {
   const int64_t now_us = loop().GetMonotonicTimeUs();
   if (now_us - report_time_us_ < LoopBalancer::kReportIntervalUs) return;
   report_time_us_ = now_us;
-  const double iteration_load = context_.shard_client().send_interval_policy().iteration_load();
-  server_.balancer.ReportUtilization(index_, loop().MeasureUtilization() * iteration_load, now_us);
+  double utilization = loop().MeasureUtilization();
+  if (context_.shard_client().send_interval_policy().has_short_iterations()) {
+    utilization = std::min(utilization, kMaxUtilizationWithShortIterations);
+  }
+  server_.balancer.ReportUtilization(index_, utilization, now_us);
 }
 
 void SessionGroup::MigrateClient(int32_t process_id) {

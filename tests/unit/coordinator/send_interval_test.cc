@@ -46,11 +46,11 @@ TEST_F(SendIntervalPolicyTest, TheFirstRequestAfterAPauseIsNotDelayed) {
 
 TEST_F(SendIntervalPolicyTest, ALoopIsLoadedOnlyIfItsIterationsDelayTheCalls) {
   RunClients(32, 1000, /*calls_per_iteration=*/4);
-  EXPECT_LT(policy_.iteration_load(), 0.5);
+  EXPECT_TRUE(policy_.has_short_iterations());
   RunClients(16, 200, /*calls_per_iteration=*/8);
-  EXPECT_EQ(policy_.iteration_load(), 1);
+  EXPECT_FALSE(policy_.has_short_iterations());
   RunClients(1000, 10'000, /*calls_per_iteration=*/100);
-  EXPECT_EQ(policy_.iteration_load(), 1);
+  EXPECT_FALSE(policy_.has_short_iterations());
 }
 
 }  // namespace
