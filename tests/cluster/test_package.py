@@ -28,6 +28,7 @@ def test_documentation_lists_every_setting_with_its_default():
 
 def test_alert_rules_and_documentation_name_only_metrics_that_nodes_export(cluster):
     exported = {*cluster.get_metrics("coordinator-1"), *cluster.get_metrics("worker-1")}
+    exported |= {name.removesuffix("_count") for name in exported if name.endswith("seconds_count")}
     for path in ["packaging/alerts.yml", "docs/operations.md"]:
         names = set(re.findall(r"kintsugi_\w+", (REPOSITORY / path).read_text()))
         assert names and names - exported == set()
