@@ -1,6 +1,13 @@
 """Latency and throughput of the parcel mix without faults."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 from system_run import WORKLOAD, Figures, Run, Scenarios
+from systems import Kintsugi, read_process_tree_cpu_seconds
+
+# Covers the load generator's start, and the opening of each shard.
+SETTLING_SECONDS = 8
 
 
 def measure_one_client(run: Run) -> Figures:
@@ -25,10 +32,27 @@ def measure_open_loop(run: Run) -> Figures:
     return {f"open loop, {label}": value for label, value in figures.items()}
 
 
+def measure_worker_cpu(run: Run) -> Figures:
+    """Separates the workers' CPU time from the coordinators'. Requires --rate."""
+    if not isinstance(run.system, Kintsugi) or run.rate is None:
+        return {}
+    pids = [node["pid"] for node in run.system.read_nodes() if node["role"] == "worker"]
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run.run_open_loop, "worker-cpu", "--no-verify-placements",
+                               f"--warmup={SETTLING_SECONDS}")
+        time.sleep(SETTLING_SECONDS)
+        start_cpu_seconds = sum(map(read_process_tree_cpu_seconds, pids))
+        time.sleep(run.seconds)
+        cpu_seconds = sum(map(read_process_tree_cpu_seconds, pids)) - start_cpu_seconds
+    operation_count = load.result()["throughput"] * run.seconds
+    return {"worker CPU per operation, us": cpu_seconds * 1e6 / operation_count}
+
+
 SCENARIOS: Scenarios = {
     "one-client": measure_one_client,
     "peak": lambda run: measure_peak(run, "peak"),
     "pipelined-peak": lambda run: measure_peak(run, "pipelined-peak", "--pipeline=4",
                                                "--connections=1024"),
     "open-loop": measure_open_loop,
+    "worker-cpu": measure_worker_cpu,
 }
