@@ -128,6 +128,8 @@ request beside successive sets of eight reports.
 | 1,000 requests/s | 56 / 99 |
 
 Three later runs gave 277 / 226 / 278 ms, against 3,266 / 3,246 / 3,229 for 0.3. In them 45 / 67 / 45 shards got a new epoch, and none did in 0.3.
+We took those for false failovers. The logs of one more cluster, at 315 and 866 ms, had no suspicion, but 613 handovers of leadership, some shards several times.
+So the leader balancer probably oscillates under overload, which may add to the delay. That was not tested.
 With 24 shards on seven cores, the pauses gave 84 / 88 / 87 ms against 159 / 88 / 102 for a slightly older build. Their cost to reports
 was not measured, so they are not kept.
 
