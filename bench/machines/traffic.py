@@ -53,7 +53,7 @@ def summarize_usage(machine: Machine, rates: dict[str, Counters]) -> Report:
               "workers": [host for host in machine.worker_hosts
                           if host in rates and rates[host]["node_cores"] > 0]}
     return {name: summarize_rates([rates[host] for host in set(hosts) & set(rates)])
-            for name, hosts in groups.items()}
+            for name, hosts in groups.items() if hosts}
 
 
 def describe_repairs(machine: Machine, start_time: float) -> Report:
