@@ -1,5 +1,6 @@
 #include "io/real_time.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -41,12 +42,13 @@ bool SetRealTimePriority(int priority) {
   return sched_setscheduler(0, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
-void ClaimRequestPathPriority() {
+void ClaimRequestPathPriority(std::string_view role) {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0 || CPU_COUNT(&cores) < 2) return;
   // An abstract name is a lock that needs no file. The socket never listens.
   static const FileDescriptor kLock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_un address = {AF_UNIX, "\0kintsugi-real-time"};
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "kintsugi-real-time-{}", role);
   has_claimed_priority =
       bind(kLock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }

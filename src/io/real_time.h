@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "io/event_loop.h"
 
 // Real-time scheduling for the threads that every request waits for. Without it the kernel lets
@@ -15,8 +17,8 @@ inline constexpr int kProbePriority = 2;
 bool SetRealTimePriority(int priority);
 
 // Makes MayPrioritizeRequestPath() true, unless this process has one core or another process of the
-// machine has called it. Real-time event loops thus never take all cores.
-void ClaimRequestPathPriority();
+// machine has called it with that `role`. Busy real-time event loops thus never take all cores.
+void ClaimRequestPathPriority(std::string_view role);
 bool MayPrioritizeRequestPath();
 
 // Gives the calling thread, which runs `loop`, kRequestPathPriority while it leaves its core some

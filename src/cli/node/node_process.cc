@@ -104,9 +104,12 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
     if (index == 0 && config.role != NodeRole::kWorker) loop_options.busy_poll_us = 0;
     ASSIGN_OR_RETURN(loops[index], SystemEventLoop::Create(loop_options));
   }
+  // The nodes of a cluster on loopback addresses share their machine with each other and with
+  // clients.
+  if (!config.listen_address.starts_with("127.")) {
+    ClaimRequestPathPriority(config.role == NodeRole::kWorker ? "worker" : "coordinator");
+  }
   if (config.role == NodeRole::kWorker) {
-    // A cluster on loopback addresses shares its machine with its coordinators and clients.
-    if (!config.listen_address.starts_with("127.")) ClaimRequestPathPriority();
     // The copy loop has its own background threads, because they inherit its low priority.
     ASSIGN_OR_RETURN(loops.emplace_back(), SystemEventLoop::Create({.metrics = options.metrics}));
   }
@@ -132,7 +135,8 @@ void StartProbeThread(SystemEventLoop& loop) {
       const char* other_name = is_worker ? "copy-loop" : "sql-loop";
       pthread_setname_np(pthread_self(), i == 0 ? "main-loop" : other_name);
       if (is_worker) i == 0 ? storage::ReservePrefaultedPagesForThread() : LowerThreadPriority();
-      if (is_worker && i == 0) PrioritizeLoopThread(loop);
+      // A failover waits for several rounds of a coordinator's main loop.
+      if (i == 0) PrioritizeLoopThread(loop);
       InstallSignalStack();
       loop.Run();
     }).detach();
