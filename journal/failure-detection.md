@@ -171,6 +171,23 @@ The first column is a single run on the same machines. Disruption is in seconds.
 - In one run the worker without CPU time was cleared for half a second. Its repairs were cancelled in its favour, and 27 shards were still degraded after 7 s. A repair now
   leaves a target that stays suspected for 2 s.
 
+## Priority for the coordinator's main loop
+
+In the run that cost 0.176 s, the election took 13 ms, but its first commit 20 ms, the workers' registration 40 ms and the failovers 58 ms. The two
+surviving coordinators were nearly saturated. Their main loop and log syncs now get the real-time priority that workers use.
+Five alternating runs of `faults,names=silent-rack-and-primary` at 27,300 operations/s:
+
+| | disruption, s | slowest request, ms |
+|---|---|---|
+| 7dc68e5 | 0.021 / 0.019 / 0.025 / 0.011 / **0.086** | 161 to 229 |
+| with the priority | 0.038 / 0.012 / 0.018 / 0.013 / 0.021 | 165 to 203 |
+
+The medians differ by less than the noise, so five runs do not show that the outliers are gone. Most of the gain since 57c085c came from other changes to the request path.
+
+The workers' own real-time priority hides a lack of CPU time from the detector, which watches only their main loop. Beside 32 busy processes the disruption was
+0.050 / 0.035 / 0.016 s in 7 s. But in the first of these runs the worker was suspected four times, for at most 330 ms each, and it kept getting its placements back. The other two ended with
+degraded shards. Measuring a thread of normal priority might settle it; that was not tried.
+
 ## Cost, again
 
 On a slower 8-core VM, heartbeats took 2.19% of a core. The profile was flat and two thirds kernel: each wake-up finds cold caches. So

@@ -91,6 +91,36 @@ the workers ended within one placement and two leaderships of each other.
 These runs show no difference from 0.3. The data fits in memory, so they cannot show what the replay before a handover and
 the bound on promotions are for. That needs a quiet machine, 65% load and cold caches.
 
+### At 65% load
+
+`compare.py --parcels 500000 resume-rack-10s resume-rack-120s rolling-restart` on a quiet 8-core VM, with all nine nodes on four cores, alternating. No request failed, no
+healthy run had a slow request, and the workers ended within one placement and two leaderships of each other. The third round and the 10-minute absence were cut for lack of machine time.
+
+| | 217e98d | 0.3 |
+|---|---|---|
+| offered, thousand operations/s | 10.1 to 13.5 | 13.5 to 18.7 |
+| return after 10 s: requests over 100 ms | 30 / 8,537 / 6 | 0 / 0 |
+| time until balanced, s | 34 / 13 / 14 | 2.5 / 2.1 |
+| after 2 minutes: requests over 100 ms | 0 / 15 | 10,744 / 0 |
+| time until balanced, s | 16 / 19 | 8.7 / 7.3 |
+| rolling restart: requests over 100 ms | 117,614 / 136,868 | 302,809 / 191,090 |
+| duration, s | 67 / 80 | 38 / 39 |
+
+The goal of no added slow request is missed. At "65%" the nodes already used 3.3 of the four cores, because batches shrink with the load. A restarted worker
+replays its log since the last checkpoint and faults its cache in, which took about 1.3 cores in a profile, and here it takes them from the other nodes. A checkpoint
+before a graceful stop would shorten that. `faults,names=rolling-restart+returning-rack-10s` measures the same on separate machines, but has no result yet.
+
+### Interrupted copies, drains and voters
+
+| `compare.py` scenario | now | 0.3 |
+|---|---|---|
+| `copy-kill-primary`: bytes sent, % of the images | 100 / 100 / 100 | 187 / 174 / 182 |
+| `copy-reset-connections` | 100 / 100 / 100 | 118 / 115 / 115 |
+| `drain`, s | 1.2 / 1.4 / 1.2 | 3 or 4 placements left after 24 |
+| `second-coordinator-fault`: from the kill to a write, with a pause of 1 s before the restart | 1.15 / 1.11 / 1.14 s | no service |
+
+The first version of `copy-kill-primary` deactivated a placement instead of killing its worker, and 0.3 seemed to win with 58%. Its new primary had simply let the old placement rejoin.
+
 ## A bug on the way
 
 A failed first connection destroyed the sender's channel while the main loop's `SendOpen` was still queued, and the worker
