@@ -106,17 +106,18 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
             psycopg.connect(postgres_url, autocommit=True, prepare_threshold=None) as postgres:
         kintsugi.execute("SET statement_timeout = '20s'")
         postgres.execute(POSTGRES_DISTRIBUTION_FUNCTIONS)
-        for _ in range(600):
-            statements = remove_failing_statements(
-                postgres, ["BEGIN", *generate_transaction(generator)])
+        for _ in range(900):
+            statements = ["BEGIN", *generate_transaction(generator)]
+            if "SAVEPOINT s" in statements:
+                statements = remove_failing_statements(postgres, statements)
             statements, expected = run_until_failure(postgres, statements)
             # PostgreSQL alters no table that has deferred checks, and it also indexes the rows
-            # that the transaction has removed.
+            # that the transaction has removed. The preceding statements are still compared.
             has_dead_rows = any(text.startswith(("UPDATE", "DELETE")) for text in statements)
             if expected == "55006" or (expected == "22012" and has_dead_rows
                                        and statements[-1].startswith("CREATE INDEX")):
                 postgres.execute("ROLLBACK")
-                continue
+                statements, expected = run_until_failure(postgres, statements[:-1])
             expected = expected or get_sqlstate(postgres, "SET CONSTRAINTS ALL IMMEDIATE")
             ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"])
             if actual is not None:
