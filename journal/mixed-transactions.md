@@ -60,6 +60,11 @@ The key lock covers a co-located parent and its children, and a removed referenc
 - The lock set missed reference tables that cascade into a neighbour of a staged table. Such a cascade could pass a foreign key whose drop was then
   rolled back. Found by review.
 - A second `USING` clause in one statement read the first one's result, where PostgreSQL gives both the old row. PostgreSQL's `alter_table.sql` showed it.
+- `SET CONSTRAINTS` stored its modes by constraint id, so a copy lost them. So did a replay of the edits after another session's
+  schema change, which shifts new ids. Both now pass a map from old to new ids.
+- Only `CREATE` and `RESTART` gave a sequence a private counter, and only at its first use. `setval` therefore checked the old bounds
+  and survived a rollback, `ROLLBACK TO` repeated values, and `START` moved a new sequence's counter. A range that excluded the current
+  value was accepted. Each statement that alters a sequence now starts a counter, as PostgreSQL starts a new file.
 - Rails needed no transaction feature beyond the others', but the type `regprocedure` to connect, and `::type` after a string default to read it.
 
 ## Checks

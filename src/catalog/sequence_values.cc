@@ -20,4 +20,23 @@ Status CheckAssignedValue(const Sequence& sequence, int64_t value) {
                    sequence.name(), sequence.minimum(), sequence.maximum());
 }
 
+Status CheckWithinBounds(const Sequence& sequence, std::string_view name, int64_t value) {
+  if (value < sequence.minimum()) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "{} value ({}) cannot be less than MINVALUE ({})", name, value,
+                     sequence.minimum());
+  }
+  if (value > sequence.maximum()) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "{} value ({}) cannot be greater than MAXVALUE ({})", name, value,
+                     sequence.maximum());
+  }
+  return {};
+}
+
+bool HaveSameValues(const Sequence& left, const Sequence& right) {
+  return left.increment() == right.increment() && left.minimum() == right.minimum() &&
+         left.maximum() == right.maximum() && left.is_cyclic() == right.is_cyclic();
+}
+
 }  // namespace kintsugi::catalog

@@ -37,6 +37,14 @@ TRANSACTIONS = [
     "INSERT INTO children VALUES (1); SAVEPOINT s; INSERT INTO children VALUES (26); ROLLBACK TO s",
     "SET CONSTRAINTS missing DEFERRED",
     "SET CONSTRAINTS parents_pkey DEFERRED",
+    # These copy a table, which gives its foreign keys new ids.
+    "SET CONSTRAINTS late IMMEDIATE; ALTER TABLE children ALTER note TYPE int USING length(note); "
+    "INSERT INTO children VALUES (40)",
+    "SET CONSTRAINTS early DEFERRED; SAVEPOINT s; ALTER TABLE pets ADD PRIMARY KEY (id); "
+    "INSERT INTO pets VALUES (41); ROLLBACK TO s; INSERT INTO pets VALUES (42); "
+    "INSERT INTO parents VALUES (42)",
+    "SET CONSTRAINTS early DEFERRED; ALTER TABLE pets ADD PRIMARY KEY (id); "
+    "INSERT INTO pets VALUES (43)",
     "ALTER TABLE pets ALTER CONSTRAINT early INITIALLY DEFERRED; INSERT INTO pets VALUES (27); "
     "INSERT INTO parents VALUES (27)",
     "CREATE TABLE t (id int REFERENCES parents NOT DEFERRABLE INITIALLY DEFERRED)",
@@ -75,3 +83,15 @@ def test_the_check_sees_concurrent_changes_of_a_reference_table(module_cluster):
         assert (get_sqlstate(first, "COMMIT"), deletion.result()) in [(None, "23503"),
                                                                       ("40001", None)]
         assert first.execute("SELECT id FROM children EXCEPT TABLE parents").fetchall() == []
+
+
+def test_modes_and_counters_follow_ids_that_another_session_shifts(module_cluster):
+    drop_all_objects(module_cluster)
+    with module_cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE nodes (id serial PRIMARY KEY, parent int "
+                           "CONSTRAINT up REFERENCES nodes DEFERRABLE); "
+                           "SET CONSTRAINTS up DEFERRED")
+        module_cluster.query("CREATE TABLE other (id int)")
+        connection.execute("INSERT INTO nodes (parent) VALUES (2); "
+                           "INSERT INTO nodes (parent) VALUES (1); COMMIT")
+        assert connection.execute("TABLE nodes ORDER BY id").fetchall() == [(1, 2), (2, 1)]

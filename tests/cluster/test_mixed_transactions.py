@@ -193,6 +193,33 @@ def test_a_failed_transaction_leaves_nothing(connection, statements, expected):
     assert get_sqlstate(connection, "SELECT * FROM t") == "42P01"
 
 
+def test_altered_sequences_match_postgresql(empty_cluster, postgres_url):
+    script = """
+        CREATE SEQUENCE s AS int; NEXT; NEXT; NEXT;
+        BEGIN; ALTER SEQUENCE s AS bigint; SELECT setval('s', 3e9::bigint); NEXT; ROLLBACK; NEXT;
+        BEGIN; ALTER SEQUENCE s MAXVALUE 10; SELECT setval('s', 11); COMMIT; NEXT;
+        BEGIN; ALTER SEQUENCE s START 2; SELECT setval('s', 1); ROLLBACK; NEXT;
+        ALTER SEQUENCE s MINVALUE 100 START 100; ALTER SEQUENCE s MAXVALUE 2; NEXT;
+        BEGIN; ALTER SEQUENCE s AS bigint; SELECT setval('s', 3e9::bigint); NEXT; COMMIT; NEXT;
+        BEGIN; ALTER SEQUENCE s RESTART; SAVEPOINT p; NEXT; ROLLBACK TO p; NEXT;
+        ALTER SEQUENCE s INCREMENT 10; NEXT; ROLLBACK TO p; NEXT; COMMIT; NEXT;
+        BEGIN; DROP SEQUENCE s; CREATE SEQUENCE s; ALTER SEQUENCE s START 50; COMMIT; NEXT;
+        BEGIN; DROP SEQUENCE s; CREATE SEQUENCE s; SAVEPOINT p; NEXT; ROLLBACK TO p; COMMIT; NEXT;
+    """
+    compare_script(empty_cluster, postgres_url,
+                   script.replace("; ", ";\n").replace("NEXT", "SELECT nextval('s')"))
+
+
+@pytest.mark.parametrize("value, sqlstate, next_value", [(1, "40001", 3), (100, None, 101)])
+def test_a_private_setval_repeats_no_concurrent_value(empty_cluster, connection, value, sqlstate,
+                                                      next_value):
+    connection.execute("CREATE SEQUENCE s AS int")
+    connection.execute(f"BEGIN; ALTER SEQUENCE s AS bigint; SELECT setval('s', {value})")
+    empty_cluster.query("SELECT nextval('s'), nextval('s')")
+    assert get_sqlstate(connection, "COMMIT") == sqlstate
+    assert connection.execute("SELECT nextval('s')").fetchall() == [(next_value,)]
+
+
 def test_a_new_index_is_not_computed_for_rows_that_it_has_changed(connection):
     connection.execute("DELETE FROM items WHERE size = 1; CREATE INDEX ON items ((8 / (size - 1)))")
     assert get_sqlstate(connection, "UPDATE items SET size = 1") == "22012"

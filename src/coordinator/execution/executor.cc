@@ -327,7 +327,7 @@ Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t v
                                         bool is_called) {
   SessionState& session = implementation_->session;
   Task<Status> assignment =
-      session.schema_transaction.IsPrivateSequence(sequence_id)
+      session.schema_transaction.HasSequenceCounter(sequence_id)
           ? session.schema_transaction.SetSequenceValue(sequence_id, value, is_called)
           : session.context.metadata().SetSequenceValue(sequence_id, value, is_called);
   CO_RETURN_IF_ERROR(co_await assignment);

@@ -74,6 +74,18 @@ Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {
   co_return rows.status();
 }
 
+void TransactionShards::RenumberConstraintModes(const ObjectIdMap& new_ids) {
+  if (session_.constraint_modes == nullptr) return;
+  auto modes = std::make_shared<rpc::TransactionState>(*session_.constraint_modes);
+  for (auto* ids :
+       {modes->mutable_deferred_constraint_ids(), modes->mutable_immediate_constraint_ids()}) {
+    for (catalog::ObjectId& id : *ids) {
+      if (new_ids.contains(id)) id = new_ids.at(id);
+    }
+  }
+  session_.constraint_modes = std::move(modes);
+}
+
 bool TransactionShards::IsStatementRunning() const { return session_.statement.is_running(); }
 
 void TransactionShards::SetBusy(bool is_busy) {

@@ -24,6 +24,7 @@ class TransactionShards final : public SessionShards {
   Task<Result<std::string>> WriteInTransaction(ShardId shard_id, rpc::Statement statement,
                                                std::optional<uint64_t> key_hash) override;
   Task<Status> MigrateParticipant(ShardId shard_id) override;
+  void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
   bool IsStatementRunning() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;

@@ -18,8 +18,19 @@ Result<std::vector<int64_t>> PrivateSequence::DrawValues(const catalog::Sequence
 Status PrivateSequence::SetValue(const catalog::Sequence& sequence, int64_t value,
                                  bool is_value_called) {
   RETURN_IF_ERROR(catalog::CheckAssignedValue(sequence, value));
-  *this = {value, is_value_called};
+  last_value = assigned_value = value;
+  is_called = is_value_called;
   return {};
+}
+
+Status PrivateSequence::CheckConcurrentDraws(const catalog::Sequence& sequence,
+                                             const metadata::SequenceCounter& published) const {
+  const bool is_rewound = sequence.increment() > 0 ? assigned_value <= published.last_value
+                                                   : assigned_value >= published.last_value;
+  if (!is_rewound || copied_value.value_or(published.last_value) == published.last_value) return {};
+  return MakeError(sqlstate::kSerializationFailure,
+                   "could not serialize setval of sequence \"{}\" due to a concurrent nextval",
+                   sequence.name());
 }
 
 }  // namespace kintsugi::coordinator

@@ -306,7 +306,14 @@ class SchemaCommit {
     *commit.mutable_row_migration() = SerializeMigrationOptions(MakeMigrationOptions());
     std::map<catalog::ObjectId, PrivateSequence> counters;
     for (const auto& [id, value] : draft_.sequence_restarts) counters[id] = {value};
-    for (const auto& [id, counter] : request_.sequences) counters[id] = *counter;
+    for (const auto& [id, counter] : request_.sequences) {
+      const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
+      if (counter->used_id == 0 || sequence == nullptr) continue;
+      if (const auto* published = service_.metadata().snapshot()->sequences.Find(id)) {
+        RETURN_IF_ERROR(counter->CheckConcurrentDraws(*sequence, *published));
+      }
+      counters[id] = *counter;
+    }
     for (const auto& [id, counter] : counters) {
       catalog::PendingCommit::SequenceValue& value = *commit.add_sequence_values();
       value.set_sequence_id(id);

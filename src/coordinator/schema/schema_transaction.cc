@@ -22,6 +22,20 @@ Status MakeLostLockError() {
                    kIdleLockTimeoutUs / kMicrosecondsPerSecond);
 }
 
+// Maps the ids that the same edits drew in two runs, where they differ.
+ObjectIdMap MapShiftedIds(std::span<const AllocatedIds> old_ids,
+                          std::span<const AllocatedIds> new_ids) {
+  ObjectIdMap result;
+  for (size_t i = 0; i < new_ids.size(); ++i) {
+    if (old_ids[i].previous_object_id == new_ids[i].previous_object_id) continue;
+    for (size_t offset = 1; offset <= old_ids[i].object_count; ++offset) {
+      result[old_ids[i].previous_object_id + offset] =
+          offset <= new_ids[i].object_count ? new_ids[i].previous_object_id + offset : 0;
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 SchemaTransaction::Implementation::Call::Call(Implementation& implementation)
@@ -63,7 +77,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
     result.command_tag = sql::GetDdlCommandTag(*edit.statement->node);
     if (edit.statement->node->has_vacuum_stmt()) co_return result;
   }
-  for (const auto& entry : edited.draft.sequence_restarts) state.sequences.erase(entry.first);
+  CO_RETURN_IF_ERROR(StartCounters(edited.draft, &state.sequences));
   edited.draft.sequence_restarts.merge(earlier_restarts);
   edited.edits.push_back(std::move(edit));
   edited.statement_context = context.statement;
@@ -85,25 +99,6 @@ void SchemaTransaction::Implementation::RollBackTo(Savepoint savepoint) {
       sql::ddl::ReserveColumnIds(table_id, column_id, &draft->catalog);
     }
   });
-}
-
-Task<Result<PrivateSequence*>> SchemaTransaction::Implementation::UseSequence(
-    catalog::ObjectId sequence_id) {
-  if (const auto found = GetState().sequences.find(sequence_id);
-      found != GetState().sequences.end()) {
-    co_return found->second.get();
-  }
-  const Call call(*this);
-  State state = GetState();
-  const auto& restarts = state.edited_catalog->draft.sequence_restarts;
-  const auto counter = state.sequences[sequence_id] = std::make_shared<PrivateSequence>();
-  counter->last_value = restarts.contains(sequence_id)
-                            ? restarts.at(sequence_id)
-                            : GetCatalog()->FindSequence(sequence_id)->start();
-  SetState(std::move(state));
-  // The session's currval outlasts a rollback, so no other sequence may get this id.
-  CO_RETURN_IF_ERROR(co_await PinIds());
-  co_return counter.get();
 }
 
 bool SchemaTransaction::Implementation::CommitsShards() const {
@@ -235,35 +230,32 @@ Status SchemaTransaction::Implementation::Rebase() {
   edited.edits = previous.edits;
   edited.statement_context = previous.statement_context;
   ASSIGN_OR_RETURN(edited.allocated_ids, ReplayEdits(edited.edits, &edited.draft));
-  if (UsesShiftedIds(edited.allocated_ids)) return MakeConcurrentSchemaChangeError();
+  const ObjectIdMap new_ids = MapShiftedIds(previous.allocated_ids, edited.allocated_ids);
+  if (UsesShiftedIds(new_ids)) return MakeConcurrentSchemaChangeError();
   State state = GetState();
+  for (const auto& [id, counter] : std::exchange(state.sequences, {})) {
+    const catalog::ObjectId new_id = new_ids.contains(id) ? new_ids.at(id) : id;
+    if (counter->used_id != 0 && counter->used_id != new_id) {
+      return MakeConcurrentSchemaChangeError();
+    }
+    state.sequences[new_id] = counter;
+  }
   state.edited_catalog = Seal(std::move(edited));
   SetState(std::move(state));
+  owner_.shards_->RenumberConstraintModes(new_ids);
   return {};
 }
 
-bool SchemaTransaction::Implementation::UsesShiftedIds(
-    const std::vector<AllocatedIds>& new_ids) const {
-  const State& state = GetState();
-  for (size_t i = 0; i < new_ids.size(); ++i) {
-    const AllocatedIds& old_ids = state.edited_catalog->allocated_ids.at(i);
-    if (old_ids.previous_object_id == new_ids[i].previous_object_id) continue;
-    const auto is_shifted = [&](catalog::ObjectId id) {
-      return id > old_ids.previous_object_id &&
-             id - old_ids.previous_object_id <= old_ids.object_count;
-    };
-    const auto has_shifted_check = [&](const ReferenceEffect& effect) {
-      return std::ranges::any_of(effect.deferred_checks, is_shifted,
-                                 &rpc::DeferredCheck::constraint_id);
-    };
-    if (std::ranges::any_of(state.written_table_ids, is_shifted) ||
-        std::ranges::any_of(GetEffects(), has_shifted_check) ||
-        std::ranges::any_of(state.sequences, is_shifted, &PrivateSequences::value_type::first) ||
-        HasRemoval(0, [&](const auto& removal) { return is_shifted(removal.constraint_id); })) {
-      return true;
-    }
-  }
-  return false;
+bool SchemaTransaction::Implementation::UsesShiftedIds(const ObjectIdMap& new_ids) const {
+  if (new_ids.empty()) return false;
+  const auto is_shifted = [&](catalog::ObjectId id) { return new_ids.contains(id); };
+  const auto has_shifted_check = [&](const ReferenceEffect& effect) {
+    return std::ranges::any_of(effect.deferred_checks, is_shifted,
+                               &rpc::DeferredCheck::constraint_id);
+  };
+  return std::ranges::any_of(GetState().written_table_ids, is_shifted) ||
+         std::ranges::any_of(GetEffects(), has_shifted_check) ||
+         HasRemoval(0, [&](const auto& removal) { return is_shifted(removal.constraint_id); });
 }
 
 SchemaTransaction::SchemaTransaction(SchemaService& service) : service_(service) {}
@@ -335,30 +327,6 @@ void SchemaTransaction::AttachReferenceChange(rpc::Statement& statement) const {
   if (!is_active() || state_->effect_count == 0) return;
   statement.mutable_transaction_state()->set_reference_change(
       MergeEffects(implementation_->GetEffects()));
-}
-
-bool SchemaTransaction::IsPrivateSequence(catalog::ObjectId sequence_id) const {
-  if (!is_active() || state_->edited_catalog == nullptr) return false;
-  const EditedCatalog& edited = *state_->edited_catalog;
-  return edited.result->FindSequence(sequence_id) != nullptr &&
-         (edited.base->FindSequence(sequence_id) == nullptr ||
-          edited.draft.sequence_restarts.contains(sequence_id));
-}
-
-Task<Result<std::vector<int64_t>>> SchemaTransaction::DrawSequenceValues(
-    catalog::ObjectId sequence_id, uint64_t value_count) {
-  const catalog::CatalogPtr catalog = GetPrivateCatalog();
-  CO_ASSIGN_OR_RETURN(PrivateSequence * counter,
-                      co_await implementation_->UseSequence(sequence_id));
-  co_return counter->DrawValues(*catalog->FindSequence(sequence_id), value_count);
-}
-
-Task<Status> SchemaTransaction::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
-                                                 bool is_called) {
-  const catalog::CatalogPtr catalog = GetPrivateCatalog();
-  CO_ASSIGN_OR_RETURN(PrivateSequence * counter,
-                      co_await implementation_->UseSequence(sequence_id));
-  co_return counter->SetValue(*catalog->FindSequence(sequence_id), value, is_called);
 }
 
 Task<Status> SchemaTransaction::CheckConstraints(

@@ -100,7 +100,9 @@ class SchemaTransaction {
   // Adds those rows, if there are any.
   void AttachReferenceChange(rpc::Statement& statement) const;
 
-  // Whether the transaction has created or restarted the sequence, and so keeps its counter.
+  // Whether the transaction has created or altered the sequence, so that setval is private.
+  bool HasSequenceCounter(catalog::ObjectId sequence_id) const;
+  // Whether CREATE, RESTART or setval has assigned that counter, so that nextval is private too.
   bool IsPrivateSequence(catalog::ObjectId sequence_id) const;
   Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
                                                         uint64_t value_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/sequence_values.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
 #include "sql/ddl/staged_tables.h"
 
@@ -26,11 +27,6 @@ std::set<TableId> ListWrittenTables(const sql::Plan& plan, bool on_shards) {
     if (step.IsWrite() && step.RunsOnShards() == on_shards) table_ids.insert(step.written_table_id);
   }
   return table_ids;
-}
-
-bool HaveSameValues(const catalog::Sequence& left, const catalog::Sequence& right) {
-  return left.increment() == right.increment() && left.minimum() == right.minimum() &&
-         left.maximum() == right.maximum() && left.is_cyclic() == right.is_cyclic();
 }
 
 bool HasUniquenessTrigger(const catalog::Catalog& catalog, TableId table_id) {
@@ -121,8 +117,8 @@ Status SchemaTransaction::Implementation::CheckPlan(const sql::Plan& plan) const
   for (const sql::Step& step : plan.steps) {
     if (step.route == sql::Route::kNextSequenceValue &&
         !owner_.IsPrivateSequence(step.sequence_id) &&
-        !HaveSameValues(*published_catalog.FindSequence(step.sequence_id),
-                        *GetCatalog()->FindSequence(step.sequence_id))) {
+        !catalog::HaveSameValues(*published_catalog.FindSequence(step.sequence_id),
+                                 *GetCatalog()->FindSequence(step.sequence_id))) {
       return sql::MakeUnsupportedError(
           "using a sequence in the transaction that changes its range or increment without "
           "RESTART");

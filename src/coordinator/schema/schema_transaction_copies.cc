@@ -77,6 +77,20 @@ Task<Result<std::string>> ConvertReferenceRows(EventLoop& loop, const catalog::T
   co_return std::move(*rows);
 }
 
+// Requires catalogs that differ only in ids.
+ObjectIdMap MapConstraintIds(const catalog::Catalog& old_catalog,
+                             const catalog::Catalog& new_catalog) {
+  ObjectIdMap new_ids;
+  for (const catalog::Table& table : old_catalog.data().tables()) {
+    const auto& constraints = new_catalog.FindTable(table.name())->constraints();
+    for (const catalog::Constraint& constraint : table.constraints()) {
+      new_ids[constraint.id()] =
+          std::ranges::find(constraints, constraint.name(), &catalog::Constraint::name)->id();
+    }
+  }
+  return new_ids;
+}
+
 }  // namespace
 
 bool SchemaTransaction::Implementation::NeedsCopy(TableId table_id,
@@ -154,6 +168,7 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
         ddl::RenderRaise(ddl::MakeUnusableTableError(table, edited->draft).error());
   }
   AdjustDraft(std::bind_front(ddl::RenumberTable, table_id));
+  owner_.shards_->RenumberConstraintModes(MapConstraintIds(*edited->result, *GetCatalog()));
   if (is_truncated) co_return Status();
   CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::Table target = ddl::MakeCopyTarget(*GetCatalog()->FindTable(table.name()));

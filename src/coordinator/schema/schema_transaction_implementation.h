@@ -36,7 +36,6 @@ class SchemaTransaction::Implementation {
   // schema_transaction.cc.
   Task<Result<DdlResult>> ApplyEdit(SchemaEdit edit, DdlContext context);
   void RollBackTo(Savepoint savepoint);
-  Task<Result<PrivateSequence*>> UseSequence(catalog::ObjectId sequence_id);
   bool CommitsShards() const;
   Task<Status> Commit();
 
@@ -50,6 +49,9 @@ class SchemaTransaction::Implementation {
   bool ReadsPrivateReferences(const sql::Step& step) const;
   std::span<const ReferenceEffect> GetEffects() const;
   Task<Status> CheckConstraints(ConstraintFilter is_checked);
+
+  // schema_transaction_sequences.cc.
+  Task<Result<PrivateSequence*>> UseSequence(catalog::ObjectId sequence_id);
 
   Interruption interruption;
 
@@ -72,8 +74,8 @@ class SchemaTransaction::Implementation {
   // Moves the private state onto the published one, as READ COMMITTED requires. Fails if the
   // transaction has lost its locks.
   Status Rebase();
-  // Whether rows or counters name an object whose id differs in a replay that drew `new_ids`.
-  bool UsesShiftedIds(const std::vector<AllocatedIds>& new_ids) const;
+  // Whether reference writes name an object that is a key of `new_ids`.
+  bool UsesShiftedIds(const ObjectIdMap& new_ids) const;
   Task<Status> BeginStage();
 
   // schema_transaction_admission.cc.
@@ -121,6 +123,10 @@ class SchemaTransaction::Implementation {
   Task<Status> RunRemovals(size_t first_index, RemovalFilter filter);
   Task<Status> RunRemoval(KeyRemoval removal, size_t effect_count);
   Task<Status> RunWorkspaceChecks(ConstraintFilter is_checked);
+
+  // schema_transaction_sequences.cc.
+  // `draft` is one edit ahead of GetCatalog(), and has only that edit's restarts.
+  Status StartCounters(const sql::ddl::Draft& draft, PrivateSequences* counters) const;
 
   SchemaTransaction& owner_;
   SchemaService& service_;

@@ -1,14 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "coordinator/schema/shard_runner.h"
 
 namespace kintsugi::coordinator {
+
+// From old to new ids.
+using ObjectIdMap = std::map<catalog::ObjectId, catalog::ObjectId>;
 
 // One session's transaction on shards, as its schema transaction uses it. On a participant, Read
 // and Write run inside that transaction.
@@ -21,6 +26,8 @@ class SessionShards : public ShardRunner {
                                                        std::optional<uint64_t> key_hash) = 0;
   // Makes a participant migrate to the current schema version, and adapt the transaction's writes.
   virtual Task<Status> MigrateParticipant(ShardId shard_id) = 0;
+  // Moves the modes of SET CONSTRAINTS to the constraints' new ids.
+  virtual void RenumberConstraintModes(const ObjectIdMap& new_ids) = 0;
   virtual bool IsStatementRunning() const = 0;
   // See ShardTransaction::SetBusy.
   virtual void SetBusy(bool is_busy) = 0;

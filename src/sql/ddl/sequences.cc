@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "catalog/sequence_values.h"
 #include "sql/ddl/edits.h"
 
 namespace kintsugi::sql::ddl {
@@ -49,20 +50,6 @@ Result<int64_t> GetIntegerOption(const Options& options, const std::string& name
                      "invalid input syntax for type bigint: \"{}\"", text);
   }
   return value;
-}
-
-Status CheckWithinBounds(const catalog::Sequence& sequence, std::string_view name, int64_t value) {
-  if (value < sequence.minimum()) {
-    return MakeError(sqlstate::kInvalidParameterValue,
-                     "{} value ({}) cannot be less than MINVALUE ({})", name, value,
-                     sequence.minimum());
-  }
-  if (value > sequence.maximum()) {
-    return MakeError(sqlstate::kInvalidParameterValue,
-                     "{} value ({}) cannot be greater than MAXVALUE ({})", name, value,
-                     sequence.maximum());
-  }
-  return {};
 }
 
 Status ApplyBounds(const Options& options, bool is_new, catalog::Sequence* sequence) {
@@ -143,11 +130,11 @@ Status ApplyOptions(Editor& editor, const Options& options, bool is_new,
   const int64_t default_start = increment > 0 ? sequence->minimum() : sequence->maximum();
   ASSIGN_OR_RETURN(const int64_t start,
                    GetIntegerOption(options, "start", is_new ? default_start : sequence->start()));
-  RETURN_IF_ERROR(CheckWithinBounds(*sequence, "START", start));
+  RETURN_IF_ERROR(catalog::CheckWithinBounds(*sequence, "START", start));
   sequence->set_start(start);
-  if (options.contains("restart")) {
+  if (is_new || options.contains("restart")) {
     ASSIGN_OR_RETURN(const int64_t next_value, GetIntegerOption(options, "restart", start, start));
-    RETURN_IF_ERROR(CheckWithinBounds(*sequence, "RESTART", next_value));
+    RETURN_IF_ERROR(catalog::CheckWithinBounds(*sequence, "RESTART", next_value));
     editor.draft().sequence_restarts[sequence->id()] = next_value;
   }
 
