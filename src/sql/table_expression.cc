@@ -102,6 +102,15 @@ Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name) {
   return types::ResolveTypeName(names.back(), modifiers, !type_name.array_bounds().empty());
 }
 
+Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name,
+                                    const catalog::Catalog* catalog) {
+  Result<types::Type> type = ResolveTypeName(type_name);
+  if (type.ok() || catalog == nullptr) return type;
+  const std::string name = GetNames(type_name.names()).back();
+  if (catalog->FindTable(name) == nullptr && catalog->FindView(name) == nullptr) return type;
+  return MakeRowTypeError(name);
+}
+
 Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
                                                const TableExpressionOptions& options) {
   TableExpression result;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "common/status.h"
 #include "sql/parser.h"
 #include "types/context.h"
@@ -16,6 +17,9 @@
 namespace kintsugi::sql {
 
 Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name);
+// Also refuses the row types of the tables and views in `catalog`, which may be null.
+Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name,
+                                    const catalog::Catalog* catalog);
 
 struct ExpressionColumn {
   uint32_t id = 0;

@@ -137,3 +137,16 @@ def test_a_sequence_that_a_default_names_as_text_keeps_its_name(kintsugi):
     assert kintsugi.execute("INSERT INTO crates DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
     for statement in ["DROP SEQUENCE labels", "ALTER SEQUENCE labels RENAME TO tags"]:
         assert get_outcome(kintsugi, statement)[0] == REFUSED
+
+
+def test_row_types_and_a_sequences_log_count_are_refused(kintsugi):
+    kintsugi.execute("CREATE SEQUENCE counter")
+    kintsugi.execute("CREATE VIEW depot_ids AS SELECT id FROM depots")
+    assert kintsugi.execute("SELECT last_value, is_called FROM counter").fetchall() == [(1, False)]
+    for statement in ["SELECT log_cnt FROM counter", "TABLE counter",
+                      "SELECT c.b FROM counter c (a, b) JOIN depots ON true",
+                      "SELECT NULL::depots", "PREPARE p (depots) AS SELECT 1",
+                      "SELECT 'public.depots[]'::regtype", "SELECT to_regtype('depot_ids')",
+                      "ALTER TABLE depots ADD CHECK (NULL::depots IS NULL)",
+                      "CREATE TABLE nested (a depots)", "CREATE TABLE nested (a depot_ids)"]:
+        assert get_outcome(kintsugi, statement)[0] == REFUSED, statement

@@ -2,6 +2,7 @@
 
 #include "coordinator/session/compilation.h"
 #include "coordinator/session/statement_runner.h"
+#include "sql/table_expression.h"
 #include "types/functions.h"
 #include "types/io.h"
 #include "types/row.h"
@@ -65,10 +66,9 @@ Task<Result<CommandTag>> ExecutePrepare(SessionContext& session,
   const pg_query::PrepareStmt& statement = parsed.node->prepare_stmt();
   std::vector<types::Oid> parameter_types;
   for (const pg_query::Node& node : statement.argtypes()) {
-    const pg_query::TypeName& name = node.type_name();
-    CO_ASSIGN_OR_RETURN(const types::Type type,
-                        types::ResolveTypeName(sql::GetNames(name.names()).back(), {},
-                                               name.array_bounds_size() > 0));
+    CO_ASSIGN_OR_RETURN(
+        const types::Type type,
+        sql::ResolveTypeName(node.type_name(), session.executor.GetCatalog().get()));
     parameter_types.push_back(type.oid);
   }
   auto compilation = PrepareInSessionContext(session, GetInnerStatement(parsed, statement.query()),

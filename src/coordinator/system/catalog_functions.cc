@@ -326,6 +326,7 @@ Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
   if (!oid.status().HasCode(sqlstate::kUndefinedObject)) return oid;
   const Result<types::Oid> id = ResolveRelationName(context, text.substr(0, text.find('[')));
   const catalog::Table* table = id.ok() ? context.catalog.FindTable(*id) : nullptr;
+  if (id.ok() && table == nullptr) table = context.catalog.FindView(*id);
   if (table != nullptr) return sql::MakeRowTypeError(table->name());
   return Value::Null();
 }

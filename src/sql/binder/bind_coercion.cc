@@ -36,8 +36,12 @@ Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type
   const ExpressionPtr cast = MakeCast(std::move(value), type, CoercionContext::kImplicit);
   if (!is_constant) return cast;
   if (type == oid::kRegtype && options_.catalog != nullptr) {
-    const std::string_view name = context_->ReadConstant(*cast->arguments[0]).bytes();
-    if (options_.catalog->FindTable(name) != nullptr && !types::ParseTypeName(name).ok()) {
+    const std::string_view text = context_->ReadConstant(*cast->arguments[0]).bytes();
+    std::string_view name = text.substr(0, text.find('['));
+    if (name.starts_with("public.")) name.remove_prefix(name.find('.') + 1);
+    if ((options_.catalog->FindTable(name) != nullptr ||
+         options_.catalog->FindView(name) != nullptr) &&
+        !types::ParseTypeName(text).ok()) {
       return MakeRowTypeError(name);
     }
   }

@@ -207,7 +207,7 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
     }
   }
   if (column != nullptr) {
-    RecordColumnRead(*column);
+    RETURN_IF_ERROR(RecordColumnRead(*column));
     return column;
   }
   for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
@@ -218,14 +218,7 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
 }
 
 Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Clause& clause) {
-  Result<types::Type> resolved = ResolveTypeName(node.type_name());
-  if (!resolved.ok() && options_.catalog != nullptr) {
-    const std::string name = GetNames(node.type_name().names()).back();
-    if (options_.catalog->FindTable(name) != nullptr ||
-        options_.catalog->FindView(name) != nullptr) {
-      resolved = MakeRowTypeError(name);
-    }
-  }
+  const Result<types::Type> resolved = ResolveTypeName(node.type_name(), options_.catalog);
   ASSIGN_OR_RETURN(const types::Type type, AddLocation(resolved, node.type_name().location()));
   const types::Oid element_type = types::GetElementType(type.oid);
   ASSIGN_OR_RETURN(ExpressionPtr value,

@@ -185,7 +185,7 @@ Status Binder::BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left,
     ExpressionList merged = values;
     ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&merged, "JOIN/USING"));
     ASSIGN_OR_RETURN(conditions->emplace_back(), ApplyOperator("=", values));
-    for (const ExpressionPtr& value : values) RecordColumnRead(*value);
+    for (const ExpressionPtr& value : values) RETURN_IF_ERROR(RecordColumnRead(*value));
     const bool prefers_right = node.jointype() == pg_query::JOIN_RIGHT ||
                                (node.jointype() == pg_query::JOIN_INNER &&
                                 values[0]->type != type && values[1]->type == type);

@@ -92,7 +92,7 @@ Status Binder::ExpandStar(const pg_query::ColumnRef& node, const Scope& scope,
   if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordStar(node, items, scope);
   for (const ScopeItem* item : items) {
     for (const NamedValue& column : item->columns) {
-      RecordColumnRead(*column.value);
+      RETURN_IF_ERROR(RecordColumnRead(*column.value));
       targets->push_back(column);
     }
   }

@@ -65,6 +65,7 @@ Result<ScopeItem> Binder::BindSequence(const catalog::Sequence& sequence) {
                                                "FROM kintsugi.sequences WHERE sequence_id = {}",
                                                sequence.id()),
                                    {}));
+  log_count_columns_.push_back(query.outputs[1].value);
   return ScopeItem{.columns = std::move(query.outputs), .relation = query.relation};
 }
 

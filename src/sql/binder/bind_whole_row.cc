@@ -82,7 +82,7 @@ Result<Binder::WholeRow> Binder::BindWholeRow(const pg_query::Node& node, const 
   if (GetViewRecorder() != nullptr && (item->definition != nullptr || item->relation == nullptr)) {
     return MakeUnsupportedError("a whole-row reference to anything but a subquery in a view");
   }
-  for (const NamedValue& column : item->columns) RecordColumnRead(*column.value);
+  for (const NamedValue& column : item->columns) RETURN_IF_ERROR(RecordColumnRead(*column.value));
   ASSIGN_OR_RETURN(row.presence, BindRowPresence(*item, clause.scope));
   row.text = MakeChoice(row.presence, MakeRowJsonText(*item), MakeNull(oid::kText));
   return row;

@@ -200,13 +200,17 @@ TableAccess& Binder::GetAccess(TableId table_id) {
   return access;
 }
 
-void Binder::RecordColumnRead(const Expression& value) {
-  if (value.kind != Expression::Kind::kVariable) return;
+Status Binder::RecordColumnRead(const Expression& value) {
+  for (const ExpressionPtr& column : log_count_columns_) {
+    if (&*column == &value) return MakeUnsupportedError("the column log_cnt of a sequence");
+  }
+  if (value.kind != Expression::Kind::kVariable) return {};
   const TableId table_id = context_->GetVariable(value.id).table_id;
   if (table_id != 0 && !view_scan_variables_.contains(value.id)) {
     GetAccess(table_id).needs_select = true;
   }
   if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordRead(value.id);
+  return {};
 }
 
 Result<BoundQuery> Binder::BindSystemQuery(const std::string& text,

@@ -111,7 +111,7 @@ class Binder {
   void RecordUnqualifiedName(const std::string& name);
   const SystemRelation* FindSystemRelation(const pg_query::RangeVar& name) const;
   TableAccess& GetAccess(TableId table_id);
-  void RecordColumnRead(const Expression& value);
+  Status RecordColumnRead(const Expression& value);
   // Bind SQL text of the system catalog.
   Result<BoundQuery> BindSystemQuery(const std::string& text, const ExpressionList& arguments);
   Result<ExpressionPtr> BindSystemExpression(std::string_view text,
@@ -328,6 +328,7 @@ class Binder {
   size_t view_expansion_count_ = 0;
   std::vector<RelationPtr> view_scans_;
   VariableSet view_scan_variables_;
+  ExpressionList log_count_columns_;  // Placeholders for the column log_cnt of sequences.
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
   SubqueryNames subquery_names_;

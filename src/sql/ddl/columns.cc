@@ -5,6 +5,7 @@
 
 #include "sql/ddl/edits.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/syntax_visitor.h"
 #include "types/functions.h"
 #include "types/io.h"
 #include "types/row.h"
@@ -29,15 +30,9 @@ Status CheckColumnName(const std::string& name) {
                    "column name \"{}\" conflicts with a system column name", name);
 }
 
-Result<types::Type> ResolveColumnType(Editor& editor, const pg_query::ColumnDef& definition,
+Result<types::Type> ResolveColumnType(const pg_query::ColumnDef& definition,
                                       const std::string& column_name) {
-  const Result<types::Type> resolved = ResolveTypeName(definition.type_name());
-  if (resolved.status().HasCode(sqlstate::kUndefinedObject)) {
-    const std::string name = GetNames(definition.type_name().names()).back();
-    if (editor.FindRelation(name).table != nullptr) return MakeRowTypeError(name);
-  }
-  RETURN_IF_ERROR(resolved.status());
-  const types::Type type = *resolved;
+  ASSIGN_OR_RETURN(const types::Type type, ResolveTypeName(definition.type_name()));
   RETURN_IF_ERROR(CheckColumnType(column_name, type));
   RETURN_IF_ERROR(CheckCollation(definition.coll_clause().collname()));
   return type;
@@ -162,36 +157,16 @@ Result<pg_query::Node> ParseExpression(const std::string& source) {
   return statements.front().node->select_stmt().target_list(0).res_target().val();
 }
 
-void RenameColumnReferences(google::protobuf::Message* message, const std::string& old_name,
-                            const std::string& new_name) {
-  if (auto* reference = google::protobuf::DynamicCastToGenerated<pg_query::ColumnRef>(message)) {
-    pg_query::Node& field = *reference->mutable_fields()->rbegin();
-    if (field.string().sval() == old_name) field.mutable_string()->set_sval(new_name);
-    return;
-  }
-  const google::protobuf::Reflection* reflection = message->GetReflection();
-  std::vector<const google::protobuf::FieldDescriptor*> fields;
-  reflection->ListFields(*message, &fields);
-  for (const google::protobuf::FieldDescriptor* field : fields) {
-    if (field->message_type() == nullptr) continue;
-    if (!field->is_repeated()) {
-      RenameColumnReferences(reflection->MutableMessage(message, field), old_name, new_name);
-      continue;
-    }
-    for (int i = 0; i < reflection->FieldSize(*message, field); ++i) {
-      RenameColumnReferences(reflection->MutableRepeatedMessage(message, field, i), old_name,
-                             new_name);
-    }
-  }
-}
-
 // Compiles the expressions that use `column` again, after its name or type has changed.
 Status RecompileExpressions(Editor& editor, catalog::Table* table, const catalog::Column& column,
                             const std::string& old_name) {
   const auto recompile = [&](catalog::Expression* expression, TableExpressionKind kind) -> Status {
     if (!Contains(expression->column_ids(), column.id())) return {};
     ASSIGN_OR_RETURN(pg_query::Node tree, ParseExpression(expression->source()));
-    RenameColumnReferences(&tree, old_name, column.name());
+    VisitSyntax<pg_query::ColumnRef>(&tree, [&](pg_query::ColumnRef& reference) {
+      pg_query::Node& field = *reference.mutable_fields()->rbegin();
+      if (field.string().sval() == old_name) field.mutable_string()->set_sval(column.name());
+    });
     ASSIGN_OR_RETURN(*expression, editor.CompileExpression(tree, *table, kind));
     return {};
   };
@@ -378,7 +353,7 @@ Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
   const std::optional<types::Oid> serial_type = FindSerialType(definition.type_name());
   types::Type type;
   if (!serial_type.has_value()) {
-    ASSIGN_OR_RETURN(type, ResolveColumnType(editor, definition, definition.colname()));
+    ASSIGN_OR_RETURN(type, ResolveColumnType(definition, definition.colname()));
   } else if (definition.type_name().array_bounds().empty()) {
     type = *serial_type;
   } else {
@@ -464,7 +439,7 @@ Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column*
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
                         const pg_query::ColumnDef& definition, const OriginalTable& original) {
-  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
+  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(definition, column->name()));
   if (IsColumnUsedByView(editor.data(), table->id(), column->id())) {
     return MakeError(sqlstate::kFeatureNotSupported,
                      "cannot alter type of a column used by a view or rule");

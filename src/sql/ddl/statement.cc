@@ -5,6 +5,7 @@
 #include "sql/ddl/editor.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
+#include "sql/ddl/syntax_visitor.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -80,6 +81,20 @@ Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) 
   }
 }
 
+// Replaces "type does not exist" with 0A000 if that type is the row type of a table or view.
+Status TranslateUndefinedType(ddl::Editor& editor, const pg_query::Node& statement, Status status) {
+  if (!status.HasCode(sqlstate::kUndefinedObject)) return status;
+  const std::string message = status.error().message;
+  pg_query::Node tree = statement;
+  ddl::VisitSyntax<pg_query::TypeName>(&tree, [&](const pg_query::TypeName& type_name) {
+    const Status type_status = ResolveTypeName(type_name).status();
+    if (type_status.ok() || type_status.error().message != message) return;
+    const std::string name = GetNames(type_name.names()).back();
+    if (editor.FindRelation(name).table_or_view() != nullptr) status = MakeRowTypeError(name);
+  });
+  return status;
+}
+
 }  // namespace
 
 bool IsDdlStatement(const Node& statement) { return !GetDdlCommandTag(statement).empty(); }
@@ -132,7 +147,8 @@ std::string GetDdlCommandTag(const Node& statement) {
 Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
                                                const EditContext& context, Draft* draft) {
   Editor editor(draft, context);
-  RETURN_IF_ERROR(DispatchStatement(editor, statement));
+  RETURN_IF_ERROR(
+      TranslateUndefinedType(editor, *statement.node, DispatchStatement(editor, statement)));
   ActivatePendingExpiries(&draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables()) RETURN_IF_ERROR(CheckExpiry(table));
   return editor.TakeNotices();
