@@ -28,8 +28,19 @@ Scripts chose what to read; the 90,000 lines were not all read.
 The same searches, repeated on the code that was added up to db558dc, found no new cycle, dead code or
 repeated C++ logic. A few everyday names and one hand-written byte order conversion were replaced.
 
+A third pass covered the 148,000 lines at d3a9570, with the searches for equal lines, unused declarations,
+history in comments and docs, and paths in docs that do not exist. clang-tidy reported nothing.
+
+- Of 194 pairs of 6 lines, 192 matched by shape only, and the other two are lists of members. Runs of 4 equal lines gave
+  two real duplicates: the command that requests a repair, and the polling step of the node functions.
+- Two of the three longest source files had a second job, now `generate_order.cc` and `column_changes.cc`.
+- The random schema change test had become weaker in three ways. It ran 600 transactions instead of 900. It removed the failing
+  statements of every transaction, though only the long ones need that. And it skipped a whole transaction whose last error
+  is specific to PostgreSQL. All three were undone; none had hidden a difference.
+
 ## Left as it is
 
+- `shard_store.cc` has 550 lines, all about the state of one class.
 - A library's top directory holds both its base types and its entry points, so it and its subdirectories
   include each other (`sql`, `types`, `metadata`, `cli`). The unit of layering is the library.
 - `Follower` and `Verifier` both start a background digest.

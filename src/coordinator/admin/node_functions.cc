@@ -13,6 +13,11 @@ namespace oid = types::oid;
 // A check visits every shard, so it does not run at each change of the metadata.
 constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
+Task<Status> WaitForNextPoll(AdminCall& call) {
+  CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+  co_return co_await call.context.WaitUntilServing(call.cancellation);
+}
+
 metadata::Command MakeMembershipChange(NodeId id, metadata::Membership membership) {
   metadata::Command command;
   command.mutable_membership_change()->set_node_id(id);
@@ -46,8 +51,7 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
     if (call.context.snapshot()->FindNode(node.id)->membership == metadata::MEMBER) {
       co_return MakeError(sqlstate::kQueryCanceled, "the drain of {} was undone", node.name);
     }
-    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
-    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
   }
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
@@ -66,8 +70,7 @@ Task<Result<RowBatch>> Rebalance(AdminCall call) {
   command.set_is_rebalancing(true);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   while (call.arguments[0].integer() != 0 && call.context.snapshot()->is_rebalancing) {
-    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
-    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
   }
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
@@ -106,8 +109,7 @@ Task<Result<RowBatch>> RemoveCoordinator(AdminCall call) {
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   while (IsVoter(*call.context.snapshot(), node.name) &&
          call.context.snapshot()->FindNode(node.name) == nullptr) {
-    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
-    CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
   }
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();

@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "metadata/primary/repair_planner.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -125,13 +126,8 @@ void Balancer::RequestMove(const Shard& shard, NodeId target_id) {
   --loads_[shard.follower.node_id].placement_count;
   ++loads_[target_id].placement_count;
   loads_[target_id].incoming_bytes += static_cast<int64_t>(context_.state().GetShardSize(shard.id));
-  Command command;
-  RepairRequest& request = *command.mutable_repair_request();
-  request.set_shard_id(shard.id);
-  request.set_expected_epoch(shard.epoch);
-  request.set_target_node_id(target_id);
-  request.set_replaced_node_id(shard.follower.node_id);
-  request.set_blocks_writes(context_.config.repair_mode == RepairMode::kBlockWrites);
+  Command command = MakeRepairCommand(shard, target_id, context_.config.repair_mode);
+  command.mutable_repair_request()->set_replaced_node_id(shard.follower.node_id);
   ticket_ = context_.Propose(std::move(command));
 }
 

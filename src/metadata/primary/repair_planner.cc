@@ -21,6 +21,16 @@ constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
 
 }  // namespace
 
+Command MakeRepairCommand(const Shard& shard, NodeId target_id, RepairMode mode) {
+  Command command;
+  RepairRequest& request = *command.mutable_repair_request();
+  request.set_shard_id(shard.id);
+  request.set_expected_epoch(shard.epoch);
+  request.set_target_node_id(target_id);
+  request.set_blocks_writes(mode == RepairMode::kBlockWrites);
+  return command;
+}
+
 RepairPlanner::RepairPlanner(PrimaryContext& context) : context_(context) {
   context.state().shards.Visit([&](const Shard& shard) {
     if (shard.GetActiveCount() == 1) UpdateNeed(shard.id, nullptr);
@@ -178,13 +188,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   WorkerLoad& load = context_.index.loads()[target_id];
   ++load.placement_count;
   load.incoming_bytes += static_cast<int64_t>(need.requested_bytes);
-  Command command;
-  RepairRequest& request = *command.mutable_repair_request();
-  request.set_shard_id(shard.id);
-  request.set_expected_epoch(shard.epoch);
-  request.set_target_node_id(target_id);
-  request.set_blocks_writes(context_.config.repair_mode == RepairMode::kBlockWrites);
-  context_.Propose(std::move(command));
+  context_.Propose(MakeRepairCommand(shard, target_id, context_.config.repair_mode));
 }
 
 void RepairPlanner::Unpark() {

@@ -7,6 +7,8 @@
 
 namespace kintsugi::metadata {
 
+Command MakeRepairCommand(const Shard& shard, NodeId target_id, RepairMode mode);
+
 // Decides when and where each shard with one active placement gets its second, and queues the
 // repair. A former placement that is back is chosen at once, because it can catch up from the log.
 // Any other target is chosen only after repair_grace_ms.

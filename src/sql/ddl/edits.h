@@ -31,7 +31,12 @@ Status DistributeTable(Editor& editor, const DistributionRequest& request, catal
 Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement);
 
 // columns.cc
+Status CheckColumnName(const std::string& name);
 Status CheckColumnType(const std::string& column_name, types::Type type);
+Result<types::Type> ResolveColumnType(const pg_query::ColumnDef& definition,
+                                      const std::string& column_name);
+TableExpressionOptions MakeDefaultOptions(Editor& editor, const catalog::Table& table,
+                                          const catalog::Column& column);
 // Appends the column's checks, keys and foreign keys to `*constraints`, as table constraints.
 Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
                                    const pg_query::ColumnDef& definition,
@@ -42,6 +47,11 @@ Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* 
                   const pg_query::Node& expression);
 Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column* column,
                    const pg_query::Constraint& identity);
+std::string FormatSequenceDefault(const catalog::Sequence& sequence);
+// Whether PostgreSQL would look the sequence of the default `source` up by name for each row.
+inline bool IsLateBoundDefault(std::string_view source) { return source.starts_with("nextval(("); }
+
+// column_changes.cc
 // A table before its ALTER TABLE statement. Every USING clause reads these rows.
 struct OriginalTable {
   catalog::Table table;
@@ -51,9 +61,6 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
                         const pg_query::ColumnDef& definition, const OriginalTable& original);
 Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& old_name,
                     const std::string& new_name);
-std::string FormatSequenceDefault(const catalog::Sequence& sequence);
-// Whether PostgreSQL would look the sequence of the default `source` up by name for each row.
-inline bool IsLateBoundDefault(std::string_view source) { return source.starts_with("nextval(("); }
 
 // constraints.cc
 // Adds checks, then keys, then foreign keys, as PostgreSQL does.

@@ -126,6 +126,8 @@ class SqlGenerator {
   std::string AddStatementEntry(const std::function<std::string()>& add_entry);
   // Turns `block` into an entry of the WITH clause, and returns a scan of that entry.
   Block Wrap(const Block& block, const VariableSet& variables);
+  // Keeps SQLite from merging a subquery into its parent, which MATERIALIZED does not.
+  static void AddFence(std::string* limit);
   std::string RenderSelect(const Block& block, const std::vector<std::string>& columns);
   std::string RenderSelect(const Relation& relation, const std::vector<VariableId>& columns);
   // Runs `render_select` with a WITH clause and bindings of its own.
