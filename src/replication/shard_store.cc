@@ -292,16 +292,17 @@ void ShardStore::Commit() {
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  if (core_->file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
-      !HasLongPreparedTransaction(core_->state) && !core_->state.HasPendingTableChanges() &&
-      pool()->HasFreeMemory(/*is_bulk=*/false)) {
+  const bool is_short = core_->file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
+                        !HasLongPreparedTransaction(core_->state) &&
+                        !core_->state.HasPendingTableChanges();
+  if (is_short && pool()->HasFreeMemory(/*is_bulk=*/false)) {
     const Status status = [&] {
       const storage::NonBlockingScope scope;
       return work(*core_);
     }();
     if (!status.HasCode(kNotCachedCode)) return finish(status);
   }
-  RunJob(work, finish);
+  RunJob(work, finish, ConnectionOwner::kStoreJob, /*long_job_group_id=*/{}, is_short);
 }
 
 std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
@@ -428,7 +429,8 @@ void ShardStore::ContinueErasure() {
 }
 
 void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
-                        ConnectionOwner owner, std::optional<uint64_t> long_job_group_id) {
+                        ConnectionOwner owner, std::optional<uint64_t> long_job_group_id,
+                        bool is_short) {
   AcquireConnection(owner);
   auto status = std::make_shared<Status>();
   auto run = [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); };
@@ -440,7 +442,9 @@ void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> don
   if (long_job_group_id) {
     return host_.loop().RunLongJob(*long_job_group_id, std::move(run), std::move(finish));
   }
-  const Lane lane = owner == ConnectionOwner::kStatementBatch ? Lane::kStatements : Lane::kGeneral;
+  // Followers' replay can occupy every thread of Lane::kGeneral on an overloaded worker.
+  const Lane lane =
+      is_short || owner != ConnectionOwner::kStoreJob ? Lane::kStatements : Lane::kGeneral;
   host_.loop().RunInBackground(lane, std::move(run), std::move(finish));
 }
 

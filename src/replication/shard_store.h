@@ -214,7 +214,7 @@ class ShardStore {
 
   void RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
               ConnectionOwner owner = ConnectionOwner::kStoreJob,
-              std::optional<uint64_t> long_job_group_id = {});
+              std::optional<uint64_t> long_job_group_id = {}, bool is_short = false);
   // Returns the last entry of the log that `history` contains too, or zero.
   Lsn FindCommonLsn(const EpochHistory& history) const;
   // Keeps the log up to `kept_lsn` if that is after the file's LSN.
