@@ -12,6 +12,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [checkpoints.md](checkpoints.md) | Checkpoints: late, large and in long runs |
 | [client_sessions.md](client_sessions.md) | Client sessions |
 | [cold-reads.md](cold-reads.md) | Data larger than memory |
+| [cold-request-cost.md](cold-request-cost.md) | The cost of a cold request |
 | [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
 | [copysets.md](copysets.md) | Copysets and repair sources |
 | [cost-per-shard.md](cost-per-shard.md) | What a shard costs, when there are 64,000 |

@@ -124,3 +124,36 @@ worker, because its 20,000 hot index leaves alone exceed the pool.
 Measured writes and flushes fell from 2,400-3,300/s to 450-1,300/s, nearly all of them the log's, in the first 90 s of traffic. That is
 before the first checkpoints; later samples had 700-2,200/s. The costs: obsolete versions take page cache, and a crash replays about
 two minutes of log instead of 10 s. Consecutive pages, as of a bulk load, still go straight to a checkpoint.
+
+## Steady checkpoints
+
+Short runs had hidden that eviction only postpones the writes. All 40 shards of a worker grow alike, so they came due together. Each
+row is one run at saturation on [half of the reference scenario](cold-request-cost.md). The last two also have fewer packets between nodes.
+
+| a checkpoint is due, and overdue, at these shares of the pool | operations/s at first | during the checkpoints | writes/s then |
+|---|---|---|---|
+| The eviction file's size: 0.25 and 0.6 | 21,000 | 17,500 | 3,100 |
+| Only its current pages: 0.25 and 0.6 | 21,000 | 14,500 | 4,500 |
+| The same | 25,000 | 10,400 | 4,500 |
+| Its current pages: 0.05 and 0.4 (chosen, with 0.35) | 22,400 | 24,100 | 1,800 |
+
+I expected that checkpointing later would save writes, but it only made the burst larger. With the wide range, the urgency rose smoothly
+to 66% in 280 s, and was still rising slowly. The same change stopped marking a shard with nothing to evict as unevictable, which had made
+it due at once. The two were not measured separately.
+
+## Thirty minutes against a control
+
+`bench/machines/checkpoint_latency.py` divides each second's p99 by the median of the nearest 40 seconds without checkpoints. In one run at
+15,000 operations/s, with the data in memory and all nodes on an 8-core VM:
+
+| seconds | count | median ratio | 90th percentile | 99th | maximum | share over 1.1 |
+|---|---|---|---|---|---|---|
+| with checkpoint steps | 521 | 0.92 | 1.54 | 2.32 | 2.64 | 32% |
+| without | 1,279 | 1.00 | 1.31 | 1.83 | 5.07 | 33% |
+
+Checkpoints did not raise the typical second. Whether they raise any one second by a tenth cannot be told on this machine: its host stole up
+to two cores, and the p99 followed that, from 2.4 to 16 ms. The log stopped at 1,091 MB, and redo files stayed under 52 MB. A worker's memory
+grew with its data from 754 to 1,182 MB, within its cache of 2 GiB.
+
+A first attempt at 30,000 operations/s with five times the data checkpointed in nearly every second, so it had no control. It was stopped after
+13 minutes. Two of its 20 s periods had a p99 of over 300 ms, and it did not record stolen time, so their cause is unknown.
