@@ -1,5 +1,6 @@
 #include "metadata/primary/repair_scheduler.h"
 
+#include <algorithm>
 #include <queue>
 
 #include "common/log.h"
@@ -252,19 +253,25 @@ void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes
 
 void RepairScheduler::StartQueuedTasks() {
   // A shard has only one possible source, so the longest queue decides when the restore ends.
-  std::priority_queue<std::pair<uint64_t, NodeId>> sources;
+  // Sources that have only moves get what remains of the quota.
+  std::priority_queue<std::tuple<bool, uint64_t, NodeId>> sources;
+  const auto add_source = [&](NodeId id) {
+    const WorkerState& source = workers_[id];
+    const bool has_repair = std::ranges::any_of(source.queues, [](const auto& entry) {
+      return entry.second.begin()->first != Priority::kMove;
+    });
+    sources.emplace(has_repair, source.queued_count, id);
+  };
   if (!start_quota_.is_exhausted()) {
-    for (const NodeId id : std::exchange(startable_source_ids_, {})) {
-      sources.emplace(workers_[id].queued_count, id);
-    }
+    for (const NodeId id : std::exchange(startable_source_ids_, {})) add_source(id);
   }
   while (!sources.empty()) {
-    const NodeId id = sources.top().second;
+    const NodeId id = std::get<NodeId>(sources.top());
     sources.pop();
     if (start_quota_.is_exhausted()) {
       startable_source_ids_.insert(id);
     } else if (TryStartTask(id)) {
-      sources.emplace(workers_[id].queued_count, id);
+      add_source(id);
     }
   }
   context_.metrics.repairs_running.Set(static_cast<int64_t>(running_count_));
