@@ -29,6 +29,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [key-locks.md](key-locks.md) | Transactions lock distribution keys, not shards |
 | [leader-balance.md](leader-balance.md) | Leaders by measured load |
 | [load_generator.md](load_generator.md) | Load generator |
+| [many-coordinators.md](many-coordinators.md) | 400 workers over direct connections |
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
 | [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
