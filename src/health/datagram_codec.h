@@ -5,6 +5,7 @@
 
 #include "common/crypto.h"
 #include "health/datagram.pb.h"
+#include "io/datagram_priority.h"
 
 namespace kintsugi::health {
 
@@ -15,16 +16,18 @@ class DatagramCodec {
       : hmac_(ComputeHmacSha256(cluster_secret, "kintsugi datagram 1")) {}
 
   std::string Encode(const Datagram& datagram) {
-    const std::string bytes = datagram.SerializeAsString();
+    // Observers judge heartbeats only in their ticks, by the kernel's times of arrival.
+    std::string bytes(1, datagram.has_heartbeat() ? kDeferrableDatagramPrefix : '\0');
+    datagram.AppendToString(&bytes);
     return bytes + ComputeTag(bytes);
   }
 
   // Returns false unless `bytes` were encoded with the same secret.
   bool Decode(std::string_view bytes, Datagram& datagram) {
-    if (bytes.size() < kTagSizeBytes) return false;
+    if (bytes.size() <= kTagSizeBytes) return false;
     const std::string_view message = bytes.substr(0, bytes.size() - kTagSizeBytes);
     return AreSecretsEqual(bytes.substr(message.size()), ComputeTag(message)) &&
-           datagram.ParseFromArray(message.data(), static_cast<int>(message.size()));
+           datagram.ParseFromArray(message.data() + 1, static_cast<int>(message.size() - 1));
   }
 
  private:

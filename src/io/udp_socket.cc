@@ -1,5 +1,7 @@
 #include "io/udp_socket.h"
 
+#include <linux/filter.h>
+
 #include <algorithm>
 #include <array>
 #include <cerrno>
@@ -8,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "io/datagram_priority.h"
 #include "io/socket_address.h"
 
 namespace kintsugi {
@@ -27,12 +30,56 @@ int64_t GetAgeUs(msghdr& header, int64_t wall_time_us) {
   return std::max<int64_t>(wall_time_us - time.tv_sec * kMicrosecondsPerSecond - time.tv_usec, 0);
 }
 
+bool SetSocketOption(const FileDescriptor& socket, int option, int value) {
+  return setsockopt(socket.get(), SOL_SOCKET, option, &value, sizeof(value)) == 0;
+}
+
+Result<FileDescriptor> BindSocket(const std::string& address, const SocketAddress& resolved,
+                                  bool shares_port) {
+  FileDescriptor descriptor(
+      socket(resolved.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open() || !SetSocketOption(descriptor, SO_TIMESTAMP, 1) ||
+      (shares_port && !SetSocketOption(descriptor, SO_REUSEPORT, 1)) ||
+      bind(descriptor.get(), resolved.get(), resolved.size) != 0) {
+    return MakeSocketError("open the UDP port", address, errno);
+  }
+  // The default holds about 250 datagrams. The kernel limits the size, by default to twice that.
+  for (const int option : {SO_SNDBUF, SO_RCVBUF}) {
+    SetSocketOption(descriptor, option, kBufferSizeBytes);
+  }
+  return descriptor;
+}
+
+// Returns a second socket on the port of `first_socket`, which gets the deferrable datagrams. If
+// the kernel cannot steer them, the result is closed and `first_socket` gets all. That socket was
+// bound without SO_REUSEPORT, so another node still fails to open the port.
+FileDescriptor OpenDeferredSocket(const FileDescriptor& first_socket, const std::string& address,
+                                  const SocketAddress& resolved) {
+  // The program reads the payload and returns the index of a socket, in the order of binding.
+  std::array<sock_filter, 4> instructions = {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kDeferrableDatagramPrefix, 1, 0),
+      BPF_STMT(BPF_RET, 0),
+      BPF_STMT(BPF_RET, 1),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (!SetSocketOption(first_socket, SO_REUSEPORT, 1)) return {};
+  Result<FileDescriptor> socket = BindSocket(address, resolved, /*shares_port=*/true);
+  if (!socket.ok() || setsockopt(socket->get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                                 sizeof(program)) != 0) {
+    return {};
+  }
+  return *std::move(socket);
+}
+
 class UdpSocket final : public DatagramSocket, private Poller::Handler {
  public:
-  UdpSocket(EventLoop& loop, Poller& poller, FileDescriptor socket, Callback on_readable)
+  UdpSocket(EventLoop& loop, Poller& poller, FileDescriptor socket, FileDescriptor deferred_socket,
+            Callback on_readable)
       : loop_(loop),
         poller_(poller),
         socket_(std::move(socket)),
+        deferred_socket_(std::move(deferred_socket)),
         on_readable_(std::move(on_readable)) {
     if (on_readable_) poller_.Add(socket_.get(), EPOLLIN, this);
   }
@@ -55,23 +102,8 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
   }
 
   void Receive(DatagramSocket::Handler handler) override {
-    for (int batch_index = 0; batch_index < kMaxBatchesPerCall; ++batch_index) {
-      std::array<mmsghdr, kBatchSize> headers{};
-      for (int i = 0; i < kBatchSize; ++i) {
-        Buffer& buffer = buffers_[i];
-        headers[i].msg_hdr = {.msg_iov = &buffer.vector,
-                              .msg_iovlen = 1,
-                              .msg_control = buffer.control.data(),
-                              .msg_controllen = buffer.control.size()};
-      }
-      const int count = recvmmsg(socket_.get(), headers.data(), kBatchSize, 0, nullptr);
-      const int64_t wall_time_us = loop_.GetWallTimeUs();
-      for (int i = 0; i < count; ++i) {
-        handler({buffers_[i].bytes.data(), headers[i].msg_len},
-                GetAgeUs(headers[i].msg_hdr, wall_time_us));
-      }
-      if (count < kBatchSize) return;
-    }
+    ReceiveFrom(socket_, handler);
+    if (deferred_socket_.is_open()) ReceiveFrom(deferred_socket_, handler);
   }
 
  private:
@@ -88,6 +120,26 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
   };
 
   void HandleEvents(uint32_t /*events*/) override { on_readable_(); }
+
+  void ReceiveFrom(const FileDescriptor& socket, DatagramSocket::Handler& handler) {
+    for (int batch_index = 0; batch_index < kMaxBatchesPerCall; ++batch_index) {
+      std::array<mmsghdr, kBatchSize> headers{};
+      for (int i = 0; i < kBatchSize; ++i) {
+        Buffer& buffer = buffers_[i];
+        headers[i].msg_hdr = {.msg_iov = &buffer.vector,
+                              .msg_iovlen = 1,
+                              .msg_control = buffer.control.data(),
+                              .msg_controllen = buffer.control.size()};
+      }
+      const int count = recvmmsg(socket.get(), headers.data(), kBatchSize, 0, nullptr);
+      const int64_t wall_time_us = loop_.GetWallTimeUs();
+      for (int i = 0; i < count; ++i) {
+        handler({buffers_[i].bytes.data(), headers[i].msg_len},
+                GetAgeUs(headers[i].msg_hdr, wall_time_us));
+      }
+      if (count < kBatchSize) return;
+    }
+  }
 
   void SendTo(const SocketAddress& address, std::string_view bytes) {
     if (bytes.empty()) return;
@@ -114,6 +166,7 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
   EventLoop& loop_;
   Poller& poller_;
   FileDescriptor socket_;
+  FileDescriptor deferred_socket_;  // Never polled.
   Callback on_readable_;
   std::map<std::string, Destination> destinations_;
   std::array<Buffer, kBatchSize> buffers_;
@@ -126,18 +179,11 @@ Result<std::unique_ptr<DatagramSocket>> OpenUdpSocket(EventLoop& loop, Poller& p
                                                       const std::string& address,
                                                       Callback on_readable) {
   ASSIGN_OR_RETURN(SocketAddress resolved, ResolveAddress(address, /*allow_lookup=*/true));
-  FileDescriptor descriptor(
-      socket(resolved.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  if (!descriptor.is_open() || bind(descriptor.get(), resolved.get(), resolved.size) != 0 ||
-      setsockopt(descriptor.get(), SOL_SOCKET, SO_TIMESTAMP, &enabled, sizeof(enabled)) != 0) {
-    return MakeSocketError("open the UDP port", address, errno);
-  }
-  // The default holds about 250 datagrams. The kernel limits the size, by default to twice that.
-  for (const int option : {SO_SNDBUF, SO_RCVBUF}) {
-    setsockopt(descriptor.get(), SOL_SOCKET, option, &kBufferSizeBytes, sizeof(kBufferSizeBytes));
-  }
-  return std::make_unique<UdpSocket>(loop, poller, std::move(descriptor), std::move(on_readable));
+  ASSIGN_OR_RETURN(FileDescriptor socket, BindSocket(address, resolved, /*shares_port=*/false));
+  FileDescriptor deferred_socket;
+  if (on_readable) deferred_socket = OpenDeferredSocket(socket, address, resolved);
+  return std::make_unique<UdpSocket>(loop, poller, std::move(socket), std::move(deferred_socket),
+                                     std::move(on_readable));
 }
 
 }  // namespace kintsugi

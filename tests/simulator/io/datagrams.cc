@@ -1,3 +1,4 @@
+#include "io/datagram_priority.h"
 #include "simulator/io/network.h"
 #include "simulator/io/process.h"
 
@@ -49,7 +50,7 @@ class SimulatedDatagramSocket : public DatagramSocket {
     const auto queue = weak_queue.lock();
     if (!queue || queue->datagrams.size() == kMaxQueuedDatagramCount) return;
     queue->datagrams.emplace_back(bytes, now_us);
-    if (!queue->on_readable || queue->datagrams.size() > 1) return;
+    if (!queue->on_readable || bytes.starts_with(kDeferrableDatagramPrefix)) return;
     queue->loop->Post([weak_queue] {
       if (const auto readable_queue = weak_queue.lock()) readable_queue->on_readable();
     });
