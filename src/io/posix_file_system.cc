@@ -13,7 +13,7 @@
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
-#include <fstream>
+#include <map>
 #include <mutex>
 #include <shared_mutex>
 
@@ -231,6 +231,15 @@ class PosixDirectoryLock final : public DirectoryLock {
   FileDescriptor descriptor_;
 };
 
+// The result is closed unless `path` is on a block device.
+FileDescriptor OpenDiskStatistics(const std::string& path) {
+  struct stat attributes {};
+  if (stat(path.c_str(), &attributes) != 0) return {};
+  const std::string statistics_path =
+      fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev), minor(attributes.st_dev));
+  return FileDescriptor(open(statistics_path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
@@ -291,18 +300,18 @@ class PosixFileSystem final : public FileSystem {
   // See Documentation/block/stat.rst in Linux.
   DiskCounters ReadDiskCounters(const std::string& path) override {
     constexpr int64_t kSectorSizeBytes = 512;
-    struct stat attributes {};
-    if (stat(path.c_str(), &attributes) != 0) return {};
-    std::ifstream input(fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev),
-                                    minor(attributes.st_dev)));
-    DiskCounters counters;
-    for (int direction = 0; direction < 2; ++direction) {
-      int64_t operation_count = 0, merge_count = 0, sector_count = 0, duration_ms = 0;
-      if (!(input >> operation_count >> merge_count >> sector_count >> duration_ms)) return {};
-      counters.operation_count += operation_count;
-      counters.size_bytes += sector_count * kSectorSizeBytes;
-    }
-    return counters;
+    const std::lock_guard lock(disk_statistics_mutex_);
+    const auto [entry, is_new] = disk_statistics_files_.try_emplace(path);
+    if (is_new) entry->second = OpenDiskStatistics(path);
+    if (!entry->second.is_open()) return {};
+    std::array<char, 512> text{};
+    if (pread(entry->second.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+    // Operations, merges, sectors and milliseconds: first of reads, then of writes.
+    std::array<int64_t, 8> fields{};
+    char* position = text.data();
+    for (int64_t& field : fields) field = std::strtoll(position, &position, 10);
+    return {.operation_count = fields[0] + fields[4],
+            .size_bytes = (fields[2] + fields[6]) * kSectorSizeBytes};
   }
 
   Result<std::unique_ptr<DirectoryLock>> LockDirectory(const std::string& path) override {
@@ -313,6 +322,11 @@ class PosixFileSystem final : public FileSystem {
     if (errno != EWOULDBLOCK) return MakeFileError("lock", path);
     return MakeError(sqlstate::kIoError, "directory \"{}\" is in use by another process", path);
   }
+
+ private:
+  std::mutex disk_statistics_mutex_;
+  // By the path on the device. Opening a sysfs file costs several times as much as reading it.
+  std::map<std::string, FileDescriptor> disk_statistics_files_;
 };
 
 }  // namespace
