@@ -25,11 +25,17 @@ bool HaveEqualPrefix(const RowView& left, const RowView& right, size_t value_cou
 }  // namespace
 
 uint64_t ReferenceIndex::Candidates::TakeRowId() {
-  const uint64_t row_id = std::min(row_ids.empty() ? UINT64_MAX : row_ids[0],
+  const uint64_t row_id = std::min(bucket.empty() ? UINT64_MAX : bucket[0].second,
                                    additions.empty() ? UINT64_MAX : additions[0].second);
-  if (!row_ids.empty() && row_ids[0] == row_id) row_ids = row_ids.subspan(1);
+  if (!bucket.empty() && bucket[0].second == row_id) {
+    SkipOtherHashes(std::exchange(bucket, bucket.subspan(1))[0].first);
+  }
   if (!additions.empty() && additions[0].second == row_id) additions = additions.subspan(1);
   return row_id;
+}
+
+void ReferenceIndex::Candidates::SkipOtherHashes(uint64_t key_hash) {
+  while (!bucket.empty() && bucket[0].first != key_hash) bucket = bucket.subspan(1);
 }
 
 ReferenceIndex::ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t row_count) {
@@ -43,21 +49,20 @@ void ReferenceIndex::Base::Build() {
   const std::lock_guard lock(mutex);
   if (is_built) return;
   bucket_mask = std::bit_ceil(row_count) - 1;
-  std::vector<uint32_t> buckets;
-  buckets.reserve(row_count);
-  for (const auto& chunk : chunks) {
-    for (const RowView& row : chunk->rows)
-      buckets.push_back(HashRowKey(row, columns) & bucket_mask);
-  }
-  bucket_offsets.resize(bucket_mask + 3);
-  for (const uint32_t bucket : buckets) ++bucket_offsets[bucket + 2];
-  std::partial_sum(bucket_offsets.begin(), bucket_offsets.end(), bucket_offsets.begin());
-  row_ids.resize(row_count);
-  auto bucket = buckets.begin();
+  std::vector<Entry> unsorted_entries;
+  unsorted_entries.reserve(row_count);
+  bucket_offsets.assign(bucket_mask + 3, 0);
+  entries.resize(row_count);
   for (const auto& chunk : std::exchange(chunks, {})) {
-    for (const RowView& row : chunk->rows) row_ids[bucket_offsets[*bucket++ + 1]++] = row.row_id;
+    for (const RowView& row : chunk->rows)
+      unsorted_entries.emplace_back(HashRowKey(row, columns), row.row_id);
   }
-  MemoryAccount::Exempt(static_cast<int64_t>(std::span(row_ids).size_bytes() +
+  for (const Entry& entry : unsorted_entries) ++bucket_offsets[(entry.first & bucket_mask) + 2];
+  std::partial_sum(bucket_offsets.begin(), bucket_offsets.end(), bucket_offsets.begin());
+  for (const Entry& entry : unsorted_entries) {
+    entries[bucket_offsets[(entry.first & bucket_mask) + 1]++] = entry;
+  }
+  MemoryAccount::Exempt(static_cast<int64_t>(std::span(entries).size_bytes() +
                                              std::span(bucket_offsets).size_bytes()));
   is_built = true;
 }
@@ -68,10 +73,12 @@ Result<ReferenceIndex::Candidates> ReferenceIndex::FindCandidates(uint64_t key_h
     base_->Build();
   }
   const uint32_t* offsets = &base_->bucket_offsets[key_hash & base_->bucket_mask];
-  return Candidates{
-      std::span(base_->row_ids).subspan(offsets[0], offsets[1] - offsets[0]),
-      {std::lower_bound(additions_.begin(), additions_.end(), Addition(key_hash, 0)),
-       std::upper_bound(additions_.begin(), additions_.end(), Addition(key_hash, UINT64_MAX))}};
+  Candidates candidates{
+      std::span(base_->entries).subspan(offsets[0], offsets[1] - offsets[0]),
+      {std::lower_bound(additions_.begin(), additions_.end(), Entry(key_hash, 0)),
+       std::upper_bound(additions_.begin(), additions_.end(), Entry(key_hash, UINT64_MAX))}};
+  candidates.SkipOtherHashes(key_hash);
+  return candidates;
 }
 
 void ReferenceIndex::NoteChangedRow(const RowView* old_row, const RowView& new_row) {

@@ -23,16 +23,18 @@ using RowChunks = std::vector<std::shared_ptr<const RowChunk>>;
 // version of a table, and later versions copy it and add only the rows that got a new key.
 class ReferenceIndex {
  public:
-  using Addition = std::pair<uint64_t, uint64_t>;  // The key's hash and the row id.
+  using Entry = std::pair<uint64_t, uint64_t>;  // The key's hash and the row id.
 
-  // Both are in row id order, and may have ids in common.
+  // Both spans are in row id order, and may have ids in common.
   struct Candidates {
     // Removes the lowest id. Requires !IsEmpty().
     uint64_t TakeRowId();
-    bool IsEmpty() const { return row_ids.empty() && additions.empty(); }
+    bool IsEmpty() const { return bucket.empty() && additions.empty(); }
+    // Each row of another key would cost two cache misses.
+    void SkipOtherHashes(uint64_t key_hash);
 
-    std::span<const uint64_t> row_ids;
-    std::span<const Addition> additions;
+    std::span<const Entry> bucket;  // The first entry has the key's hash.
+    std::span<const Entry> additions;
   };
 
   ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t row_count);
@@ -56,14 +58,14 @@ class ReferenceIndex {
     uint64_t row_count = 0;
     std::mutex mutex;
     std::atomic<bool> is_built = false;
-    // Bucket b has the `row_ids` from bucket_offsets[b] up to bucket_offsets[b + 1].
+    // Bucket b has the `entries` from bucket_offsets[b] up to bucket_offsets[b + 1].
     uint64_t bucket_mask = 0;
     std::vector<uint32_t> bucket_offsets;
-    std::vector<uint64_t> row_ids;
+    std::vector<Entry> entries;
   };
 
   std::shared_ptr<Base> base_ = std::make_shared<Base>();
-  std::vector<Addition> additions_;  // Sorted.
+  std::vector<Entry> additions_;  // Sorted.
 };
 
 }  // namespace kintsugi::storage
