@@ -41,3 +41,9 @@ rose from 17% of a core to 31% while its loop fell from 69% to 38%.
 At first no delayed worker got leaderships for its count. On an oversubscribed test machine every worker is delayed, and the counts
 never evened out. Now only a worker that has shed is exempt, until its delay is below 0.3 ms, and workers of one machine do not shed to
 each other.
+
+With thousands of shards each swap has almost no predicted effect, so a tenth of noise was enough to cause one. Two workers' delays must now differ
+by a factor of 1.65, and a shard swaps at most every 10 s.
+
+At saturation two workers collected all 40 of their leaderships, and then waited for their disks' quota with an idle loop. A stalled
+disk now counts as delay. That change is tested against a model, and was not measured on machines.

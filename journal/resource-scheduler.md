@@ -89,3 +89,32 @@ when most copies had reached their catch-up. The likely cause is that a slower c
 replayed on a cold file by workers that are short of CPU time. A minimum share is the worst choice when that share already
 overloads them. Next to try: fewer copies at once, so that each backlog is short, and sending changed pages instead of replaying.
 The default was not changed on the strength of one run.
+
+## What the overload really was
+
+The guess about the catch-up above was wrong. A picture of each worker in each second showed that the slowest one's event loop was
+saturated, mostly by waiting for a core, before any catch-up began. Single runs at 26,000 operations/s on one set of machines follow.
+The builds also gained the changes to packets and page reads that other entries describe, as noted.
+
+| build | disruption, s | restore, s |
+|---|---|---|
+| Before | 75 | 76 |
+| [Leaders by load](leader-balance.md) alone | 100 | 99 |
+| Two copies per source and a target delay of 2 ms, at only 22,000/s | 18 | 136 |
+| [Real-time priority](thread-priorities.md), two copies, no schema parsing, and 40% fewer packets; 64 shards lost | 0.27 in 80 s, and 0.61 in the 20 s after the priority was removed | 101 |
+| That, and leaders by load | 0.10 | 83 |
+| That, with four copies | 0.23 | 97 |
+
+A copy costs about 6.5 ms of CPU time per MB on its two machines, the network included. LZ4 is 40% of that, and on paper saves as much in
+the network; checksums are 7%. Neither was changed, and sending changed pages instead of a catch-up was not built.
+
+### Schema parsing
+
+Latency rose for 4 s after each schema change, but only on cold data. A migration leaves its triggers pending, so the first write
+created them after the migration's commit. Until the next commit SQLite reloaded the schema, and compiled every statement again,
+after each write that missed a page. That was 27% of the loop's samples with a change every 4 s, and it also followed each promotion.
+A shard of over 4 MB now creates the triggers in the migration, and otherwise the first rollback makes a commit due. With a change every
+5 s, the samples in SQLite's function that frees expressions fell from 304 to 56, against 42 without any change.
+
+Migrations and small commits also left the threads of followers' replay, which an overloaded worker can occupy all of. That is the suspected
+cause of reads that waited for 1.5 s. It was not measured alone.

@@ -41,5 +41,8 @@ uses over 90% of its core gives the priority up, because the kernel would otherw
 a higher priority still. The first version required `RLIMIT_RTPRIO` to be 2 even for root, in place of the one-process rule. The test
 machines do not allow raising that limit, so that version was never measured, and neither was the packaged service.
 
+With the priority for the loop alone, one rack loss cost 0.17 s, and log syncs and page reads took about 2% of a core less. Runs with all
+three cost 0.10 to 0.23 s, so their share of the gain is not established.
+
 Coordinators were tried in two phases: 11 and 758 slow requests against 2,370 and 1,561, in a run that a failing host disturbed. That is
 not adopted, because their several loops could take every core.

@@ -18,6 +18,7 @@ struct WorkerLoad {
   int64_t placement_count = 0;
   int64_t leader_count = 0;
   int64_t incoming_bytes = 0;  // Of repairs that have not ended.
+  double pressure = 0;         // See LoadModel.
 };
 using WorkerLoads = std::vector<WorkerLoad>;
 

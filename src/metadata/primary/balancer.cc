@@ -302,6 +302,7 @@ void Balancer::HandleLoadReport(NodeId id, const rpc::LoadReport& report) {
   const int64_t now_us = context_.GetTimeUs();
   const bool was_loaded = load_model_.IsLoaded(id, now_us);
   load_model_.RecordReport(id, report, now_us);
+  context_.index.loads()[id].pressure = load_model_.GetPressure(id);
   has_changes_ |= was_loaded && !load_model_.IsLoaded(id, now_us);
 }
 

@@ -17,6 +17,9 @@ constexpr double kReportWeight = 0.15;
 constexpr double kElasticity = 2.5;
 // After a swap, the former leader must still be expected to have this much more pressure.
 constexpr double kHysteresis = 0.1;
+// Equally loaded workers differ by less. Without it, shards with few requests would follow noise.
+constexpr double kMinPressureDifference = 0.5;
+constexpr int64_t kMinSwapIntervalUs = 10'000'000;  // Of one shard.
 // A new leader has cached only the pages that writes touch.
 constexpr int kMaxSwapsPerReport = 2;
 constexpr int64_t kMaxReportAgeUs = 1'500'000;
@@ -41,6 +44,8 @@ void LoadModel::RecordReport(NodeId id, const rpc::LoadReport& report, int64_t n
 }
 
 std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_follower) {
+  std::erase_if(recent_swap_times_us_,
+                [=](const auto& entry) { return now_us - entry.second >= kMinSwapIntervalUs; });
   std::priority_queue<std::pair<double, NodeId>> leaders;
   for (const auto& [id, worker] : workers_) leaders.emplace(worker.pressure, id);
   std::vector<ShardId> shard_ids;
@@ -49,6 +54,7 @@ std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_
     leaders.pop();
     if (const ShardId shard_id = ChooseSwap(id, now_us, find_follower)) {
       shard_ids.push_back(shard_id);
+      recent_swap_times_us_[shard_id] = now_us;
       leaders.emplace(workers_.at(id).pressure, id);
     }
   }
@@ -76,6 +82,7 @@ ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder f
     double gain = 0;  // Half the decrease of the sum of the squared pressures.
   } best;
   for (const auto& [shard_id, rate] : leader.shard_rates) {
+    if (recent_swap_times_us_.contains(shard_id)) continue;
     const auto found = workers_.find(find_follower(leader_id, shard_id));
     if (found == workers_.end() || !MaySwap(found->second, now_us)) continue;
     Worker& follower = found->second;
@@ -83,7 +90,8 @@ ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder f
     const double change = kElasticity * rate / std::max(mean_rate, 1.0);
     const double difference = leader.pressure - follower.pressure;
     const double gain = change * (difference - change);
-    if (difference >= 2 * change + kHysteresis && gain > best.gain) {
+    if (difference >= std::max(2 * change + kHysteresis, kMinPressureDifference) &&
+        gain > best.gain) {
       best = {shard_id, &follower, change, gain};
     }
   }

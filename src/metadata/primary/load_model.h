@@ -26,6 +26,8 @@ class LoadModel {
   std::vector<ShardId> ChooseSwaps(int64_t now_us, FollowerFinder find_follower);
   // Whether the worker has shed leaderships and is still delayed, so that they must not return.
   bool IsLoaded(NodeId id, int64_t now_us) const;
+  // Requires a report of the worker. 0 for a negligible delay, and about 2 near saturation.
+  double GetPressure(NodeId id) const { return workers_.at(id).pressure; }
 
  private:
   struct Worker {
@@ -42,6 +44,7 @@ class LoadModel {
   ShardId ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder find_follower);
 
   std::map<NodeId, Worker> workers_;
+  std::map<ShardId, int64_t> recent_swap_times_us_;
 };
 
 }  // namespace kintsugi::metadata

@@ -1,6 +1,7 @@
 #include "metadata/primary/repair_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <queue>
 
 #include "common/log.h"
@@ -21,10 +22,10 @@ const ShrinkableLimit<int64_t> kEarlyCutoverTimeoutUs("repair.early_cutover_time
                                                       10 * kMicrosecondsPerMillisecond);
 // The bytes of such a shard, and not the round trips of its repair, decide how long that takes.
 const ShrinkableLimit<uint64_t> kMinLargeShardBytes("repair.min_large_shard_bytes", 32 << 20, 0);
-// As a number of placements. See journal/repair-targets.md.
-constexpr int64_t kCostPerUnsentCopy = 2;
-constexpr int64_t kCostOfFullTarget = 2;
-// One unsent copy more or less is chance.
+// As numbers of placements. See journal/repair-targets.md.
+constexpr int64_t kCostPerIncomingCopy = 2;
+constexpr double kCostPerPressure = 2;
+// One incoming copy more or less is chance.
 const ShrinkableLimit<int64_t> kRedirectionMargin("repair.redirection_margin", 2, -8);
 
 }  // namespace
@@ -197,9 +198,10 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
 int64_t RepairScheduler::ComputeTargetCost(NodeId id) {
   const WorkerState& worker = workers_[id];
   const uint64_t unsent_count = worker.queued_count + worker.running_target_ids.size();
-  return context_.index.loads()[id].placement_count +
-         kCostPerUnsentCopy * static_cast<int64_t>(unsent_count) +
-         (worker.target_count >= context_.GetRepairConcurrency() ? kCostOfFullTarget : 0);
+  const WorkerLoad& load = context_.index.loads()[id];
+  // On a delayed worker, an incoming copy also slows each copy that it has yet to send.
+  return load.placement_count + kCostPerIncomingCopy * static_cast<int64_t>(worker.target_count) +
+         std::llround(load.pressure * (kCostPerPressure + static_cast<double>(unsent_count)));
 }
 
 NodeId RepairScheduler::ChooseRedirection(RepairId id) {

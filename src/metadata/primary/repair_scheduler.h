@@ -17,7 +17,7 @@ inline constexpr const char* kLongCatchUpReason =
 // costs time in proportion to a worker's partners at most.
 //
 // Large shards use only half of a source's slots, which leaves a choice among targets. A shard has
-// only one source, so its copy is redirected at its start if the target has much left to send.
+// only one source, so its copy is redirected at its start if the planned target is overloaded.
 //
 // A rejoin, which follows a short absence, needs no copy. It starts at once, outside those limits.
 class RepairScheduler {

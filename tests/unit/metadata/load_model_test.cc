@@ -67,6 +67,15 @@ class LoadModelTest : public testing::Test {
 
 TEST_F(LoadModelTest, EquallyLoadedWorkersKeepTheirLeaderships) { EXPECT_EQ(RunRounds(200), 0); }
 
+TEST_F(LoadModelTest, ManySmallShardsStayUnderGeneralOverload) {
+  const std::map<ShardId, Shard> pattern = std::exchange(shards_, {});
+  ShardId last_id;
+  for (int round = 0; round < 40; ++round) {
+    for (const auto& [id, shard] : pattern) shards_[++last_id] = shard;
+  }
+  EXPECT_EQ(RunRounds(200), 0);
+}
+
 TEST_F(LoadModelTest, OverloadedWorkerShedsWithinTwoSecondsAndThenNothingMoves) {
   RunRounds(40);
   capacities_[1] = 1800;
