@@ -21,6 +21,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [failure-detection.md](failure-detection.md) | Failure detection |
 | [false-failovers.md](false-failovers.md) | False failovers on a saturated machine |
 | [final-answers.md](final-answers.md) | Making every answer to a write final |
+| [fixed-overheads.md](fixed-overheads.md) | What snapshots, heartbeats and load samples cost the parcel mix |
 | [flapping-workers.md](flapping-workers.md) | Flapping workers |
 | [hot-path.md](hot-path.md) | The hot path, and the stall after a crash |
 | [index-builds.md](index-builds.md) | Index builds beside traffic |
