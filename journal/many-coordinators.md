@@ -92,3 +92,5 @@ fault, so 19 shards had their only active placement in the lost rack, and were u
   32 new connections per loop iteration may also matter. Neither was tried.
 - Reference writes on one connection could not keep up with 4 per second. Each waits for 24 coordinators.
 - A rebalance at this size swapped 51,000 leaderships within 10 s, some shards ten times.
+- With 100 workers on a machine with a load average of 100 to 200, a bulk load failed over 6 to 371 placements in most runs, after 300 ms of
+  silence. Version 0.3 did so in one run of six. Such loads took 1.4 to 5 times as long. The cause was not found.
