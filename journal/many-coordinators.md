@@ -41,7 +41,7 @@ Ten 2-core machines generated the load. An idle round trip was about 3 ms on suc
 | coordinators that clients use | their cores | connections | operations/s | median read, ms |
 |---|---|---|---|---|
 | 3 | 12 | 2,560 | 64,000 | 37 |
-| 12 | 36 | 5,120 | 99,000 | 44 |
+| 11, with 380 workers | 32 | 5,120 | 99,000 | 44 |
 | 24 | 60 | 10,240 | 159,000 | 59 |
 
 Thousands of moves and repairs ran during each, after an earlier fault. With 50 workers, one 2-core coordinator served
