@@ -17,7 +17,7 @@ class DatagramSocket {
 
   virtual ~DatagramSocket() = default;
 
-  // Never blocks. Drops the datagram on any error, and while the host's name is being resolved.
+  // Never blocks. Drops the datagram on any error. Empty `bytes` only resolve the host's name.
   virtual void Send(const std::string& address, std::string_view bytes) = 0;
   // Passes the datagrams that have arrived to `handler`, up to a limit that bounds the call's time.
   virtual void Receive(Handler handler) = 0;
