@@ -53,6 +53,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [resource-limits.md](resource-limits.md) | Limits on memory and disk space |
 | [resource-scheduler.md](resource-scheduler.md) | One scheduler for background work |
 | [schema-changes.md](schema-changes.md) | Schema changes |
+| [send-pacing.md](send-pacing.md) | Fewer packets between nodes |
 | [separate-machines.md](separate-machines.md) | Separate machines |
 | [session-migration.md](session-migration.md) | Sessions migrate between SQL threads |
 | [session-prefetch.md](session-prefetch.md) | Prefetching a session's memory |

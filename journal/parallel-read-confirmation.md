@@ -42,3 +42,5 @@ assumption about clocks and no wait at failover. The number of messages is the s
 read moves from the leader to the coordinator. With 400 workers nothing shares a packet and the
 coordinators are the bottleneck. So a loop with more than 64 calls in flight, and fewer than six per
 worker, leaves the proof to the leader. The simulator draws this mode in a quarter of its seeds.
+
+The limit was later lowered from six calls per worker to two: see [send-pacing.md](send-pacing.md).

@@ -173,8 +173,9 @@ const std::vector<Setting>& GetSettings() {
                     "How busy a worker's event loop gets before other threads execute short "
                     "statements for it. 0 means always, and 100 never."),
       DefineInteger("batch_interval_us", &C::batch_interval_us, 0, 10000,
-                    "The longest time for which an event loop collects input. The time rises with "
-                    "the number of concurrent requests; 0 turns it off."),
+                    "The longest time for which an event loop collects input. Packets between "
+                    "coordinators and workers wait up to twice as long. Both times rise with the "
+                    "load; 0 turns them off."),
       DefineInteger("busy_poll_us", &C::busy_poll_us, 0, 10000,
                     "The longest time for which a node polls before it "
                     "sleeps, while coordinators have a few busy clients. It trades idle cores for "
