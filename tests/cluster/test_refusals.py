@@ -103,6 +103,8 @@ def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
     ("ALTER TABLE depots ENABLE TRIGGER ALL", "ENABLE TRIGGER ALL"),
     ("ALTER TABLE depots FORCE ROW LEVEL SECURITY", "FORCE ROW LEVEL SECURITY"),
     ("CREATE FOREIGN DATA WRAPPER routes", "CREATE FOREIGN DATA WRAPPER"),
+    ("SELECT oid FROM pg_proc WHERE proname = 'lower'", "proname"),
+    ("SELECT 1 FROM pg_type t JOIN pg_operator o ON o.oprname = '+'", "oprname"),
 ])
 def test_refusal_names_the_construct(kintsugi, reference, statement, construct):
     assert get_outcome(reference, statement)[1] == b""

@@ -207,6 +207,11 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
     }
   }
   if (column != nullptr) {
+    if (column->kind == Expression::Kind::kVariable &&
+        unsearchable_variables_.contains(column->id) &&
+        (clause.name == "WHERE" || clause.name == "JOIN/ON")) {
+      return MakeUnsupportedError("a search of the system catalogs by " + description);
+    }
     RETURN_IF_ERROR(RecordColumnRead(*column));
     return column;
   }

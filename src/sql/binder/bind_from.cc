@@ -162,6 +162,9 @@ Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
     const VariableId variable = context_->AddVariable(column.type);
     item.relation->variables.push_back(variable);
     item.columns.push_back({column.name, context_->MakeReference(variable)});
+    if (column.name == "proname" || column.name == "oprname") {
+      unsearchable_variables_.insert(variable);
+    }
   }
   std::vector<Definition> definitions;
   item.table_oid = context_->MakeReference(

@@ -329,6 +329,9 @@ class Binder {
   std::vector<RelationPtr> view_scans_;
   VariableSet view_scan_variables_;
   ExpressionList log_count_columns_;  // Placeholders for the column log_cnt of sequences.
+  // The name columns of pg_proc and pg_operator. These list no built-in object, so a search by name
+  // would report that an existing one is missing.
+  VariableSet unsearchable_variables_;
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
   SubqueryNames subquery_names_;
