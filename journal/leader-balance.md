@@ -38,9 +38,10 @@ rose from 17% of a core to 31% while its loop fell from 69% to 38%.
 
 ## What went wrong
 
-At first no delayed worker got leaderships for its count. On an oversubscribed test machine every worker is delayed, and the counts
-never evened out. Now only a worker that has shed is exempt, until its delay is below 0.3 ms, and workers of one machine do not shed to
-each other.
+A test of even leader counts timed out, and I blamed my rule that no delayed worker gets leaderships for its count. Now only a worker
+that has shed is exempt, until its delay is below 0.3 ms, and workers of one machine do not shed to each other. The test still failed in
+3 runs of 24, with some epochs above 140. The cause was in the older balancing by count. It counted a postponed swap as done, so a new
+worker with two leaderships and eight postponed ones gave one back in every round. Only proposed swaps count now, so each one reduces the sum of the squared counts.
 
 With thousands of shards each swap has almost no predicted effect, so a tenth of noise was enough to cause one. Two workers' delays must now differ
 by a factor of 1.65, and a shard swaps at most every 10 s.

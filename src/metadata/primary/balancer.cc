@@ -133,8 +133,6 @@ void Balancer::RequestMove(const Shard& shard, NodeId target_id) {
 
 void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
-  --loads_[shard.leader.node_id].leader_count;
-  ++loads_[shard.follower.node_id].leader_count;
   const NodeId follower_id = shard.follower.node_id;
   if (!context_.CheckReachable(follower_id) ||
       promotion_counts_[follower_id]++ >
@@ -142,6 +140,9 @@ void Balancer::RequestSwap(const Shard& shard) {
     has_postponed_swap_ = true;
     return;
   }
+  // Counting a postponed swap would cause others that undo it, in every round.
+  --loads_[shard.leader.node_id].leader_count;
+  ++loads_[shard.follower.node_id].leader_count;
   ProposeSwap(shard);
 }
 
