@@ -71,9 +71,10 @@ def test_reference_writes_and_schema_changes_are_checked(postgres_url):
     assert run_bench(*arguments, check=False)["wrong_answer_count"] > 0
 
 
-def test_server_timeout_moves_requests_off_a_silent_coordinator(cluster):
+@pytest.mark.parametrize("name", ["coordinator-1", "coordinator-2"])
+def test_requests_and_verification_move_off_a_silent_coordinator(cluster, name):
     report = run_bench("--dir", cluster.directory, "--load", "--parcels=1000", "--rate=500",
-                       "--duration=4", "--fault-at=1", "--pause=coordinator-2",
+                       "--duration=4", "--fault-at=1", "--pause", name,
                        "--server-timeout-ms=300", "--no-verify-placements")
     assert report["windows"]["incident"]["reads"]["retried_count"] > 0
     assert report["windows"]["incident"]["reads"]["failed_count"] == 0

@@ -244,6 +244,7 @@ Result<Measurement> GenerateLoad(const BenchOptions& options, const std::vector<
 Status Verify(const BenchOptions& options, SqlClient& client, Checker& checker,
               Measurement& measurement) {
   fmt::print("Verifying every acknowledged write\n");
+  client.Disconnect();  // Its server may have gone silent during the load.
   Status status = checker.Verify(client);
   measurement.check = checker.GetResult();
   if (!status.ok() || !options.should_verify_placements || !measurement.shard_map.is_kintsugi()) {

@@ -20,15 +20,19 @@ class SqlClient {
   SqlClient(std::vector<DatabaseUrl> urls, int64_t timeout_us)
       : urls_(std::move(urls)), timeout_us_(timeout_us) {}
 
-  Result<Response> Query(std::string_view sql);
-  // Query() for a statement without effects: tries each URL before it gives up.
+  Result<Response> Query(std::string_view sql) { return Query(sql, timeout_us_); }
+  // Query() for a statement without effects: tries each URL before it gives up. A new
+  // connection has a short timeout while other URLs remain, because its machine may be dead.
   Result<Response> Read(std::string_view sql);
   Result<Response> Copy(std::string_view sql, std::string_view data);
+  void Disconnect() { connection_.reset(); }
 
  private:
   using Sender = Function<void(PostgresConnection&, PostgresConnection::Handler)>;
 
-  Result<Response> Call(Sender send);
+  bool is_connected() const { return connection_ != nullptr && !connection_->is_closed(); }
+  Result<Response> Query(std::string_view sql, int64_t timeout_us);
+  Result<Response> Call(Sender send, int64_t timeout_us);
 
   std::vector<DatabaseUrl> urls_;
   int64_t timeout_us_;
