@@ -161,3 +161,16 @@ record showed another cause: counter increments, which take no contended lock, w
 transaction open while they inserted a parent on another connection. That insert queued behind another session's delete of a parent,
 which waits for the open transactions of the children's co-location group, the one that also holds the lists. The cycle ran through the client, so only the
 5 s limit for idle lock holders ended it. The deferred race now has one session and its own tables and group. No check or limit changed.
+
+A model that had not written the workload checked this. The diff changes no existing check, limit or session. It then built the cycle
+by hand on a healthy cluster with no repair, beside single-key updates of a co-located table:
+
+| case | the delete | slowest single-key update |
+|---|---|---|
+| Shared tables | 6.0 s | 13 ms |
+| The same, and a `SELECT ... FOR UPDATE` of a whole co-located table, as in the audits | 6.0 s | 5.9 s |
+| The deferred race on its own tables, with that `SELECT` | 23 ms | 12 ms |
+
+So the cycle is real, but reaches other writes only through a further link: an audit's request for shard locks waits for the open transaction, and
+the writes queue behind that request. The promise about cutovers excludes such waits. The cycle exists because writers of a reference table
+take turns, and a delete waits for transactions that never touched its row; with row locks there would be none.

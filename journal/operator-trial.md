@@ -68,3 +68,34 @@ up to a second longer. The trial was not repeated on separate machines.
   afterwards. No write was lost.
 - Of 26 spellings of a configuration file, 20 load and 6 are refused with the line or key. Of 68 of a CSV
   file, none was misread: a space after a separator stays in the value, and each refusal names its line.
+
+## A second trial, of 0.4.0
+
+A model that had read only the README and the docs installed the package of 0940402 with `apt`. Six one-core VMs in three racks each ran a worker, and
+three of them a coordinator too. The units' `ExecStart` lines ran as the user `kintsugi`, without systemd and without real-time priority.
+Another VM ran `kintsugi bench --rate 1000 --server-timeout-ms 1000` for 330 s on 200,000 parcels in 24 shards, with reference writes and
+schema changes. There was one run. Of 330,226 requests one failed; no answer was wrong, no write was lost, and all placements matched.
+
+| step | result | requests over 100 ms |
+|---|---|---|
+| Destroy the two machines of the primary's rack | Two copies of 16 shards again after about 4 s. One write on the dead coordinator had an unknown outcome. | 113, of up to 1,045 ms, which is the client's timeout |
+| Remove its workers and its coordinator; add two workers and a coordinator in a new rack; rebalance | The vote went from a worker to the new coordinator. The rebalance took 2 s, and left 8-9 placements and 4-5 leaders on each worker. | 0 |
+| Restart six workers and three coordinators, 6 s apart | Most took 1.2 to 1.6 s. One worker's restart began while the previous one still had a shard to catch up. | 96, of up to 181 ms |
+
+The other 202 slow requests, of up to 215 ms, came outside these steps, most while files were being copied to the VMs.
+
+On a local cluster, backup, restore, expiry and query control worked as written. A restore onto two workers, to just before a mistaken
+`DELETE`, had the earlier totals, and its 602 rows were copied back. Two shards whose two disks were deleted came back with all rows.
+Expiry deleted exactly the 17,500 old rows. Eleven wrong calls each got an error that named the cause.
+
+Earlier trials had killed processes, whose machines refuse connections at once. A destroyed machine is silent, and that showed the first two of these:
+
+1. **The documented `psql` URL hung** if its first host was dead, for over 40 s. It needs `connect_timeout`, which `kintsugi status` and
+   `kintsugi bench` refused. They now accept it, and the docs use one URL for all three.
+2. **`kintsugi bench` waited over two minutes before its verification,** on a connection to the dead coordinator. Its reference writes
+   and schema changes use the same client with a timeout of 10 s, which probably explains their p99 of 16.7 s and 10.1 s. That client now gives a new
+   connection 2 s while other URLs remain, and the verification starts on a new connection.
+3. **A coordinator's rack was easy to omit and hard to see.** Neither the example nor the packaged file had the key, and
+   `kintsugi status` left the column empty for coordinators.
+4. The docs did not explain the one shard of an empty cluster, or why the primary's `kintsugi_expired_rows_total` stayed 0 while other
+   coordinators deleted rows. The steps for a lost rack omitted its coordinator.

@@ -72,9 +72,8 @@ std::string FormatNodes(const Observation& observation) {
     if (nodes.GetText(row, 4) == "t") up_state = "up, primary";
     if (is_draining) up_state = "up, draining";
     const auto [placement_count, leader_count] = counts_by_name[nodes.GetText(row, 0)];
-    text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1),
-                        is_worker ? nodes.GetText(row, 2) : "", is_up ? up_state : "DOWN",
-                        is_worker ? std::to_string(placement_count) : "",
+    text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1), nodes.GetText(row, 2),
+                        is_up ? up_state : "DOWN", is_worker ? std::to_string(placement_count) : "",
                         is_worker ? std::to_string(leader_count) : "");
   }
   if (hidden_count > 0) text += fmt::format("and {} workers that are up\n", hidden_count);

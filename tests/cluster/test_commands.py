@@ -130,8 +130,10 @@ def test_status_takes_a_url_with_several_hosts_and_shows_operator_actions(cluste
     cluster.query("SELECT kintsugi.drain_worker('worker-1', wait => false)")
     cluster.terminate("coordinator-1")
     hosts = [urllib.parse.urlsplit(url).netloc.split("@")[1] for url in cluster.urls]
-    status = run_kintsugi("status", "--url", cluster.url.replace(hosts[0], ",".join(hosts))).stdout
+    url = cluster.url.replace(hosts[0], ",".join(hosts)) + "?connect_timeout=2"
+    status = run_kintsugi("status", "--url", url).stdout
     assert "PAUSED" in status and "up, draining" in status and "LEADERS" in status
+    assert status.splitlines()[1].split()[:3] == ["coordinator-1", "coordinator", "default"]
 
 
 def test_status_shows_lost_redundancy_and_repair_progress(start_cluster):

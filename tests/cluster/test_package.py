@@ -19,6 +19,14 @@ def test_package_has_a_self_contained_binary_and_valid_configuration(tmp_path):
         assert result.stderr == 'kintsugi: setting "name" is required\n'
 
 
+def test_units_allow_the_highest_real_time_priority():
+    header = (REPOSITORY / "src/io/real_time.h").read_text()
+    highest_priority = max(map(int, re.findall(r"Priority = (\d+);", header)))
+    for role in ["coordinator", "worker"]:
+        unit = (REPOSITORY / "packaging" / f"kintsugi-{role}.service").read_text()
+        assert f"LimitRTPRIO={highest_priority}" in unit.splitlines()
+
+
 def test_documentation_lists_every_setting_with_its_default():
     settings = re.findall(r"^#(\w+) = (.*)$", run_kintsugi("settings").stdout, re.MULTILINE)
     page = (REPOSITORY / "docs" / "configuration.md").read_text()

@@ -25,6 +25,8 @@ std::string DecodeUrlComponent(const std::string& text) {
 }
 
 Status ApplyUrlParameters(const std::string& query, DatabaseUrl& url) {
+  // connect_timeout is for libpq clients that share the URL. Each command has its own timeout.
+  static const RE2 ignored_pattern(R"(sslmode=disable|connect_timeout=\d+)");
   bool must_verify = false;
   const std::vector<std::string> parameters = absl::StrSplit(query, '&', absl::SkipEmpty());
   for (const std::string& parameter : parameters) {
@@ -33,7 +35,7 @@ Status ApplyUrlParameters(const std::string& query, DatabaseUrl& url) {
       must_verify = parameter == "sslmode=verify-ca";
     } else if (parameter.starts_with("sslrootcert=")) {
       url.tls_ca_file = DecodeUrlComponent(parameter.substr(parameter.find('=') + 1));
-    } else if (parameter != "sslmode=disable") {
+    } else if (!RE2::FullMatch(parameter, ignored_pattern)) {
       return MakeError(sqlstate::kInvalidParameterValue, "unsupported URL parameter \"{}\"",
                        parameter);
     }
