@@ -171,6 +171,19 @@ The first column is a single run on the same machines. Disruption is in seconds.
 - In one run the worker without CPU time was cleared for half a second. Its repairs were cancelled in its favour, and 27 shards were still degraded after 7 s. A repair now
   leaves a target that stays suspected for 2 s.
 
+### False suspicion with two timeouts
+
+`false-suspicion`, one run each. No run started a copy or failed a request. The first two rows ran in turn on the same machines.
+
+| | at 65%: suspicions | time on one placement | in overload: suspicions | time on one placement |
+|---|---|---|---|---|
+| one timeout (c1ced7c), 150 s each | 2 | 0.032% | 2 | 0.029% |
+| two timeouts (7c25352), 150 s each | 1 | 0.023% | 0 | 0 |
+| with the [early cutover lock](rejoin.md) (57c085c), 30 and 20 minutes, other machines | 0 | 0 | 2 | 0.0075% |
+
+The long run meets the goal of 0.01%, with one needless election. The margin is small: one more suspicion in overload would have missed it, and the short runs suggest
+that the rate depends on the machines. A degraded shard stayed so for 270 ms on average.
+
 ## Priority for the coordinator's main loop
 
 In the run that cost 0.176 s, the election took 13 ms, but its first commit 20 ms, the workers' registration 40 ms and the failovers 58 ms. The two
