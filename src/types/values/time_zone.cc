@@ -17,6 +17,10 @@ namespace {
 constexpr int64_t kEpochUnixSeconds = kEpochUnixMicroseconds / kMicrosecondsPerSecond;
 constexpr int kMaxOffsetHours = 167;
 
+// Abseil creates the mutex of its zone cache at the first load. ThreadSanitizer cannot see the
+// guard of that in the prebuilt library, so the first load precedes all threads.
+[[gnu::constructor]] void InitializeZoneCache() { absl::FixedTimeZone(1); }
+
 absl::Time ConvertToTime(int64_t timestamp) {
   return absl::FromUnixSeconds(DivideFloor(timestamp, kMicrosecondsPerSecond) + kEpochUnixSeconds);
 }
