@@ -95,3 +95,30 @@ def test_modes_and_counters_follow_ids_that_another_session_shifts(module_cluste
         connection.execute("INSERT INTO nodes (parent) VALUES (2); "
                            "INSERT INTO nodes (parent) VALUES (1); COMMIT")
         assert connection.execute("TABLE nodes ORDER BY id").fetchall() == [(1, 2), (2, 1)]
+
+
+@pytest.mark.parametrize("statement", [
+    "DELETE FROM parents WHERE id = 2",
+    "ALTER TABLE pets ADD CHECK (id > 0)",
+])
+def test_a_deadlock_with_the_checks_of_a_commit_ends(module_cluster, statement):
+    drop_all_objects(module_cluster)
+    with ThreadPoolExecutor(1) as pool, module_cluster.connect(0) as migration, \
+            module_cluster.connect(1) as writer:
+        run_script(migration, SCHEMA.format(distribution=REFERENCE_PARENTS) + """
+            CREATE TABLE versions (version int);
+            CREATE TABLE notes (id int);
+            DISTRIBUTE notes;
+            INSERT INTO parents VALUES (1), (2);
+            INSERT INTO children VALUES (1);
+            INSERT INTO pets VALUES (1);
+        """)
+        writer.execute("SET statement_timeout = '30s'")
+        writer.execute("BEGIN; INSERT INTO notes VALUES (1)")
+        migration.execute(f"BEGIN; INSERT INTO versions VALUES (1); {statement}")
+        # The commit waits for the writer's shard, and the writer for the shard of plain tables.
+        commit = pool.submit(get_sqlstate, migration, "COMMIT")
+        writer.execute("INSERT INTO versions VALUES (2); COMMIT")
+        assert commit.result() == "40001"
+        assert writer.execute("TABLE versions").fetchall() == [(2,)]
+        assert writer.execute("TABLE parents ORDER BY id").fetchall() == [(1,), (2,)]

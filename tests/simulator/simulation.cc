@@ -204,12 +204,22 @@ void Simulation::InjectCoordinatorDeath() {
   operator_session_.Disconnect();
   const std::string list_locks = fmt::format(
       "SELECT resource FROM kintsugi.locks WHERE owner_node_name = '{}'", victim->name());
+  // A running coordinator's idle transaction may keep its row locks beyond the query's 5 s timeout.
+  // Disconnecting the clients after 4 s releases those locks, and none of the victim's.
+  const auto run_query = [this](const std::string& sql) {
+    const Probe* probe = GetProbes().at("coordinator.idle_lock_holder");
+    Timer timer(cluster_.client_loop());
+    timer.Start(4 * kSecondUs, [this, probe, old_hit_count = probe->hit_count()] {
+      if (probe->hit_count() != old_hit_count) workload_.DisconnectClients();
+    });
+    return operator_session_.QueryBlocking(sql);
+  };
   // The attempts cover connecting to the victim, and deadlocks with the clients.
   for (const std::string& sql : {list_locks, workload_.GetProbeStatement()}) {
-    QueryResult result = operator_session_.QueryBlocking(sql);
+    QueryResult result = run_query(sql);
     for (int attempt = 0; attempt < 30 && !result.ok() && result.message != "client timeout";
          ++attempt) {
-      result = operator_session_.QueryBlocking(sql);
+      result = run_query(sql);
     }
     if (!result.ok() || !result.rows.empty()) {
       verdict_.ReportViolation(

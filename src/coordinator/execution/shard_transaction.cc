@@ -125,6 +125,8 @@ void ShardTransaction::SetBusy(bool is_busy) {
 void ShardTransaction::SendKeepAlives() {
   if (std::exchange(was_busy_, is_busy_)) {
     for (const auto& entry : participants_) client_.SendKeepAlive(entry.first, id_);
+  } else if (!participants_.empty()) {
+    KINTSUGI_PROBE("coordinator.idle_lock_holder");
   }
   keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
 }

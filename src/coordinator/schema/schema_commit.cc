@@ -218,7 +218,7 @@ class SchemaCommit {
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
     }
     for (const ddl::TableMove& move : plan_.moves) {
-      CO_RETURN_IF_ERROR(co_await MoveTable(service_, locks_.shard_runner(), move, &moved_rows_));
+      CO_RETURN_IF_ERROR(co_await MoveTable(service_, locks_, move, &moved_rows_));
     }
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : plan_.validations) {

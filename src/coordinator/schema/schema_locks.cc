@@ -12,6 +12,29 @@ namespace {
 // Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
 constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
+// A read waits for the shard's migration, but not for row locks.
+Task<Status> WaitForMigration(ShardRunner* runner, ShardId shard_id) {
+  rpc::Statement statement;
+  statement.set_sql("SELECT 1");
+  // The write that is pending on this shard reports any error.
+  (void)co_await runner->Read(shard_id, std::move(statement));
+  co_return Status();
+}
+
+// A slow migration of the shards of `group_id` is not a deadlock, so it does not count as idle
+// time.
+Task<> MarkIdleAfterTimeout(SchemaService* service, SessionShards* shards, ColocationId group_id) {
+  co_await Sleep(service->loop(), kDeadlockTimeoutUs);
+  std::vector<ShardId> shard_ids = service->ListShards(group_id);
+  std::erase_if(shard_ids, [shards](ShardId id) { return shards->IsParticipant(id); });
+  if (shard_ids.empty()) co_return;
+  Task<Status> migrations = service->VisitShards(std::move(shard_ids), [service](ShardId id) {
+    return WaitForMigration(&service->shard_runner(), id);
+  });
+  (void)co_await migrations;
+  shards->SetBusy(false);
+}
+
 }  // namespace
 
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
@@ -105,13 +128,23 @@ Task<Status> SchemaLocks::WaitWhile(std::function<bool(const catalog::Catalog&)>
 }
 
 Task<Status> SchemaLocks::FenceGroup(ColocationId group_id) {
-  if (timeout_us_ == 0) co_return co_await service_.FenceGroup(shards_, group_id);
+  Task<Status> fence = AwaitShardWrites(group_id, service_.FenceGroup(shards_, group_id));
+  if (timeout_us_ == 0) co_return co_await fence;
   const Promise<Status> result(service_.loop());
   TaskScope scope;
-  scope.Spawn(ForwardResult(service_.FenceGroup(shards_, group_id), result));
+  scope.Spawn(ForwardResult(std::move(fence), result));
   const Future<Status> future = result.GetFuture();
   const std::optional<Status> status = co_await future.WaitFor(timeout_us_);
   co_return status.value_or(MakeLockTimeoutError());
+}
+
+Task<Status> SchemaLocks::AwaitShardWrites(ColocationId group_id, Task<Status> writes) {
+  if (shards_.ListParticipants().empty()) co_return co_await writes;
+  TaskScope scope;
+  scope.Spawn(MarkIdleAfterTimeout(&service_, &shards_, group_id));
+  const Status status = co_await writes;
+  shards_.SetBusy(true);
+  co_return status;
 }
 
 void SchemaLocks::AddTo(metadata::SchemaChange* change, bool releases) const {

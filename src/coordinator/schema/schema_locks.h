@@ -49,6 +49,9 @@ class SchemaLocks {
   Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
   Task<Status> FenceGroup(ColocationId group_id);
+  // Runs `writes`, which may wait for row locks on the shards of `group_id` outside this
+  // transaction. Deadlock probes do not see such a wait, so a long one makes the transaction idle.
+  Task<Status> AwaitShardWrites(ColocationId group_id, Task<Status> writes);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
   void AddTo(metadata::SchemaChange* change, bool releases) const;

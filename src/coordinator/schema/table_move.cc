@@ -17,16 +17,16 @@ constexpr size_t kInsertBatchBytes = 4 << 20;
 
 class TableCopy {
  public:
-  TableCopy(SchemaService& service, ShardRunner& runner, const sql::ddl::TableMove& move,
+  TableCopy(SchemaService& service, SchemaLocks& locks, const sql::ddl::TableMove& move,
             std::string* reference_rows)
-      : service_(service), runner_(runner), move_(move), reference_rows_(reference_rows) {}
+      : service_(service), locks_(locks), move_(move), reference_rows_(reference_rows) {}
 
   Task<Status> Run() {
     rpc::Statement read;
     read.set_sql(move_.first_read_sql);
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::string rows,
-                          co_await runner_.Read(metadata::kPlainShardId, read));
+                          co_await locks_.shard_runner().Read(metadata::kPlainShardId, read));
       if (rows.empty()) co_return co_await Flush();
       CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(rows));
       read.set_sql(move_.next_read_sql);
@@ -75,7 +75,8 @@ class TableCopy {
     for (const auto& entry : batches_) shard_ids.push_back(entry.first);
     Task<Status> inserts =
         service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Insert(id); });
-    CO_RETURN_IF_ERROR(co_await inserts);
+    Task<Status> wait = locks_.AwaitShardWrites(move_.colocation_id, std::move(inserts));
+    CO_RETURN_IF_ERROR(co_await wait);
     KINTSUGI_PROBE("schema.rows_moved");
     batches_.clear();
     buffered_bytes_ = 0;
@@ -86,12 +87,13 @@ class TableCopy {
     rpc::Statement insert;
     insert.set_sql(move_.insert_sql);
     *insert.add_inputs() = std::move(batches_[shard_id]);
-    const Result<std::string> rows = co_await runner_.Write(shard_id, std::move(insert));
+    const Result<std::string> rows =
+        co_await locks_.shard_runner().Write(shard_id, std::move(insert));
     co_return rows.status();
   }
 
   SchemaService& service_;
-  ShardRunner& runner_;
+  SchemaLocks& locks_;
   const sql::ddl::TableMove& move_;
   std::string* reference_rows_;
   std::map<ShardId, rpc::RowSet> batches_;
@@ -101,9 +103,9 @@ class TableCopy {
 
 }  // namespace
 
-Task<Status> MoveTable(SchemaService& service, ShardRunner& runner, const sql::ddl::TableMove& move,
+Task<Status> MoveTable(SchemaService& service, SchemaLocks& locks, const sql::ddl::TableMove& move,
                        std::string* reference_rows) {
-  TableCopy copy(service, runner, move, reference_rows);
+  TableCopy copy(service, locks, move, reference_rows);
   co_return co_await copy.Run();
 }
 
