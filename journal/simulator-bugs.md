@@ -86,6 +86,11 @@ Seed 6018469 at `ef9f7c7` had an unrepeatable transaction, but no wrong answer. 
 shard after the resolver had searched it. The resolver dropped the operation's table, so the driver's next write could not repeat
 the first. The driver now checks its ownership before each write, not only before the commit. `hide_cascade_commit` ends with this race.
 
+Seeds 10000484, 10051031 and 10080660 at `c918d56` starved the resolver of an abandoned mixed commit. Its search locked the whole
+shard, while overlapping transactions each locked a row there and then waited for the commit's tables. It now locks only the commit
+record's key (`test_its_recovery_does_not_wait_for_unrelated_row_locks`). A cascade's resolver still locks whole shards: with one
+key, 300 seeds of `hide_cascade_commit` no longer caught the race above.
+
 Seed 6098097 at `ef9f7c7` made no progress. Every scrub pass found a sole placement's damaged page and restarted its leader, which
 abandoned a catch-up that needed only the log, 26 times, with a reason that lacked `XX001`. The catch-up now resumes if the target
 has made progress or has the whole log, and the shard heals without loss. Otherwise the reason names the fault.
