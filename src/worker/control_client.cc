@@ -152,8 +152,12 @@ void ControlClient::HandleNotPrimary(const rpc::PrimaryMessage& reply) {
   Reconnect();
   if (was_redirected || redirect_ || reply.nodes().empty()) return;
   const rpc::NodeState& primary = reply.nodes(0);
-  // Another attempt at a primary that has just failed could take a whole timeout.
-  if (primary.address() != failed_primary_address_)
+  const bool is_in_rotation = std::ranges::any_of(coordinators_, [&](const auto& coordinator) {
+    return coordinator.name == primary.node_name() && coordinator.address == primary.address();
+  });
+  // An extra attempt at a primary that has just failed could take a whole timeout. A primary that
+  // is not in `coordinators_` is reachable only by redirects, so those are never skipped.
+  if (!is_in_rotation || primary.address() != failed_primary_address_)
     redirect_ = {primary.node_name(), primary.address()};
 }
 

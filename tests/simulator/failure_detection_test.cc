@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "simulator/session.h"
 
 namespace kintsugi::simulator {
@@ -63,6 +65,33 @@ TEST_F(FailureDetectionTest, LeaderKeepsTheFollowerIfItsOwnDiskStallsAfterItsLas
   scheduler_.RunFor(10 * kMicrosecondsPerSecond);
   session_.set_timeout_us(kMicrosecondsPerSecond);
   EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
+}
+
+TEST_F(FailureDetectionTest, RestartedWorkerRetriesAPrimaryThatIsNotInItsConfiguration) {
+  const Machine& added = cluster_.AddCoordinator();
+  session_.PinCoordinator(&added);
+  scheduler_.RunFor(2 * kMicrosecondsPerSecond);
+  // The configured coordinators stop and are replaced as voters in turn, so `added` is elected.
+  const auto configured = std::span(cluster_.coordinators()).first(3);
+  for (Machine* coordinator : configured) {
+    coordinator->HoldDown();
+    coordinator->Crash(/*is_power_loss=*/false);
+    scheduler_.RunFor(15 * kMicrosecondsPerSecond);
+  }
+  for (Machine* coordinator : configured) coordinator->ReleaseHold();
+  scheduler_.RunFor(15 * kMicrosecondsPerSecond);
+  ASSERT_THAT(session_.QueryBlocking("SELECT node_name FROM kintsugi.nodes WHERE is_primary").rows,
+              testing::ElementsAre(testing::ElementsAre(added.name())));
+
+  const std::string is_up_sql =
+      fmt::format("SELECT is_up FROM kintsugi.nodes WHERE node_name = '{}'", follower_->name());
+  follower_->Crash(/*is_power_loss=*/false);
+  cluster_.network().CutLink(follower_->name(), added.name());
+  scheduler_.RunFor(10 * kMicrosecondsPerSecond);
+  ASSERT_EQ(session_.QueryBlocking(is_up_sql).rows.at(0).at(0), "f");
+  cluster_.network().HealLink(follower_->name(), added.name());
+  scheduler_.RunFor(10 * kMicrosecondsPerSecond);
+  EXPECT_EQ(session_.QueryBlocking(is_up_sql).rows.at(0).at(0), "t");
 }
 
 // The shard's leader has an open transaction, and observers that report it within 100 ms.
