@@ -110,3 +110,7 @@ one entry for every four that the target replays (`SlowTargetCatchesUpWithWriter
 Seed 6069161 at `ef9f7c7` got `DELETE 1` for a row that was already deleted. A transaction's write without `RETURNING` skipped
 the read proof, since a deposed leader cannot commit it, but its row count is a read too. It now takes the proof
 (`write_on_deposed_leader`), at one round trip to the follower for each write in a transaction. That cost is not measured.
+
+Seed 10046114 at `c918d56` left a restarted worker down. After one timeout at the primary, it ignored all redirects to that address
+and relied on its rotation over the configured coordinators, but this primary had been added later. A redirect is now skipped only
+if the rotation includes its target (`RestartedWorkerRetriesAPrimaryThatIsNotInItsConfiguration`).
