@@ -311,3 +311,28 @@ def test_it_is_atomic_when_its_coordinator_fails(start_cluster, action, probe, i
     cluster.query("ALTER TABLE items ADD b int DEFAULT 2")
     assert cluster.query_value("SELECT sum(b * size) FROM items") == (18 if is_committed else 90)
     cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("probe, expected_row", [("schema.commit_announced", (1, "n1", 1)),
+                                                 ("schema.commit_decided", (1, "n1", 2, None))])
+def test_its_recovery_does_not_wait_for_unrelated_row_locks(start_cluster, probe, expected_row):
+    cluster = start_cluster(workers=3, default_shard_count=1)
+    with cluster.connect() as connection:
+        run_script(connection, ITEMS + "CREATE TABLE notes (id int);\nDISTRIBUTE notes;\n")
+    cluster.kill("coordinator-3")
+    cluster.start_node("coordinator-3", fault=f"kill:{probe}")
+    with ThreadPoolExecutor(1) as pool, cluster.connect() as lock_holder:
+        with cluster.connect("coordinator-3") as connection:
+            assert get_sqlstate(connection, "BEGIN; UPDATE items SET size = 2 WHERE id = 1; "
+                                "ALTER TABLE items ADD a int; COMMIT") == "connection lost"
+        lock_holder.execute("BEGIN; INSERT INTO notes VALUES (2)")
+        read = pool.submit(cluster.query, "SELECT * FROM items WHERE id = 1")
+
+        def has_read_ended():
+            # The statement keeps the transaction from being aborted as idle.
+            lock_holder.execute("INSERT INTO notes VALUES (2)")
+            return read.done()
+
+        wait_until(has_read_ended, timeout=30)
+        lock_holder.execute("COMMIT")
+    assert read.result() == [expected_row]

@@ -78,6 +78,12 @@ class LoopShardRunner final : public ShardRunner {
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
     return FetchRows(MakeRequest(rpc::WRITE, shard_id, std::move(statement)));
   }
+  Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
+                                     uint64_t key_hash) override {
+    rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+    request.add_key_hashes(key_hash);
+    return FetchRows(std::move(request));
+  }
   Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
                                                  std::string index_name) override {
     rpc::Request request;

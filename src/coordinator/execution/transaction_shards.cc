@@ -36,6 +36,12 @@ Task<Result<std::string>> TransactionShards::Write(ShardId shard_id, rpc::Statem
   return WriteInTransaction(shard_id, std::move(statement), std::nullopt);
 }
 
+Task<Result<std::string>> TransactionShards::WriteKey(ShardId shard_id, rpc::Statement statement,
+                                                      uint64_t key_hash) {
+  if (IsParticipant(shard_id)) return WriteInTransaction(shard_id, std::move(statement), key_hash);
+  return GetLoopRunner().WriteKey(shard_id, std::move(statement), key_hash);
+}
+
 Task<Result<rpc::IndexBuildStatus>> TransactionShards::BuildIndex(ShardId shard_id,
                                                                   std::string index_name) {
   return GetLoopRunner().BuildIndex(shard_id, std::move(index_name));

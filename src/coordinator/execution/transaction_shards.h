@@ -17,6 +17,8 @@ class TransactionShards final : public SessionShards {
   bool IsParticipant(ShardId shard_id) const override;
   Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override;
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override;
+  Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
+                                     uint64_t key_hash) override;
   Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id, std::string index_name) override;
   std::unique_ptr<Transaction> BeginTransaction() override;
 

@@ -245,9 +245,14 @@ Task<Result<bool>> SchemaService::FindCommittedCascade(catalog::PendingOperation
 Task<Result<bool>> SchemaService::FindCommitRecord(catalog::PendingOperation operation) {
   KINTSUGI_PROBE("schema.commit_resolved");
   const auto& shard_ids = operation.commit().shard_ids();
-  const std::string sql = "SELECT 1 FROM " + GetRecordTableName(operation.id());
-  bool is_found = false;
-  CO_RETURN_IF_ERROR(co_await FindAnyRow(&shard_runner_, shard_ids.at(0), sql, &is_found));
+  rpc::Statement search;
+  search.set_sql("SELECT 1 FROM " + GetRecordTableName(operation.id()));
+  // The record's transaction has locked the operation's id. A lock on the whole shard would starve
+  // behind overlapping transactions, which may themselves be waiting for the operation's tables.
+  CO_ASSIGN_OR_RETURN(
+      const std::string rows,
+      co_await shard_runner_.WriteKey(shard_ids.at(0), std::move(search), operation.id()));
+  const bool is_found = !rows.empty();
   if (!is_found || !KINTSUGI_SAFETY_RULE("migration_follows_own_commit")) co_return is_found;
   // The migration was validated with the transaction's writes, so it must not pass them while they
   // are only prepared.

@@ -38,6 +38,9 @@ class ShardRunner {
   // A WRITE with no transaction and no key hashes, which runs after every open transaction of the
   // shard has ended.
   virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+  // A WRITE with no transaction, which waits only for the holder of `key_hash` or the whole shard.
+  virtual Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
+                                             uint64_t key_hash) = 0;
   // A BUILD_INDEX.
   virtual Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
                                                          std::string index_name) = 0;
