@@ -70,17 +70,29 @@ void Simulation::DetectSilentRack(const Cast& cast) {
 }
 
 void Simulation::DetectSlowWorker(const Cast& cast) {
+  std::string is_follower_or_idle_sql = "NOT is_leader";
+  if (!scenario_name_.empty()) {
+    // Every worker leads some of these shards, and their only transaction has ended.
+    RequireSuccess(
+        "DROP TABLE IF EXISTS idle_rows; CREATE TABLE idle_rows (key bigint); "
+        "SELECT create_distributed_table('idle_rows', 'key', shard_count => 12)");
+    RequireSuccess("INSERT INTO idle_rows SELECT n FROM generate_series(1, 100) n");
+    is_follower_or_idle_sql =
+        "(NOT is_leader OR shard_id IN (SELECT shard_id FROM kintsugi.shards WHERE colocation_id "
+        "IN (SELECT colocation_id FROM kintsugi.shards GROUP BY 1 HAVING count(*) = 12)))";
+  }
   RunFor(kSettlingTimeUs);
   const HitCounter deferrals("placement.defers_takeover");
   SlowDownMachine(cast.follower);
   // Only log syncs show a slow disk, and a simulated one may end early in its job's duration.
   for (int write_count = 0; write_count < 5; ++write_count) WriteThrough(cast.primary, kSecondUs);
   RunFor(kSecondUs);
-  if (deferrals.GetCount() != 0) {
-    // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.
-    RequireDetection(!HasActivePlacement(cast.follower, cast.primary, "NOT is_leader"),
-                     "a slow worker has an active follower");
-    RunFor(2500 * kMillisecondUs);
+  // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.
+  const int deferred_check_count = deferrals.GetCount() == 0 ? 0 : 10;
+  for (int check_count = 0; check_count < deferred_check_count; ++check_count) {
+    RequireDetection(!HasActivePlacement(cast.follower, cast.primary, is_follower_or_idle_sql),
+                     "a slow worker has an active follower, or leads a shard without transactions");
+    RunFor(250 * kMillisecondUs);
   }
   for (int check_count = 0; check_count < 10; ++check_count) {
     RequireDetection(!HasActivePlacement(cast.follower, cast.primary),
