@@ -114,3 +114,8 @@ the read proof, since a deposed leader cannot commit it, but its row count is a 
 Seed 10046114 at `c918d56` left a restarted worker down. After one timeout at the primary, it ignored all redirects to that address
 and relied on its rotation over the configured coordinators, but this primary had been added later. A redirect is now skipped only
 if the rotation includes its target (`RestartedWorkerRetriesAPrimaryThatIsNotInItsConfiguration`).
+
+Seed 10021791 at `c918d56` was a deadlock that only a client's timeout ended. A commit fenced a shard outside its transaction, where
+probes see no wait, while its keep-alives prevented the idle abort. A fence or table copy that waits 2 s now makes the transaction idle.
+In 10056260 the idle abort ended a deadlock of two live clients after 6 s, as designed, and the check blamed the dead coordinator. It keeps
+its deadline, but in that case disconnects the clients after 4 s. A second attempt was rejected, since it would have excused a late release.
