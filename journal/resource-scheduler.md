@@ -118,3 +118,32 @@ A shard of over 4 MB now creates the triggers in the migration, and otherwise th
 
 Migrations and small commits also left the threads of followers' replay, which an overloaded worker can occupy all of. That is the suspected
 cause of reads that waited for 1.5 s. It was not measured alone.
+
+## Final runs
+
+These are consecutive rack losses on one set of twelve machines, in this order, with a rebalance after each. The versions do not
+alternate, because 0.3.0 cannot open upgraded data. No run had a failed request, a wrong answer or a lost write.
+
+| version | load per second | disruption, s | the same in the 45 s before | restore, s | unaffected reads' p99 before and during, ms | longest cutover wait, ms |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 26,000 | 63.5 | 5.6 | 64 | 196, 15,237 | 184 |
+| 728a84a with a draft of one balancer fix | 26,000 | 0.088 | 0.007 | 108 | 46, 57 | 38 |
+| c918d56 | 26,000 | 0.051 | 0.003 | 83 | 42, 56 | 27 |
+| c918d56 | 26,000 | 0.169 | 0.003 | 88 | 47, 60 | 23 |
+| c918d56 | 32,100, which is 65% of 49,400 | 0.346 | 0.010 | 135 | 45, 62 | 215 |
+| c918d56 | 26,000; the hot set moves every 10 s | 0.119 | 0.074 | 122 | 51, 56 | 22 |
+| c918d56 | 26,000 | 0.085 | 0.014 | 121 | 44, 51 | 35 |
+| goal | | 0.1 | | 40 | 1.1 times | 20 |
+
+In the last three runs 112 or 113 shards lost a placement at some time, instead of 81, with hardly more bytes copied. Probably a live
+worker was suspected and rejoined; the servers' logs were not examined. The first of them also abandoned 23 repairs.
+
+The restore misses its goal, and is slower than 0.3.0's, which took the CPU time from traffic. In the first new run the survivors were
+busy for 1.6 of their 2 cores, and their hosts took another 0.2. Each had eight shards to send: the fastest needed 44 s, and the slowest
+104 s. Redirecting targets showed no gain in restore time that exceeds the variation between runs. What is left is the CPU time of
+traffic: the loop, page reads and log syncs took 0.75 of a core for 2,200 requests per second, in over 3,000 iterations. Larger batches
+under real-time priority are the next thing to try.
+
+Three-minute copies were not measured. The rack loss in memory was run twice at half size (12 shards of 185 MB) on a machine that other
+work shared: 0.74 and 0.98 s of disruption, and restores of 3.6 and 4.3 s. Both goals are missed. In the first, the copies wrote at the
+idle disk's whole rate of 852 MB/s. Neither priorities nor shedding apply to a cluster on one machine.
