@@ -32,6 +32,7 @@ Each file records one decision: the problem, the attempts and their numbers.
 | [load_generator.md](load_generator.md) | Load generator |
 | [many-coordinators.md](many-coordinators.md) | 400 workers over direct connections |
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
+| [measurements-ef9f7c7.md](measurements-ef9f7c7.md) | Measurements before thread priorities and send pacing |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
 | [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
 | [mixed-transactions.md](mixed-transactions.md) | Schema changes and writes in one transaction |

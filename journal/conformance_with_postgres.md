@@ -55,4 +55,11 @@ random sequences of transactions that mix schema changes, writes, savepoints and
 | A view accepted `FETCH FIRST NULL ROWS WITH TIES`. | It gets PostgreSQL's error. |
 
 A model that had classified none of the earlier differences checked them again. For all 13 that were called bugs of 15.18, the branch's expected output agrees with Kintsugi.
-Two statements read internals that Kintsugi lacks, and still differ: a sequence's `log_cnt` is 0, and `pg_proc` lists no `RI_FKey` functions. `pg_dump` reads both relations, so neither is refused.
+
+`pg_proc` lists no built-in function, so a search by name reported that an existing one is missing. `pg_dump` reads that relation, so only
+a condition on `proname` or `oprname` is refused. A count of its rows is still 0. At `c918d56` the 76 files then had no wrong value or
+error outside the exemptions, of which one is that an `UNLOGGED` table shows as permanent.
+
+A million generated statements at that commit had one difference, in seed 8200306. It is a fault of PostgreSQL 15.18, which turns a left join
+into an inner one under `(x <= ANY ('{}')) IN (SELECT ...)`. For a row whose `x` is NULL, PostgreSQL itself gives true for that expression in
+the select list, and yet drops the row when it is the `WHERE` clause.

@@ -119,3 +119,7 @@ Seed 10021791 at `c918d56` was a deadlock that only a client's timeout ended. A 
 probes see no wait, while its keep-alives prevented the idle abort. A fence or table copy that waits 2 s now makes the transaction idle.
 In 10056260 the idle abort ended a deadlock of two live clients after 6 s, as designed, and the check blamed the dead coordinator. It keeps
 its deadline, but in that case disconnects the clients after 4 s. A second attempt was rejected, since it would have excused a late release.
+
+The run at `c918d56` was stopped after 41,000 seeds, with those six violations. Shortly before, 14,000 seeds of `5bdbb8c` had none, so
+a run of that length says little about faults this rare. The same holds for the 17,500 clean seeds of `da1354e`. One suspect is left: the
+resolver of a reference cascade still locks whole shards, and may starve as that of a mixed commit did.
