@@ -101,3 +101,8 @@ No request failed. We did not find out why two pauses without a backup were slow
 |---|---|---|
 | a rack is killed | 27, 36, 47 | 38, 21, 68 |
 | a rack is paused | 336, 445, 55 | 43, 68, 46 |
+
+## A silent rack beside backups
+
+At da1354e on an idle 32-core VM, `compare.py --parcels 100000 --seconds 6 --rate 50000 backup-pause-rack` had no failed request. The
+slowest took 52, 55 and 52 ms.

@@ -42,3 +42,17 @@ misses. The stored hash costs 8 bytes per row.
 The background release only moves the work, its gain was within the noise, and it delays the truncation of a file that the snapshot pins.
 
 Not built: reading the process's CPU time in `StallMeter` only after a callback is overdue. It would save 0.1%, and detect a stall one tick later.
+
+## The mix beside cross-shard reads at da1354e
+
+`bench/scale/snapshot_cost.py --seconds 5` on an idle 32-core VM, alternating. It compares whole versions, so other gains offset the
+cost of snapshots. At c918d56, five rounds put that cost alone at about 2% beside lookups.
+
+| | da1354e | 0.3.0 |
+|---|---|---|
+| mix alone, 1,000 operations/s | 343 / 376 / 367 | 318 / 333 / 349 |
+| beside lookups | 332 / 371 / 362 | 345 / 321 / 355 |
+| the lookups, per second | 581 / 627 / 590 | 693 / 695 / 721 |
+| beside scans | 101 / 106 / 112 | 68 / 63 / 68 |
+| count over 64,000 shards, ms | 106 / 133 / 133 | 123 / 92 / 120 |
+| the same on another VM | 138 / 138 / 143 | 95 / 123 / 119 |
