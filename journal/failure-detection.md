@@ -206,3 +206,13 @@ degraded shards. Measuring a thread of normal priority might settle it; that was
 On a slower 8-core VM, heartbeats took 2.19% of a core. The profile was flat and two thirds kernel: each wake-up finds cold caches. So
 workers now send every 15 ms instead of 10, with the same timeouts, which gave 1.38 / 1.26 / 2.06% there. In the third run the machine also loaded
 data a third slower. With 1,000 workers on one 32-core VM it was 0.93% (one sample of 10 s).
+
+## Open at c918d56
+
+`compare.py --parcels 2950000 --seconds 8 pause-rack` on an idle 32-core VM cost 1.73 / 2.22 / 2.30 s of traffic, against 0.3's
+1.25 / 0.65 / 0.93 in alternating runs. The slowest requests took 388 to 528 ms, against 49 to 67 with 500,000 parcels. That fits the
+fallback to `failure_timeout_ms`: `Monitor::MakeReport` withholds findings about peers on the same machine above 0.8 runnable threads
+per core. This is a guess, since no logs were kept. The change that stopped heartbeats from waking coordinators is not excluded.
+
+At 8ac2315, six process tests failed while a run with 1,000 workers held the same machine's load average near 900. Five reported a lost
+session, and one a closed connection. Three separate clusters stalled at about the same second, which suggests the shared disk. That is unconfirmed.
