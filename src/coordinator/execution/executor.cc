@@ -69,6 +69,12 @@ class Executor::Implementation {
   Implementation(LoopContext& context, StatementHost& host)
       : session(context, host), control(session) {}
 
+  // A retry skips admission, so it needs the locks of the first attempt. Call this before the
+  // commit, because that of a schema transaction releases them even if it fails.
+  bool IsRetryable() const {
+    return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
+  }
+
   // Runs a plan that writes, or calls a routine, outside a transaction block, and commits it.
   Task<Result<uint64_t>> RunAndCommit(const sql::Plan& plan,
                                       std::span<const types::Value> parameters, RowSink& sink) {
@@ -79,7 +85,7 @@ class Executor::Implementation {
       RowSink* const rows_sink = rows ? &*rows : nullptr;
       PlanRun run(session, plan, parameters);
       Status status = co_await run.RunAllSteps(rows_sink);
-      const bool has_shard_transaction = session.shard_transaction != nullptr;
+      const bool is_retryable = IsRetryable();
       if (status.ok() && control.NeedsCommit()) status = co_await control.CommitTransaction();
       if (status.ok()) {
         if (rows) {
@@ -91,7 +97,7 @@ class Executor::Implementation {
         co_return plan.counted_step || !rows ? run.changed_row_count() : rows->row_count();
       }
       if (run.has_called_routine()) co_return ConvertCatalogChange(status);
-      if (!has_shard_transaction || !control.ShouldRetry(status, retry_count)) co_return status;
+      if (!is_retryable || !control.ShouldRetry(status, retry_count)) co_return status;
       co_await control.PrepareRetry(retry_count);
     }
   }
@@ -100,9 +106,9 @@ class Executor::Implementation {
     for (int retry_count = 0;; ++retry_count) {
       Status status = co_await copy->run.WriteCopyRows();
       if (session.is_in_transaction) co_return status;
-      const bool has_shard_transaction = session.shard_transaction != nullptr;
+      const bool is_retryable = IsRetryable();
       if (status.ok() && control.NeedsCommit()) status = co_await control.CommitTransaction();
-      if (!has_shard_transaction || !control.ShouldRetry(status, retry_count)) co_return status;
+      if (!is_retryable || !control.ShouldRetry(status, retry_count)) co_return status;
       co_await control.PrepareRetry(retry_count);
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_commit.h"
@@ -102,7 +103,11 @@ void SchemaTransaction::Implementation::RollBackTo(Savepoint savepoint) {
 }
 
 bool SchemaTransaction::Implementation::CommitsShards() const {
-  return stage_.has_begun() || (owner_.has_shard_writes_ && stage_.HasParticipants()) ||
+  // The locks of FOR UPDATE must protect the transaction's effects until those are published.
+  const bool has_participants =
+      stage_.HasParticipants() &&
+      (owner_.has_shard_writes_ || KINTSUGI_SAFETY_RULE("row_locks_outlast_publication"));
+  return stage_.has_begun() || has_participants ||
          (GetState().edited_catalog != nullptr &&
           HasRemoval(0, std::bind_front(&Implementation::MayBeReferenced, this)));
 }

@@ -127,8 +127,7 @@ Task<Status> SchemaTransaction::Implementation::LockReferenceTables(std::set<Tab
     locks_.Release();
   }
   // The holder of the locks may be waiting for this transaction's, so the wait needs a timeout.
-  if (owner_.has_shard_writes_ && stage_.HasParticipants())
-    CO_RETURN_IF_ERROR(co_await BeginStage());
+  if (stage_.HasParticipants()) CO_RETURN_IF_ERROR(co_await BeginStage());
   CO_RETURN_IF_ERROR(co_await interruption.Run(locks_.Acquire(std::move(table_ids))));
   co_return Rebase();
 }
