@@ -139,7 +139,8 @@ void EntryWriter::Poll() {
 }
 
 void EntryWriter::Finish(PendingEntry& pending) {
-  const bool is_hidden = pending.is_long && pending.entry.kind() != rpc::LogEntry::PREPARE &&
+  // A COMMIT_PREPARED cannot be hidden, because other shards may already show its transaction.
+  const bool is_hidden = pending.is_long && pending.entry.kind() == rpc::LogEntry::WRITE &&
                          store_.HasLargeUncommittedChange() &&
                          store_.FreezeLastCommit(store_.last_lsn());
   if (const Reply& reply = pending.reply; reply.connection_id != 0) {

@@ -121,6 +121,7 @@ void Leader::Submit(RequestPointer request) {
       request->request.operation() != rpc::GET_DECISION) {
     participant_.KeepAlive(request->request.transaction());
   }
+  request->arrival_event_number = context_.transactions.DrawEventNumber();
   RequestQueues::Queue& queue = queues_.GetQueue(*request);
   queue.push_back(std::move(request));
 }
@@ -179,7 +180,8 @@ NextPoll Leader::Poll() {
     RunQueue(queues_.reads(), &Leader::MayRunReads);
     RunQueue(queues_.writes(), &Leader::MayRunWrites);
     if (queues_.needs_wake() && !queues_.blocked().empty()) host_.SchedulePoll(store_.shard_id());
-    if (store_.is_state_current()) is_resolving = participant_.PollResolver();
+    // Delivering the decision of a hidden write would reveal it.
+    if (store_.is_state_current() && !IsFrozen()) is_resolving = participant_.PollResolver();
     may_have_pending_drop =
         queues_.batch() || !MayRunWrites() || schema_upgrader_.ApplyPendingDrops();
   } else {
@@ -299,7 +301,7 @@ void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() con
 Step Leader::Run(const RequestPointer& request) {
   switch (request->request.operation()) {
     case rpc::READ:
-      if (!request->is_cancelled && participant_.MayMissCommit(*request)) return Step::kBlocked;
+      if (const auto step = snapshot_resolver_.AwaitDecidedCommits(*request)) return *step;
       if (IsFrozen()) return reader_.RunOnFrozenCommit(request);
       return request->request.has_transaction() ? executor_.RunStatement(request)
                                                 : reader_.RunRead(request);

@@ -72,6 +72,7 @@ struct PendingRequest {
   uint32_t origin = 0;
   uint64_t sequence_floor = 0;
   LogicalTime sender_clock;
+  uint64_t arrival_event_number = 0;  // See TransactionTable::DrawEventNumber().
   // Those of its snapshot. Null means the latest.
   std::shared_ptr<const storage::ReferenceSnapshot> references;
 

@@ -1,5 +1,7 @@
 #include "shard/snapshot_resolver.h"
 
+#include <algorithm>
+
 #include "common/probe.h"
 #include "shard/snapshot_errors.h"
 
@@ -28,7 +30,7 @@ std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
   if (context_.writer.IsWritingRows() && history_.last_timestamp() <= timestamp) {
     return Step::kBlocked;
   }
-  if (AskAboutPreparedTransactions(request)) return Step::kBlocked;
+  if (const auto step = AskAboutPreparedTransactions(request)) return step;
   if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("snapshot_excludes_later_writes")) {
     return {};
   }
@@ -75,16 +77,38 @@ SnapshotRegistry::State SnapshotResolver::UseSnapshot(const PendingRequest& requ
   return registry_.Use(request.GetSnapshotKey(), request.GetSnapshotTimestamp());
 }
 
-bool SnapshotResolver::AskAboutPreparedTransactions(PendingRequest& request) {
+std::optional<Step> SnapshotResolver::AwaitDecidedCommits(PendingRequest& request) {
+  if (request.is_cancelled || context_.transactions.transactions().empty()) return {};
+  return AwaitOutcomes(request, [&request](const Transaction& holder) {
+    if (!holder.has_prepared_writes) return false;
+    if (holder.undecided_event_number > request.arrival_event_number) return false;
+    // An earlier leader may have answered a short commit before its sync.
+    if (holder.is_recovered && !holder.is_long) {
+      return KINTSUGI_SAFETY_RULE("reads_wait_for_recovered");
+    }
+    // A snapshot's timestamp decides whether it includes the transaction.
+    return !request.request.has_snapshot() && KINTSUGI_SAFETY_RULE("reads_wait_for_decided");
+  });
+}
+
+std::optional<Step> SnapshotResolver::AskAboutPreparedTransactions(PendingRequest& request) {
   if (store_.state().prepared().empty() || !KINTSUGI_SAFETY_RULE("snapshot_asks_decider")) {
-    return false;
+    return {};
   }
-  bool may_commit = false;
-  for (Transaction* holder : context_.transactions.FindBlockers(nullptr, request.key_hashes())) {
+  return AwaitOutcomes(request, [&](const Transaction& holder) {
     // The answer to a PREPARE that is still being logged will carry a clock above the snapshot.
-    if (!store_.state().prepared().contains(holder->key())) continue;
-    if (holder->min_commit_timestamp <= request.GetSnapshotTimestamp()) {
-      may_commit = true;
+    return store_.state().prepared().contains(holder.key()) &&
+           holder.min_commit_timestamp <= request.GetSnapshotTimestamp();
+  });
+}
+
+std::optional<Step> SnapshotResolver::AwaitOutcomes(
+    PendingRequest& request, absl::FunctionRef<bool(const Transaction&)> needs_outcome) {
+  const Transaction* awaited = nullptr;
+  for (Transaction* holder : context_.transactions.FindBlockers(nullptr, request.key_hashes())) {
+    if (!holder->is_prepared) continue;
+    if (needs_outcome(*holder)) {
+      awaited = holder;
       if (!holder->is_awaiting_decision) AskDecidingShard(*holder);
     }
     // "No decision" is also the answer after a later leader has committed it here. Only a proof
@@ -93,31 +117,50 @@ bool SnapshotResolver::AskAboutPreparedTransactions(PendingRequest& request) {
       request.request.set_is_confirmed_by_sender(false);
     }
   }
-  return may_commit;
+  if (awaited == nullptr) return {};
+  const int64_t timeout_ms = host_.config().request_timeout_ms;
+  // A commit that is known to be decided ends by itself, however long its writes take.
+  if (awaited->is_known_committed || request.MeasureWaitUs(host_.loop().GetMonotonicTimeUs()) <
+                                         timeout_ms * kMicrosecondsPerMillisecond) {
+    return Step::kBlocked;
+  }
+  return context_.responder.Fail(
+      request, MakeError(sqlstate::kSerializationFailure,
+                         "a read of shard {} has waited {} ms for the outcome of a prepared "
+                         "transaction, which is on shard {}",
+                         store_.shard_id(), timeout_ms, awaited->deciding_shard_id));
 }
 
 void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
   transaction.is_awaiting_decision = transaction.has_asked_for_decision = true;
-  const ShardId deciding_shard_id =
-      store_.state().prepared().at(transaction.key()).header.deciding_shard_id();
-  auto handle_answer = [this, id = transaction.id](const rpc::Response& response) {
+  auto handle_answer = [this, id = transaction.id,
+                        event_number = context_.transactions.DrawEventNumber()](
+                           const rpc::Response& response) {
     const std::shared_ptr<Transaction> prepared = context_.transactions.Find(id);
-    if (!prepared) return;
-    prepared->is_awaiting_decision = response.is_committed();
+    if (!prepared || prepared->is_known_committed) return;
+    prepared->is_awaiting_decision = prepared->is_known_committed = response.is_committed();
+    // After a failure, the next tick asks again.
+    if (response.outcome() != rpc::OK) return;
+    const LogicalTime timestamp = LogicalTime::FromMessage(response.timestamp());
+    bool has_progress = timestamp > prepared->min_commit_timestamp;
+    prepared->min_commit_timestamp = std::max(prepared->min_commit_timestamp, timestamp);
     if (response.is_committed()) {
       KINTSUGI_PROBE("snapshot.found_decision");
       participant_.SubmitOwnRequest(
           MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp()));
+    } else {
+      prepared->undecided_event_number = std::max(prepared->undecided_event_number, event_number);
+      // A snapshot that the answer does not help asks again only at the next tick.
+      has_progress |= std::ranges::any_of(context_.queues.blocked(), [](const auto& request) {
+        return request->request.operation() == rpc::READ && !request->request.has_snapshot();
+      });
     }
-    // Without progress, the next tick asks again.
-    const LogicalTime timestamp = LogicalTime::FromMessage(response.timestamp());
-    if (timestamp <= prepared->min_commit_timestamp) return;
-    prepared->min_commit_timestamp = timestamp;
+    if (!has_progress) return;
     context_.queues.RequestWake();
     host_.SchedulePoll(store_.shard_id());
   };
   host_.SendShardRequest(
-      MakeTransactionRequest(rpc::GET_DECISION, deciding_shard_id, transaction.id),
+      MakeTransactionRequest(rpc::GET_DECISION, transaction.deciding_shard_id, transaction.id),
       lifetime_.Guard(std::move(handle_answer)));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "shard/leader_context.h"
@@ -14,6 +16,11 @@ class SnapshotResolver {
  public:
   SnapshotResolver(LeaderContext& context, TransactionParticipant& participant)
       : context_(context), participant_(participant) {}
+
+  // Returns a Step while the READ covers a prepared transaction that may have been decided before
+  // the READ arrived. Its sender may have seen that transaction on another shard, taken its lock
+  // there, or had its commit answered by an earlier leader of this shard.
+  std::optional<Step> AwaitDecidedCommits(PendingRequest& request);
 
   // These require a request with a snapshot, and return a Step if it cannot go on.
 
@@ -31,8 +38,12 @@ class SnapshotResolver {
 
  private:
   SnapshotRegistry::State UseSnapshot(const PendingRequest& request);
-  // Returns whether a prepared transaction that the READ covers may still commit in its snapshot.
-  bool AskAboutPreparedTransactions(PendingRequest& request);
+  // Returns a Step while a prepared transaction that the READ covers may commit in its snapshot.
+  std::optional<Step> AskAboutPreparedTransactions(PendingRequest& request);
+  // Asks about each prepared transaction that the READ covers and for which `needs_outcome` holds.
+  // Returns a Step if there is one. The READ fails after request_timeout_ms.
+  std::optional<Step> AwaitOutcomes(PendingRequest& request,
+                                    absl::FunctionRef<bool(const Transaction&)> needs_outcome);
   void AskDecidingShard(Transaction& transaction);
 
   LeaderContext& context_;

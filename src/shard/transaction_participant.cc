@@ -52,6 +52,8 @@ void TransactionParticipant::LoadPreparedTransactions() {
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
     transaction->is_prepared = transaction->is_recovered = true;
     transaction->is_long = recovered.statements.is_long();
+    transaction->deciding_shard_id = prepared.deciding_shard_id();
+    transaction->has_prepared_writes = recovered.statements.size() != 0;
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
                                            prepared.key_hashes().end());
@@ -188,6 +190,9 @@ Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transacti
   prepared.set_locks_shard(transaction.locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   transaction.is_prepared = true;
+  transaction.deciding_shard_id = prepared.deciding_shard_id();
+  transaction.has_prepared_writes = transaction.writes.size() != 0;
+  transaction.undecided_event_number = transactions_.DrawEventNumber();
   // The answer carries this clock to the coordinator, and its COMMIT to the deciding shard.
   transaction.min_commit_timestamp = host_.snapshots().clock();
   writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction.writes, {}),
@@ -244,7 +249,7 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
     store_.ReportFault(replay_status);
     return Step::kStalled;
   }
-  // A later leader that lacks the entry holds reads instead: see MayMissCommit().
+  // A later leader that lacks the entry holds reads instead: see AwaitDecidedCommits().
   const bool skips_sync = request.request.skips_sync() && !transaction.is_long;
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id);
   const LogicalTime timestamp = KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
@@ -329,16 +334,6 @@ std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
   AbortTransaction(*transaction,
                    "the shard has a different number of its writes than the coordinator");
   return nullptr;
-}
-
-bool TransactionParticipant::MayMissCommit(const PendingRequest& request) const {
-  if (transactions_.transactions().empty()) return false;
-  const std::vector<Transaction*> holders =
-      transactions_.FindBlockers(nullptr, request.key_hashes());
-  return std::any_of(holders.begin(), holders.end(), [](const Transaction* holder) {
-    return holder->is_recovered && !holder->is_long &&
-           KINTSUGI_SAFETY_RULE("reads_wait_for_recovered");
-  });
 }
 
 bool TransactionParticipant::HasOpenTransactions() const {

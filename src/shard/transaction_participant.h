@@ -42,9 +42,6 @@ class TransactionParticipant {
   Step RunForget(const PendingRequest& request);
   Step RunRollbackTo(const PendingRequest& request);
 
-  // Whether the READ covers a prepared transaction whose commit an earlier leader may have
-  // answered.
-  bool MayMissCommit(const PendingRequest& request) const;
   bool HasOpenTransactions() const;
   void MarkTransactions();
   // Whether a transaction that was open at the last MarkTransactions() still is.

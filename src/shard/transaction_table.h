@@ -45,10 +45,16 @@ struct Transaction {
   // Until then, no other statement evicts it. Zero until its first long use of the connection.
   int64_t time_slice_end_us = 0;
 
-  // Once it is prepared: a lower bound of its decision's timestamp, and the state of GET_DECISION.
+  // The other fields are set once it is prepared.
+  ShardId deciding_shard_id = 0;
+  bool has_prepared_writes = false;  // Otherwise it holds only locks.
+  // It had no decision at this TransactionTable::DrawEventNumber().
+  uint64_t undecided_event_number = 0;
+  // A lower bound of its decision's timestamp, and the state of GET_DECISION.
   LogicalTime min_commit_timestamp;
   bool has_asked_for_decision = false;
   bool is_awaiting_decision = false;
+  bool is_known_committed = false;
 };
 
 // The open and prepared transactions of a shard, and their exclusive locks: on distribution keys,
@@ -75,6 +81,9 @@ class TransactionTable {
   // Requires that there are no blockers.
   void Lock(Transaction& transaction, std::span<const uint64_t> key_hashes);
 
+  // Returns rising numbers, which order the arrival of requests with the events of transactions.
+  uint64_t DrawEventNumber() { return ++last_event_number_; }
+
  private:
   struct AbortRecord {
     TransactionKey key;
@@ -87,6 +96,7 @@ class TransactionTable {
   int64_t max_discarded_start_time_us_ = INT64_MIN;  // Of the older AbortRecords.
   absl::flat_hash_map<uint64_t, Transaction*> key_holders_;
   Transaction* shard_holder_ = nullptr;
+  uint64_t last_event_number_ = 0;
 };
 
 }  // namespace kintsugi::shard

@@ -132,8 +132,6 @@ Task<Status> FanOut::LockTargets(bool includes_statement) {
                         co_await RequestLocks(pending, includes_statement, /*is_attempt=*/true));
     if (conflicts.empty()) co_return Status();
     KINTSUGI_PROBE("coordinator.parallel_lock_conflict");
-    // One shard after another would wait for its sync.
-    deciding_shard_id_ = 0;
     CO_ASSIGN_OR_RETURN(
         pending, co_await ReleaseLocksAfterConflict(std::move(pending), std::move(conflicts)));
     const size_t wait_count = pending.size() <= kMaxSequentialShardCount ? pending.size() : 1;
@@ -192,10 +190,13 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
 
 Task<Result<FanOut::Indexes>> FanOut::ReleaseLocksAfterConflict(Indexes attempted,
                                                                 Indexes conflicts) {
+  // Deadlock probes rely on a prepared transaction waiting for no lock. Later writes do not
+  // prepare, because one shard after another would wait for its sync.
+  const bool may_be_prepared = std::exchange(deciding_shard_id_, 0) != 0;
   Indexes pending;
   std::vector<ShardId> released_shard_ids;
   for (const size_t index : attempted) {
-    if (index < conflicts.front()) continue;
+    if (index < conflicts.front() && !may_be_prepared) continue;
     const ShardId shard_id = statement_.targets[index].shard_id;
     if (std::binary_search(conflicts.begin(), conflicts.end(), index)) {
       pending.push_back(index);

@@ -91,7 +91,8 @@ class FanOut {
   Task<Status> LockTargets(bool includes_statement);
   // Sends one WRITE to each of `indexes`, and returns those that timed out if `is_attempt`.
   Task<Result<Indexes>> RequestLocks(Indexes indexes, bool includes_statement, bool is_attempt);
-  // Releases what an attempt locked after its first conflict, and returns all that remains to lock.
+  // Releases what an attempt locked after its first conflict, or all of it if the attempt may have
+  // prepared shards. Returns all that remains to lock.
   Task<Result<Indexes>> ReleaseLocksAfterConflict(Indexes attempted, Indexes conflicts);
 
   Task<Status> StartCall(CallGroup& group, size_t index, rpc::Operation operation,

@@ -1,0 +1,102 @@
+"""What other sessions see of a transaction between its PREPARE and its end."""
+
+import itertools
+
+import pytest
+
+from accounts import (INITIAL_BALANCE, create_accounts, find_accounts_on_distinct_shards,
+                      get_placement_nodes, get_shard_id)
+from background_session import open_sessions
+from harness import wait_until
+from process_status import is_stopped
+
+ADD_ONE = "UPDATE accounts SET balance = balance + 1 WHERE id IN ({})".format
+READ_BALANCE = "SELECT balance FROM accounts WHERE id = {}".format
+LOCK_ACCOUNT = "SELECT 1 FROM accounts WHERE id = {} FOR UPDATE".format
+
+
+def restart_with_pause(cluster, probe):
+    """Makes a coordinator other than the primary pause at `probe`. Returns both names."""
+    primary = cluster.get_primary_name()
+    name = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    cluster.kill(name)
+    cluster.start_node(name, fault=f"pause:{probe}")
+    return name, primary
+
+
+def commit_until_pause(cluster, name, session, locked_id, written_id):
+    """The shard of `locked_id` decides, because it has the smaller statement."""
+    session.execute(f"BEGIN; {LOCK_ACCOUNT(locked_id)}; "
+                    f"{ADD_ONE(written_id)} AND balance::text <> '{'x' * 1000}'")
+    session.start_statement("COMMIT")
+    pid = cluster.get_node(name)["pid"]
+    wait_until(lambda: is_stopped(pid), description="the pause")
+
+
+@pytest.mark.parametrize("has_written_shard", [False, True])
+def test_the_next_lock_holder_reads_the_previous_holder_s_write(start_cluster, has_written_shard):
+    cluster = start_cluster(workers=2, racks=2)
+    create_accounts(cluster, account_count=20, shard_count=2)
+    locked_id, written_id = find_accounts_on_distinct_shards(cluster, 2)
+    with cluster.connect() as connection:
+        neighbor_id = next(key for key in range(20, 0, -1)
+                           if get_shard_id(connection, key) == get_shard_id(connection, written_id))
+    paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_decided")
+    with open_sessions(cluster, 1, paused) as [first], \
+            open_sessions(cluster, 1, primary) as [second]:
+        try:
+            commit_until_pause(cluster, paused, first, locked_id, written_id)
+            second.execute(f"BEGIN; {LOCK_ACCOUNT(locked_id)}")
+            if has_written_shard:
+                second.execute(ADD_ONE(neighbor_id))
+            assert second.execute(READ_BALANCE(written_id)) == [(INITIAL_BALANCE + 1,)]
+        finally:
+            cluster.resume(paused)
+
+
+def test_a_read_fails_while_the_outcome_of_a_prepared_write_is_unavailable(start_cluster):
+    cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    nodes = {key: get_placement_nodes(cluster, key)
+             for key in find_accounts_on_distinct_shards(cluster, 12)}
+    locked_id, written_id = next((first, second) for first, second in itertools.permutations(
+        nodes, 2) if set(nodes[first]).isdisjoint(nodes[second]))
+    paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_decided")
+    with open_sessions(cluster, 1, paused) as [writer], \
+            open_sessions(cluster, 1, primary) as [reader]:
+        try:
+            commit_until_pause(cluster, paused, writer, locked_id, written_id)
+            cluster.pause(*nodes[locked_id])
+            # The decision may have been delivered before the workers paused.
+            assert reader.execute(READ_BALANCE(written_id)) in ("40001", [(INITIAL_BALANCE + 1,)])
+        finally:
+            cluster.resume(paused, *nodes[locked_id])
+
+
+def test_a_deadlock_with_a_statement_that_prepares_its_shards_is_detected(module_cluster):
+    create_accounts(module_cluster, account_count=100, shard_count=4)
+    account_ids = find_accounts_on_distinct_shards(module_cluster, 3)
+    with open_sessions(module_cluster, 2) as (holder, single):
+        holder.execute(f"BEGIN; {ADD_ONE(account_ids[2])}")
+        statement = single.start_statement(ADD_ONE(", ".join(map(str, account_ids))))
+        # The statement is younger, so it is the victim and runs again.
+        assert holder.execute(ADD_ONE(account_ids[1])) == "UPDATE 1"
+        assert holder.execute("COMMIT") == "COMMIT"
+        assert statement.result(20) == "UPDATE 3"
+
+
+def test_a_waiting_statement_holds_no_read_after_a_change_of_leader(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3, balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=9)
+    leaders = {key: get_placement_nodes(cluster, key)[0]
+               for key in find_accounts_on_distinct_shards(cluster, 9)}
+    first_id, second_id, third_id = next(
+        keys for keys in itertools.combinations(leaders, 3)
+        if leaders[keys[1]] not in (leaders[keys[0]], leaders[keys[2]]))
+    with open_sessions(cluster, 3) as (holder, single, reader):
+        holder.execute(f"BEGIN; {ADD_ONE(third_id)}")
+        holder.start_statement("SELECT pg_sleep(60)")
+        statement = single.start_statement(ADD_ONE(f"{first_id}, {second_id}, {third_id}"))
+        cluster.kill(leaders[second_id])
+        assert reader.execute("SELECT DISTINCT balance FROM accounts") == [(INITIAL_BALANCE,)]
+        assert not statement.done()
