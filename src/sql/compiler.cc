@@ -101,7 +101,8 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   const std::vector<Relation*> checks = ListFinalChecks(statement);
   roots.insert(roots.end(), checks.begin(), checks.end());
 
-  Distributor distributor(context);
+  Distributor distributor(context,
+                          statement.write != nullptr || !statement.modifying_tables.empty());
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
   std::vector<RelationPtr> early_reads;

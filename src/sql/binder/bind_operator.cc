@@ -45,6 +45,30 @@ ExpressionPtr MergeEqualities(const ExpressionList& comparisons) {
   return MakeExpression(Kind::kIn, oid::kBool, std::move(arguments));
 }
 
+// Whether separate evaluations of `query`, one for each field, may read different rows.
+bool MayMixRows(const BoundQuery& query) {
+  return query.outputs.size() > 1 &&
+         (IsVolatile(*query.relation) || DependsOnRowOrder(*query.relation));
+}
+
+// Returns a scalar subquery for each output of `query`.
+ExpressionList MakeSubqueryFields(const BoundQuery& query) {
+  VariableSet row;
+  if (MayMixRows(query)) {
+    for (const NamedValue& output : query.outputs) row.insert(output.value->id);
+  }
+  ExpressionList fields;
+  for (const NamedValue& output : query.outputs) {
+    Expression field{.kind = Kind::kScalarSubquery,
+                     .type = output.value->type,
+                     .relation = query.relation,
+                     .outputs = {output.value->id}};
+    field.outputs.insert(field.outputs.end(), row.begin(), row.end());
+    fields.push_back(MakeExpression(std::move(field)));
+  }
+  return fields;
+}
+
 }  // namespace
 
 Result<ExpressionList> Binder::BindRowFields(const NodeList& nodes, const Clause& clause) {
@@ -71,22 +95,36 @@ Result<ExpressionList> Binder::BindRow(const Node& node, const Clause& clause) {
   return ExpressionList(1, value);
 }
 
-// Each field evaluates the subquery for itself.
+Result<BoundQuery> Binder::BindRowSubquery(const pg_query::SubLink& node, const Clause& clause) {
+  ASSIGN_OR_RETURN(BoundQuery query,
+                   ResolveOutputs(BindSelect(node.subselect().select_stmt(), clause.scope)));
+  if (MayMixRows(query) && !IsCorrelated(*query.relation)) {
+    query.relation = MakeRelation({.kind = Relation::Kind::kGather, .children = {query.relation}});
+  }
+  return query;
+}
+
 Result<ExpressionList> Binder::BindSubqueryRow(const pg_query::SubLink& node,
                                                const Clause& clause) {
-  ASSIGN_OR_RETURN(const BoundQuery query,
-                   ResolveOutputs(BindSelect(node.subselect().select_stmt(), clause.scope)));
+  ASSIGN_OR_RETURN(const BoundQuery query, BindRowSubquery(node, clause));
   if (query.outputs.size() > 1 && IsVolatile(*query.relation)) {
-    return MakeUnsupportedError("a volatile subquery that returns several columns");
+    return MakeUnsupportedError("assigning several columns from a volatile, correlated subquery");
   }
-  ExpressionList fields;
-  for (const NamedValue& output : query.outputs) {
-    fields.push_back(MakeExpression({.kind = Kind::kScalarSubquery,
-                                     .type = output.value->type,
-                                     .relation = query.relation,
-                                     .outputs = {output.value->id}}));
-  }
-  return fields;
+  return MakeSubqueryFields(query);
+}
+
+Result<ExpressionPtr> Binder::CompareWithSubqueryRow(std::string_view symbol,
+                                                     const ExpressionList& left,
+                                                     const pg_query::SubLink& node,
+                                                     const Clause& clause) {
+  ASSIGN_OR_RETURN(BoundQuery query, BindRowSubquery(node, clause));
+  if (!MayMixRows(query)) return CompareRows(symbol, left, MakeSubqueryFields(query));
+  // The planner would separate the comparisons of the fields, so the subquery makes them itself.
+  ExpressionList right;
+  for (const NamedValue& output : query.outputs) right.push_back(output.value);
+  ASSIGN_OR_RETURN(ExpressionPtr test, CompareRows(symbol, left, right));
+  MaterializeValues({&test}, &query.relation);
+  return MakeSubqueryFields({query.relation, {{"", test}}})[0];
 }
 
 Result<ExpressionPtr> Binder::ApplyOperator(std::string_view symbol, ExpressionList arguments) {
@@ -151,9 +189,9 @@ Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const C
                                 node.rexpr().sub_link().sub_link_type() == pg_query::EXPR_SUBLINK;
   if (!has_row_subquery) RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
   ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
-  ASSIGN_OR_RETURN(const ExpressionList right,
-                   has_row_subquery ? BindSubqueryRow(node.rexpr().sub_link(), clause)
-                                    : BindRow(node.rexpr(), clause));
+  if (has_row_subquery)
+    return CompareWithSubqueryRow(symbol, left, node.rexpr().sub_link(), clause);
+  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
   return CompareRows(symbol, left, right);
 }
 
@@ -240,7 +278,9 @@ Result<ExpressionPtr> Binder::BindBetween(const pg_query::A_Expr& node, const Cl
   ExpressionList bounds[2];
   const auto bind_operand = [&](const Node& operand, ExpressionList* fields) -> Status {
     RETURN_IF_ERROR(CheckSameShape(node.lexpr(), operand));
-    if (fields->empty()) {
+    // As in PostgreSQL, each comparison has a subquery of its own, and so a plan of its own.
+    const auto has_subquery = [](const ExpressionPtr& field) { return ContainsSubquery(*field); };
+    if (fields->empty() || std::ranges::any_of(*fields, has_subquery)) {
       ASSIGN_OR_RETURN(*fields, BindRow(operand, clause));
     }
     for (ExpressionPtr& field : *fields) {

@@ -46,7 +46,8 @@ Result<Binder::WriteTarget> Binder::BindWriteTarget(const pg_query::RangeVar& no
 }
 
 Result<ExpressionPtr> Binder::BindRowAssignment(const pg_query::MultiAssignRef& node,
-                                                const Clause& clause) {
+                                                const Clause& clause,
+                                                ExpressionList* subquery_fields) {
   const Status count_error =
       MakeError(sqlstate::kSyntaxError, "number of columns does not match number of values");
   if (node.source().has_row_expr()) {
@@ -64,9 +65,11 @@ Result<ExpressionPtr> Binder::BindRowAssignment(const pg_query::MultiAssignRef& 
         sqlstate::kFeatureNotSupported,
         "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
   }
-  ASSIGN_OR_RETURN(const ExpressionList fields, BindSubqueryRow(node.source().sub_link(), clause));
-  if (fields.size() != static_cast<size_t>(node.ncolumns())) return count_error;
-  return fields[node.colno() - 1];
+  if (node.colno() == 1) {
+    ASSIGN_OR_RETURN(*subquery_fields, BindSubqueryRow(node.source().sub_link(), clause));
+  }
+  if (std::ssize(*subquery_fields) != node.ncolumns()) return count_error;
+  return (*subquery_fields)[node.colno() - 1];
 }
 
 Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
@@ -74,14 +77,16 @@ Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
     const Clause& clause) {
   std::vector<std::pair<uint32_t, ExpressionPtr>> assignments;
   std::set<uint32_t> assigned;
+  ExpressionList subquery_fields;
   for (const Node& node : nodes) {
     const pg_query::ResTarget& item = node.res_target();
     RETURN_IF_ERROR(CheckHandledFields(item, {"name", "val"}));
     ExpressionPtr value;
     if (!IsDefault(item.val())) {
-      ASSIGN_OR_RETURN(value, item.val().has_multi_assign_ref()
-                                  ? BindRowAssignment(item.val().multi_assign_ref(), clause)
-                                  : BindExpression(item.val(), clause));
+      ASSIGN_OR_RETURN(
+          value, item.val().has_multi_assign_ref()
+                     ? BindRowAssignment(item.val().multi_assign_ref(), clause, &subquery_fields)
+                     : BindExpression(item.val(), clause));
     }
     ASSIGN_OR_RETURN(const auto columns,
                      AddLocation(FindColumns(table, {item.name()}), item.location()));

@@ -166,7 +166,12 @@ class Binder {
   // Binds a row constructor's fields, or any other expression as one field.
   Result<ExpressionList> BindRow(const pg_query::Node& node, const Clause& clause);
   Result<ExpressionList> BindRowFields(const NodeList& nodes, const Clause& clause);
+  // An uncorrelated subquery becomes a step if its fields could otherwise be of different rows.
+  Result<BoundQuery> BindRowSubquery(const pg_query::SubLink& node, const Clause& clause);
+  // The fields must be evaluated in one operator.
   Result<ExpressionList> BindSubqueryRow(const pg_query::SubLink& node, const Clause& clause);
+  Result<ExpressionPtr> CompareWithSubqueryRow(std::string_view symbol, const ExpressionList& left,
+                                               const pg_query::SubLink& node, const Clause& clause);
   Result<ExpressionPtr> ApplyOperator(std::string_view symbol, ExpressionList arguments);
   Result<ExpressionPtr> CompareRows(std::string_view symbol, const ExpressionList& left,
                                     const ExpressionList& right);
@@ -308,8 +313,9 @@ class Binder {
   Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> BindAssignments(
       const NodeList& nodes, const catalog::Table& table, const ScopeItem& old_row,
       const Clause& clause);
+  // The first column binds a subquery into `*subquery_fields`, and the others read that.
   Result<ExpressionPtr> BindRowAssignment(const pg_query::MultiAssignRef& node,
-                                          const Clause& clause);
+                                          const Clause& clause, ExpressionList* subquery_fields);
   Result<BoundQuery> BindUpdate(const pg_query::UpdateStmt& node, Scope* outer);
   Result<BoundQuery> BindDelete(const pg_query::DeleteStmt& node, Scope* outer);
   Status BindWriteSource(const NodeList& from, const pg_query::Node* where, Scope* scope,

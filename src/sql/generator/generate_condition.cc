@@ -154,7 +154,8 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
     };
     if (IsRowMembership(*condition) && child.kind == Relation::Kind::kTable &&
         std::ranges::any_of(condition->arguments, is_searchable) && !IsCorrelated(filter) &&
-        !IsVolatile(*condition) && std::ranges::none_of(condition->arguments, contains_subquery)) {
+        !IsCorrelated(*condition->relation) && !IsVolatile(*condition) &&
+        std::ranges::none_of(condition->arguments, contains_subquery)) {
       JoinSubqueryRows(*condition, &block);
     } else {
       AddConditions({condition}, &block.conditions);

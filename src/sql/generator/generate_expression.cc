@@ -65,16 +65,6 @@ std::string RenderFrame(const CallClauses& clauses) {
   return sql;
 }
 
-// Whether the call's result depends on the order of peers, and not on which rows are peers.
-bool CountsRows(const Expression& call) {
-  const std::string& name = call.call.function->name;
-  const int options = call.clauses.frame_options;
-  return name == "row_number" || name == "ntile" || name == "lag" || name == "lead" ||
-         (call.call.function->kind == types::FunctionKind::kAggregate &&
-          (options & frame_option::kRows) != 0 &&
-          (options & (frame_option::kExcludeGroup | frame_option::kExcludeTies)) == 0);
-}
-
 bool IsUsedInIndex(const catalog::Table& table, uint32_t column_id, bool is_predicate) {
   const auto uses_column = [&](const catalog::Expression& expression) {
     const auto& ids = expression.column_ids();
@@ -141,15 +131,6 @@ bool SqlGenerator::MayMatchIndexDefinition(const Expression& expression) const {
            IsUsedInIndex(*binding->second.scan->table, context_->GetVariable(node.id).column_id,
                          is_predicate);
   });
-}
-
-// A write's choice of rows follows a total order, so that it does not depend on the query plan.
-bool SqlGenerator::NeedsTotalOrder(const Relation& rows) const {
-  const Relation* top = &rows;
-  while (top->kind == Relation::Kind::kCompute) top = top->children[0].get();
-  return write_ != nullptr && top->kind != Relation::Kind::kOrder &&
-         ContainsRelation(rows,
-                          [](const Relation& node) { return node.kind == Relation::Kind::kTable; });
 }
 
 // Only the columns of a shard's own tables declare their type's collation.
@@ -310,21 +291,47 @@ std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Us
       render_elements("elements"), name, texts[0], texts[1]);
 }
 
-std::string SqlGenerator::RenderScalarSubquery(const Expression& expression) {
-  const Relation& rows = *expression.relation;
-  if (HasAtMostOneRow(rows)) return RenderSelect(rows, expression.outputs);
+std::string SqlGenerator::RenderOnlyRow(const Relation& rows,
+                                        const std::vector<VariableId>& columns) {
+  if (HasAtMostOneRow(rows)) return RenderSelect(rows, columns);
   Block block = Build(rows);
   if (!block.limit.empty()) block = Wrap(block, rows.used_variables);
   block.limit = "2";
-  block = Wrap(block, {expression.outputs[0]});
+  block = Wrap(block, {columns.begin(), columns.end()});
   const std::string failure =
       RenderRaise(sqlstate::kCardinalityViolation,
                   "more than one row returned by a subquery used as an expression");
-  return RenderSelect(block, {fmt::format("CASE WHEN count(*) > 1 THEN {} ELSE {} END", failure,
-                                          GetTexts(expression.outputs)[0])});
+  std::vector<std::string> texts = GetTexts(columns);
+  texts[0] = fmt::format("CASE WHEN count(*) > 1 THEN {} ELSE {} END", failure, texts[0]);
+  return RenderSelect(block, texts);
 }
 
-std::string SqlGenerator::RenderAggregate(const Expression& call, const Relation& child) {
+// Each field selects from the same text, which SQLite plans alike, so all get the same row.
+std::string SqlGenerator::RenderRowField(const Expression& field) {
+  const Relation& rows = *field.relation;
+  const std::vector<VariableId> columns(field.outputs.begin() + 1, field.outputs.end());
+  const VariableSet outer_variables = GetFreeVariables(rows);
+  std::vector<std::string> outer_texts;
+  for (const VariableId variable : outer_variables) {
+    const auto binding = bindings_.find(variable);
+    if (binding != bindings_.end()) outer_texts.push_back(binding->second.sql);
+  }
+  std::string& row = row_subquery_texts_[{&rows, std::move(outer_texts)}];
+  if (row.empty()) {
+    row = RenderSubquery([&] {
+      Block block =
+          BindColumns(AddWithEntry(RenderOnlyRow(rows, columns), columns.size()), columns);
+      std::vector<std::string> texts = GetTexts(columns);
+      for (size_t i = 0; i < texts.size(); ++i) texts[i] += fmt::format(" AS c{}", i + 1);
+      AddFence(&block.limit);
+      return RenderSelect(block, texts);
+    });
+  }
+  const auto index = std::ranges::find(columns, field.outputs[0]) - columns.begin();
+  return fmt::format("(SELECT r{0}.c{1} FROM {2} AS r{0})", ++name_count_, index + 1, row);
+}
+
+std::string SqlGenerator::RenderAggregate(const Expression& call) {
   if (call.kind == Kind::kFirstValue) return fmt::format("max({})", Render(call.arguments[0]));
   const CallClauses& layout = call.clauses;
   const ExpressionList arguments(call.arguments.begin(),
@@ -339,13 +346,6 @@ std::string SqlGenerator::RenderAggregate(const Expression& call, const Relation
       clauses.order_by.push_back({Render(key), key->type.oid, layout.sort_orders[i].is_descending,
                                   layout.sort_orders[i].are_nulls_first});
     }
-    if (call.call.function->is_order_sensitive && !layout.is_distinct && NeedsTotalOrder(child)) {
-      for (size_t i = 0; i < texts.size(); ++i) {
-        const types::Oid type = arguments[i]->type.oid;
-        if (!types::IsComparable(type) || IsVolatile(*arguments[i])) continue;
-        clauses.order_by.push_back({texts[i], type});
-      }
-    }
     return RestoreCollation(types::RenderAggregate(call.call, texts, clauses), call.type.oid);
   }
 
@@ -358,12 +358,6 @@ std::string SqlGenerator::RenderAggregate(const Expression& call, const Relation
   for (size_t i = 0; i < layout.sort_orders.size(); ++i) {
     sort_terms.push_back(
         RenderSortTerm(call.arguments[layout.GetSortIndex() + i], layout.sort_orders[i]));
-  }
-  if (CountsRows(call) && NeedsTotalOrder(child)) {
-    for (const std::string& text :
-         GetTexts({child.used_variables.begin(), child.used_variables.end()})) {
-      sort_terms.push_back(AvoidColumnPosition(text));
-    }
   }
   std::string window;
   if (!partition_terms.empty())
@@ -414,7 +408,9 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
     case Kind::kAllElements:
       return RenderArrayComparison(*expression, usage);
     case Kind::kScalarSubquery:
-      return RenderSubquery([&] { return RenderScalarSubquery(*expression); });
+      if (expression->outputs.size() > 1) return RenderRowField(*expression);
+      return RenderSubquery(
+          [&] { return RenderOnlyRow(*expression->relation, expression->outputs); });
     case Kind::kExists:
       return "EXISTS " + RenderSubquery([&] { return RenderSelect(*expression->relation, {}); });
     case Kind::kInSubquery:

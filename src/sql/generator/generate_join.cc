@@ -226,7 +226,10 @@ SqlGenerator::Block SqlGenerator::BuildFullJoin(const Relation& join) {
   const Relation& left = *join.children[0];
   const Relation& right = *join.children[1];
   const std::vector<VariableId> columns(join.used_variables.begin(), join.used_variables.end());
+  // A filter that one side implies for the other holds only for the matched rows.
+  const ColumnConstants outer_constants = column_constants_;
   const Block matched = BuildLeftJoin(left, right, join.conditions);
+  column_constants_ = outer_constants;
   const std::string first = RenderSelect(matched, GetTexts(columns));
 
   Block unmatched = BuildOpen(right);
@@ -238,6 +241,7 @@ SqlGenerator::Block SqlGenerator::BuildFullJoin(const Relation& join) {
         AddConditions(conditions, &candidates.conditions);
         return RenderSelect(candidates, {});
       }));
+  column_constants_ = outer_constants;
   for (const VariableId variable : left.used_variables) bindings_[variable] = {"NULL"};
   const std::string second = RenderSelect(unmatched, GetTexts(columns));
   return BindColumns(

@@ -61,25 +61,16 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
         return binding == bindings_.end() || binding->second.scan == nullptr;
       });
   const bool is_cut = order.limit != nullptr || order.offset != nullptr;
-  const bool needs_total_order = is_cut && NeedsTotalOrder(child);
   // SQLite does not resolve an outer query's columns in ORDER BY.
   const bool may_read_outer_query = block.has_computed && with_entries_.size() > 1;
   if (block.is_closed || block.IsOrdered() || block.has_work_table ||
-      ((sorts_by_expression || needs_total_order) &&
-       (block.is_volatile || block.is_expensive || may_read_outer_query))) {
+      (sorts_by_expression && (block.is_volatile || block.is_expensive || may_read_outer_query))) {
     block = Wrap(block, child.used_variables);
   }
   std::vector<std::string> terms;
-  VariableSet unsorted = order.used_variables;
   for (const OrderKey& key : order.order_keys) {
     if (!child.used_variables.contains(key.expression->id)) continue;  // Of an outer query.
     terms.push_back(RenderSortTerm(key.expression, key.order));
-    unsorted.erase(key.expression->id);
-  }
-  if (needs_total_order) {
-    for (const std::string& text : GetTexts({unsorted.begin(), unsorted.end()})) {
-      terms.push_back(AvoidColumnPosition(text));
-    }
   }
   block.order_by = fmt::format("{}", fmt::join(terms, ", "));
   if (is_cut) block.limit = RenderRowCount(order.limit, true);

@@ -57,6 +57,18 @@ std::vector<T> SelectUsed(const Relation& relation, const std::vector<T>& values
   return used;
 }
 
+// Returns the aggregate `call` with `condition` added to its FILTER.
+ExpressionPtr AddFilter(const Expression& call, const ExpressionPtr& condition) {
+  Expression filtered = call;
+  const auto position = filtered.arguments.begin() + call.clauses.argument_count;
+  if (std::exchange(filtered.clauses.has_filter, true)) {
+    *position = MakeAnd({condition, *position});
+  } else {
+    filtered.arguments.insert(position, condition);
+  }
+  return MakeExpression(std::move(filtered));
+}
+
 // SQLite accepts a work table only in the FROM clause of the recursive term itself.
 Status MakeNestedRecursionError() {
   return MakeUnsupportedError("a recursive term that groups, sorts or nests its reference");
@@ -337,6 +349,24 @@ SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
     inputs.insert(input);
     needs_wrap = true;
   }
+  // Constant folding and unused columns may leave a call no column of this query. A FILTER on a
+  // column that is always true gives it one.
+  std::vector<Definition> calls = relation.definitions;
+  VariableId true_column = 0;
+  for (Definition& call : calls) {
+    if (call.expression->kind != Expression::Kind::kAggregate ||
+        !relation.used_variables.contains(call.variable) ||
+        Includes(inputs, GetFreeVariables(*call.expression))) {
+      continue;
+    }
+    if (true_column == 0) {
+      true_column = context_->AddVariable(types::oid::kBool);
+      AddComputed(true_column, MakeBoolean(true), &block);
+      inputs.insert(true_column);
+      needs_wrap = true;
+    }
+    call.expression = AddFilter(*call.expression, context_->MakeReference(true_column));
+  }
   if (needs_wrap) block = Wrap(block, inputs);
   std::vector<std::pair<VariableId, Binding>> results;
   std::vector<std::string> terms;
@@ -347,10 +377,9 @@ SqlGenerator::Block SqlGenerator::BuildAggregation(const Relation& relation) {
     if (i + relation.dependent_key_count >= relation.keys.size()) continue;
     terms.push_back(AddCollation(AvoidColumnPosition(sql), key.expression->type.oid));
   }
-  for (const Definition& definition : relation.definitions) {
-    if (!relation.used_variables.contains(definition.variable)) continue;
-    results.emplace_back(definition.variable,
-                         Binding{RenderAggregate(*definition.expression, child)});
+  for (const Definition& call : calls) {
+    if (!relation.used_variables.contains(call.variable)) continue;
+    results.emplace_back(call.variable, Binding{RenderAggregate(*call.expression)});
   }
   for (auto& result : results) bindings_[result.first] = std::move(result.second);
   block.group_by = fmt::format("{}", fmt::join(terms, ", "));

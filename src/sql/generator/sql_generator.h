@@ -119,7 +119,8 @@ class SqlGenerator {
   std::string RenderRowCount(const ExpressionPtr& count, bool is_limit);
   // Binds columns[i] to the column c<i + 1> of `table`, and returns a scan of it.
   Block BindColumns(const std::string& table, const std::vector<VariableId>& columns);
-  // Chooses a name if `name` is empty. Returns the name.
+  // Chooses a name if `name` is empty. Returns the name. Replay tells an entry from a trigger by
+  // the form w<number>: see storage/execution/sqlite_connection.cc.
   std::string AddWithEntry(const std::string& select, size_t column_count, std::string name = "",
                            std::string_view materialization = "");
   // Runs `add_entry` on the statement's own WITH clause, which every subquery can see.
@@ -169,10 +170,11 @@ class SqlGenerator {
   std::string RenderCase(const Expression& expression);
   std::string RenderCoalesce(const Expression& expression);
   std::string RenderArrayComparison(const Expression& expression, Usage usage);
-  std::string RenderScalarSubquery(const Expression& expression);
-  std::string RenderAggregate(const Expression& call, const Relation& child);
+  // Returns a SELECT of at most one row, which fails if `rows` has more.
+  std::string RenderOnlyRow(const Relation& rows, const std::vector<VariableId>& columns);
+  std::string RenderRowField(const Expression& field);
+  std::string RenderAggregate(const Expression& call);
   bool LacksCollation(const Expression& operand) const;
-  bool NeedsTotalOrder(const Relation& rows) const;
   bool MayMatchIndexDefinition(const Expression& expression) const;
 
   // generate_write.cc
@@ -194,6 +196,8 @@ class SqlGenerator {
   std::vector<std::vector<std::string>> with_entries_{1};
   std::map<const CommonTable*, std::string> common_table_names_;
   std::map<VariableId, std::string> work_table_names_;
+  // By the subquery and the texts of the outer variables that it reads.
+  std::map<std::pair<const Relation*, std::vector<std::string>>, std::string> row_subquery_texts_;
   std::map<VariableId, ExpressionPtr> column_constants_;  // See FindColumnConstants().
   VariableSet fixed_variables_;  // Columns of scans that return at most one row in the statement.
   std::set<const Relation*> planned_relations_;  // A parent has chosen their access path.

@@ -63,15 +63,7 @@ Status Distributor::Distribute(Relation* relation) {
   if (relation->IsStep() && IsCorrelated(*relation->children[0])) {
     return MakeUnsupportedError("nextval or an administrative function in a correlated subquery");
   }
-  if (const CommonTable* table = relation->common_table.get();
-      table != nullptr && IsVolatile(*table->body)) {
-    // Every reference must see the same rows.
-    if (!IsCorrelated(*table->body)) {
-      Gather(table->body.get());
-    } else if (table->reference_count > 1) {
-      return MakeUnsupportedError("several references to a volatile, correlated WITH query");
-    }
-  }
+  if (relation->common_table) RETURN_IF_ERROR(ShareCommonTable(*relation->common_table));
   if (relation->kind == Kind::kFullJoin) {
     // Each side is evaluated twice.
     for (const RelationPtr& child : relation->children) {
@@ -82,6 +74,23 @@ Status Distributor::Distribute(Relation* relation) {
   if (IsNowhere(relation->location)) RETURN_IF_ERROR(ResolveLocation(relation));
   RouteByRows(relation);
   relation->is_located = true;
+  return {};
+}
+
+Status Distributor::ShareCommonTable(const CommonTable& table) {
+  Relation* body = table.body.get();
+  const bool is_volatile = IsVolatile(*body);
+  const bool is_shared = table.reference_count > 1;
+  if (!is_volatile && !(is_shared && IsMaterialized(table))) return {};
+  if (IsCorrelated(*body)) {
+    if (!is_volatile || !is_shared) return {};
+    return MakeUnsupportedError("several references to a volatile, correlated WITH query");
+  }
+  // A write or a locking read sees later commits than the steps that read the snapshot.
+  const bool may_see_other_data = ContainsRelation(*body, [&](const Relation& node) {
+    return node.kind == Kind::kTable && (has_writes_ || node.is_locked);
+  });
+  if (is_volatile || may_see_other_data || DependsOnRowOrder(*body)) Gather(body);
   return {};
 }
 
@@ -162,6 +171,9 @@ Status Distributor::AddSemiJoins(const ExpressionList& conditions, RelationPtr* 
           variables.contains(gather->first)) {
         continue;
       }
+      // Several expressions may share a subquery, and the gather may evaluate one of them.
+      const auto is_rows = [&](const Relation& node) { return &node == rows->get(); };
+      if (ContainsRelation(*gather->second, is_rows, /*enters_steps=*/true)) continue;
       memberships.push_back(MakeExpression({.kind = Expression::Kind::kInSubquery,
                                             .type = types::oid::kBool,
                                             .arguments = {own},

@@ -12,7 +12,8 @@ namespace kintsugi::sql {
 // As much as possible stays on the shards; whatever cannot is finished on the coordinator.
 class Distributor {
  public:
-  explicit Distributor(StatementContext* context) : context_(context), locator_(context) {}
+  Distributor(StatementContext* context, bool has_writes)
+      : context_(context), locator_(context), has_writes_(has_writes) {}
 
   // Afterwards every operator at or below `relation` has a location other than kNowhere.
   Status Distribute(Relation* relation);
@@ -23,6 +24,8 @@ class Distributor {
 
  private:
   // distributor.cc
+  // Makes the body a step if its references could otherwise get different rows.
+  Status ShareCommonTable(const CommonTable& table);
   Status ResolveLocation(Relation* relation);
   // Makes the uncorrelated `relation` a step, unless it is one.
   void Gather(Relation* relation);
@@ -53,6 +56,7 @@ class Distributor {
 
   StatementContext* const context_;
   const Locator locator_;
+  const bool has_writes_;
   // For each variable of a small gather, a node that stands for the gather.
   std::map<VariableId, RelationPtr> small_gathers_;
 };

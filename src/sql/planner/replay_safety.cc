@@ -129,12 +129,7 @@ bool HasOnlySuppliedRows(const Relation& source, const catalog::Table& table) {
 
 }  // namespace
 
-bool IsReplaySafe(const Relation& write, std::string_view sql) {
-  // SQLite's authorizer, which removes the triggers from a replay, takes a named query for one.
-  return !sql.starts_with("WITH") && MayBeReplaySafe(write);
-}
-
-bool MayBeReplaySafe(const Relation& write) {
+bool IsReplaySafe(const Relation& write) {
   const WriteAction& action = *write.write;
   if (action.conflict) return false;
   const Relation* source = write.children[0].get();

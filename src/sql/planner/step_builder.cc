@@ -107,7 +107,8 @@ class StepBuilder::Environment : public SqlEnvironment {
   ExpressionPtr SimplifyCondition(const ExpressionPtr& condition) override {
     if (!IsLongKeyList(condition, location_)) return condition;
     const ExpressionPtr& operand = condition->arguments[0];
-    const VariableId key = builder_->context_->AddVariable(operand->type);
+    // The keys are unpadded literals, so they lack the column's length.
+    const VariableId key = builder_->context_->AddVariable(operand->type.oid);
     const RelationPtr keys = builder_->evaluations_.emplace_back(
         MakeRelation({.kind = Kind::kInput,
                       .variables = {key},
@@ -274,9 +275,9 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
         input.columns.begin();
   }
   SqlGenerator generator(context_, &environment);
-  generator.set_checks_work(!MayBeReplaySafe(write));
+  step.is_replay_safe = IsReplaySafe(write);
+  generator.set_checks_work(!step.is_replay_safe);
   ASSIGN_OR_RETURN(step.sql, generator.GenerateWrite(write, columns));
-  step.is_replay_safe = IsReplaySafe(write, step.sql);
   RETURN_IF_ERROR(SetRoute(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
   if (action.partitioned_rows != nullptr) {

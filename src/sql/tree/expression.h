@@ -86,7 +86,9 @@ struct Expression {
     kCoalesce,
     kAnyElement,  // `call`(first argument, element) for any element of the second argument.
     kAllElements,
-    kScalarSubquery,  // The variable outputs[0] of the only row of `relation`.
+    // The variable outputs[0] of the only row of `relation`. Further outputs are all the fields of
+    // that row, if other nodes return some of them and must get the same row.
+    kScalarSubquery,
     kExists,
     kInSubquery,  // (arguments) IN (SELECT outputs FROM relation).
     kAggregate,   // `call` with `clauses`. Only as a definition of an aggregation.

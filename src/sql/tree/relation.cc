@@ -217,6 +217,18 @@ bool IsVolatile(const Expression& expression) {
          });
 }
 
+bool DependsOnRowOrder(const Relation& relation) {
+  const auto is_order_sensitive = [](const Definition& definition) {
+    const Expression& call = *definition.expression;
+    return call.kind == Expression::Kind::kWindow ||
+           (call.kind == Expression::Kind::kAggregate && call.call.function->is_order_sensitive);
+  };
+  return ContainsRelation(relation, [&](const Relation& node) {
+    return node.limit != nullptr || node.offset != nullptr ||
+           std::ranges::any_of(node.definitions, is_order_sensitive);
+  });
+}
+
 bool IsMaterialized(const CommonTable& table) {
   return table.is_declared_materialized.value_or(table.reference_count > 1) ||
          IsVolatile(*table.body);

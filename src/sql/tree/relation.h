@@ -230,6 +230,8 @@ bool ReadsAny(const Expression& expression, const std::vector<Definition>& defin
 bool IsCorrelated(const Relation& relation);
 bool IsVolatile(const Relation& relation);
 bool IsVolatile(const Expression& expression);
+// Whether two evaluations on the same data may differ if they meet rows in different orders.
+bool DependsOnRowOrder(const Relation& relation);
 // Whether the body is evaluated as written, apart from the queries that refer to it.
 bool IsMaterialized(const CommonTable& table);
 // Whether the relation provably has at most one row.

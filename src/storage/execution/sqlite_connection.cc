@@ -63,14 +63,20 @@ void CheckStatementWork(sqlite3_context* call, int /*argument_count*/,
   sqlite3_result_int(call, 1);
 }
 
+// SQLite's authorizer reports a WITH entry as if it were a trigger. The compiler names each entry
+// w<number>, and no trigger has such a name.
+bool IsTriggerName(const char* name) {
+  return name != nullptr && !(name[0] == 'w' && name[1] >= '0' && name[1] <= '9');
+}
+
 // Compiles the triggers of a replayed statement to nothing. Disabling them instead would make
 // SQLite prepare all statements again, each time that a leader repeats an evicted transaction.
 int AuthorizeAction(void* connection, int /*action*/, const char* /*first_name*/,
                     const char* /*second_name*/, const char* /*database_name*/,
-                    const char* trigger_name) {
+                    const char* context_name) {
   const StatementRun* run = GetConnection(connection).current_run();
-  return trigger_name != nullptr && run != nullptr && run->ignores_triggers() ? SQLITE_IGNORE
-                                                                              : SQLITE_OK;
+  const bool is_ignored = run != nullptr && run->ignores_triggers() && IsTriggerName(context_name);
+  return is_ignored ? SQLITE_IGNORE : SQLITE_OK;
 }
 
 std::string_view FindUserErrorCode(int code, std::string_view message) {

@@ -213,12 +213,14 @@ TEST_F(RoutingTest, ForUpdateLocksOnlyItsKeys) {
   EXPECT_TRUE(plan.tables[0].needs_update);
 }
 
-TEST_F(RoutingTest, UnorderedLimitInAWriteFollowsATotalOrder) {
+TEST_F(RoutingTest, UnorderedLimitInAWriteKeepsTheRowsOfTheSameRead) {
   EXPECT_EQ(RunQuery("INSERT INTO notes VALUES (9, 'a'), (4, 'b'), (6, 'c')"), "count 3");
-  EXPECT_EQ(
-      RunQuery(
-          "DELETE FROM notes WHERE note_id IN (SELECT note_id FROM notes LIMIT 1) RETURNING body"),
-      "b");
+  const std::string query =
+      "DELETE FROM notes WHERE note_id IN (SELECT note_id FROM notes LIMIT 1)";
+  // Replay does not evaluate the choice again.
+  EXPECT_FALSE(MustCompile(query).steps.back().is_replay_safe);
+  EXPECT_EQ(RunQuery("SELECT note_id FROM notes LIMIT 1"), "9");
+  EXPECT_EQ(RunQuery(query + " RETURNING body"), "a");
 }
 
 TEST_F(RoutingTest, VolatileValueIsTheSameForRoutingAndStorage) {
