@@ -42,6 +42,24 @@ std::vector<Token> ReadTokens(std::string_view query) {
   return tokens;
 }
 
+std::string BlankComments(std::string_view query) {
+  std::string text(query);
+  std::vector<std::string_view> comments;
+  Lexer lexer(query);
+  lexer.comments_ = &comments;
+  for (Token previous, token;; previous = token) {
+    token = lexer.ReadToken();
+    // A block comment is all that keeps two string constants from being one.
+    if (!previous.text.ends_with('\'') || token.kind != Token::Kind::kString) {
+      for (const std::string_view comment : comments) {
+        std::fill_n(text.begin() + (comment.data() - query.data()), comment.size(), ' ');
+      }
+    }
+    comments.clear();
+    if (token.kind == Token::Kind::kEnd) return text;
+  }
+}
+
 Token Lexer::ReadToken() {
   SkipWhitespaceAndComments();
   if (offset_ >= query_.size()) return {.offset = query_.size()};
@@ -51,7 +69,22 @@ Token Lexer::ReadToken() {
 }
 
 void Lexer::SkipLineComment() {
+  const size_t start = offset_;
   while (offset_ < query_.size() && !IsNewline(Peek())) ++offset_;
+  if (comments_ != nullptr) comments_->push_back(query_.substr(start, offset_ - start));
+}
+
+void Lexer::SkipBlockComment() {
+  const size_t start = offset_;
+  offset_ += 2;
+  for (size_t depth = 1; depth > 0;) {
+    if (offset_ >= query_.size()) return;
+    const bool opens = Peek() == '/' && Peek(1) == '*';
+    const bool closes = Peek() == '*' && Peek(1) == '/';
+    depth = depth + opens - closes;
+    offset_ += opens || closes ? 2 : 1;
+  }
+  if (comments_ != nullptr) comments_->push_back(query_.substr(start, offset_ - start));
 }
 
 void Lexer::SkipWhitespaceAndComments() {
@@ -61,13 +94,7 @@ void Lexer::SkipWhitespaceAndComments() {
     } else if (Peek() == '-' && Peek(1) == '-') {
       SkipLineComment();
     } else if (Peek() == '/' && Peek(1) == '*') {
-      offset_ += 2;
-      for (size_t depth = 1; depth > 0 && offset_ < query_.size();) {
-        const bool opens = Peek() == '/' && Peek(1) == '*';
-        const bool closes = Peek() == '*' && Peek(1) == '/';
-        depth = depth + opens - closes;
-        offset_ += opens || closes ? 2 : 1;
-      }
+      SkipBlockComment();
     } else {
       return;
     }

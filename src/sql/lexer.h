@@ -39,11 +39,14 @@ class Lexer {
   Token ReadToken();
 
  private:
+  friend std::string BlankComments(std::string_view query);
+
   char Peek(size_t distance = 0) const {
     return offset_ + distance < query_.size() ? query_[offset_ + distance] : '\0';
   }
   void SkipWhitespaceAndComments();
   void SkipLineComment();
+  void SkipBlockComment();
   void SkipQuoted(char quote, bool has_backslash_escapes);
   bool SkipStringContinuation();
   void SkipDigits();
@@ -53,7 +56,11 @@ class Lexer {
 
   std::string_view query_;
   size_t offset_ = 0;
+  std::vector<std::string_view>* comments_ = nullptr;  // If set, receives the complete comments.
 };
+
+// Returns `query` with a space for each byte of a comment, where that keeps its meaning.
+std::string BlankComments(std::string_view query);
 
 // Returns all tokens but the one of kind kEnd.
 std::vector<Token> ReadTokens(std::string_view query);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/memory_account.h"
+#include "sql/lexer.h"
 #include "sql/parse_limits.h"
 #include "sql/syntax_names.h"
 #include "types/io.h"
@@ -31,13 +32,78 @@ std::string_view GetParseErrorCode(std::string_view message) {
   return sqlstate::kSyntaxError;
 }
 
+// Converts a 1-based character position in BlankComments(query), which is `blanked`.
+int ConvertPosition(int position, std::string_view blanked, std::string_view query) {
+  if (position <= 0) return position;
+  const size_t offset = types::FindCharacterOffset(blanked, position - 1);
+  return 1 + static_cast<int>(types::CountCharacters(query.substr(0, offset)));
+}
+
+// Returns the operand of `message` in which libpg_query, but not PostgreSQL, accepts a parameter.
+const pg_query::Node* FindConstantOperand(const google::protobuf::Message& message) {
+  using google::protobuf::DynamicCastToGenerated;
+  if (const auto* cast = DynamicCastToGenerated<pg_query::TypeCast>(&message)) {
+    return cast->location() < 0 ? &cast->arg() : nullptr;  // As in INTERVAL '1' DAY.
+  }
+  if (const auto* option = DynamicCastToGenerated<pg_query::DefElem>(&message)) {
+    return option->defname() == "password" ? &option->arg() : nullptr;
+  }
+  if (const auto* call = DynamicCastToGenerated<pg_query::FuncCall>(&message)) {
+    const bool is_extract = call->funcformat() == pg_query::COERCE_SQL_SYNTAX &&
+                            call->funcname().rbegin()->string().sval() == "extract";
+    return is_extract ? &call->args(0) : nullptr;
+  }
+  if (const auto* assignment = DynamicCastToGenerated<pg_query::VariableSetStmt>(&message)) {
+    const auto argument = std::ranges::find_if(assignment->args(), &pg_query::Node::has_param_ref);
+    return argument != assignment->args().end() ? &*argument : nullptr;
+  }
+  return nullptr;
+}
+
+Status CheckParameterPositions(const google::protobuf::Message& message, std::string_view query) {
+  if (const pg_query::Node* operand = FindConstantOperand(message);
+      operand != nullptr && operand->has_param_ref()) {
+    const pg_query::ParamRef& parameter = operand->param_ref();
+    return SetErrorLocation(
+        MakeError(sqlstate::kSyntaxError, "syntax error at or near \"${}\"", parameter.number()),
+        query, parameter.location());
+  }
+  if (const auto* node = google::protobuf::DynamicCastToGenerated<pg_query::Node>(&message)) {
+    // ListFields() would test each of the hundreds of alternatives.
+    const auto* field = pg_query::Node::descriptor()->FindFieldByNumber(node->node_case());
+    if (field == nullptr) return {};
+    return CheckParameterPositions(node->GetReflection()->GetMessage(*node, field), query);
+  }
+  const google::protobuf::Reflection* reflection = message.GetReflection();
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  reflection->ListFields(message, &fields);
+  for (const google::protobuf::FieldDescriptor* field : fields) {
+    if (field->message_type() == nullptr) continue;
+    const int count = field->is_repeated() ? reflection->FieldSize(message, field) : 1;
+    for (int i = 0; i < count; ++i) {
+      RETURN_IF_ERROR(CheckParameterPositions(
+          field->is_repeated() ? reflection->GetRepeatedMessage(message, field, i)
+                               : reflection->GetMessage(message, field),
+          query));
+    }
+  }
+  return {};
+}
+
+// libpg_query patches PostgreSQL's grammar in two ways, which this undoes: comments are tokens,
+// which hide the token that follows from the look-ahead, and a parameter may replace some
+// constants.
 Status ParseTree(const std::string& query, pg_query::ParseResult* tree) {
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(query.c_str());
+  const bool has_comment =
+      query.find("--") != std::string::npos || query.find("/*") != std::string::npos;
+  const std::string blanked = has_comment ? BlankComments(query) : "";
+  const std::string& text = has_comment ? blanked : query;
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   Status status;
   if (result.error != nullptr) {
     status = Error{.sqlstate = std::string(GetParseErrorCode(result.error->message)),
                    .message = result.error->message,
-                   .position = result.error->cursorpos};
+                   .position = ConvertPosition(result.error->cursorpos, text, query)};
   } else {
     google::protobuf::io::CodedInputStream stream(
         reinterpret_cast<const uint8_t*>(result.parse_tree.data), result.parse_tree.len);
@@ -45,7 +111,8 @@ Status ParseTree(const std::string& query, pg_query::ParseResult* tree) {
     if (!tree->ParseFromCodedStream(&stream)) status = MakeDepthError();
   }
   pg_query_free_protobuf_parse_result(result);
-  return status;
+  if (!status.ok() || text.find('$') == std::string::npos) return status;
+  return CheckParameterPositions(*tree, query);
 }
 
 }  // namespace
