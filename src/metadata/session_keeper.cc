@@ -1,6 +1,7 @@
 #include "metadata/session_keeper.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "common/log.h"
 #include "common/probe.h"
@@ -102,8 +103,8 @@ void SessionKeeper::SendRenewal() {
   forward_(std::move(batch));
 }
 
-// Only a change of this coordinator's own setting counts. So a restart undoes neither ALTER ROLE
-// nor a change that has reached other coordinators' settings first.
+// Only a change of this coordinator's own setting counts, and only if no other coordinator has made
+// that change already. So a restart undoes neither ALTER ROLE nor a later change of the setting.
 void SessionKeeper::AddAdminPassword(const Node& node, SessionRenewal& renewal) {
   const catalog::Role* role = state_.catalog->FindRole(catalog::kBootstrapRoleId);
   if (role == nullptr) return;
@@ -111,10 +112,20 @@ void SessionKeeper::AddAdminPassword(const Node& node, SessionRenewal& renewal) 
   const bool is_first_attempt = verifier.empty();
   if (is_first_attempt) verifier = admin_password_.make_verifier(state_.cluster_id);
   renewal.set_admin_password_verifier(verifier);
+  std::optional<uint64_t> known_version;
+  uint64_t max_version = 0;
+  state_.nodes.Visit([&](const Node& other) {
+    const uint64_t version = other.admin_password_version;
+    max_version = std::max(max_version, version);
+    if (other.admin_password_verifier == verifier && version >= node.admin_password_version) {
+      known_version = std::max(known_version.value_or(0), version);
+    }
+  });
+  const bool is_new_value = !known_version && !node.admin_password_verifier.empty();
+  renewal.set_admin_password_version(is_new_value ? max_version + 1 : known_version.value_or(0));
   if (role->password_verifier() == verifier) return;
-  renewal.set_sets_admin_password(
-      role->password_verifier().starts_with(admin_password_.obsolete_verifier_prefix) ||
-      (!node.admin_password_verifier.empty() && node.admin_password_verifier != verifier));
+  renewal.set_sets_admin_password(is_new_value || role->password_verifier().starts_with(
+                                                      admin_password_.obsolete_verifier_prefix));
   if (!is_first_attempt) return;
   LOG_INFO(renewal.sets_admin_password()
                ? "setting the role's password from admin_password"

@@ -49,6 +49,8 @@ struct Node {
   uint64_t process_id = 0;
   uint64_t durable_position = 0;        // The highest that Raft has stored.
   std::string admin_password_verifier;  // Of a coordinator's setting in its latest session.
+  // Orders the values of that setting across coordinators: a later change has a higher version.
+  uint64_t admin_password_version = 0;
 };
 
 // An active placement, with its worker's incarnation when it was last confirmed.

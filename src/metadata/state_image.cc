@@ -22,6 +22,7 @@ void Encode(const Node& node, image::Node& output) {
   output.set_process_id(node.process_id);
   output.set_durable_position(node.durable_position);
   output.set_admin_password_verifier(node.admin_password_verifier);
+  output.set_admin_password_version(node.admin_password_version);
 }
 
 Node Decode(const image::Node& input) {
@@ -37,7 +38,8 @@ Node Decode(const image::Node& input) {
           .disk_id = input.disk_id(),
           .process_id = input.process_id(),
           .durable_position = input.durable_position(),
-          .admin_password_verifier = input.admin_password_verifier()};
+          .admin_password_verifier = input.admin_password_verifier(),
+          .admin_password_version = input.admin_password_version()};
 }
 
 void Encode(const Shard& shard, image::Shard& output) {

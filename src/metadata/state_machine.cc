@@ -179,6 +179,7 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
     opener.is_up = true;
     opener.membership = MEMBER;
     opener.admin_password_verifier = renewal.admin_password_verifier();
+    opener.admin_password_version = renewal.admin_password_version();
     if (renewal.sets_admin_password()) {
       state_.catalog = ReplaceAdminPassword(*state_.catalog, renewal.admin_password_verifier());
     }

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import hmac
 import os
+import re
 import signal
 import socket
 import struct
@@ -79,6 +80,29 @@ def test_a_changed_admin_password_replaces_the_old_one(start_cluster):
     cluster.start_node("coordinator-1", admin_password="changed")
     wait_until(lambda: can_log_in(cluster, 1, "changed"), 20, "a login with the new password")
     assert not can_log_in(cluster, 1, old_password)
+
+
+def test_a_change_of_admin_password_applies_only_once(start_cluster):
+    cluster = start_cluster(workers=2)
+    first_password = get_password(cluster)
+
+    def restart(index, password):
+        name = f"coordinator-{index + 1}"
+        cluster.terminate(name)
+        config_file = Path(cluster.get_node(name)["config_file"])
+        config_file.write_text(re.sub(r"admin_password = .*", f'admin_password = "{password}"',
+                                      config_file.read_text()))
+        cluster.start_node(name)
+        wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"] == 1)
+
+    restart(0, "second")
+    with cluster.connect(password="second") as connection:
+        connection.execute("ALTER ROLE kintsugi PASSWORD 'third'")
+    restart(1, "second")
+    assert can_log_in(cluster, 1, "third") and not can_log_in(cluster, 1, "second")
+    # A return to the value that the third coordinator still has is a later change.
+    restart(0, first_password)
+    assert can_log_in(cluster, 0, first_password)
 
 
 def test_a_restart_keeps_a_password_that_alter_role_has_set(start_cluster):

@@ -1,0 +1,14 @@
+# C3: a restart brought back a replaced admin password
+
+Found by a model that tested clients and access control independently.
+
+**Symptom.** After `admin_password` was changed in all files, one restart and an `ALTER ROLE`, the restart of a second coordinator made the
+configured password valid again.
+
+**Cause.** Each coordinator took a difference from its own last setting for a new change.
+
+**Fix.** The metadata stores a version with each coordinator's setting. A value that another coordinator has, with a version at least as
+high, is not new. Comparing values alone was not enough: it would ignore a return to a value that other coordinators still have.
+The proposer computes the version, which is a new field, so old log entries replay unchanged.
+
+**Test.** `test_a_change_of_admin_password_applies_only_once` in `tests/cluster/test_node_process.py`.
