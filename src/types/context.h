@@ -67,6 +67,8 @@ struct EvaluationContext {
   // Set it to the statement's seed; random() and gen_random_uuid() advance it. Executions of one
   // statement on different shards need different seeds, or they generate the same UUIDs.
   uint64_t random_state = 0;
+  // Makes gen_random_uuid() unpredictable. Zero selects the values of versions before 0.5.
+  std::array<uint64_t, 2> uuid_key = {};
   int extra_float_digits = 1;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   bool is_public_in_search_path = true;

@@ -1,6 +1,7 @@
 #include "coordinator/execution/session_state.h"
 
 #include "coordinator/execution/sequence_cache.h"
+#include "coordinator/execution/shard_requests.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -33,7 +34,7 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
     statement_context.set_extra_float_digits(settings.extra_float_digits);
   }
   statement_context.set_interval_style(static_cast<uint32_t>(settings.interval_style));
-  statement_context.set_random_seed(context.loop().GetRandom());
+  SeedRandomValues(context.loop(), statement_context);
 }
 
 Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::ObjectId sequence_id,

@@ -131,12 +131,20 @@ Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
   co_return std::move(*call.response().mutable_rows());
 }
 
+void SeedRandomValues(EventLoop& loop, rpc::StatementContext& context) {
+  context.set_random_seed(loop.GetRandom());
+  uint64_t key[2];
+  loop.FillSecureRandom({reinterpret_cast<char*>(key), sizeof(key)});
+  context.set_uuid_key_high(key[0]);
+  context.set_uuid_key_low(key[1]);
+}
+
 void FillMissingContext(EventLoop& loop, rpc::Request& request) {
   if (!request.has_statement() || request.statement().has_context()) return;
   rpc::StatementContext& context = *request.mutable_statement()->mutable_context();
   context.set_transaction_timestamp_us(types::ConvertUnixToTimestamp(loop.GetWallTimeUs()));
   context.set_statement_timestamp_us(context.transaction_timestamp_us());
-  context.set_random_seed(loop.GetRandom());
+  SeedRandomValues(loop, context);
 }
 
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,

@@ -29,6 +29,8 @@ using ResponseHandler = Function<Status(ShardId shard_id, rpc::Response& respons
 class ShardTransaction;
 
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement);
+// Draws a statement's `random_seed` and UUID key.
+void SeedRandomValues(EventLoop& loop, rpc::StatementContext& context);
 void FillMissingContext(EventLoop& loop, rpc::Request& request);
 
 // Runs a WRITE of `transaction`, and returns its rows.

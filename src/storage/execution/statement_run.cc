@@ -119,6 +119,7 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.statement_timestamp = statement_context.statement_timestamp_us();
   context.time_zone = time_zone_;
   context.random_state = random_state_;
+  context.uuid_key = {statement_context.uuid_key_high(), statement_context.uuid_key_low()};
   context.extra_float_digits =
       statement_context.has_extra_float_digits() ? statement_context.extra_float_digits() : 1;
   context.interval_style = static_cast<types::IntervalStyle>(statement_context.interval_style());

@@ -92,11 +92,17 @@ size_t CheckIndex(int64_t index, size_t count) {
   return index;
 }
 
+// Replay depends on these exact values, with and without a key.
 std::string GenerateUuid(const Call& call) {
+  constexpr size_t kUuidBytes = 16;
   std::string bytes;
   AppendBigEndian(DrawRandomBits(call.context), &bytes);
-  // The timestamp keeps UUIDs distinct even if two statements draw the same 64-bit state.
   AppendBigEndian(DrawRandomBits(call.context) ^ call.context->statement_timestamp, &bytes);
+  if (const auto [high, low] = call.context->uuid_key; high != 0 || low != 0) {
+    AppendBigEndian(high, &bytes);
+    AppendBigEndian(low, &bytes);
+    bytes = ComputeDigest(EVP_sha256(), bytes).substr(0, kUuidBytes);
+  }
   bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // RFC 4122 variant.
   return bytes;

@@ -66,6 +66,17 @@ TEST(FunctionsTest, RandomValuesDependOnlyOnTheSeed) {
   EXPECT_EQ(FormatText(kUuid, draw_two(1)[0], {})[14], '4');
 }
 
+// Logged statements replay to these values. Those of versions before 0.5 have no key.
+TEST(FunctionsTest, KeepsItsUuids) {
+  const auto draw_uuid = [](std::array<uint64_t, 2> key) {
+    EvaluationContext context{.statement_timestamp = 2, .random_state = 1, .uuid_key = key};
+    const ResolvedCall call = *ResolveFunction("gen_random_uuid", {});
+    return FormatText(kUuid, *EvaluateCall(call, {}, &context), {});
+  };
+  EXPECT_EQ(draw_uuid({}), "910a2dec-8902-4cc1-beeb-8da1658eec65");
+  EXPECT_EQ(draw_uuid({3, 4}), "4fc83d38-12fc-4d16-ba45-fbbd033c238b");
+}
+
 // Schemas and logs on disk contain this text.
 TEST(FunctionsTest, KeepsItsStoredText) {
   const std::vector<std::string> operands = {"a", "b"};
