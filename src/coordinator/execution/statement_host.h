@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "coordinator/execution/row_sink.h"
 #include "io/task.h"
+#include "sql/plan.h"
 #include "sql/system_catalog.h"
 #include "types/context.h"
 #include "types/value.h"
@@ -22,8 +23,8 @@ class StatementHost {
   // Route::kRoutine, for one input row. Returns the routine's rows.
   virtual Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                              std::span<const types::ValueView> arguments) = 0;
-  // Whether a plan that calls the routine runs even without a session lease.
-  virtual bool RunsWithoutLease(uint32_t /*routine_id*/) const { return false; }
+  // Whether the plan runs even without a session lease.
+  virtual bool RunsWithoutLease(const sql::Plan& /*plan*/) const { return false; }
   // Runs after each step but the last, and again if the statement restarts.
   virtual void NoteStepEnd(size_t /*step_index*/, uint64_t /*row_count*/) {}
   // A long step calls these on a background thread, while the session awaits the statement, and

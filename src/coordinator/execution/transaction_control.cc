@@ -43,7 +43,7 @@ bool TransactionControl::TryAdmit(const sql::Plan& plan, uint64_t catalog_versio
 }
 
 Task<Status> TransactionControl::Admit(const sql::Plan& plan, uint64_t catalog_version) {
-  if (!session_.context.is_serving() && RunsWithoutLease(plan)) co_return Status();
+  if (!session_.context.is_serving() && session_.host.RunsWithoutLease(plan)) co_return Status();
   CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
   catalog::CatalogPtr catalog = session_.schema_transaction.GetPrivateCatalog();
   if (catalog == nullptr) catalog = session_.context.snapshot()->catalog;
@@ -187,13 +187,6 @@ void TransactionControl::EndStatement() {
   if (!session_.is_in_transaction) return EndTransaction();
   if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(false);
   ReleaseTables(retained_table_count_);
-}
-
-bool TransactionControl::RunsWithoutLease(const sql::Plan& plan) const {
-  const auto is_exempt = [this](const sql::Step& step) {
-    return step.route == sql::Route::kRoutine && session_.host.RunsWithoutLease(step.routine_id);
-  };
-  return plan.tables.empty() && std::any_of(plan.steps.begin(), plan.steps.end(), is_exempt);
 }
 
 Task<Status> TransactionControl::CheckCatalog(std::optional<uint64_t> catalog_version) {

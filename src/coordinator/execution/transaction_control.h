@@ -81,7 +81,6 @@ class TransactionControl {
 
   void BeginStatement();
   void EndStatement();
-  bool RunsWithoutLease(const sql::Plan& plan) const;
   // Succeeds with a live lease, and with `catalog_version`, if given, current.
   Task<Status> CheckCatalog(std::optional<uint64_t> catalog_version);
   Status CheckTableLocks() const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -38,6 +39,7 @@ class SchemaService {
   ShardRunner& shard_runner() const { return shard_runner_; }
   const NodeConfig& config() const { return config_; }
 
+  // Unique in the process, because a session takes its prepared plans along to another loop.
   uint64_t AllocatePrivateCatalogVersion() { return ++last_private_catalog_version_; }
   // Evaluates a SQLite expression that names no column.
   Result<types::Value> EvaluateConstant(const std::string& sql,
@@ -79,7 +81,7 @@ class SchemaService {
   metadata::Client& metadata_;
   ShardRunner& shard_runner_;
   const NodeConfig& config_;
-  uint64_t last_private_catalog_version_ = uint64_t{1} << 63;
+  static inline std::atomic<uint64_t> last_private_catalog_version_ = uint64_t{1} << 63;
   std::unique_ptr<storage::Database> constant_database_;
   std::map<TableId, std::shared_ptr<ReferenceWorkspace>> workspaces_;
   std::set<TableId> marking_table_ids_;

@@ -145,11 +145,16 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
     co_return MakeError(sqlstate::kInvalidAuthorization,
                         "this server requires TLS (sql_require_tls): connect with sslmode=require");
   }
-  // A known role may log in without a lease, so that an operator can restore a lost majority.
-  if (FindRole(context, request.user_name) == nullptr && !context.is_serving()) {
-    CO_RETURN_IF_ERROR(co_await context.WaitUntilServing());
-  }
   Login login{.settings = std::move(request.settings)};
+  if (!context.is_serving()) {
+    // A superuser may log in without a lease, so that an operator can restore a lost majority.
+    const catalog::Role* role = FindRole(context, request.user_name);
+    if (role != nullptr && role->is_superuser()) {
+      login.unconfirmed_catalog = context.snapshot()->catalog;
+    } else {
+      CO_RETURN_IF_ERROR(co_await context.WaitUntilServing());
+    }
+  }
   if (const catalog::Role* role = FindRole(context, request.user_name)) login.role = *role;
 
   std::string nonce(pgwire::kScramNonceBytes, '\0');
@@ -162,8 +167,12 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
       nonce, startup.has_tls ? tls_context->certificate_hash() : "");
   const Status status = co_await RunScramExchange(stream, std::move(exchange));
   if (status.HasCode(sqlstate::kInvalidPassword)) {
-    co_return MakeError(sqlstate::kInvalidPassword,
-                        "password authentication failed for user \"{}\"", request.user_name);
+    co_return Error{
+        .sqlstate = std::string(sqlstate::kInvalidPassword),
+        .message = fmt::format("password authentication failed for user \"{}\"", request.user_name),
+        .hint = login.unconfirmed_catalog == nullptr
+                    ? ""
+                    : "This coordinator has no lease, so it may not know a new password yet."};
   }
   CO_RETURN_IF_ERROR(status);
   pgwire::AppendAuthentication(pgwire::Authentication::kOk, "", stream.output());
@@ -178,6 +187,23 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
   }
   stream.set_phase(ClientStream::Phase::kSession);
   co_return login;
+}
+
+bool IsLoginUnchanged(catalog::RoleId role_id, const catalog::Catalog& login_catalog,
+                      const catalog::Catalog& current_catalog) {
+  const auto describe_login = [role_id](const catalog::Catalog& catalog) {
+    std::vector<std::string> parts;
+    if (const catalog::Role* role = catalog.FindRole(role_id)) {
+      parts.push_back(role->SerializeAsString());
+    }
+    for (const catalog::SettingDefault& entry : catalog.data().setting_defaults()) {
+      if (entry.role_id() == 0 || entry.role_id() == role_id) {
+        parts.push_back(entry.SerializeAsString());
+      }
+    }
+    return parts;
+  };
+  return describe_login(login_catalog) == describe_login(current_catalog);
 }
 
 }  // namespace kintsugi::coordinator

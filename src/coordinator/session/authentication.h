@@ -19,6 +19,8 @@ struct Startup {
 
 struct Login {
   catalog::Role role;
+  // The catalog that had `role`, if the coordinator had no lease and it may thus have been stale.
+  catalog::CatalogPtr unconfirmed_catalog;
   std::vector<std::pair<std::string, std::string>> settings;
 };
 
@@ -29,5 +31,9 @@ Task<Result<Startup>> ReadStartup(ClientStream& stream,
 // Runs SCRAM-SHA-256, up to and including AuthenticationOk. Every error is fatal.
 Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, const Startup& startup,
                                  const TlsContext* tls_context);
+
+// Whether `current_catalog` gives `role_id` the same password, attributes, roles and defaults.
+bool IsLoginUnchanged(catalog::RoleId role_id, const catalog::Catalog& login_catalog,
+                      const catalog::Catalog& current_catalog);
 
 }  // namespace kintsugi::coordinator

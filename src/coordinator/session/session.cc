@@ -62,10 +62,12 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
       [this](const Status& reason) { handlers_.on_timeout(is_idle_ ? reason : Status()); });
 }
 
-Status Session::CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
-                                int32_t secret_key) {
+Status Session::CompleteStartup(const Login& login, int32_t secret_key) {
+  state_.unconfirmed_login_catalog = login.unconfirmed_catalog;
+  // ConfirmLogin() compares the defaults of that catalog.
+  if (login.unconfirmed_catalog != nullptr) state_.catalog = login.unconfirmed_catalog;
   ApplySettingDefaults(state_);
-  for (const auto& [name, value] : settings) {
+  for (const auto& [name, value] : login.settings) {
     RETURN_IF_ERROR(types::ValidateUtf8(value));
     RETURN_IF_ERROR(state_.settings.Set(name, value, Settings::Scope::kSession, *state_.catalog));
   }
@@ -98,6 +100,7 @@ Task<Status> Session::Run() {
     // The remains of a failed COPY.
     if (frame.type == 'd' || frame.type == 'c' || frame.type == 'f') continue;
     if (is_skipping_ && frame.type != 'S') continue;
+    CO_RETURN_IF_ERROR(state_.ConfirmLogin());
     is_idle_ = false;
     idle_timer_.Cancel();
 
@@ -149,6 +152,7 @@ Task<Status> Session::Run() {
       // Any other error says that the request was not applied, as `stop_reason_` does.
       if (is_terminating_)
         co_return status.HasCode(sqlstate::kOutcomeUnknown) ? status : stop_reason_;
+      CO_RETURN_IF_ERROR(state_.ConfirmLogin());
       ReportError(status);
     }
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
@@ -169,7 +173,8 @@ Task<Status> Session::Run() {
 bool Session::CanMigrate() const {
   // Held cursors, advisory locks and the cached values of a sequence belong to the loop.
   const auto& values = state_.executor.sequence_values().current_values;
-  return !is_terminating_ && state_.context.loop().CanTransferActiveConnections() &&
+  return !is_terminating_ && state_.unconfirmed_login_catalog == nullptr &&
+         state_.context.loop().CanTransferActiveConnections() &&
          !state_.portals.has_named_portals() && !state_.advisory_locks.is_in_use() &&
          std::none_of(values.begin(), values.end(), [this](const auto& entry) {
            const catalog::Sequence* sequence = state_.catalog->FindSequence(entry.first);
@@ -178,7 +183,8 @@ bool Session::CanMigrate() const {
 }
 
 PortableSessionState Session::ExportState() {
-  return {std::move(state_.settings),
+  return {state_.memory,
+          std::move(state_.settings),
           std::move(state_.prepared_statements),
           state_.executor.sequence_values(),
           state_.context.shard_client().clock(),
@@ -245,9 +251,9 @@ void Session::StartIdleTimer() {
 
 void Session::ReportError(const Status& status) {
   metrics_.error_count.Add();
-  state_.transaction.Fail();
+  const catalog::RoleId role_id = state_.transaction.Fail();
   Error error = status.error();
-  if (state_.catalog && !MayReadDetail(error, *state_.catalog, state_.role_id())) {
+  if (state_.catalog && !MayReadDetail(error, *state_.catalog, role_id)) {
     error.detail.clear();
   }
   // JDBC and asyncpg identify this error by the name of the PostgreSQL routine that raises it.

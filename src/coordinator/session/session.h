@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/metrics.h"
+#include "coordinator/session/authentication.h"
 #include "coordinator/session/session_context.h"
 #include "pgwire/client_messages.h"
 
@@ -39,8 +40,7 @@ class Session {
           Handlers handlers);
 
   // Applies the run-time parameters of the startup packet, and sends the messages that end a login.
-  Status CompleteStartup(const std::vector<std::pair<std::string, std::string>>& settings,
-                         int32_t secret_key);
+  Status CompleteStartup(const Login& login, int32_t secret_key);
   // Serves the client until it terminates or should migrate, or until the returned fatal error.
   Task<Status> Run();
 

@@ -1,6 +1,7 @@
 #include "coordinator/session/session_context.h"
 
 #include "coordinator/execution/shard_client.h"
+#include "coordinator/session/authentication.h"
 
 namespace kintsugi::coordinator {
 
@@ -11,6 +12,7 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
       stream(client_stream),
       plan_cache(loop_plan_cache),
       process_id(session_process_id),
+      memory(std::move(state.memory)),
       activity(std::move(state.activity)),
       settings(std::move(state.settings)),
       prepared_statements(std::move(state.prepared_statements)),
@@ -66,7 +68,23 @@ Timer SessionContext::StartPreparationTimeout() {
 
 Task<Status> SessionContext::WaitUntilServing() {
   const Timer timeout = StartPreparationTimeout();
-  co_return co_await context.WaitUntilServing(&preparation_cancellation);
+  do {
+    CO_RETURN_IF_ERROR(co_await context.WaitUntilServing(&preparation_cancellation));
+    CO_RETURN_IF_ERROR(ConfirmLogin());
+  } while (unconfirmed_login_catalog != nullptr);
+  co_return Status();
+}
+
+Status SessionContext::ConfirmLogin() {
+  if (unconfirmed_login_catalog == nullptr || !context.is_serving()) return {};
+  if (!IsLoginUnchanged(settings.session_role_id(), *unconfirmed_login_catalog,
+                        *context.snapshot()->catalog)) {
+    return MakeError(sqlstate::kInvalidAuthorization,
+                     "terminating connection: it began while this coordinator had no lease, and "
+                     "its role has been changed");
+  }
+  unconfirmed_login_catalog = nullptr;
+  return {};
 }
 
 void SessionContext::Cancel(const Status& reason) {

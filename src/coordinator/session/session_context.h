@@ -36,6 +36,7 @@ struct StatementActivity {
 
 // The state of a session between transactions. It refers to no event loop.
 struct PortableSessionState {
+  SessionMemoryPtr memory;
   Settings settings;
   PreparedStatementTable prepared_statements;
   SequenceValues sequences;
@@ -57,8 +58,12 @@ struct SessionContext {
   void ApplySettings();
   // Resets `preparation_cancellation`, and applies statement_timeout to it while the timer lives.
   Timer StartPreparationTimeout();
-  // Waits, cancellably, until the loop's catalog has every acknowledged change.
+  // Waits, cancellably, until the loop's catalog has every acknowledged change, and confirms the
+  // login.
   Task<Status> WaitUntilServing();
+  // Fails with 28000, which is fatal, if the lease is back and shows that the login used a stale
+  // catalog.
+  Status ConfirmLogin();
   void Cancel(const Status& reason);
 
   // Fails with 25P02 in a failed transaction block, unless the statement can end the failure.
@@ -76,6 +81,9 @@ struct SessionContext {
   PlanCache& plan_cache;
   const int32_t process_id;
 
+  const SessionMemoryPtr memory;
+  // Login::unconfirmed_catalog, until ConfirmLogin() has succeeded under a lease.
+  catalog::CatalogPtr unconfirmed_login_catalog;
   StatementActivity activity;
   Settings settings;
   uint64_t applied_settings_version = 0;

@@ -104,9 +104,10 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
   client.removal_timer.Cancel();
   client.identity.backend_pid =
       SessionDirectory::MakeBackendPid(context_, client.identity.process_id);
-  Session& session =
-      CreateSession(client, {Settings(login.role, context_.config().max_connections)});
-  CO_RETURN_IF_ERROR(session.CompleteStartup(login.settings, client.identity.secret_key));
+  const auto memory = std::make_shared<SessionMemory>();
+  Session& session = CreateSession(
+      client, {memory, Settings(login.role, context_.config().max_connections, memory)});
+  CO_RETURN_IF_ERROR(session.CompleteStartup(login, client.identity.secret_key));
   co_return co_await session.Run();
 }
 

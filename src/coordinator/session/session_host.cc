@@ -66,9 +66,12 @@ Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView
   return CallHostFunction(name, arguments, GetSystemContext(name.ends_with("def")));
 }
 
-bool SessionHost::RunsWithoutLease(uint32_t routine_id) const {
-  const AdminFunction* function = FindAdminRoutine(routine_id);
-  return function != nullptr && function->runs_without_lease;
+bool SessionHost::RunsWithoutLease(const sql::Plan& plan) const {
+  return plan.tables.empty() && std::ranges::any_of(plan.steps, [](const sql::Step& step) {
+           const AdminFunction* function =
+               step.route == sql::Route::kRoutine ? FindAdminRoutine(step.routine_id) : nullptr;
+           return function != nullptr && function->runs_without_lease;
+         });
 }
 
 Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
@@ -195,6 +198,7 @@ Result<Value> SessionHost::SetConfig(Arguments arguments) {
   if (!arguments[1].is_null()) value = arguments[1].bytes();
   const bool is_local = !arguments[2].is_null() && arguments[2].integer() != 0;
   RETURN_IF_ERROR(ChangeSetting(session_, arguments[0].bytes(), value, is_local));
+  session_.ApplySettings();  // For the statement's later steps and its result.
   ASSIGN_OR_RETURN(std::string result, session_.settings.Get(arguments[0].bytes()));
   return Value::Text(std::move(result));
 }

@@ -19,7 +19,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<RowBatch>> ReadSystemRelation(uint32_t relation_id) override;
   Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                      std::span<const types::ValueView> arguments) override;
-  bool RunsWithoutLease(uint32_t routine_id) const override;
+  bool RunsWithoutLease(const sql::Plan& plan) const override;
   types::HostFunctions* GetHostFunctions() override { return this; }
   const sql::SystemCatalog& GetSystemCatalog() const override;
   Result<types::Value> Call(std::string_view name,

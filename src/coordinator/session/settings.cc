@@ -18,7 +18,12 @@ constexpr size_t kMaxValueCount = 1000;
 constexpr size_t kMaxValueBytes = size_t{64} << 10;
 // A key that no client can name, since it is neither defined nor qualified.
 constexpr std::string_view kRoleIdKey = "role id";
-constexpr std::string_view kCharacteristicPrefix = "transaction_";
+constexpr std::string_view kRoleKeys[] = {"role", "is_superuser", kRoleIdKey};
+
+// Whether `key` is transaction_isolation or the like, and not an application's parameter.
+bool IsCharacteristic(std::string_view key) {
+  return key.starts_with("transaction_") && key.find('.') == std::string_view::npos;
+}
 
 Result<std::string> GetKey(std::string_view name, const SettingDefinition* definition) {
   if (definition != nullptr) return std::string(definition->name);
@@ -50,26 +55,50 @@ struct Settings::State {
   Values session_values;
   Values transaction_values;
   EffectiveSettings effective;
+  SessionMemory::Charge charge;
 };
 
-Settings::Settings(const catalog::Role& role, int64_t max_connections)
+const Settings::Values::Entry* Settings::Values::Find(std::string_view name) const {
+  const auto entry = std::ranges::lower_bound(entries_, name, std::less<>(), &Entry::name);
+  return entry != entries_.end() && (*entry)->name == name ? entry->get() : nullptr;
+}
+
+void Settings::Values::Put(EntryPtr entry) {
+  const auto position = std::ranges::lower_bound(entries_, entry->name, {}, &Entry::name);
+  if (position != entries_.end() && (*position)->name == entry->name) {
+    *position = std::move(entry);
+  } else {
+    entries_.insert(position, std::move(entry));
+  }
+}
+
+Settings::Values::EntryPtr Settings::MakeEntry(std::string_view name,
+                                               std::string_view value) const {
+  return std::make_shared<const Values::Entry>(
+      Values::Entry{std::string(name),
+                    std::string(value),
+                    {memory_, sizeof(Values::Entry) + name.size() + value.size()}});
+}
+
+Settings::Settings(const catalog::Role& role, int64_t max_connections, SessionMemoryPtr memory)
     : session_role_id_(role.id()),
-      defaults_{{"is_superuser", role.is_superuser() ? "on" : "off"},
-                {"max_connections", std::to_string(max_connections)},
-                {"session_authorization", role.name()},
-                {std::string(kRoleIdKey), std::to_string(role.id())}},
+      memory_(std::move(memory)),
       committed_(std::make_shared<State>()) {
+  defaults_.Put(MakeEntry("is_superuser", role.is_superuser() ? "on" : "off"));
+  defaults_.Put(MakeEntry("max_connections", std::to_string(max_connections)));
+  defaults_.Put(MakeEntry("session_authorization", role.name()));
+  defaults_.Put(MakeEntry(kRoleIdKey, std::to_string(role.id())));
   Publish({});
   committed_ = current_;
 }
 
 std::optional<std::string_view> Settings::Find(const State& state, std::string_view name) const {
   for (const Values* values : {&state.transaction_values, &state.session_values, &defaults_}) {
-    if (const auto entry = values->find(name); entry != values->end()) return entry->second;
+    if (const Values::Entry* entry = values->Find(name)) return entry->value;
   }
   const SettingDefinition* definition = FindSettingDefinition(name);
   if (definition == nullptr) return std::nullopt;
-  if (name.starts_with(kCharacteristicPrefix)) {
+  if (IsCharacteristic(name)) {
     return Find(*committed_, fmt::format("default_{}", name));
   }
   return definition->default_value;
@@ -93,7 +122,11 @@ Status Settings::Set(std::string_view name, std::optional<std::string_view> valu
   if (definition == nullptr) {
     RETURN_IF_ERROR(CheckCustomName(key));
     // PostgreSQL keeps a custom parameter defined, as an empty string, after a rollback or reset.
-    if (defaults_.size() < kMaxValueCount) defaults_.try_emplace(key);
+    if (defaults_.entries().size() < kMaxValueCount && defaults_.Find(key) == nullptr) {
+      Values::EntryPtr entry = MakeEntry(key, "");
+      RETURN_IF_ERROR(memory_->CheckLimits());
+      defaults_.Put(std::move(entry));
+    }
   } else if (definition->normalize == nullptr) {
     return MakeError(sqlstate::kCannotChangeParameter, "parameter \"{}\" cannot be changed", key);
   } else if (definition->requires_superuser && !is_authorized &&
@@ -103,18 +136,23 @@ Status Settings::Set(std::string_view name, std::optional<std::string_view> valu
   } else {
     ASSIGN_OR_RETURN(text, definition->normalize(*definition, text));
   }
-  Values changes = {{key, text}};
+  Values changes;
+  changes.Put(MakeEntry(key, text));
   if (key == "session_authorization") {
-    if (text != defaults_.at(key)) {
+    if (text != defaults_.Find(key)->value) {
       return MakeError(sqlstate::kFeatureNotSupported,
                        "SET SESSION AUTHORIZATION to another role is not supported");
     }
     RETURN_IF_ERROR(SetRole("none", catalog, changes));
+  } else if (key == "role" && !value) {
+    // The default was authorized at login, and DISCARD ALL must not fail after a REVOKE.
+    for (const std::string_view role_key : kRoleKeys) {
+      changes.Put(MakeEntry(role_key, *Find(State(), role_key)));
+    }
   } else if (key == "role") {
     RETURN_IF_ERROR(SetRole(text, catalog, changes));
   }
-  const bool is_characteristic = definition != nullptr && key.starts_with(kCharacteristicPrefix);
-  return Apply(changes, is_characteristic ? Scope::kTransaction : scope);
+  return Apply(changes, IsCharacteristic(key) ? Scope::kTransaction : scope);
 }
 
 Status Settings::SetRole(std::string_view role_name, const catalog::Catalog& catalog,
@@ -128,40 +166,40 @@ Status Settings::SetRole(std::string_view role_name, const catalog::Catalog& cat
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied to set role \"{}\"",
                      role_name);
   }
-  changes["role"] = role_name;
-  changes["is_superuser"] = role->is_superuser() ? "on" : "off";
-  changes[std::string(kRoleIdKey)] = std::to_string(role->id());
+  changes.Put(MakeEntry("role", role_name));
+  changes.Put(MakeEntry("is_superuser", role->is_superuser() ? "on" : "off"));
+  changes.Put(MakeEntry(kRoleIdKey, std::to_string(role->id())));
   return {};
 }
 
 Status Settings::Apply(const Values& changes, Scope scope) {
-  State state = *current_;
-  for (const auto& [key, value] : changes) {
-    state.transaction_values.erase(key);
-    (scope == Scope::kSession ? state.session_values : state.transaction_values)[key] = value;
+  State state{current_->session_values, current_->transaction_values};
+  for (const Values::EntryPtr& entry : changes.entries()) {
+    state.transaction_values.EraseIf([&](std::string_view key) { return key == entry->name; });
+    (scope == Scope::kSession ? state.session_values : state.transaction_values).Put(entry);
   }
-  if (state.session_values.size() + state.transaction_values.size() > kMaxValueCount) {
+  if (state.session_values.entries().size() + state.transaction_values.entries().size() >
+      kMaxValueCount) {
     return MakeError(sqlstate::kProgramLimitExceeded, "a session can set at most {} parameters",
                      kMaxValueCount);
   }
+  RETURN_IF_ERROR(memory_->CheckLimits());
   Publish(std::move(state));
   return {};
 }
 
 void Settings::ResetAll() {
-  State state = *current_;
-  const auto is_reset = [](const Values::value_type& entry) {
-    const std::string& key = entry.first;
-    return key != "role" && key != "is_superuser" && key != kRoleIdKey &&
-           !key.starts_with(kCharacteristicPrefix);
+  State state{current_->session_values, current_->transaction_values};
+  const auto is_reset = [](std::string_view key) {
+    return !absl::c_linear_search(kRoleKeys, key) && !IsCharacteristic(key);
   };
-  std::erase_if(state.session_values, is_reset);
-  std::erase_if(state.transaction_values, is_reset);
+  state.session_values.EraseIf(is_reset);
+  state.transaction_values.EraseIf(is_reset);
   Publish(std::move(state));
 }
 
 void Settings::AdoptAsDefaults() {
-  for (const auto& [key, value] : current_->session_values) defaults_[key] = value;
+  for (const Values::EntryPtr& entry : current_->session_values.entries()) defaults_.Put(entry);
   Publish({});
   committed_ = current_;
 }
@@ -183,9 +221,9 @@ void Settings::RollBackTo(const Savepoint& savepoint) {
 
 void Settings::Release(const Savepoint& savepoint) {
   if (savepoint->effective.is_read_only == effective_->is_read_only) return;
-  State state = *current_;
-  state.transaction_values["transaction_read_only"] =
-      savepoint->effective.is_read_only ? "on" : "off";
+  State state{current_->session_values, current_->transaction_values};
+  state.transaction_values.Put(
+      MakeEntry("transaction_read_only", savepoint->effective.is_read_only ? "on" : "off"));
   Publish(std::move(state));
 }
 
@@ -218,6 +256,9 @@ void Settings::Publish(State state) {
                                            : pgwire::Severity::kNotice,
       .role_id = static_cast<catalog::RoleId>(std::stoul(get_text(kRoleIdKey))),
   };
+  const size_t capacity =
+      state.session_values.entries().capacity() + state.transaction_values.entries().capacity();
+  state.charge = {memory_, sizeof(State) + capacity * sizeof(Values::EntryPtr)};
   RollBackTo(std::make_shared<const State>(std::move(state)));
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "coordinator/session/session_memory.h"
 #include "pgwire/server_messages.h"
 #include "types/context.h"
 
@@ -40,7 +41,7 @@ class Settings {
   using Savepoint = std::shared_ptr<const State>;
 
   // `role` is the authenticated user.
-  Settings(const catalog::Role& role, int64_t max_connections);
+  Settings(const catalog::Role& role, int64_t max_connections, SessionMemoryPtr memory);
 
   catalog::RoleId session_role_id() const { return session_role_id_; }
   const EffectiveSettings& effective() const { return *effective_; }
@@ -73,15 +74,39 @@ class Settings {
   void AppendChanges(std::string& output);
 
  private:
-  using Values = std::map<std::string, std::string, std::less<>>;
+  // Copies share their names and values, so a savepoint costs little.
+  class Values {
+   public:
+    struct Entry {
+      std::string name;
+      std::string value;
+      SessionMemory::Charge charge;
+    };
+    using EntryPtr = std::shared_ptr<const Entry>;
+
+    const std::vector<EntryPtr>& entries() const { return entries_; }
+    const Entry* Find(std::string_view name) const;
+    void Put(EntryPtr entry);
+    template <typename Predicate>
+    void EraseIf(Predicate has_erased_name) {
+      std::erase_if(entries_, [&](const EntryPtr& entry) { return has_erased_name(entry->name); });
+    }
+
+   private:
+    std::vector<EntryPtr> entries_;  // Sorted by name.
+  };
+
+  Values::EntryPtr MakeEntry(std::string_view name, std::string_view value) const;
 
   std::optional<std::string_view> Find(const State& state, std::string_view name) const;
   Status SetRole(std::string_view role_name, const catalog::Catalog& catalog,
                  Values& changes) const;
   Status Apply(const Values& changes, Scope scope);
+  // Makes `state` current.
   void Publish(State state);
 
   catalog::RoleId session_role_id_;
+  SessionMemoryPtr memory_;
   Values defaults_;
   Savepoint committed_;
   Savepoint current_;

@@ -9,6 +9,7 @@
 #include "coordinator/session/prepare_commands.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_defaults.h"
+#include "coordinator/session/setting_definitions.h"
 #include "coordinator/session/transaction_commands.h"
 #include "sql/ddl/statement.h"
 
@@ -74,6 +75,35 @@ Result<CommandTag> ExecuteDiscard(SessionContext& session, const pg_query::Disca
   return CommandTag{"DISCARD ALL"};
 }
 
+bool NeedsCurrentRoles(const pg_query::VariableSetStmt& statement) {
+  const SettingDefinition* definition = FindSettingDefinition(statement.name());
+  if (definition == nullptr || statement.args().empty()) return false;
+  return definition->requires_superuser ||
+         (definition->name == "role" && statement.args(0).a_const().sval().sval() != "none");
+}
+
+// Whether a session may run `statement` before its login is confirmed.
+bool RunsWithoutLease(const SessionContext& session, const CompiledStatement& statement) {
+  if (statement.kind == Kind::kEmpty) return true;
+  if (statement.kind == Kind::kUtility) {
+    return statement.parsed.node->has_transaction_stmt() ||
+           statement.parsed.node->has_variable_set_stmt();
+  }
+  return session.host.RunsWithoutLease(statement.plan());
+}
+
+Task<Result<CommandTag>> RunAfterConfirmation(SessionContext& session,
+                                              const CompiledStatement& statement,
+                                              std::span<const types::Value> parameters,
+                                              ResultWriter& writer) {
+  CO_RETURN_IF_ERROR(co_await session.WaitUntilServing());
+  session.PrepareForStatement();
+  if (!statement.IsCurrent(*session.catalog)) {
+    co_return MakeError(kCatalogChanged, "the catalog has changed");
+  }
+  co_return co_await RunStatement(session, statement, parameters, writer);
+}
+
 Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledStatement& statement,
                                     ResultWriter& writer) {
   if (statement.kind == Kind::kEmpty) co_return CommandTag();
@@ -86,6 +116,10 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
       co_return co_await ExecuteSetConstraints(session, node.constraints_set_stmt());
     }
     case pg_query::Node::kVariableSetStmt: {
+      if (!session.context.is_serving() && NeedsCurrentRoles(node.variable_set_stmt())) {
+        CO_RETURN_IF_ERROR(co_await session.WaitUntilServing());
+        session.PrepareForStatement();
+      }
       co_return ExecuteSet(session, node.variable_set_stmt());
     }
     case pg_query::Node::kVariableShowStmt: {
@@ -160,6 +194,10 @@ CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
 Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledStatement& statement,
                                       std::span<const types::Value> parameters,
                                       ResultWriter& writer) {
+  if (session.unconfirmed_login_catalog != nullptr &&
+      (session.context.is_serving() || !RunsWithoutLease(session, statement))) {
+    return RunAfterConfirmation(session, statement, parameters, writer);
+  }
   if (statement.plan().analysis != nullptr) {
     return ExecuteExplainAnalyze(session, statement, parameters, writer);
   }

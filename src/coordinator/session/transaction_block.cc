@@ -33,6 +33,7 @@ Task<Status> TransactionBlock::Commit() {
   KINTSUGI_CHECK(state_ != State::kFailed);
   Status status;
   if (state_ != State::kNone) status = co_await executor_.Commit();
+  if (!status.ok()) failed_commit_role_id_ = settings_.effective().role_id;
   End(status.ok());
   co_return status;
 }
@@ -56,7 +57,9 @@ void TransactionBlock::End(bool is_committed) {
   failed_settings_ = nullptr;
 }
 
-void TransactionBlock::Fail() {
+catalog::RoleId TransactionBlock::Fail() {
+  const catalog::RoleId role_id =
+      std::exchange(failed_commit_role_id_, std::nullopt).value_or(settings_.effective().role_id);
   const bool was_in_block = is_in_block();
   // Without a savepoint nothing can be kept, so the locks go now and not at ROLLBACK.
   if (savepoints_.empty()) {
@@ -67,6 +70,7 @@ void TransactionBlock::Fail() {
     advisory_locks_.ReleaseTransactionLocks(savepoints_.size());
   }
   if (was_in_block) state_ = State::kFailed;
+  return role_id;
 }
 
 Status TransactionBlock::CreateSavepoint(std::string name) {

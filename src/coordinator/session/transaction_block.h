@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,8 +53,8 @@ class TransactionBlock {
   void Rollback();
   // Requires the state kNone. Commits the effects on settings and portals.
   void EndAutocommit() { End(/*is_committed=*/true); }
-  // Applies the effect of an error.
-  void Fail();
+  // Applies the effect of an error. Returns the role that was in effect when the error occurred.
+  catalog::RoleId Fail();
 
   // These require is_in_block(), and fail with 3B001 for an unknown name.
   Status CreateSavepoint(std::string name);
@@ -75,6 +76,8 @@ class TransactionBlock {
   AdvisoryLocks& advisory_locks_;
   State state_ = State::kNone;
   bool has_run_query_ = false;
+  // Set from a failed Commit(), which rolls the settings back, until Fail().
+  std::optional<catalog::RoleId> failed_commit_role_id_;
   Settings::Savepoint failed_settings_;  // Set if Fail() has rolled the settings back.
   std::vector<Savepoint> savepoints_;    // Parallel to the executor's stack.
 };

@@ -1,0 +1,121 @@
+"""A session's plans, role and parameters are never stale, shared or unbounded."""
+
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from limit_checks import MIB
+from process_status import read_peak_memory_bytes
+from sql_outcomes import get_outcome
+
+
+def get_last_outcome(connection, *statements):
+    """Returns the SQLSTATE or the rows of the last statement. The others must succeed."""
+    for statement in statements[:-1]:
+        connection.execute(statement)
+    outcome = get_outcome(connection, statements[-1])[0]
+    return outcome if isinstance(outcome, bytes) else outcome[2]
+
+
+def test_prepared_plan_is_recompiled_after_its_session_migrates(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+
+    def migrates(connection):
+        metric_name = "kintsugi_sql_session_migrations_total"
+        migration_count = cluster.get_metrics("coordinator-1")[metric_name]
+        for _ in range(20):
+            connection.execute("SELECT 1")
+        return cluster.get_metrics("coordinator-1")[metric_name] > migration_count
+
+    def starts_on_first_thread():
+        with cluster.connect() as probe:
+            return not migrates(probe)
+
+    # Connections alternate between the two threads, and those of the second one migrate.
+    wait_until(starts_on_first_thread)
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE VIEW rates AS SELECT 10 AS rate;"
+                           "PREPARE read_rate AS SELECT rate FROM rates; COMMIT")
+        assert migrates(connection)
+        assert get_last_outcome(connection, "BEGIN; CREATE OR REPLACE VIEW rates AS SELECT 20 rate",
+                                "EXECUTE read_rate") == [[b"20"]]
+
+
+@pytest.mark.parametrize("ending", ["statement", "commit", "savepoint"])
+def test_error_detail_follows_the_role_of_the_failed_statement(module_cluster, ending):
+    table, role = f"cards_{ending}", f"anonymous_{ending}"
+    with module_cluster.connect() as connection:
+        connection.execute(f"CREATE ROLE {role}")
+        connection.execute(f"CREATE TABLE {table}_owners (id int PRIMARY KEY)")
+        connection.execute(
+            f"CREATE TABLE {table} (secret text, credit int CHECK (credit >= 0), owner_id int "
+            f"REFERENCES {table}_owners DEFERRABLE INITIALLY DEFERRED)")
+        connection.execute(f"INSERT INTO {table}_owners VALUES (4111)")
+        connection.execute(f"INSERT INTO {table} VALUES ('4111', 1, 4111)")
+        connection.execute(f"GRANT UPDATE, DELETE ON {table}, {table}_owners TO {role}")
+        violation = {"statement": f"UPDATE {table} SET credit = -1",
+                     "commit": f"DELETE FROM {table}_owners; COMMIT",
+                     "savepoint": f"SAVEPOINT inner_block; UPDATE {table} SET credit = -1"}[ending]
+        for set_role, shows_values in ((f"SET LOCAL ROLE {role}", False), ("RESET ROLE", True)):
+            with pytest.raises(errors.IntegrityError) as failure:
+                connection.execute(f"BEGIN; {set_role}; {violation}")
+            assert ("4111" in (failure.value.diag.message_detail or "")) == shows_values
+            connection.execute("ROLLBACK")
+
+
+def test_savepoints_share_parameters_and_are_limited(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, max_statement_memory_bytes=64 * MIB)
+    set_all = ("SELECT set_config('app.p' || i, repeat('x', 60000), true) "
+               "FROM generate_series(1, 100) i")
+    pid = cluster.get_node("coordinator-1")["pid"]
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; {set_all}")
+        peak_bytes = read_peak_memory_bytes(pid)
+        for step in range(100):
+            connection.execute(f"SAVEPOINT step; SET LOCAL app.step = {step}")
+        assert read_peak_memory_bytes(pid) - peak_bytes < 100 * MIB
+        with pytest.raises(errors.OutOfMemory, match="max_statement_memory_bytes"):
+            for _ in range(20):
+                connection.execute(f"SAVEPOINT step; {set_all}")
+        connection.execute("ROLLBACK")
+        connection.execute(set_all)
+
+
+@pytest.mark.parametrize("reset", ["DISCARD ALL", "RESET ALL"])
+def test_reset_clears_every_application_parameter(module_cluster, reset):
+    with module_cluster.connect() as connection:
+        assert get_last_outcome(connection, "SET transaction_context.user_id = 5", reset,
+                                "SHOW transaction_context.user_id") == [[b""]]
+
+
+def test_discard_all_works_after_the_default_role_is_revoked(module_cluster):
+    module_cluster.query("CREATE ROLE team; CREATE ROLE pooled LOGIN PASSWORD 'p' IN ROLE team;"
+                         "ALTER ROLE pooled SET role = team")
+    with module_cluster.connect(user="pooled", password="p") as connection:
+        connection.execute("SET app.tenant = 'a'")
+        module_cluster.query("REVOKE team FROM pooled")
+        assert get_last_outcome(connection, "DISCARD ALL", "SHOW app.tenant") == [[b""]]
+
+
+def test_uuid_reveals_no_other_uuid(module_cluster):
+    mask = (1 << 64) - 1
+
+    def mix(bits):
+        bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9 & mask
+        bits = (bits ^ bits >> 27) * 0x94D049BB133111EB & mask
+        return bits ^ bits >> 31
+
+    def unmix(bits):
+        bits = (bits ^ bits >> 31 ^ bits >> 62) * pow(0x94D049BB133111EB, -1, 1 << 64) & mask
+        bits = (bits ^ bits >> 27 ^ bits >> 54) * pow(0xBF58476D1CE4E5B9, -1, 1 << 64) & mask
+        return bits ^ bits >> 30 ^ bits >> 60
+
+    module_cluster.query("CREATE TABLE tokens (id int, token uuid DEFAULT gen_random_uuid())")
+    module_cluster.query("INSERT INTO tokens (id) VALUES (1), (2)")
+    for source in ("token FROM tokens ORDER BY id", "gen_random_uuid() FROM generate_series(1, 2)"):
+        first, second = (token.int >> 64 for token, in module_cluster.query(f"SELECT {source}"))
+        # SplitMix64, with each value of the four bits that the UUID's version replaces.
+        states = [unmix(first & ~0xF000 | bits << 12) for bits in range(16)]
+        assert second >> 16 not in [mix(state + 2 * 0x9E3779B97F4A7C15 & mask) >> 16
+                                    for state in states]
+    module_cluster.assert_placements_match()
