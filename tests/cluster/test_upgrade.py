@@ -1,13 +1,16 @@
 """Opens the data of earlier versions: see upgrade_fixture.py."""
 
+import json
+
 import pytest
 from psycopg import errors
 
-from harness import Cluster, wait_until
-from upgrade_fixture import FIXTURE_DIRECTORY, FixturePorts, extract_archive, read_tables
+from harness import Cluster, run_kintsugi, wait_until
+from upgrade_fixture import (BACKUP_DIRECTORY, FIXTURE_DIRECTORY, FixturePorts, extract_archive,
+                             read_tables)
 
 
-@pytest.fixture(params=["0.3.0"])
+@pytest.fixture(params=["0.3.0", "0.4.0"])
 def old_cluster(request):
     """A stopped cluster with a fixture's files, and the rows that it must have."""
     cluster = Cluster(workers=3, ports=FixturePorts())
@@ -15,9 +18,14 @@ def old_cluster(request):
     cluster.destroy()
 
 
-def read_cluster(cluster):
+def start_old_cluster(cluster):
+    cluster.start()
+    cluster.query("SELECT kintsugi.resume_repairs()")
+
+
+def read_cluster(cluster, tables):
     with cluster.connect() as connection:
-        return read_tables(connection)
+        return read_tables(connection, tables)
 
 
 def assert_placements_are_intact(cluster):
@@ -68,7 +76,7 @@ def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):
         return sum(path.stat().st_size for path in paths) - old_size_bytes
 
     old_size_bytes = sum(path.stat().st_size for path in paths)
-    cluster.start()
+    start_old_cluster(cluster)
     cluster.query("CREATE TABLE padding (id bigint, content text)")
     cluster.query("SELECT create_distributed_table('padding', 'id', colocate_with => 'parcels')")
     cluster.query("INSERT INTO padding SELECT n, repeat('x', 900) FROM generate_series(1, 40000) n")
@@ -76,15 +84,15 @@ def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):
     cluster.query("TRUNCATE padding")
     wait_until(lambda: measure_growth() < 2 << 20, 30, "smaller files")
     cluster.query("DROP TABLE padding")
-    assert read_cluster(cluster) == expected_tables
+    assert read_cluster(cluster, expected_tables) == expected_tables
     assert_placements_are_intact(cluster)
 
 
 @pytest.mark.sanitizers
 def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
     cluster, expected_tables = old_cluster
-    cluster.start()
-    assert read_cluster(cluster) == expected_tables
+    start_old_cluster(cluster)
+    assert read_cluster(cluster, expected_tables) == expected_tables
     assert_placements_are_intact(cluster)
     with cluster.connect(user="clerk", password="clerk-password") as connection:
         assert connection.execute("TABLE parcels").rowcount == len(expected_tables["parcels"])
@@ -93,14 +101,34 @@ def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
 
     with cluster.connect() as connection:
         assert_tables_are_writable(connection)
-    changed_tables = read_cluster(cluster)
+    changed_tables = read_cluster(cluster, expected_tables)
     # The logs now hold entries of both versions.
     cluster.kill(*cluster.get_node_names())
     cluster.start()
-    assert read_cluster(cluster) == changed_tables
+    assert read_cluster(cluster, expected_tables) == changed_tables
     assert_placements_are_intact(cluster)
 
     cluster.kill("worker-1")
     cluster.wait_for_redundancy("worker-1")
-    assert read_cluster(cluster) == changed_tables
+    assert read_cluster(cluster, expected_tables) == changed_tables
     assert_placements_are_intact(cluster)
+
+
+@pytest.mark.parametrize("old_cluster", ["0.4.0"], indirect=True)
+def test_backup_of_an_earlier_version_restores_and_continues(old_cluster, start_cluster):
+    cluster, expected_tables = old_cluster
+    point = json.loads((cluster.directory / "restore_point.json").read_text())
+
+    def assert_restore_gives(directory, time, tables):
+        run_kintsugi("backup", "verify", directory)
+        target = start_cluster(coordinators=1, workers=2, racks=2)
+        target.query("SELECT kintsugi.restore_cluster(%s, %s)", [str(directory), time])
+        assert read_cluster(target, tables) == tables
+        assert_placements_are_intact(target)
+
+    assert_restore_gives(cluster.directory / "backup", point["time"], point["tables"])
+    start_old_cluster(cluster)
+    with cluster.connect() as connection:
+        assert_tables_are_writable(connection)
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    assert_restore_gives(BACKUP_DIRECTORY, None, read_cluster(cluster, expected_tables))

@@ -2,10 +2,12 @@
 
 Usage: /usr/bin/python3 tests/cluster/upgrade_fixture.py, with $KINTSUGI_BINARY set to that version.
 It writes upgrade_fixtures/VERSION.tar.xz, which holds the cluster directory and expected.json.
+From 0.4.0 on, the cluster has a running backup, and the archive holds its directory too.
 """
 
 import contextlib
 import json
+import shutil
 import socket
 import tarfile
 from pathlib import Path
@@ -14,6 +16,8 @@ from harness import PORT_BLOCK_SIZE, Cluster, run_kintsugi, wait_until
 from process_status import is_stopped
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("upgrade_fixtures")
+# The metadata stores this path. FixturePorts gives it to one test at a time.
+BACKUP_DIRECTORY = Path("/tmp/kintsugi-fixture-backup")
 TABLES = ("depots", "documents", "parcels", "events", "scans", "notes", "counters")
 
 CHECKPOINTED_STATEMENTS = [
@@ -33,7 +37,6 @@ CHECKPOINTED_STATEMENTS = [
     "CREATE INDEX ON events ((created_at AT TIME ZONE 'Europe/Berlin'))",
     "CREATE TABLE scans (id bigint, code int, image text)",
     "SELECT create_distributed_table('scans', 'id', colocate_with => 'parcels')",
-    "CREATE INDEX ON scans (sin(code))",
     "CREATE TABLE notes (code int, body text)",
     "CREATE TABLE counters (id bigint PRIMARY KEY, value bigint CHECK (value >= 0), padding text)",
     "SELECT create_distributed_table('counters', 'id', colocate_with => 'none', shard_count => 1)",
@@ -73,6 +76,35 @@ LOGGED_STATEMENTS = [
     "INSERT INTO notes VALUES (2, 'changed')",
     "UPDATE counters SET value = value + id",
 ]
+# Later versions refuse these.
+STATEMENTS_OF_0_3 = ["CREATE INDEX ON scans (sin(code))"]
+# The ADDED_ tables and statements are in the fixtures from 0.4.0 on.
+ADDED_TABLES = ("ids", "indexed_ids", "invoices", "charges", "tokens")
+ADDED_CHECKPOINTED_STATEMENTS = [
+    # SQLite 3.40 miscounts the free bytes of a page in these B-trees of one-column records.
+    "CREATE TABLE ids (id int PRIMARY KEY)",
+    "INSERT INTO ids SELECT generate_series(-800, 3500)",
+    "DELETE FROM ids WHERE id BETWEEN 2 AND 1000",
+    "CREATE TABLE indexed_ids (id int PRIMARY KEY, note text)",
+    "CREATE INDEX ON indexed_ids (id)",
+    "INSERT INTO indexed_ids SELECT generate_series(-800, 3500)",
+    "CREATE TABLE invoices (invoice_id int PRIMARY KEY)",
+    "CREATE TABLE charges (charge_id int PRIMARY KEY, invoice_id int REFERENCES invoices, "
+    "amount int, balance int, status text DEFAULT 'open')",
+    "CREATE TABLE tokens (id bigint PRIMARY KEY, token uuid DEFAULT gen_random_uuid())",
+    "SELECT create_distributed_table('tokens', 'id', colocate_with => 'parcels')",
+    "INSERT INTO tokens (id) VALUES (1)",
+    "CREATE VIEW heavy_parcels AS SELECT id FROM parcels WHERE weight > 50",
+]
+ADDED_LOGGED_STATEMENTS = [
+    "INSERT INTO tokens (id) VALUES (2), (3), (4)",
+    "DELETE FROM indexed_ids WHERE id BETWEEN 2 AND 1000",
+    # 0.4.0 logs this in a form that it cannot replay itself.
+    "WITH added AS (INSERT INTO charges (charge_id, invoice_id, amount, balance) "
+    "SELECT charge_id, invoice_id, amount, amount FROM (VALUES (1, 101, 50), (2, 101, 70)) "
+    "input (charge_id, invoice_id, amount) RETURNING invoice_id) "
+    "INSERT INTO invoices SELECT DISTINCT invoice_id FROM added",
+]
 # Each writes all shards of `parcels`, and they share no key.
 COMMITTED_KEYS = tuple(range(1, 13))
 ABORTED_KEYS = tuple(range(13, 25))
@@ -96,24 +128,26 @@ class FixturePorts:
             with contextlib.suppress(OSError):
                 return socket.create_server(("127.0.0.1", self.base_port + PORT_BLOCK_SIZE - 1))
 
-        self._reservation = wait_until(reserve_ports, timeout=200)
+        self._reservation = wait_until(reserve_ports, timeout=400)
+        shutil.rmtree(BACKUP_DIRECTORY, ignore_errors=True)
 
     def release(self):
+        shutil.rmtree(BACKUP_DIRECTORY, ignore_errors=True)
         self._reservation.close()
 
 
-def read_tables(connection):
+def read_tables(connection, tables):
     return {table: sorted(row for row, in connection.execute(
-        f"SELECT row_to_json(t)::text FROM {table} t")) for table in TABLES}
+        f"SELECT row_to_json(t)::text FROM {table} t")) for table in tables}
 
 
 def read_shard_files(cluster):
     return {path: path.read_bytes() for path in cluster.directory.glob("worker-*/shards/*.db")}
 
 
-def write_checkpointed_data(cluster):
+def write_checkpointed_data(cluster, statements):
     cluster.start(log_retention_bytes=16 << 10)
-    for sql in CHECKPOINTED_STATEMENTS:
+    for sql in statements:
         cluster.query(sql)
     placement_count = cluster.query_value("SELECT count(*) FROM kintsugi.placements")
 
@@ -127,7 +161,7 @@ def write_checkpointed_data(cluster):
     cluster.wait_for_redundancy()
 
 
-def kill_during_commits(cluster):
+def kill_during_commits(cluster, tables):
     """Leaves a decided and an undecided transaction prepared. Returns the committed rows."""
     names = ["coordinator-2", "coordinator-3"]
     for name, step in zip(names, ["decided", "prepared"]):
@@ -138,7 +172,7 @@ def kill_during_commits(cluster):
         connection.execute("BEGIN")
         for sql in PREPARED_STATEMENTS:
             assert connection.execute(sql.format(keys=keys)).rowcount > 0
-    expected_tables = read_tables(connections[0])
+    expected_tables = read_tables(connections[0], tables)
     # No shard has applied this migration.
     cluster.query("CREATE INDEX ON counters (value)")
     for connection in connections:
@@ -153,6 +187,15 @@ def kill_during_commits(cluster):
     return expected_tables
 
 
+def record_restore_point(cluster, tables):
+    """Writes restore_point.json, with a time that the backup covers and the rows at that time."""
+    with cluster.connect() as connection:
+        point = {"tables": read_tables(connection, tables),
+                 "time": connection.execute("SELECT now()::text").fetchone()[0]}
+        connection.execute("SELECT kintsugi.wait_for_backup()")
+    (cluster.directory / "restore_point.json").write_text(json.dumps(point))
+
+
 def write_archive(cluster, expected_tables, archive_path):
     nodes = [node | {"pid": 0} for node in cluster.nodes]
     (cluster.directory / "cluster.json").write_text(json.dumps({"nodes": nodes}))
@@ -160,12 +203,17 @@ def write_archive(cluster, expected_tables, archive_path):
     with tarfile.open(archive_path, "w:xz", preset=9) as archive:
         for name in ["cluster.json", "expected.json", "config", *cluster.get_node_names()]:
             archive.add(cluster.directory / name, name)
+        if BACKUP_DIRECTORY.exists():
+            archive.add(BACKUP_DIRECTORY, "backup")
+            archive.add(cluster.directory / "restore_point.json", "restore_point.json")
 
 
 def extract_archive(archive_path, cluster):
     """Returns the expected result of read_tables."""
     with tarfile.open(archive_path) as archive:
         archive.extractall(cluster.directory)
+    if (cluster.directory / "backup").exists():
+        shutil.copytree(cluster.directory / "backup", BACKUP_DIRECTORY)
     return json.loads((cluster.directory / "expected.json").read_text())
 
 
@@ -173,12 +221,22 @@ def create_fixture():
     version = run_kintsugi("--version").stdout.split()[-1]
     cluster = Cluster(workers=3, ports=FixturePorts(), admin_password="fixture-password",
                       cluster_secret="fixture-cluster-secret", cache_size_bytes=64 << 20)
+    has_backup = version != "0.3.0"
+    tables = TABLES + ADDED_TABLES * has_backup
     try:
-        write_checkpointed_data(cluster)
+        write_checkpointed_data(cluster, CHECKPOINTED_STATEMENTS + (
+            ADDED_CHECKPOINTED_STATEMENTS if has_backup else STATEMENTS_OF_0_3))
+        if has_backup:
+            # A repair would replace the log entry that the follower cannot replay.
+            cluster.query("SELECT kintsugi.pause_repairs()")
+            cluster.query("SELECT kintsugi.start_backup(%s)", [str(BACKUP_DIRECTORY)])
+            cluster.query("SELECT kintsugi.wait_for_backup()")
         shard_files = read_shard_files(cluster)
-        for sql in LOGGED_STATEMENTS:
+        for sql in LOGGED_STATEMENTS + ADDED_LOGGED_STATEMENTS * has_backup:
             cluster.query(sql)
-        expected_tables = kill_during_commits(cluster)
+        if has_backup:
+            record_restore_point(cluster, tables)
+        expected_tables = kill_during_commits(cluster, tables)
         assert read_shard_files(cluster) == shard_files, "a checkpoint includes LOGGED_STATEMENTS"
         write_archive(cluster, expected_tables, FIXTURE_DIRECTORY / f"{version}.tar.xz")
     finally:
