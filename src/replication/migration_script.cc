@@ -14,11 +14,28 @@ using rpc::SchemaStep;
 
 rpc::SchemaSteps JoinMigrations(std::vector<const SchemaStep*> steps) {
   std::map<std::string_view, const SchemaStep**> creations_by_name;
+  std::map<std::string_view, std::vector<const SchemaStep**>> copies_by_table_name;
   for (const SchemaStep*& step : steps) {
-    if (step->kind() == SchemaStep::CREATE_TRIGGER) creations_by_name[step->name()] = &step;
-    if (step->kind() != SchemaStep::DROP_TRIGGER) continue;
-    if (const auto creation = creations_by_name.extract(step->name())) {
-      *creation.mapped() = step = nullptr;
+    switch (step->kind()) {
+      case SchemaStep::CREATE_TRIGGER:
+      case SchemaStep::CREATE_INDEX:
+      case SchemaStep::PUBLISH_INDEX:
+        creations_by_name[step->name()] = &step;
+        break;
+      case SchemaStep::DROP_TRIGGER:
+      case SchemaStep::DROP_INDEX:
+        if (const auto creation = creations_by_name.extract(step->name())) {
+          *creation.mapped() = step = nullptr;
+        }
+        break;
+      case SchemaStep::COPY_ROWS:
+        copies_by_table_name[step->name()].push_back(&step);
+        break;
+      case SchemaStep::DROP_TABLE:
+        for (const SchemaStep** copy : copies_by_table_name[step->name()]) *copy = nullptr;
+        break;
+      default:
+        break;
     }
   }
   rpc::SchemaSteps joined_steps;

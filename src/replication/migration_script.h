@@ -10,8 +10,9 @@
 
 namespace kintsugi::replication {
 
-// Joins the steps of consecutive schema versions. It leaves out each trigger that they both create
-// and drop, which is most of a long schema history.
+// Joins the steps of consecutive schema versions. It leaves out each trigger and index that they
+// both create and drop, and the copies of rows into a table that they drop later. So a DROP also
+// cancels a step that fails on a shard's rows.
 rpc::SchemaSteps JoinMigrations(std::vector<const rpc::SchemaStep*> steps);
 
 struct MigrationScript {

@@ -74,11 +74,12 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
   std::map<ShardId, std::vector<rpc::DeferredCheck>> checks;
   std::vector<ShardId> shard_ids;
   for (const auto& pending : session.shard_transaction->pending_checks()) {
-    const catalog::ObjectId id = pending.check.constraint_id();
+    const rpc::DeferredCheck check = session.schema_transaction.RenumberCheck(pending.check);
+    const catalog::ObjectId id = check.constraint_id();
     const bool is_dropped = private_catalog && private_catalog->FindConstraint(id).table == nullptr;
     if (is_dropped || !is_checked(id)) continue;
     if (!checks.contains(pending.shard_id)) shard_ids.push_back(pending.shard_id);
-    MergeCheck(pending.check, &checks[pending.shard_id]);
+    MergeCheck(check, &checks[pending.shard_id]);
   }
   Task<Status> visit = session.context.schema_service().VisitShards(
       std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });

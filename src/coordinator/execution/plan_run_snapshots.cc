@@ -36,6 +36,12 @@ bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
 }
 
+bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog) {
+  return std::ranges::any_of(old_catalog.data().tables(), [&](const catalog::Table& table) {
+    return new_catalog.FindTable(table.id()) == nullptr;
+  });
+}
+
 }  // namespace
 
 Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
@@ -108,14 +114,17 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
   }
   snapshot_ = session_.transaction_snapshot.get();
   for (const sql::TableAccess& access : plan_.tables) {
-    const catalog::Table* table = snapshot_->metadata().catalog->FindTable(access.table_id);
-    if (table != nullptr &&
-        !HaveSameDefinition(table,
-                            session_.statement.published_catalog()->FindTable(access.table_id))) {
-      co_return MakeError(sqlstate::kSerializationFailure,
-                          "table \"{}\" was altered after the transaction took its snapshot",
-                          table->name());
-    }
+    const catalog::Catalog& old_catalog = *snapshot_->metadata().catalog;
+    const catalog::Catalog& new_catalog = *session_.statement.published_catalog();
+    const catalog::Table* old_table = old_catalog.FindTable(access.table_id);
+    const catalog::Table* new_table = new_catalog.FindTable(access.table_id);
+    if (HaveSameDefinition(old_table, new_table)) continue;
+    // A migration that copies a table replaces its id, so a new id may stand for older rows.
+    if (old_table == nullptr && !HasDroppedTable(old_catalog, new_catalog)) continue;
+    co_return MakeError(sqlstate::kSerializationFailure,
+                        "table \"{}\" was {} after the transaction took its snapshot",
+                        (old_table != nullptr ? old_table : new_table)->name(),
+                        old_table != nullptr ? "altered" : "created or rewritten");
   }
   co_return Status();
 }

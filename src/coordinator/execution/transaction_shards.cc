@@ -92,6 +92,15 @@ void TransactionShards::RenumberConstraintModes(const ObjectIdMap& new_ids) {
   session_.constraint_modes = std::move(modes);
 }
 
+std::set<catalog::ObjectId> TransactionShards::ListDeferredConstraints() const {
+  std::set<catalog::ObjectId> ids;
+  if (session_.shard_transaction == nullptr) return ids;
+  for (const auto& pending : session_.shard_transaction->pending_checks()) {
+    ids.insert(pending.check.constraint_id());
+  }
+  return ids;
+}
+
 bool TransactionShards::IsStatementRunning() const { return session_.statement.is_running(); }
 
 void TransactionShards::SetBusy(bool is_busy) {

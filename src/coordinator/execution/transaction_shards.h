@@ -27,6 +27,7 @@ class TransactionShards final : public SessionShards {
                                                std::optional<uint64_t> key_hash) override;
   Task<Status> MigrateParticipant(ShardId shard_id) override;
   void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
+  std::set<catalog::ObjectId> ListDeferredConstraints() const override;
   bool IsStatementRunning() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;

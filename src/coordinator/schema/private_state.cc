@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "coordinator/schema/schema_service.h"
+#include "sql/ddl/editor.h"
+#include "sql/ddl/staged_tables.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -29,7 +33,52 @@ void AddDeletePlans(const catalog::Catalog& catalog, TableId table_id,
   plans->push_back(MakeDeletePlan(*catalog.FindTable(table_id)));
 }
 
+std::string SerializeRowDefinition(catalog::Table table) {
+  table.clear_is_unwritten();
+  table.clear_access();
+  table.clear_comment();
+  sql::ddl::RemoveIf(table.mutable_indexes(), std::not_fn(&catalog::Index::is_unique));
+  for (catalog::Column& column : *table.mutable_columns()) column.clear_comment();
+  for (catalog::Index& index : *table.mutable_indexes()) index.clear_comment();
+  for (catalog::Constraint& constraint : *table.mutable_constraints()) constraint.clear_comment();
+  return table.SerializeAsString();
+}
+
+bool IsInForeignKeyCycle(const catalog::Catalog& catalog, TableId table_id) {
+  std::set<TableId> visited_ids;
+  for (std::vector<TableId> pending_ids = {table_id}; !pending_ids.empty();) {
+    const TableId id = pending_ids.back();
+    pending_ids.pop_back();
+    for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(id)) {
+      if (visited_ids.insert(entry.table->id()).second) pending_ids.push_back(entry.table->id());
+    }
+  }
+  return visited_ids.contains(table_id);
+}
+
 }  // namespace
+
+catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog,
+                                  uint64_t operation_id) {
+  catalog::CatalogData data = published_catalog.data();
+  RemoveOperation(operation_id, &data);
+  sql::ddl::RemoveUnusedGroups(&data);
+  return data;
+}
+
+bool EditedCatalog::IsRedefined(TableId table_id) const {
+  const catalog::Table* old_table = base->FindTable(table_id);
+  const catalog::Table* new_table = result->FindTable(table_id);
+  return old_table == nullptr || new_table == nullptr || draft.conversions.contains(table_id) ||
+         draft.required_empty_tables.contains(table_id) ||
+         SerializeRowDefinition(*old_table) != SerializeRowDefinition(*new_table);
+}
+
+bool EditedCatalog::CanTruncateByDelete(TableId table_id) const {
+  return !IsInForeignKeyCycle(*result, table_id) &&
+         std::ranges::none_of(sql::ddl::FindConnectedTables(*base, *result, {table_id}),
+                              [this](TableId id) { return IsRedefined(id); });
+}
 
 bool EditedCatalog::HasOnlyTruncations() const {
   return draft.sequence_restarts.empty() &&

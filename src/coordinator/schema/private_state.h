@@ -16,10 +16,19 @@
 
 namespace kintsugi::coordinator {
 
+// Returns the catalog that the edits of the transaction with the operation `operation_id` apply to.
+catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog, uint64_t operation_id);
+
 // A transaction's edits, applied to one published catalog.
 struct EditedCatalog {
-  // Whether the edits are TRUNCATEs that DELETEs can replace.
+  // Whether the edits are TRUNCATEs, which change no definition.
   bool HasOnlyTruncations() const;
+  // Whether the table is new, dropped, or differs from `base` in more than its comments, privileges
+  // and non-unique indexes.
+  bool IsRedefined(TableId table_id) const;
+  // Whether a DELETE has the effect of the table's TRUNCATE. Unlike that, it obeys the constraints
+  // that later edits add, and in a cycle of foreign keys it finds referencing rows.
+  bool CanTruncateByDelete(TableId table_id) const;
   // The DELETEs of the truncated tables, referencing tables first.
   std::vector<sql::Plan> MakeTruncationPlans() const;
   bool AreIdsPinned() const;
@@ -28,7 +37,6 @@ struct EditedCatalog {
 
   std::vector<SchemaEdit> edits;
   std::vector<AllocatedIds> allocated_ids;  // One for each edit.
-  rpc::StatementContext statement_context;  // Of the last edit.
   catalog::CatalogPtr base;
   sql::ddl::Draft draft;
   catalog::CatalogPtr result;  // With a private version.
@@ -52,6 +60,9 @@ struct SchemaTransaction::State {
   // The tables on shards that statements have written since the transaction became active.
   std::set<TableId> written_shard_table_ids;
   PrivateSequences sequences;
+  // The ids that copies have replaced: of tables on shards, and of their foreign keys whose
+  // deferred checks apply to the copy.
+  std::map<catalog::ObjectId, catalog::ObjectId> replaced_ids;
 };
 
 }  // namespace kintsugi::coordinator

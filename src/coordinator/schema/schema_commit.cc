@@ -25,11 +25,10 @@ namespace {
 
 namespace ddl = sql::ddl;
 
-Status ValidateLocally(const std::string& sql, const storage::ReferenceSnapshot& references) {
+Status ValidateLocally(const rpc::Statement& statement,
+                       const storage::ReferenceSnapshot& references) {
   ASSIGN_OR_RETURN(const std::unique_ptr<storage::Database> database,
                    storage::Database::OpenLocal());
-  rpc::Statement statement;
-  statement.set_sql(sql);
   return database->Execute(statement, {.reference_snapshot = &references}).status;
 }
 
@@ -106,15 +105,15 @@ class SchemaCommit {
   Status Replay() {
     snapshot_ = service_.metadata().snapshot();
     if (operation_id_ != 0 && !OwnsOperation()) return MakeLostOperationError();
-    draft_ = {.catalog = snapshot_->catalog->data(),
+    if (stage_ != nullptr) RETURN_IF_ERROR(stage_->CheckIntact());
+    const uint64_t stage_id = stage_ != nullptr ? stage_->operation_id() : 0;
+    draft_ = {.catalog = MakeEditBase(*snapshot_->catalog, stage_id),
               .reserved_colocation_ids = reserved_group_ids_};
     RemoveOperation(operation_id_, &draft_.catalog);
-    if (stage_ != nullptr) {
-      RETURN_IF_ERROR(stage_->CheckIntact());
-      RemoveOperation(stage_->operation_id(), &draft_.catalog);
-    }
     ddl::RemoveUnusedGroups(&draft_.catalog);
-    RETURN_IF_ERROR(ReplayEdits(request_.edits, &draft_).status());
+    RETURN_IF_ERROR(
+        ReplayEdits(request_.edits, MakeEditBase(*request_.base_catalog, stage_id), &draft_)
+            .status());
     ddl::RemoveUnusedGroups(&draft_.catalog);
     for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
       if (request_.written_shard_table_ids.contains(table.id())) table.clear_is_unwritten();
@@ -231,14 +230,14 @@ class SchemaCommit {
   }
 
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
+    rpc::Statement statement;
+    statement.set_sql(validation.sql);
+    KINTSUGI_CHECK(statement.mutable_context()->ParseFromString(validation.context));
     if (validation.colocation_id == 0) {
-      auto work = [sql = validation.sql, references] { return ValidateLocally(sql, *references); };
+      auto work = [statement, references] { return ValidateLocally(statement, *references); };
       Task<Status> result = RunLongWork(service_.loop(), std::move(work));
       co_return co_await result;
     }
-    rpc::Statement statement;
-    statement.set_sql(validation.sql);
-    *statement.mutable_context() = request_.statement_context;
     if (validation.input_table_id != 0) {
       *statement.add_inputs() =
           ExportRows(*new_catalog_->FindTable(validation.input_table_id), *references);

@@ -16,10 +16,10 @@ namespace kintsugi::coordinator {
 
 struct SchemaCommitRequest {
   std::span<const SchemaEdit> edits;
+  catalog::CatalogPtr base_catalog;  // The published catalog to which they were last applied.
   // The transaction's reference writes, and the private catalog that it ended with.
   std::span<const ReferenceEffect> effects;
   catalog::CatalogPtr private_catalog;
-  rpc::StatementContext statement_context;  // For validation queries.
   PrivateSequences sequences;
   // Null unless the transaction has begun it. Its key removals are then already applied.
   TransactionStage* stage = nullptr;

@@ -1,8 +1,83 @@
 #include "coordinator/schema/schema_edit.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "coordinator/schema/catalog_diff.h"
 
 namespace kintsugi::coordinator {
+namespace {
+
+using sql::ddl::Draft;
+
+Result<std::vector<AllocatedIds>> ApplyEdits(std::span<const SchemaEdit> edits, Draft* draft) {
+  std::vector<AllocatedIds> ids;
+  for (const SchemaEdit& edit : edits) RETURN_IF_ERROR(edit.ApplyTo(draft, &ids).status());
+  return ids;
+}
+
+// Removes the fields that change without a schema change, or whose values no statement depends on.
+catalog::CatalogData RemoveBookkeeping(catalog::CatalogData data) {
+  data.clear_version();
+  data.clear_last_object_id();
+  data.clear_last_colocation_id();
+  data.clear_pending_operations();
+  for (catalog::Table& table : *data.mutable_tables()) {
+    table.clear_is_unwritten();
+    table.clear_last_column_id();
+  }
+  return data;
+}
+
+// Makes edits of `*old_base` draw the ids that they draw on `new_base`.
+void CopyIdCounters(const catalog::CatalogData& new_base, catalog::CatalogData* old_base) {
+  old_base->set_last_object_id(new_base.last_object_id());
+  old_base->set_last_colocation_id(new_base.last_colocation_id());
+  for (const catalog::Table& table : new_base.tables()) {
+    sql::ddl::ReserveColumnIds(table.id(), table.last_column_id(), old_base);
+  }
+}
+
+bool HaveSameRowEffects(const Draft& left, const Draft& right) {
+  return left.truncated_table_ids == right.truncated_table_ids &&
+         left.required_empty_tables == right.required_empty_tables &&
+         left.conversions == right.conversions &&
+         left.dependency_table_ids == right.dependency_table_ids &&
+         left.sequence_restarts == right.sequence_restarts;
+}
+
+// Whether `new_draft`, the result of `edits` on `new_base`, has every change that they make to
+// `old_base`, and no other change of theirs.
+bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::CatalogData old_base,
+                   const catalog::CatalogData& new_base, const Draft& new_draft) {
+  if (RemoveBookkeeping(old_base).SerializeAsString() ==
+      RemoveBookkeeping(new_base).SerializeAsString()) {
+    return true;
+  }
+  CopyIdCounters(new_base, &old_base);
+  Draft old_draft{.catalog = old_base,
+                  .reserved_colocation_ids = new_draft.reserved_colocation_ids};
+  if (!ApplyEdits(edits, &old_draft).ok() || !HaveSameRowEffects(old_draft, new_draft)) {
+    return false;
+  }
+  // Until shards have a table, any default group with the requested shards is equivalent.
+  const bool may_be_staged = edits.front().pinned_ids->has_value();
+  const auto normalize = [may_be_staged](const catalog::CatalogData& original) {
+    catalog::CatalogData data = RemoveBookkeeping(original);
+    data.clear_groups();
+    for (catalog::Table& table : *data.mutable_tables()) {
+      if (!may_be_staged) table.clear_colocation_id();
+    }
+    return data;
+  };
+  const catalog::CatalogData old_result = normalize(old_draft.catalog);
+  const catalog::CatalogData new_result = normalize(new_draft.catalog);
+  const CatalogDiff old_changes = DiffCatalogs(normalize(old_base), old_result);
+  return std::ranges::includes(old_changes, DiffCatalogs(normalize(new_base), new_result)) &&
+         !HaveOverlappingPaths(old_changes, DiffCatalogs(old_result, new_result));
+}
+
+}  // namespace
 
 Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
                                                std::vector<AllocatedIds>* ids) const {
@@ -42,10 +117,17 @@ Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
 }
 
 Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
+                                              catalog::CatalogData old_base,
                                               sql::ddl::Draft* draft) {
-  std::vector<AllocatedIds> ids;
-  for (const SchemaEdit& edit : edits) RETURN_IF_ERROR(edit.ApplyTo(draft, &ids).status());
-  return ids;
+  // A statement outside a transaction block has returned nothing yet.
+  const bool is_observed = std::ranges::any_of(edits, [](const SchemaEdit& edit) {
+    return edit.context.is_in_transaction_block || edit.pinned_ids->has_value();
+  });
+  if (!is_observed) return ApplyEdits(edits, draft);
+  const catalog::CatalogData new_base = draft->catalog;
+  ASSIGN_OR_RETURN(std::vector<AllocatedIds> ids, ApplyEdits(edits, draft));
+  if (HasSameEffect(edits, std::move(old_base), new_base, *draft)) return ids;
+  return MakeConcurrentSchemaChangeError();
 }
 
 Status MakeConcurrentSchemaChangeError() {

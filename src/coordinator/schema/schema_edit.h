@@ -27,6 +27,9 @@ struct AllocatedIds {
 struct SchemaEdit {
   // Returns the notices, and appends the ids that it drew to `*ids`.
   Result<std::vector<Error>> ApplyTo(sql::ddl::Draft* draft, std::vector<AllocatedIds>* ids) const;
+  bool CreatesRole() const {
+    return statement.has_value() && statement->node->has_create_role_stmt();
+  }
   bool IsTruncation() const {
     return statement.has_value() && statement->node->has_truncate_stmt();
   }
@@ -41,7 +44,11 @@ struct SchemaEdit {
       std::make_shared<std::optional<AllocatedIds>>();
 };
 
+// Applies `edits` to `*draft`, a newer catalog than `old_base`, on which the client has seen them
+// succeed. Fails with 40001 if they now have another effect, since names may resolve to other
+// objects.
 Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
+                                              catalog::CatalogData old_base,
                                               sql::ddl::Draft* draft);
 
 Status MakeConcurrentSchemaChangeError();

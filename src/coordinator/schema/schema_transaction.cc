@@ -9,6 +9,7 @@
 #include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
 #include "pgwire/scram.h"
+#include "sql/ddl/staged_tables.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -80,10 +81,12 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   }
   CO_RETURN_IF_ERROR(StartCounters(edited.draft, &state.sequences));
   edited.draft.sequence_restarts.merge(earlier_restarts);
+  // SET ROLE and later edits keep the role's id.
+  const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;
   edited.edits.push_back(std::move(edit));
-  edited.statement_context = context.statement;
   state.edited_catalog = Seal(std::move(edited));
   SetState(std::move(state));
+  if (needs_pinned_ids) CO_RETURN_IF_ERROR(co_await PinIds());
   if (const TableId table_id = FindUnmigratableTable())
     CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
   co_return result;
@@ -129,9 +132,9 @@ Task<Status> SchemaTransaction::Implementation::Commit() {
     co_return co_await CommitReferenceWrites(service_, locks_, interruption, GetEffects());
   }
   SchemaCommitRequest request{.edits = state->edited_catalog->edits,
+                              .base_catalog = state->edited_catalog->base,
                               .effects = GetEffects(),
                               .private_catalog = state->edited_catalog->result,
-                              .statement_context = state->edited_catalog->statement_context,
                               .sequences = state->sequences,
                               .stage = stage_.has_begun() ? &stage_ : nullptr,
                               .written_shard_table_ids = state->written_shard_table_ids};
@@ -171,18 +174,21 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
     const DdlContext& context) const {
   std::string salt(pgwire::kScramSaltBytes, '\0');
   service_.loop().FillSecureRandom(salt);
-  const std::string& time_zone = context.statement.time_zone();
-  sql::ddl::EditContext edit_context{
-      .role_id = context.role_id,
-      .session_role_id = context.session_role_id,
-      .evaluation = context.evaluation,
-      .is_time_zone_utc = time_zone.empty() || time_zone == "UTC" || time_zone == "Etc/UTC",
-      .is_in_transaction_block = context.is_in_transaction_block,
-      .default_shard_count = service_.config().default_shard_count,
-      .system_catalog = context.system_catalog};
-  edit_context.make_password_verifier = [salt](std::string_view password) {
+  sql::ddl::EditContext edit_context{.role_id = context.role_id,
+                                     .session_role_id = context.session_role_id,
+                                     .evaluation = context.evaluation,
+                                     .statement = context.statement,
+                                     .is_in_transaction_block = context.is_in_transaction_block,
+                                     .default_shard_count = service_.config().default_shard_count,
+                                     .system_catalog = context.system_catalog};
+  // An edit has one password, which replays need not hash again.
+  const auto verifier = std::make_shared<std::string>();
+  edit_context.make_password_verifier = [salt, verifier](std::string_view password) {
     if (pgwire::ParseScramVerifier(password).has_value()) return std::string(password);
-    return pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(password, salt));
+    if (verifier->empty()) {
+      *verifier = pgwire::FormatScramVerifier(pgwire::ComputeScramVerifier(password, salt));
+    }
+    return *verifier;
   };
   edit_context.evaluate_constant = [service = &service_,
                                     statement = context.statement](const std::string& sql) {
@@ -193,9 +199,7 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
 
 EditedCatalog SchemaTransaction::Implementation::StartEditing() const {
   EditedCatalog edited{.base = GetPublishedCatalog()};
-  edited.draft.catalog = edited.base->data();
-  RemoveOperation(stage_.operation_id(), &edited.draft.catalog);
-  sql::ddl::RemoveUnusedGroups(&edited.draft.catalog);
+  edited.draft.catalog = MakeEditBase(*edited.base, stage_.operation_id());
   return edited;
 }
 
@@ -217,12 +221,33 @@ void SchemaTransaction::Implementation::AdjustDraft(
   SetState(std::move(state));
 }
 
-Task<Status> SchemaTransaction::Implementation::BeginStage() {
+Task<Status> SchemaTransaction::Implementation::BeginStage(std::set<TableId> table_ids) {
   if (stage_.has_begun()) co_return Rebase();
-  CO_RETURN_IF_ERROR(co_await stage_.Begin());
+  CO_RETURN_IF_ERROR(co_await stage_.Begin(std::move(table_ids)));
   // From now on the transaction has a private catalog, even without a schema change.
   AdjustDraft([](sql::ddl::Draft*) {});
   co_return Rebase();
+}
+
+Task<Status> SchemaTransaction::Implementation::ExcludeWriters(std::set<TableId> table_ids) {
+  while (true) {
+    const catalog::CatalogPtr catalog = GetPublishedCatalog();
+    std::set<TableId> source_ids = sql::ddl::FindCascadeSources(*catalog, table_ids);
+    if (source_ids.empty()) co_return Status();
+    // Writers of a reference table take its schema lock.
+    std::set<TableId> shard_table_ids = source_ids;
+    std::erase_if(shard_table_ids, [&](TableId id) {
+      return catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
+    });
+    if (stage_.has_begun() && locks_.Covers(source_ids) && stage_.HasLocked(shard_table_ids)) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await BeginStage(source_ids));
+    CO_RETURN_IF_ERROR(co_await stage_.AcquireSchemaLocks(std::move(source_ids)));
+    CO_RETURN_IF_ERROR(Rebase());
+    CO_RETURN_IF_ERROR(co_await stage_.LockTables(std::move(shard_table_ids)));
+    CO_RETURN_IF_ERROR(Rebase());
+  }
 }
 
 Status SchemaTransaction::Implementation::Rebase() {
@@ -233,8 +258,9 @@ Status SchemaTransaction::Implementation::Rebase() {
   const EditedCatalog& previous = *GetState().edited_catalog;
   EditedCatalog edited = StartEditing();
   edited.edits = previous.edits;
-  edited.statement_context = previous.statement_context;
-  ASSIGN_OR_RETURN(edited.allocated_ids, ReplayEdits(edited.edits, &edited.draft));
+  ASSIGN_OR_RETURN(edited.allocated_ids,
+                   ReplayEdits(edited.edits, MakeEditBase(*previous.base, stage_.operation_id()),
+                               &edited.draft));
   const ObjectIdMap new_ids = MapShiftedIds(previous.allocated_ids, edited.allocated_ids);
   if (UsesShiftedIds(new_ids)) return MakeConcurrentSchemaChangeError();
   State state = GetState();

@@ -108,6 +108,8 @@ class SchemaTransaction {
                                                         uint64_t value_count);
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
 
+  // Returns a check that a shard has deferred, for the copies that have since replaced its tables.
+  rpc::DeferredCheck RenumberCheck(rpc::DeferredCheck check) const;
   // Runs the deferred checks of reference writes for these foreign keys.
   Task<Status> CheckConstraints(std::function<bool(catalog::ObjectId)> is_checked);
 

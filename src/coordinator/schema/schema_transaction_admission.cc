@@ -50,6 +50,13 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
   CO_RETURN_IF_ERROR(Rebase());
   Admission admission{.needs_recompilation = true};
   if (is_stale()) co_return admission;
+  if (catalog_version.has_value() && GetState().edited_catalog != nullptr) {
+    CO_RETURN_IF_ERROR(co_await ExcludeWriters(FindTablesToLock(plan)));
+    if (!is_stale() && UsesTruncatedTable(plan)) {
+      CO_RETURN_IF_ERROR(co_await RecreateTruncatedTables());
+    }
+    if (is_stale()) co_return admission;
+  }
   if (const TableId table_id = catalog_version ? FindTableToCopy(plan) : 0) {
     CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
     co_return admission;
@@ -89,6 +96,26 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
   co_return admission;
 }
 
+std::set<TableId> SchemaTransaction::Implementation::FindTablesToLock(const sql::Plan& plan) const {
+  const EditedCatalog& edited = *GetState().edited_catalog;
+  std::set<TableId> reference_ids;
+  for (const TableId id : ListWrittenTables(plan, /*on_shards=*/false)) {
+    reference_ids.merge(FindConnectedReferenceTables(*edited.result, id));
+  }
+  std::set<TableId> table_ids = ListTables(plan);
+  table_ids.insert(reference_ids.begin(), reference_ids.end());
+  std::erase_if(table_ids, [&](TableId id) {
+    return edited.base->FindTable(id) == nullptr || !edited.IsRedefined(id);
+  });
+  if (UsesTruncatedTable(plan)) {
+    table_ids.insert(edited.draft.truncated_table_ids.begin(),
+                     edited.draft.truncated_table_ids.end());
+  }
+  // A later request for these locks would have a deadlock timeout.
+  if (!table_ids.empty()) table_ids.merge(reference_ids);
+  return table_ids;
+}
+
 bool SchemaTransaction::Implementation::UsesTruncatedTable(const sql::Plan& plan) const {
   const EditedCatalog* edited = GetState().edited_catalog.get();
   if (edited == nullptr || edited->draft.truncated_table_ids.empty()) return false;
@@ -103,11 +130,7 @@ bool SchemaTransaction::Implementation::UsesTruncatedTable(const sql::Plan& plan
 std::vector<sql::Plan> SchemaTransaction::Implementation::ReplaceTruncations() {
   std::vector<sql::Plan> plans = GetState().edited_catalog->MakeTruncationPlans();
   std::erase_if(plans, [this](const sql::Plan& plan) { return IsEmpty(plan.tables[0].table_id); });
-  if (GetState().edited_catalog->HasOnlyTruncations() && GetState().effect_count == 0) {
-    owner_.state_ = nullptr;
-  } else {
-    AdjustDraft([](ddl::Draft* draft) { draft->truncated_table_ids.clear(); });
-  }
+  AdjustDraft([](ddl::Draft* draft) { draft->truncated_table_ids.clear(); });
   return plans;
 }
 

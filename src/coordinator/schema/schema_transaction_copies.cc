@@ -91,16 +91,74 @@ ObjectIdMap MapConstraintIds(const catalog::Catalog& old_catalog,
   return new_ids;
 }
 
+// Whether one query cannot both convert the table's rows and validate its checks.
+bool NeedsTwoTimeZones(const catalog::Table& table, const ddl::Draft& draft) {
+  return draft.utc_conversion_table_ids.contains(table.id()) &&
+         std::ranges::any_of(table.constraints(), [&](const catalog::Constraint& constraint) {
+           const auto context = draft.check_contexts.find(constraint.id());
+           return context != draft.check_contexts.end() && !ddl::IsTimeZoneUtc(context->second);
+         });
+}
+
+// Returns the foreign keys from and to the table.
+std::vector<catalog::TableConstraint> ListForeignKeys(const catalog::Catalog& catalog,
+                                                      TableId table_id) {
+  const std::span<const catalog::TableConstraint> referencing_keys =
+      catalog.GetReferencingConstraints(table_id);
+  std::vector<catalog::TableConstraint> keys(referencing_keys.begin(), referencing_keys.end());
+  const catalog::Table* table = catalog.FindTable(table_id);
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) keys.push_back({table, &constraint});
+  }
+  return keys;
+}
+
+// Whether the copy of the table has the values of the key's columns on the same shards.
+bool KeepsKeyValues(const EditedCatalog& edited, const catalog::Catalog& stored_catalog,
+                    TableId table_id, const catalog::TableConstraint& key) {
+  const catalog::Table& table = *edited.result->FindTable(table_id);
+  const catalog::Table* stored_table = stored_catalog.FindTable(table_id);
+  const auto is_converted = [&](catalog::ColumnId id) {
+    return ddl::IsConverted(edited.draft.conversions, table_id, id);
+  };
+  return stored_table != nullptr && table.kind() != catalog::TABLE_REFERENCE &&
+         stored_table->colocation_id() == table.colocation_id() &&
+         !edited.draft.truncated_table_ids.contains(table_id) &&
+         (key.table->id() != table_id ||
+          std::ranges::none_of(key.constraint->column_ids(), is_converted)) &&
+         (key.constraint->referenced_table_id() != table_id ||
+          std::ranges::none_of(key.constraint->referenced_column_ids(), is_converted));
+}
+
+catalog::ObjectId GetCurrentId(const ObjectIdMap& replaced_ids, catalog::ObjectId id) {
+  while (replaced_ids.contains(id)) id = replaced_ids.at(id);
+  return id;
+}
+
 }  // namespace
+
+rpc::DeferredCheck SchemaTransaction::RenumberCheck(rpc::DeferredCheck check) const {
+  if (!is_active() || !state_->replaced_ids.contains(check.constraint_id())) return check;
+  ddl::Replacements names;
+  for (const auto& entry : state_->replaced_ids) {
+    names[catalog::GetPhysicalTableName(entry.first)] =
+        catalog::GetPhysicalTableName(GetCurrentId(state_->replaced_ids, entry.first));
+  }
+  check.set_constraint_id(GetCurrentId(state_->replaced_ids, check.constraint_id()));
+  check.set_sql(ddl::ReplaceIdentifiers(check.sql(), names));
+  return check;
+}
 
 bool SchemaTransaction::Implementation::NeedsCopy(TableId table_id,
                                                   const catalog::Catalog& stored_catalog) const {
   const EditedCatalog& edited = *GetState().edited_catalog;
   const catalog::Table* table = edited.result->FindTable(table_id);
   const catalog::Table* stored_table = stored_catalog.FindTable(table_id);
-  return table != nullptr && !IsEmpty(table_id) &&
-         !ddl::HasSameStorage(stored_table != nullptr ? *stored_table : *table, *table,
-                              edited.draft);
+  if (table == nullptr || IsEmpty(table_id)) return false;
+  return !ddl::HasSameStorage(stored_table != nullptr ? *stored_table : *table, *table,
+                              edited.draft) ||
+         (edited.draft.truncated_table_ids.contains(table_id) &&
+          !edited.CanTruncateByDelete(table_id));
 }
 
 TableId SchemaTransaction::Implementation::FindTableToCopy(const sql::Plan& plan) const {
@@ -134,7 +192,8 @@ TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
     const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
     if (!NeedsCopy(id, *stored_catalog)) continue;
     const catalog::Table& table = *edited.result->FindTable(id);
-    if (table.kind() == catalog::TABLE_REFERENCE) return id;
+    if (table.kind() == catalog::TABLE_REFERENCE || NeedsTwoTimeZones(table, edited.draft))
+      return id;
     const catalog::Table& stored_table = *stored_catalog->FindTable(id);
     // A conversion may read a column that has been added and dropped since.
     const catalog::ColumnId stored_id = stored_table.last_column_id();
@@ -148,6 +207,59 @@ TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
   return 0;
 }
 
+Task<Status> SchemaTransaction::Implementation::RecreateTruncatedTables() {
+  while (true) {
+    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+    const std::set<TableId> table_ids = GetState().edited_catalog->draft.truncated_table_ids;
+    const auto id = std::ranges::find_if(
+        table_ids, [&](TableId table_id) { return NeedsCopy(table_id, *stored_catalog); });
+    if (id == table_ids.end()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await CopyTable(*id));
+  }
+}
+
+// The commit validates the other foreign keys of a copied table.
+Status SchemaTransaction::Implementation::CheckDeferredChecksSurvive(TableId table_id) const {
+  const EditedCatalog& edited = *GetState().edited_catalog;
+  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+  const std::set<catalog::ObjectId> reference_ids = ListDeferredReferenceConstraints();
+  std::set<catalog::ObjectId> deferred_ids = reference_ids;
+  for (const catalog::ObjectId id : owner_.shards_->ListDeferredConstraints()) {
+    deferred_ids.insert(GetCurrentId(GetState().replaced_ids, id));
+  }
+  for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
+    const catalog::ObjectId id = key.constraint->id();
+    if (!key.constraint->is_not_valid() || !deferred_ids.contains(id) ||
+        (!reference_ids.contains(id) && KeepsKeyValues(edited, *stored_catalog, table_id, key))) {
+      continue;
+    }
+    return MakeError(
+        sqlstate::kObjectInUse,
+        "cannot rewrite table \"{}\" because constraint \"{}\" has pending trigger events",
+        edited.result->FindTable(table_id)->name(), key.constraint->name());
+  }
+  return {};
+}
+
+void SchemaTransaction::Implementation::RecordReplacedIds(const EditedCatalog& edited,
+                                                          const catalog::Catalog& stored_catalog,
+                                                          TableId table_id) {
+  const catalog::CatalogPtr catalog = GetCatalog();
+  State state = GetState();
+  state.replaced_ids[table_id] =
+      catalog->FindTable(edited.result->FindTable(table_id)->name())->id();
+  for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
+    const catalog::Table* child =
+        catalog->FindTable(GetCurrentId(state.replaced_ids, key.table->id()));
+    const catalog::Constraint* new_key =
+        child != nullptr ? catalog::FindConstraint(*child, key.constraint->name()) : nullptr;
+    if (new_key != nullptr && KeepsKeyValues(edited, stored_catalog, table_id, key)) {
+      state.replaced_ids[key.constraint->id()] = new_key->id();
+    }
+  }
+  SetState(std::move(state));
+}
+
 Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   KINTSUGI_PROBE("schema.table_copied");
   // The copy's foreign keys have other ids than the removals.
@@ -159,6 +271,7 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
   if (!NeedsCopy(table_id, *stored_catalog)) co_return Status();
+  CO_RETURN_IF_ERROR(CheckDeferredChecksSurvive(table_id));
   const std::shared_ptr<const EditedCatalog> edited = GetState().edited_catalog;
   const catalog::Table& table = *edited->result->FindTable(table_id);
   const bool is_truncated = edited->draft.truncated_table_ids.contains(table_id);
@@ -171,6 +284,7 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   owner_.shards_->RenumberConstraintModes(MapConstraintIds(*edited->result, *GetCatalog()));
   if (is_truncated) co_return Status();
   CO_RETURN_IF_ERROR(co_await PinIds());
+  RecordReplacedIds(*edited, *stored_catalog, table_id);
   const catalog::Table target = ddl::MakeCopyTarget(*GetCatalog()->FindTable(table.name()));
 
   const catalog::Table* stored_table = stored_catalog->FindTable(table_id);

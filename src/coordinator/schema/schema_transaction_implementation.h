@@ -76,9 +76,17 @@ class SchemaTransaction::Implementation {
   Status Rebase();
   // Whether reference writes name an object that is a key of `new_ids`.
   bool UsesShiftedIds(const ObjectIdMap& new_ids) const;
-  Task<Status> BeginStage();
+  Task<Status> BeginStage() { return BeginStage({}); }
+  // See TransactionStage::Begin.
+  Task<Status> BeginStage(std::set<TableId> table_ids);
+  // Keeps other transactions from changing the rows of these tables, also through cascades, until
+  // this one ends. Ignores tables that are not published.
+  Task<Status> ExcludeWriters(std::set<TableId> table_ids);
 
   // schema_transaction_admission.cc.
+  // Returns the tables that the transaction has redefined or truncated, and whose rows the plan
+  // depends on.
+  std::set<TableId> FindTablesToLock(const sql::Plan& plan) const;
   bool UsesTruncatedTable(const sql::Plan& plan) const;
   std::vector<sql::Plan> ReplaceTruncations();
   Status CheckPlan(const sql::Plan& plan) const;
@@ -99,6 +107,13 @@ class SchemaTransaction::Implementation {
   TableId FindTableToCopy(const sql::Plan& plan) const;
   // Returns a table whose values the commit's migration cannot convert, or zero.
   TableId FindUnmigratableTable() const;
+  // Replaces each truncated table that a DELETE cannot empty with a new one.
+  Task<Status> RecreateTruncatedTables();
+  // Fails with 55006 if a deferred check would be lost when the table's foreign keys get new ids.
+  Status CheckDeferredChecksSurvive(TableId table_id) const;
+  // `edited` and `stored_catalog` precede the table's renumbering, whose ids must be pinned.
+  void RecordReplacedIds(const EditedCatalog& edited, const catalog::Catalog& stored_catalog,
+                         TableId table_id);
   Task<Status> CopyTable(TableId table_id);
   Task<Status> CopyShardRows(ColocationId source_group_id, catalog::Table target,
                              std::string query);
@@ -117,6 +132,8 @@ class SchemaTransaction::Implementation {
   Status AddEffect(ReferenceEffect effect, State state);
   // Considers the effects from `first_index` on, and only foreign keys that still exist.
   bool HasRemoval(size_t first_index, const RemovalFilter& filter) const;
+  // The foreign keys for which reference writes have deferred a check.
+  std::set<catalog::ObjectId> ListDeferredReferenceConstraints() const;
   bool MayBeReferenced(const KeyRemoval& removal) const;
   // Runs the pending referential actions, but not the deferred checks, in the shard transaction.
   Task<Status> ApplyRemovals();

@@ -205,6 +205,19 @@ bool SchemaTransaction::Implementation::HasRemoval(size_t first_index,
   return false;
 }
 
+std::set<catalog::ObjectId> SchemaTransaction::Implementation::ListDeferredReferenceConstraints()
+    const {
+  std::set<catalog::ObjectId> ids;
+  for (const ReferenceEffect& effect : GetEffects()) {
+    for (const rpc::DeferredCheck& check : effect.deferred_checks)
+      ids.insert(check.constraint_id());
+    for (const KeyRemoval& removal : effect.removals) {
+      if (removal.is_deferred) ids.insert(removal.constraint_id);
+    }
+  }
+  return ids;
+}
+
 bool SchemaTransaction::Implementation::MayBeReferenced(const KeyRemoval& removal) const {
   return !IsEmpty(GetCatalog()->FindConstraint(removal.constraint_id).table->id());
 }
@@ -241,8 +254,7 @@ Task<Status> SchemaTransaction::Implementation::RunRemoval(KeyRemoval removal,
                                                            size_t effect_count) {
   const TableId child_id = GetCatalog()->FindConstraint(removal.constraint_id).table->id();
   const std::set<TableId> child_ids = {child_id};
-  CO_RETURN_IF_ERROR(co_await stage_.LockTables(child_ids));
-  CO_RETURN_IF_ERROR(Rebase());
+  CO_RETURN_IF_ERROR(co_await ExcludeWriters(child_ids));
   if (IsEmpty(child_id)) co_return Status();
   CO_RETURN_IF_ERROR(co_await StageTables(child_ids, child_ids));
   const catalog::CatalogPtr catalog = GetCatalog();

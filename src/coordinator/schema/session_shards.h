@@ -28,6 +28,8 @@ class SessionShards : public ShardRunner {
   virtual Task<Status> MigrateParticipant(ShardId shard_id) = 0;
   // Moves the modes of SET CONSTRAINTS to the constraints' new ids.
   virtual void RenumberConstraintModes(const ObjectIdMap& new_ids) = 0;
+  // The foreign keys whose violations writes on shards have deferred.
+  virtual std::set<catalog::ObjectId> ListDeferredConstraints() const = 0;
   virtual bool IsStatementRunning() const = 0;
   // See ShardTransaction::SetBusy.
   virtual void SetBusy(bool is_busy) = 0;

@@ -89,11 +89,11 @@ catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
-Task<Status> TransactionStage::Begin() {
+Task<Status> TransactionStage::Begin(std::set<TableId> table_ids) {
+  if (HasParticipants() || !shards_.ListLockedTables().empty()) table_ids.clear();
   // This lock shows that the operation has a driver, even if all its tables are new.
-  const std::set<TableId> ids = {static_cast<TableId>(service_.loop().GetRandom()) |
-                                 kPseudoTableIdBit};
-  CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(ids)));
+  table_ids.insert(static_cast<TableId>(service_.loop().GetRandom()) | kPseudoTableIdBit);
+  CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(std::move(table_ids))));
   has_begun_ = true;
   co_return Status();
 }

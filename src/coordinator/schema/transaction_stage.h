@@ -53,8 +53,9 @@ class TransactionStage {
   catalog::CatalogPtr MakeValidatedCatalog(const catalog::Catalog& new_catalog,
                                            const std::set<TableId>& written_table_ids) const;
 
-  // Must precede the calls below.
-  Task<Status> Begin();
+  // Must precede the calls below. A transaction that holds no lock also takes the schema locks of
+  // `table_ids`, since it can wait for them without a deadlock timeout.
+  Task<Status> Begin(std::set<TableId> table_ids);
   // Takes these schema locks. It also replaces the transaction's shared table locks, for which an
   // exclusive lock would wait, with schema locks.
   Task<Status> AcquireSchemaLocks(std::set<TableId> table_ids);

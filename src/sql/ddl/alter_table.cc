@@ -143,6 +143,7 @@ class TableAlteration {
             "constraint \"{}\" of relation \"{}\" is not a foreign key or check constraint",
             command.name(), table_->name());
       }
+      if (constraint.is_not_valid()) editor_.SetCheckContext(constraint);
       constraint.set_is_not_valid(false);
       return {};
     }

@@ -175,9 +175,10 @@ class ChangePlanner {
 
   // A rule that each row satisfies by itself, so that other writes can go on during validation.
   void AddRowRule(const catalog::Table& table, const std::string& violation,
-                  const std::string& raise) {
+                  const std::string& raise, const rpc::StatementContext& context = {}) {
     AddValidation(
         table, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table), violation));
+    plan_.validations.back().context = context.SerializeAsString();
     if (!IsWritable(table)) return;
     AddGuard(table, "INSERT", violation);
     AddGuard(table, "UPDATE", violation);
@@ -268,7 +269,8 @@ class ChangePlanner {
                            "check constraint \"{}\" of relation \"{}\" is violated by some row",
                            constraint.name(), table.name()),
                        .table_name = table.name(),
-                       .constraint_name = constraint.name()}));
+                       .constraint_name = constraint.name()}),
+          GetCheckContext(constraint));
     }
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
@@ -291,6 +293,11 @@ class ChangePlanner {
                     plan_.validations.end());
       }
     }
+  }
+
+  const rpc::StatementContext& GetCheckContext(const catalog::Constraint& check) const {
+    const auto context = draft_.check_contexts.find(check.id());
+    return context != draft_.check_contexts.end() ? context->second : draft_.last_context;
   }
 
   bool NeedsValidation(const catalog::Table& table, const catalog::Constraint& constraint) const {
@@ -447,7 +454,9 @@ LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& 
     locks.schema_table_ids.insert(id);
     AddParentsOfChangedKeys(old_table, new_table, &locks.schema_table_ids);
     AddParentsOfChangedKeys(new_table, old_table, &locks.schema_table_ids);
-    if (old_table != nullptr && new_table != nullptr && old_table->kind() != new_table->kind()) {
+    // Foreign keys are validated again after a move or a conversion.
+    if (old_table != nullptr && new_table != nullptr &&
+        (old_table->kind() != new_table->kind() || draft.conversions.contains(id))) {
       AddRelatedTables(old_catalog, *old_table, &locks.schema_table_ids);
     }
   }

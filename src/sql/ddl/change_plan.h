@@ -20,6 +20,9 @@ struct Validation {
   std::string sql;
   // A reference table whose new rows are the query's input, or 0.
   TableId input_table_id = 0;
+  // A serialized rpc.StatementContext. It is empty for what a migration computes, such as converted
+  // values and index keys, since a migration has no context.
+  std::string context;
 };
 
 // The rows of a plain table that go to other shards, or become reference rows.

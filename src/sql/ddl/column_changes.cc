@@ -77,6 +77,17 @@ pg_query::Node MakeCast(const pg_query::Node& operand, const pg_query::TypeName&
   return cast;
 }
 
+// A check follows extra_float_digits, whereas an index ignores it.
+bool UsesFloatDigits(const Editor& editor, const catalog::Table& table,
+                     const pg_query::Node& expression) {
+  pg_query::Node test;
+  *test.mutable_null_test()->mutable_arg() = expression;
+  test.mutable_null_test()->set_nulltesttype(pg_query::IS_NULL);
+  const auto check = editor.CompileExpression(test, table, TableExpressionKind::kCheck);
+  const auto index = editor.CompileExpression(test, table, TableExpressionKind::kIndexPredicate);
+  return !check.ok() || !index.ok() || check->sql() != index->sql();
+}
+
 // Records how the column's stored values become values of `type`. Every placement computes them, so
 // only what an index may compute is allowed, unless the table is empty.
 Status PlanConversion(Editor& editor, const OriginalTable& original, const catalog::Column& column,
@@ -118,11 +129,19 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
   }
   const bool is_column = operand.has_column_ref() && Contains(value->column_ids(), column.id());
   if (is_column && IsWidening(GetColumnType(column), type)) return {};
-  // A migration runs in UTC.
-  const bool is_utc_cast = IsDateOrTimestamp(value->type_oid()) && IsDateOrTimestamp(type.oid) &&
-                           editor.context().is_time_zone_utc;
-  if (!is_utc_cast && !compile(MakeCast(operand, definition.type_name())).ok()) {
-    return require_empty_table();
+  // A migration runs in UTC, and prints the shortest exact form of floating-point values.
+  const pg_query::Node cast = MakeCast(operand, definition.type_name());
+  if (!compile(cast).ok()) {
+    if (!IsDateOrTimestamp(value->type_oid()) || !IsDateOrTimestamp(type.oid) ||
+        !IsTimeZoneUtc(editor.context().statement)) {
+      return require_empty_table();
+    }
+    editor.draft().utc_conversion_table_ids.insert(table.id());
+  } else if (editor.context().evaluation.extra_float_digits <= 0 &&
+             UsesFloatDigits(editor, table, cast)) {
+    editor.draft().required_empty_tables[table.id()] =
+        "applying a conversion that prints floating-point values with extra_float_digits below 1";
+    return {};
   }
   Replacements earlier_conversions;
   for (const catalog::Column& other : table.columns()) {
@@ -131,8 +150,9 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
         fmt::format("(({}){})", original.conversions.at(table.id()).at(other.id()),
                     RenderCollation(other.type_oid()));
   }
-  editor.draft().conversions[table.id()][column.id()] = types::RenderCast(
-      ReplaceIdentifiers(value->sql(), earlier_conversions), value->type_oid(), type, context);
+  editor.draft().conversions[table.id()][column.id()] =
+      types::RenderCast(ReplaceIdentifiers(value->sql(), earlier_conversions), value->type_oid(),
+                        type, context, /*is_in_index=*/true);
   return {};
 }
 
@@ -209,6 +229,9 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   if (column->has_default_value())
     RETURN_IF_ERROR(ConvertDefault(editor, *table, column, old_type));
   RETURN_IF_ERROR(CheckAllForeignKeyTypes(editor));
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (Contains(constraint.column_ids(), column->id())) editor.SetCheckContext(constraint);
+  }
   return RecompileExpressions(editor, table, *column, column->name());
 }
 

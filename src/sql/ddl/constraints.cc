@@ -29,6 +29,7 @@ Status AddCheck(Editor& editor, catalog::Table* table, const pg_query::Constrain
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, constraint.name()));
   constraint.set_id(editor.AllocateId());
   constraint.set_is_not_valid(definition.skip_validation());
+  editor.SetCheckContext(constraint);
   *table->add_constraints() = std::move(constraint);
   return {};
 }

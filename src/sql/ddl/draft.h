@@ -11,6 +11,7 @@
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "rpc/data.pb.h"
 #include "sql/ddl/statement.h"
 #include "sql/parser.h"
 #include "sql/system_catalog.h"
@@ -30,6 +31,11 @@ inline bool IsConverted(const Conversions& conversions, TableId table_id,
   return table != conversions.end() && table->second.contains(column_id);
 }
 
+inline bool IsTimeZoneUtc(const rpc::StatementContext& context) {
+  return context.time_zone().empty() || context.time_zone() == "UTC" ||
+         context.time_zone() == "Etc/UTC";
+}
+
 // The edited catalog, and the effects on data that a comparison with the original does not show.
 struct Draft {
   catalog::CatalogData catalog;
@@ -37,6 +43,12 @@ struct Draft {
   // Tables whose change is supported only if they are empty, with the name of the construct.
   std::map<TableId, std::string> required_empty_tables;
   Conversions conversions;
+  // The tables with a conversion that must be evaluated in the time zone UTC.
+  std::set<TableId> utc_conversion_table_ids;
+  // For each CHECK constraint, the context of the statement in which PostgreSQL validates it.
+  std::map<catalog::ObjectId, rpc::StatementContext> check_contexts;
+  rpc::StatementContext
+      last_context;  // Of the last edit. It validates a copied table's other checks.
   // Unchanged tables that the result depends on.
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.
@@ -50,7 +62,7 @@ struct EditContext {
   catalog::RoleId role_id = 0;
   catalog::RoleId session_role_id = 0;
   types::EvaluationContext evaluation;
-  bool is_time_zone_utc = true;
+  rpc::StatementContext statement;  // The same timestamps and settings.
   bool is_in_transaction_block = false;
   int64_t default_shard_count = 32;
   const SystemCatalog* system_catalog = nullptr;  // For the queries of views.

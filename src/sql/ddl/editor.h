@@ -40,7 +40,9 @@ struct Relation {
 // the draft stay valid until their object is removed.
 class Editor {
  public:
-  Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {}
+  Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {
+    draft_.last_context = context.statement;
+  }
 
   Draft& draft() { return draft_; }
   catalog::CatalogData& data() { return draft_.catalog; }
@@ -50,6 +52,10 @@ class Editor {
   std::vector<Error> TakeNotices() { return std::move(notices_); }
 
   catalog::ObjectId AllocateId();
+  // Makes the commit validate the constraint with this statement's timestamps and settings.
+  void SetCheckContext(const catalog::Constraint& constraint) {
+    if (constraint.has_check()) draft_.check_contexts[constraint.id()] = context_.statement;
+  }
 
   Relation FindRelation(const QualifiedName& name);
   Relation FindRelation(const std::string& name) {

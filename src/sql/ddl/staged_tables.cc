@@ -150,6 +150,18 @@ std::set<TableId> FindInteractingTables(const catalog::Catalog& catalog,
   return table_ids;
 }
 
+std::set<TableId> FindCascadeSources(const catalog::Catalog& catalog, std::set<TableId> table_ids) {
+  std::set<TableId> source_ids;
+  while (!table_ids.empty()) {
+    const catalog::Table* table = catalog.FindTable(table_ids.extract(table_ids.begin()).value());
+    if (table == nullptr || !source_ids.insert(table->id()).second) continue;
+    for (const catalog::Constraint& key : table->constraints()) {
+      if (ChangesRows(key)) table_ids.insert(key.referenced_table_id());
+    }
+  }
+  return source_ids;
+}
+
 bool HasSameStorage(const catalog::Table& old_table, const catalog::Table& new_table,
                     const Draft& draft) {
   return old_table.colocation_id() == new_table.colocation_id() &&

@@ -32,6 +32,8 @@ std::set<TableId> FindConnectedTables(const catalog::Catalog& old_catalog,
 // read or change their rows, or be fired by them.
 std::set<TableId> FindInteractingTables(const catalog::Catalog& catalog,
                                         std::set<TableId> table_ids);
+// Returns those of `table_ids` that exist, and the tables whose writes can cascade to them.
+std::set<TableId> FindCascadeSources(const catalog::Catalog& catalog, std::set<TableId> table_ids);
 
 // Whether rows that are stored for `old_table` stay where they are, and keep their stored values,
 // as rows of `new_table`.

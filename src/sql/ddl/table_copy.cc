@@ -1,6 +1,7 @@
 #include "sql/ddl/table_copy.h"
 
 #include <map>
+#include <utility>
 
 #include "sql/ddl/editor.h"
 #include "sql/ddl/shard_schema.h"
@@ -67,6 +68,9 @@ void RenumberTable(TableId table_id, Draft* draft) {
   for (catalog::Table& view : *draft->catalog.mutable_views()) mapping.ApplyTo(view);
   for (catalog::Sequence& sequence : *draft->catalog.mutable_sequences()) {
     sequence.set_owner_table_id(mapping.Map(sequence.owner_table_id()));
+  }
+  for (auto& [id, context] : std::exchange(draft->check_contexts, {})) {
+    draft->check_contexts[mapping.Map(id)] = std::move(context);
   }
   draft->conversions.erase(table_id);
   draft->truncated_table_ids.erase(table_id);

@@ -158,6 +158,8 @@ Status CreateView(Editor& editor, const ParsedStatement& parsed) {
     definition.set_name(name);
     definition.mutable_access()->set_owner_role_id(editor.context().role_id);
     *editor.data().add_views() = std::move(definition);
+    // A replay gives the view its reserved id, which other views' ids may exceed.
+    SortById(editor.data().mutable_views());
   }
   return CheckStoredQuery(editor, name);
 }

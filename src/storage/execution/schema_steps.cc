@@ -1,5 +1,7 @@
 #include "storage/execution/schema_steps.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "common/shrinkable_limit.h"
@@ -134,7 +136,14 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
 }  // namespace
 
 Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps) {
-  for (const SchemaStep& step : steps) RETURN_IF_ERROR(ApplyStep(database, step));
+  for (const SchemaStep& step : steps) {
+    const Status status = ApplyStep(database, step);
+    if (status.ok()) continue;
+    Error error = status.error();
+    error.message = fmt::format("schema step {} of {} failed: {}",
+                                SchemaStep::Kind_Name(step.kind()), step.name(), error.message);
+    return error;
+  }
   const bool adds_triggers =
       std::ranges::count(steps, SchemaStep::CREATE_TRIGGER, &SchemaStep::kind) != 0;
   const PageWriter* writer = database.connection().vfs().writer();

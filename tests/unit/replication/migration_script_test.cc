@@ -39,5 +39,27 @@ TEST(MigrationScriptTest, DropsTriggerOfEarlierVersion) {
   EXPECT_EQ(JoinSql({MakeDrop("a"), MakeCreation("a", "a v2"), MakeDrop("a")}), "drop a;");
 }
 
+TEST(MigrationScriptTest, OmitsIndexThatIsCreatedAndDropped) {
+  EXPECT_EQ(JoinSql({MakeStep(SchemaStep::DROP_INDEX, "i", "drop i v1"),
+                     MakeStep(SchemaStep::CREATE_INDEX, "i", "i v2"),
+                     MakeStep(SchemaStep::PUBLISH_INDEX, "j", "j v1"),
+                     MakeStep(SchemaStep::DROP_HIDDEN_INDEX, "hidden", "drop hidden"),
+                     MakeStep(SchemaStep::DROP_INDEX, "i", "drop i v2"),
+                     MakeStep(SchemaStep::DROP_INDEX, "j", "drop j v1"),
+                     MakeStep(SchemaStep::CREATE_INDEX, "i", "i v3")}),
+            "drop i v1;drop hidden;i v3;");
+}
+
+TEST(MigrationScriptTest, OmitsOnlyCopiesThatPrecedeADropOfTheirTable) {
+  EXPECT_EQ(JoinSql({MakeStep(SchemaStep::COPY_ROWS, "t", "copy t 1"),
+                     MakeStep(SchemaStep::DROP_REBUILT_TABLE, "t", "drop old t"),
+                     MakeStep(SchemaStep::COPY_ROWS, "u", "copy u"),
+                     MakeStep(SchemaStep::COPY_ROWS, "t", "copy t 2"),
+                     MakeStep(SchemaStep::DROP_TABLE, "t", "drop t"),
+                     MakeStep(SchemaStep::CREATE_TABLE, "t", "create t"),
+                     MakeStep(SchemaStep::COPY_ROWS, "t", "copy t 3")}),
+            "drop old t;copy u;drop t;create t;copy t 3;");
+}
+
 }  // namespace
 }  // namespace kintsugi::replication

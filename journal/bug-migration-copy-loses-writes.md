@@ -1,0 +1,24 @@
+# D4: A migration that renames, copies and drops loses concurrent writes
+
+**Found by** a model that tested schema changes independently.
+
+**How it showed.** `BEGIN; ALTER TABLE t RENAME TO t_old; CREATE TABLE t ...; INSERT INTO t SELECT * FROM t_old`.
+Another session's insert into `t` was acknowledged, and vanished with `DROP TABLE t_old; COMMIT`. Renamed columns and
+new defaults did the same.
+
+**Cause.** A table was locked only if shards needed other SQLite objects for it. A rename needs none.
+
+**Fix.** Before a plan runs, `Admit` locks each of its tables that the transaction has redefined or truncated, and the
+tables whose writes cascade to them (`ExcludeWriters`). It then rebases and recompiles. Comments, privileges and
+non-unique indexes do not count, or `CREATE INDEX; SELECT` would block a table for the whole build. A reference table
+needs only its schema lock. A transaction that holds no lock takes these in its first request, which has no deadlock
+timeout, so two reloads of a table take turns however long they run.
+
+A copy that precedes the table's first schema change stays unprotected, as in PostgreSQL.
+
+**Cost.** Such a table blocks readers until the transaction ends, as in PostgreSQL. `TRUNCATE` followed by a load is now
+a mixed commit. Neither was timed.
+
+**Test.** `test_a_write_waits_for_the_copy_of_a_renamed_table` and
+`test_a_cascade_waits_for_the_copy_of_a_renamed_table` in `tests/cluster/test_concurrent_migrations.py`. The plain
+variant of the first passes without the fix too.

@@ -1,0 +1,149 @@
+"""What a migration's TRUNCATEs, table copies and validations do to constraints, in one session."""
+
+import pytest
+
+from schema_scripts import (TABLE_KINDS, compare_script, drop_all_objects, get_sqlstate,
+                            run_script)
+
+DEPOTS = """
+    CREATE TABLE depots (id int PRIMARY KEY, code int);
+    DISTRIBUTE depots;
+    CREATE TABLE parcels (id int, size int);
+    DISTRIBUTE parcels;
+    INSERT INTO depots VALUES (1, 1), (2, 1);
+    INSERT INTO parcels VALUES (1, 1), (1, 1), (2, 2);
+"""
+DEFERRED_KEY = """
+    ALTER TABLE parcels ADD FOREIGN KEY (id) REFERENCES depots INITIALLY DEFERRED NOT VALID;
+"""
+SCRIPTS = {
+    "truncate_before_new_foreign_key": DEPOTS + """
+        BEGIN;
+        TRUNCATE depots;
+        ALTER TABLE parcels ADD FOREIGN KEY (id) REFERENCES depots ON DELETE CASCADE NOT VALID;
+        INSERT INTO depots VALUES (3, 3);
+        COMMIT;
+        SELECT * FROM parcels;
+        SELECT * FROM depots;
+    """,
+    "truncate_cycle": DEPOTS + """
+        DELETE FROM parcels;
+        INSERT INTO parcels VALUES (1, 1), (2, 2);
+        ALTER TABLE parcels ADD PRIMARY KEY (id), ADD FOREIGN KEY (id) REFERENCES depots;
+        ALTER TABLE depots ADD FOREIGN KEY (id) REFERENCES parcels;
+        BEGIN;
+        TRUNCATE depots, parcels;
+        SELECT * FROM depots;
+        ROLLBACK;
+        SELECT * FROM depots;
+        BEGIN;
+        TRUNCATE depots, parcels;
+        SELECT * FROM parcels;
+        COMMIT;
+        SELECT * FROM depots;
+        INSERT INTO depots VALUES (1, 1);
+    """,
+    "truncate_before_new_primary_key": DEPOTS + """
+        BEGIN;
+        TRUNCATE parcels;
+        ALTER TABLE parcels ADD PRIMARY KEY (id);
+        INSERT INTO parcels VALUES (1, 5);
+        COMMIT;
+        SELECT * FROM parcels;
+    """,
+    "check_with_clock_and_time_zone": """
+        CREATE TABLE visits (id int, seen timestamptz);
+        DISTRIBUTE visits;
+        INSERT INTO visits VALUES (1, '2020-01-01 02:00+00');
+        ALTER TABLE visits ADD CHECK (seen > now());
+        BEGIN;
+        SET LOCAL timezone = 'America/New_York';
+        ALTER TABLE visits ADD CONSTRAINT local_date CHECK (seen::date = '2019-12-31');
+        SET LOCAL timezone = 'UTC';
+        COMMENT ON TABLE visits IS 'a later edit';
+        COMMIT;
+        ALTER TABLE visits DROP CONSTRAINT local_date, ADD CHECK (seen <= now());
+        ALTER TABLE visits ALTER seen TYPE timestamptz(0);
+    """,
+    "conversion_and_check_in_two_time_zones": """
+        CREATE TABLE visits (id int, seen timestamptz, ended timestamptz);
+        DISTRIBUTE visits;
+        INSERT INTO visits VALUES (1, '2020-01-01 02:00+00', '2020-01-01 02:00+00');
+        BEGIN;
+        SET LOCAL timezone = 'UTC';
+        ALTER TABLE visits ALTER seen TYPE date;
+        SET LOCAL timezone = 'America/New_York';
+        ALTER TABLE visits ADD CHECK (ended::date < seen);
+        COMMIT;
+        SELECT seen FROM visits;
+    """,
+}
+
+
+@pytest.fixture
+def empty_cluster(module_cluster):
+    yield module_cluster
+    drop_all_objects(module_cluster)
+
+
+@pytest.fixture
+def connection(empty_cluster):
+    with empty_cluster.connect() as connection:
+        yield connection
+
+
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_script_matches_postgresql(empty_cluster, postgres_url, name, kind):
+    compare_script(empty_cluster, postgres_url, SCRIPTS[name], kind)
+
+
+@pytest.mark.parametrize("kind", ["plain", "distributed"])
+@pytest.mark.parametrize("repair", ["SELECT 1", "INSERT INTO depots VALUES (99, 'x')"])
+def test_a_deferred_check_applies_to_the_copy(empty_cluster, postgres_url, kind, repair):
+    compare_script(empty_cluster, postgres_url, DEPOTS + DEFERRED_KEY + f"""
+        BEGIN;
+        INSERT INTO parcels VALUES (99, 1);
+        SAVEPOINT before_copy;
+        ALTER TABLE depots ALTER code TYPE numeric;
+        SELECT * FROM depots;
+        ROLLBACK TO before_copy;
+        ALTER TABLE depots ALTER code TYPE numeric;
+        SELECT * FROM depots;
+        ALTER TABLE depots ALTER code TYPE text;
+        SELECT * FROM depots;
+        {repair};
+        COMMIT;
+        SELECT * FROM parcels;
+    """, kind)
+
+
+def test_a_copy_that_would_lose_a_deferred_check_is_refused(connection):
+    run_script(connection, DEPOTS + DEFERRED_KEY + """
+        BEGIN;
+        INSERT INTO parcels VALUES (99, 1);
+    """, "reference")
+    assert get_sqlstate(connection, "ALTER TABLE parcels ALTER size TYPE text") == "55006"
+
+
+@pytest.mark.parametrize("target", ["varchar(10)", "text USING weight::text || ' kg'"])
+def test_a_conversion_that_rounds_floating_point_output_is_refused(connection, target):
+    run_script(connection, """
+        CREATE TABLE parcels (weight float8, height float8);
+        INSERT INTO parcels VALUES (0.1::float8 + 0.2::float8, 1);
+        SET extra_float_digits = 0;
+        ALTER TABLE parcels ALTER height TYPE numeric;
+    """)
+    assert get_sqlstate(connection, f"ALTER TABLE parcels ALTER weight TYPE {target}") == "0A000"
+
+
+def test_a_conversion_is_validated_in_the_time_zone_of_its_migration(connection):
+    run_script(connection, """
+        CREATE TABLE visits (id int, seen timestamptz, PRIMARY KEY (id, seen));
+        INSERT INTO visits VALUES (1, '2020-06-01 02:00+00'), (1, '2020-06-01 22:00+00');
+        BEGIN;
+        ALTER TABLE visits ALTER seen TYPE date;
+        SET LOCAL timezone = 'America/New_York';
+        COMMENT ON TABLE visits IS 'by day';
+    """)
+    assert get_sqlstate(connection, "COMMIT") == "23505"
