@@ -1,5 +1,9 @@
 """A session's plans, role and parameters are never stale, shared or unbounded."""
 
+import contextlib
+import os
+
+import psycopg
 import pytest
 from psycopg import errors
 
@@ -88,6 +92,45 @@ def test_reset_clears_every_application_parameter(module_cluster, reset):
                                 "SHOW transaction_context.user_id") == [[b""]]
 
 
+def test_read_beside_set_config_is_right_or_refused(module_cluster, postgres_url):
+    setup = """
+        CREATE TABLE tenants (name text); INSERT INTO tenants VALUES ('old'), ('new');
+        CREATE VIEW own_tenant AS SELECT * FROM tenants WHERE name = current_setting('app.tenant')
+    """
+    change, read = "set_config('app.tenant', 'new', true)", "current_setting('app.tenant')"
+    supported = [
+        f"{read}, {change}, {read}", f"{change} || {read}", f"set_config('app.tenant', {read} || "
+        f"'er', true), set_config('app.other', {read}, true), {read}",
+        "set_config('app.other', name, true), (TABLE own_tenant) FROM tenants",
+        "set_config('TimeZone', 'Asia/Tokyo', true), timestamptz '2020-01-01 20:00Z'::date, "
+        "timestamptz '2020-01-01 20:00Z'"]
+    refused = [
+        f"{change}, (TABLE own_tenant)", f"* FROM {change}, own_tenant", f"{read} || {change}",
+        f"{change}, {read}, set_config('app.tenant', 'last', true)",
+        f"set_config('app.tenant', name, true), {read} FROM tenants",
+        "set_config(lower('APP.' || name), 'new', true), (TABLE own_tenant) FROM tenants"]
+    with (module_cluster.connect() as connection,
+          psycopg.connect(postgres_url, autocommit=True) as postgres):
+        for session in (connection, postgres):
+            session.execute(f"{setup}; SET app.tenant = 'old'; SET TIME ZONE 'UTC'")
+        for select_list in supported:
+            statement = f"SELECT {select_list}"
+            assert get_outcome(connection, statement) == get_outcome(postgres, statement), statement
+        for select_list in refused:
+            assert get_last_outcome(connection, f"SELECT {select_list}") == b"0A000", select_list
+
+
+def test_copy_condition_needs_the_select_privilege(module_cluster):
+    module_cluster.query("CREATE TABLE loads (id int); CREATE ROLE loader;"
+                         "GRANT INSERT ON loads TO loader")
+    with module_cluster.connect(options="-c role=loader") as connection:
+        with connection.cursor().copy("COPY loads FROM STDIN WHERE true") as copy:
+            copy.write("1\n")
+        with pytest.raises(errors.InsufficientPrivilege):
+            with connection.cursor().copy("COPY loads FROM STDIN WHERE id > 0"):
+                pass
+
+
 def test_discard_all_works_after_the_default_role_is_revoked(module_cluster):
     module_cluster.query("CREATE ROLE team; CREATE ROLE pooled LOGIN PASSWORD 'p' IN ROLE team;"
                          "ALTER ROLE pooled SET role = team")
@@ -119,3 +162,48 @@ def test_uuid_reveals_no_other_uuid(module_cluster):
         assert second >> 16 not in [mix(state + 2 * 0x9E3779B97F4A7C15 & mask) >> 16
                                     for state in states]
     module_cluster.assert_placements_match()
+
+
+def test_stale_coordinator_admits_no_revoked_login(start_cluster):
+    cluster = start_cluster(workers=2, session_lease_ms=1000)
+    primary = cluster.get_primary_name()
+    stale, other = (name for name in cluster.get_node_names("coordinator") if name != primary)
+    cluster.query("CREATE TABLE ledger (amount int); CREATE ROLE writers;"
+                  "CREATE ROLE member LOGIN PASSWORD 'p';"
+                  "CREATE ROLE rotated LOGIN SUPERUSER PASSWORD 'p';"
+                  "CREATE ROLE reader LOGIN SUPERUSER PASSWORD 'p';"
+                  "CREATE ROLE unchanged LOGIN SUPERUSER PASSWORD 'p'", coordinator=stale)
+    with contextlib.ExitStack() as stack:
+        def log_in(user):
+            return stack.enter_context(cluster.connect(stale, user=user, password="p",
+                                                       options="-c statement_timeout=300"))
+
+        cluster.pause(stale)
+        # The comment keeps the change from fitting in the paused coordinator's socket buffer.
+        cluster.query("ALTER ROLE rotated PASSWORD 'new';"
+                      "ALTER ROLE reader SET default_transaction_read_only = on;"
+                      f"COMMENT ON TABLE ledger IS '{os.urandom(8 * MIB).hex()}'",
+                      coordinator=primary)
+        cluster.pause(primary, other)
+        cluster.resume(stale)
+        wait_until(lambda: cluster.get_metrics(stale)["kintsugi_ready"] == 0)
+        sessions = {user: log_in(user) for user in ("rotated", "reader", "unchanged")}
+        with pytest.raises(psycopg.OperationalError, match="timeout"):
+            psycopg.connect(cluster.get_node(stale)["url"], user="member", password="p",
+                            connect_timeout=2)
+        assert get_last_outcome(sessions["unchanged"], "SET ROLE writers") == b"57014"
+
+        # The function's name exempts the query from the wait for a lease before its compilation.
+        insert = b"INSERT INTO ledger AS declare_coordinator_lost VALUES (1)"
+        for session in sessions.values():
+            session.execute("SET statement_timeout = 0")
+        sessions["rotated"].pgconn.send_query(insert)
+        cluster.resume(primary, other)
+        wait_until(lambda: cluster.get_metrics(stale)["kintsugi_ready"] == 1)
+        assert b"role has been changed" in sessions["rotated"].pgconn.get_result().error_message
+        with pytest.raises(psycopg.OperationalError, match="role has been changed"):
+            sessions["reader"].execute(insert)
+        sessions["unchanged"].execute(insert)
+        assert sessions["unchanged"].execute("SELECT count(*) FROM ledger").fetchone() == (1,)
+        for session in sessions.values():
+            session.close()

@@ -318,6 +318,7 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
         item.columns.push_back({column.name, context_->MakeReference(results.back())});
       }
       item.is_scalar = results.size() == 1;
+      if (name == "set_config") setting_order_.RecordChange(results[0], arguments[0]);
       item.relation = MakeRoutine(MakeEmptyRow(), *routine, std::move(arguments), results);
       return {};
     }

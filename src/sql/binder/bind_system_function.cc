@@ -123,13 +123,18 @@ Result<ExpressionPtr> Binder::ApplySystemFunction(const SystemFunction& function
     return DeferCall(std::move(rows), &clause.scope->set_calls);
   }
   if (!function.host_function.empty()) {
-    return MakeExpression({.kind = Kind::kHostCall,
-                           .type = type,
-                           .arguments = std::move(arguments),
-                           .text = function.host_function,
-                           .is_volatile = function.is_volatile});
+    ExpressionPtr call = MakeExpression({.kind = Kind::kHostCall,
+                                         .type = type,
+                                         .arguments = std::move(arguments),
+                                         .text = function.host_function,
+                                         .is_volatile = function.is_volatile});
+    setting_order_.RecordHostCall(call,
+                                  clause.scope == nullptr ? 0 : clause.scope->step_calls.size());
+    return call;
   }
-  return DeferRoutine(function, name, std::move(arguments), clause);
+  ASSIGN_OR_RETURN(ExpressionPtr result, DeferRoutine(function, name, arguments, clause));
+  if (name == "set_config") setting_order_.RecordChange(result->id, arguments[0]);
+  return result;
 }
 
 }  // namespace kintsugi::sql

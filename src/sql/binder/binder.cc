@@ -91,6 +91,7 @@ Result<BoundStatement> Binder::BindCopyFrom(const pg_query::CopyStmt& statement)
     ASSIGN_OR_RETURN(ExpressionPtr condition,
                      BindCondition(statement.where_clause(), {&scope, "WHERE"}));
     if (ContainsSubquery(*condition)) return MakeUnsupportedError("a subquery in COPY FROM WHERE");
+    if (!GetFreeVariables(*condition).empty()) GetAccess(target.table->id()).needs_select = true;
     target.source = MakeFilter(target.source, {std::move(condition)});
   }
   ASSIGN_OR_RETURN(const BoundQuery write, FinishWrite({}, &scope, &target));
@@ -144,6 +145,7 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   if (std::ranges::any_of(view_scans_, &Relation::is_locked))
     return MakeUnsupportedError("FOR UPDATE of a view");
   RETURN_IF_ERROR(CheckSequenceCallOrder());
+  RETURN_IF_ERROR(setting_order_.Check(*context_));
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
   return statement;

@@ -11,6 +11,7 @@
 #include "catalog/catalog.h"
 #include "common/status.h"
 #include "sql/binder/scope.h"
+#include "sql/binder/setting_order.h"
 #include "sql/parser.h"
 #include "sql/plan.h"
 #include "sql/statement_template.h"
@@ -340,6 +341,7 @@ class Binder {
   VariableSet unsearchable_variables_;
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
+  SettingOrder setting_order_;
   SubqueryNames subquery_names_;
   // Set in the ON CONFLICT clause of one row, where a shard evaluates clock_timestamp() once.
   bool is_in_single_row_conflict_ = false;

@@ -162,6 +162,13 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
       !clauses->is_distinct && clauses->distinct_on_keys.empty() &&
       std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                    [&](const OrderKey& key) { return needs_step(key.expression); });
+  const bool changes_setting = setting_order_.HasChange(scope.step_calls);
+  const bool orders_settings = changes_setting && HasAtMostOneRow(*relation);
+  for (size_t i = 0; orders_settings && i < scope.step_calls.size(); ++i) {
+    for (const ExpressionPtr& argument : scope.step_calls[i].arguments) {
+      setting_order_.RecordEvaluation(*argument, scope.step_calls, i);
+    }
+  }
   if (!defers_steps) relation = ApplyStepCalls(relation, scope.step_calls);
 
   std::vector<ExpressionPtr*> values;
@@ -169,11 +176,18 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
   for (NamedValue& target : clauses->targets) {
     if (target.value->type.oid == oid::kUnknown) continue;
     // A host function sees the effects of the calls before it, such as pg_sleep and set_config.
+    // Any function may depend on a setting such as TimeZone.
     const bool follows_step =
-        !deferred_values.empty() && ContainsNode(*target.value, IsHostNode) &&
+        !deferred_values.empty() &&
+        (ContainsNode(*target.value, IsHostNode) ||
+         (changes_setting && !ContainsSubquery(*target.value))) &&
         std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                      [&](const OrderKey& key) { return key.expression == target.value; });
     const bool is_deferred = defers_steps && (needs_step(target.value) || follows_step);
+    if (orders_settings) {
+      setting_order_.RecordEvaluation(*target.value, scope.step_calls,
+                                      is_deferred || !defers_steps ? scope.step_calls.size() : 0);
+    }
     (is_deferred ? deferred_values : values).push_back(&target.value);
   }
   for (OrderKey& key : clauses->order_keys) values.push_back(&key.expression);
