@@ -50,7 +50,9 @@ void Source::Poll() {
   shard::Leader* leader = placement_.leader();
   if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");
-  if (host_.log().GetSizeBytes() > host_.config().log_retention_bytes + kMaxPinnedLogBytes) {
+  if (store_.GetPinnedLogBytes() >
+      std::min(host_.config().log_retention_bytes + kMaxPinnedLogBytes,
+               store_.pool()->disk_budget().GetRetentionLimitBytes())) {
     return Abandon("the source's log grew too large during the repair");
   }
   if (stage_ == Stage::kStarting) return SendOpen();

@@ -10,8 +10,11 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 const ShrinkableLimit<size_t> kMaxEpochCount("shard_state.max_epoch_count", 64, 2);
-// Every commit writes the stored results again.
+// Every commit writes the stored results again, and one unfinished write keeps its origin's floor
+// from rising. So the floor alone does not bound them.
 constexpr size_t kMaxStoredRowBytes = 1 << 20;
+constexpr size_t kMaxTotalRowBytes = 16 << 20;
+constexpr size_t kMaxResultCountPerOrigin = 1 << 16;
 
 void EncodeResult(const WriteResult& result, rpc::Response& stored) {
   if (!result.rows.empty()) stored.set_rows(result.rows);
@@ -59,8 +62,13 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   for (const auto& stored : record.origins()) {
     OriginResults& origin = state.origins_[stored.origin()];
     origin.sequence_floor = stored.sequence_floor();
+    origin.first_dropped_sequence = stored.first_dropped_sequence();
+    origin.last_dropped_sequence = stored.last_dropped_sequence();
+    auto row_lsn = stored.row_lsns().begin();
     for (const rpc::Response& result : stored.results()) {
-      origin.results[result.sequence()] = DecodeResult(result);
+      const bool has_lsn = !result.rows().empty() && row_lsn != stored.row_lsns().end();
+      state.AddResult(stored.origin(), result.sequence(),
+                      {DecodeResult(result), has_lsn ? *row_lsn++ : 0});
     }
   }
   for (auto& prepared : *record.mutable_prepared()) {
@@ -118,7 +126,10 @@ Result<std::string> ShardState::Serialize() const {
     auto& stored = *record.add_origins();
     stored.set_origin(origin_id);
     stored.set_sequence_floor(origin.sequence_floor);
+    stored.set_first_dropped_sequence(origin.first_dropped_sequence);
+    stored.set_last_dropped_sequence(origin.last_dropped_sequence);
     for (const auto& [sequence, result] : origin.results) {
+      if (!result.rows.empty()) stored.add_row_lsns(result.lsn);
       rpc::Response& response = *stored.add_results();
       response.set_sequence(sequence);
       EncodeResult(result, response);
@@ -229,7 +240,11 @@ const WriteResult* ShardState::FindResult(uint32_t origin, uint64_t sequence) co
 
 bool ShardState::IsBelowFloor(uint32_t origin, uint64_t sequence) const {
   const auto found = origins_.find(origin);
-  return found != origins_.end() && sequence < found->second.sequence_floor;
+  if (found == origins_.end()) return false;
+  const OriginResults& results = found->second;
+  return sequence < results.sequence_floor ||
+         (results.last_dropped_sequence != 0 && sequence >= results.first_dropped_sequence &&
+          sequence <= results.last_dropped_sequence);
 }
 
 bool ShardState::HasUnsafePreparedTransaction() const {
@@ -249,11 +264,50 @@ void ShardState::Advance(Lsn lsn, Epoch epoch) {
 void ShardState::StoreResult(const rpc::LogEntry& entry, WriteResult result) {
   if (result.rows.size() > kMaxStoredRowBytes) result = {.has_lost_rows = true};
   OriginResults& origin = origins_[entry.origin()];
-  if (entry.sequence_floor() > origin.sequence_floor) {
-    origin.sequence_floor = entry.sequence_floor();
-    origin.results.erase(origin.results.begin(), origin.results.lower_bound(origin.sequence_floor));
+  origin.sequence_floor = std::max(origin.sequence_floor, entry.sequence_floor());
+  while (!origin.results.empty() && origin.results.begin()->first < origin.sequence_floor) {
+    DropFirstResult(entry.origin(), origin);
   }
-  origin.results.emplace_hint(origin.results.end(), entry.sequence(), std::move(result));
+  if (origin.last_dropped_sequence < origin.sequence_floor) {
+    origin.first_dropped_sequence = origin.last_dropped_sequence = 0;
+  }
+  AddResult(entry.origin(), entry.sequence(), {std::move(result), applied_lsn_});
+}
+
+// The request of a dropped result must stay recognizable, or else its retry would be applied again.
+void ShardState::AddResult(uint32_t origin_id, uint64_t sequence, StoredResult result) {
+  OriginResults& origin = origins_[origin_id];
+  if (origin.results.size() >= kMaxResultCountPerOrigin) {
+    const uint64_t dropped_sequence = origin.results.begin()->first;
+    if (origin.last_dropped_sequence == 0 || dropped_sequence < origin.first_dropped_sequence) {
+      origin.first_dropped_sequence = dropped_sequence;
+    }
+    origin.last_dropped_sequence = std::max(origin.last_dropped_sequence, dropped_sequence);
+    DropFirstResult(origin_id, origin);
+  }
+  const auto [added, is_new] = origin.results.try_emplace(sequence, std::move(result));
+  if (!is_new || added->second.rows.empty()) return;
+  results_with_rows_.emplace(added->second.lsn, origin_id, sequence);
+  row_bytes_ += added->second.rows.size();
+  while (row_bytes_ > kMaxTotalRowBytes) {
+    const auto [lsn, oldest_origin_id, oldest_sequence] = *results_with_rows_.begin();
+    DropRows(oldest_origin_id, oldest_sequence,
+             origins_.at(oldest_origin_id).results.at(oldest_sequence));
+  }
+}
+
+void ShardState::DropFirstResult(uint32_t origin_id, OriginResults& origin) {
+  const auto first = origin.results.begin();
+  DropRows(origin_id, first->first, first->second);
+  origin.results.erase(first);
+}
+
+void ShardState::DropRows(uint32_t origin_id, uint64_t sequence, StoredResult& result) {
+  if (result.rows.empty()) return;
+  results_with_rows_.erase({result.lsn, origin_id, sequence});
+  row_bytes_ -= result.rows.size();
+  std::string().swap(result.rows);
+  result.has_lost_rows = true;
 }
 
 }  // namespace kintsugi::replication

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -31,7 +33,7 @@ struct WriteResult {
   std::string rows;
   uint64_t row_count = 0;
   uint64_t changed_row_count = 0;
-  bool has_lost_rows = false;  // `rows` were too large to store.
+  bool has_lost_rows = false;  // `rows` exceeded the limit for one result, or for all.
 };
 
 // Makes `result` part of a WRITE entry, so that every placement stores the same.
@@ -99,13 +101,22 @@ class ShardState {
     Epoch epoch;
     Lsn first_lsn;
   };
+  struct StoredResult : WriteResult {
+    Lsn lsn = 0;
+  };
   struct OriginResults {
     uint64_t sequence_floor = 0;
-    std::map<uint64_t, WriteResult> results;
+    // The results of this range were dropped because there were too many. Zero if none was.
+    uint64_t first_dropped_sequence = 0;
+    uint64_t last_dropped_sequence = 0;
+    std::map<uint64_t, StoredResult> results;
   };
 
   void Advance(Lsn lsn, Epoch epoch);
   void StoreResult(const rpc::LogEntry& entry, WriteResult result);
+  void AddResult(uint32_t origin_id, uint64_t sequence, StoredResult result);
+  void DropFirstResult(uint32_t origin_id, OriginResults& origin);
+  void DropRows(uint32_t origin_id, uint64_t sequence, StoredResult& result);
 
   Lsn applied_lsn_ = 0;
   uint64_t schema_version_ = 0;
@@ -114,6 +125,9 @@ class ShardState {
   int64_t last_row_id_ = 0;
   std::vector<EpochStart> epochs_;
   std::map<uint32_t, OriginResults> origins_;
+  // (LSN, origin, sequence) of each result that has rows, and the size of those.
+  std::set<std::tuple<Lsn, uint32_t, uint64_t>> results_with_rows_;
+  size_t row_bytes_ = 0;
   std::map<TransactionKey, PreparedTransaction> prepared_;
   // The transactions that have ended, but still have a table.
   std::vector<rpc::TransactionId> obsolete_table_ids_;

@@ -54,6 +54,14 @@ Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
   return {};
 }
 
+Status ShardStore::Core::Reopen(Lsn expected_lsn) {
+  RETURN_IF_ERROR(file.Open());
+  ASSIGN_OR_RETURN(const ShardState stored, ShardState::Parse(file.state()));
+  if (stored.applied_lsn() == expected_lsn) return {};
+  return MakeError(sqlstate::kDataCorrupted, "the file of shard {} ends at LSN {}, expected {}",
+                   file.shard_id(), stored.applied_lsn(), expected_lsn);
+}
+
 Status ShardStore::Core::Commit() {
   RETURN_IF_ERROR(state.WritePreparedTables(file.database()));
   ASSIGN_OR_RETURN(std::string record, state.Serialize());
@@ -155,7 +163,7 @@ storage::Database* ShardStore::GetDatabase() {
 void ShardStore::StartOpen() {
   is_open_requested_ = false;
   if (is_busy() || needs_revert_) return;
-  RunJob([](Core& core) { return core.file.Open(); },
+  RunJob([lsn = file_lsn_](Core& core) { return core.Reopen(lsn); },
          [this](const Status& status) {
            if (!status.ok()) return ReportFault(status);
            is_open_ = true;
@@ -479,7 +487,11 @@ Status ShardStore::AdoptLogRange() {
   last_lsn_ = durable_lsn_ = file_lsn_;
   last_epoch_ = core_->state.applied_epoch();
   const std::optional<storage::LogRange> range = host_.log().GetRange(shard_id_);
-  if (!range) return {};
+  if (!range) {
+    // Versions before 0.5 trimmed a shard's last LSN too, so their files are trusted once.
+    if (file_lsn_ != 0) host_.log().Reset(shard_id_, file_lsn_, last_epoch_);
+    return {};
+  }
   const std::optional<Epoch> logged_epoch = host_.log().GetEpoch(shard_id_, file_lsn_);
   if (range->last_lsn < file_lsn_ || logged_epoch.value_or(last_epoch_) != last_epoch_) {
     // The process stopped between installing a copy and resetting the log.
@@ -527,6 +539,11 @@ void ShardStore::StartRevert() {
            needs_revert_ = false;
            if (failed_lsn_ == 0) recovery_fault_ = {};
            AdoptFileState();
+           // The file was replaced by an older one, so it needs more of the log.
+           if (checkpointed_lsn_ > file_lsn_) {
+             checkpointed_lsn_ = file_lsn_;
+             UpdateTrimLsn();
+           }
            // The file was unreadable when the placement was loaded.
            if (file_lsn_ > last_lsn_) ResetLog();
          });

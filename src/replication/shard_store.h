@@ -72,6 +72,8 @@ class ShardStore {
   // Keeps the records above `lsn` for a repair target. kNoPin releases them.
   void PinLog(Lsn lsn);
   static constexpr Lsn kNoPin = UINT64_MAX;
+  // The size of the log, of all shards, that PinLog() keeps from being trimmed.
+  uint64_t GetPinnedLogBytes() const { return host_.log().GetBytesAfter(shard_id_, pinned_lsn_); }
   // After an unreadable record: a target that is behind the file needs a copy instead of the log.
   void AvoidCommittedLogRecords() { min_catch_up_lsn_ = file_lsn_; }
   Lsn min_catch_up_lsn() const { return min_catch_up_lsn_; }
@@ -196,6 +198,8 @@ class ShardStore {
         : file(std::move(directory), shard_id) {}
     // Closes the connection, runs `change`, and reads the state of the file's last commit.
     Status Reload(Function<Status(storage::ShardFile&)> change);
+    // Opens the connection. Fails with XX001 if the file was removed or replaced while closed.
+    Status Reopen(Lsn expected_lsn);
     Status Commit();
 
     storage::ShardFile file;

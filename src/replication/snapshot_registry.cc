@@ -86,16 +86,18 @@ SnapshotRegistry::References SnapshotRegistry::FindReferences(uint64_t version) 
   return found == reference_versions_.end() ? nullptr : found->second;
 }
 
-void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes) {
+void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t disk_limit_bytes) {
   now_us_ = now_us;
+  disk_limit_bytes_ = disk_limit_bytes;
   log_size_bytes_ = log_size_bytes;
   uint64_t min_reference_version = reference_versions_.rbegin()->first;
   for (auto next = snapshots_.begin(); next != snapshots_.end();) {
     auto& [key, snapshot] = *next++;
+    snapshot.log_size_bytes = std::min(snapshot.log_size_bytes, log_size_bytes);
     if (now_us - snapshot.renewal_time_us > kLeaseUs) {
       KINTSUGI_PROBE("snapshot.lease_expired");
       Release(key);
-    } else if (!snapshot.is_too_old && GetRetainedBytes(snapshot) > retention_bytes_) {
+    } else if (!snapshot.is_too_old && GetRetainedBytes(snapshot) > GetLimitBytes()) {
       snapshot.is_too_old = true;
       snapshot.commits.clear();
       open_snapshots_.erase(snapshot.number);

@@ -71,8 +71,9 @@ class SnapshotRegistry {
   References FindReferences(uint64_t version) const;
 
   // Drops the snapshots whose lease has ended, and what those beyond the retention limit hold. Call
-  // it about twice a second.
-  void Poll(int64_t now_us, uint64_t log_size_bytes);
+  // it about twice a second. `disk_limit_bytes` lowers that limit until the next call.
+  void Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t disk_limit_bytes = UINT64_MAX);
+  uint64_t GetLimitBytes() const { return std::min(retention_bytes_, disk_limit_bytes_); }
 
  private:
   struct Snapshot {
@@ -82,7 +83,7 @@ class SnapshotRegistry {
     bool is_too_old = false;
     int64_t renewal_time_us = 0;
     std::map<ShardId, PinnedCommitPointer> commits;
-    uint64_t log_size_bytes = 0;  // When it got its first commit.
+    uint64_t log_size_bytes = 0;  // The lowest since it got its first commit.
     // As of its opening.
     uint64_t reference_version = 0;
     uint64_t replaced_reference_bytes = 0;
@@ -105,6 +106,7 @@ class SnapshotRegistry {
   // As of the last Poll().
   int64_t now_us_ = 0;
   uint64_t log_size_bytes_ = 0;
+  uint64_t disk_limit_bytes_ = UINT64_MAX;
 };
 
 }  // namespace kintsugi::replication

@@ -21,7 +21,7 @@ inline rpc::Response MakeSnapshotTooOldResponse(uint64_t sequence, const NodeCon
       Error{.sqlstate = std::string(sqlstate::kSnapshotTooOld),
             .message = "snapshot too old",
             .detail = fmt::format("The changes on worker \"{}\" since the snapshot was taken "
-                                  "exceed snapshot_retention_bytes ({}).",
+                                  "exceed snapshot_retention_bytes ({}), or its free disk space.",
                                   config.name, config.snapshot_retention_bytes),
             .hint = "Finish the statement, cursor or transaction sooner, or raise the setting."});
 }

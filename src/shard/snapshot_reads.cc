@@ -29,9 +29,11 @@ struct SnapshotReads::Read {
     WorkMeter meter(/*budget=*/0, &request->is_cancelled);
     meter.Attach();
     if (!view->is_complete()) {
+      has_damaged_log = records.status().HasCode(sqlstate::kDataCorrupted);
       view_status = records.ok() ? AdmitWork(0) : records.status();
       if (view_status.ok()) view_status = view->Advance(*records);
-      if (!view->is_complete()) return;
+      // A long scan must not pin the log, which only the event loop can release.
+      if (!view->is_complete() || is_long) return;
     }
     const rpc::Statement& statement = request->request.statement();
     storage::ExecuteOptions options = {.reference_snapshot = references.get(),
@@ -62,6 +64,7 @@ struct SnapshotReads::Read {
   std::shared_ptr<const storage::ReferenceSnapshot> references;
   std::optional<PrivateView> view;
   Status view_status;
+  bool has_damaged_log = false;
   bool is_long = false;  // Otherwise it runs with a budget, ahead of long work.
   bool has_part = false;
   std::unique_ptr<storage::Cursor> cursor;
@@ -96,8 +99,7 @@ void SnapshotReads::Start(RequestPointer request, PrivateView::Definition view,
 void SnapshotReads::ExpireReads() {
   for (const auto& [key, read] : reads_) {
     if (read->expiry_response) continue;
-    if (std::cmp_greater(read->view->image().GetRetainedBytes(),
-                         host_.config().snapshot_retention_bytes)) {
+    if (read->view->image().GetRetainedBytes() > host_.snapshots().GetLimitBytes()) {
       read->expiry_response = MakeSnapshotTooOldResponse(key.second, host_.config());
     } else if (read->has_open_snapshot &&
                !host_.snapshots().Contains(read->request->GetSnapshotKey())) {
@@ -154,6 +156,7 @@ void SnapshotReads::Fetch(const std::shared_ptr<Read>& read) {
     read->is_fetching = false;
     const auto found = reads_.find(read->key());
     if (found == reads_.end() || found->second != read) return;
+    if (read->view->is_complete()) read->commit = nullptr;
     if (!read->has_part && read->view_status.ok() && !read->expiry_response) return Fetch(read);
     read->commit = nullptr;
     SendPart(*read);
@@ -177,7 +180,9 @@ void SnapshotReads::SendPart(Read& read) {
   if (read.expiry_response) {
     response = *read.expiry_response;
   } else if (!read.view_status.ok() && read.view->DiffersFromImage()) {
-    // This is no proof of damage: a later schema change may not apply to the snapshot's rows.
+    if (read.has_damaged_log) store_.ReportFault(read.view_status);
+    // Other failures are no proof of damage: a later schema change may not apply to the snapshot's
+    // rows.
     KINTSUGI_PROBE("snapshot.view_replay_failed");
     response = MakeSnapshotLostResponse(key.second, store_.shard_id(), part.status.ToString());
     if (!read.request->request.has_snapshot()) {

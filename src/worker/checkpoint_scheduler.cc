@@ -37,6 +37,10 @@ constexpr uint64_t kEvictionFileSizeDivisor = 4;
 // On a nearly full disk, the log gives way to data.
 constexpr int64_t kMinLogRetentionBytes = 1 << 20;
 constexpr int64_t kAvailableBytesPerLogByte = 4;
+// A relocation holds its records in memory. It writes at most a share of the log and of the free
+// space, so that it frees more than it takes.
+constexpr uint64_t kMaxRelocationBytes = 256 << 20;
+constexpr uint64_t kRelocationDivisor = 2;
 
 }  // namespace
 
@@ -51,6 +55,11 @@ void CheckpointScheduler::Poll() {
   const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
   host_.log().SetRetentionBytes(retention_bytes);
   const std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
+  directory_->pool()->disk_budget().SetLogExcessBytes(
+      pinning_shard_ids.empty()
+          ? 0
+          : static_cast<int64_t>(host_.log().GetSizeBytes()) - retention_bytes);
+  RelocateIdleRecords(pinning_shard_ids);
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   RelievePool();
   backlog_urgency_ = {};
@@ -103,6 +112,28 @@ int64_t CheckpointScheduler::ChooseLogRetentionBytes() {
                              static_cast<int64_t>(host_.log().GetSizeBytes());
   return std::min(host_.config().log_retention_bytes,
                   std::max(room_bytes / kAvailableBytesPerLogByte, kMinLogRetentionBytes));
+}
+
+// No checkpoint frees the entries of a placement without a role. They may be uncommitted, so they
+// cannot be replayed, and they may be the last copy, so they cannot be dropped.
+void CheckpointScheduler::RelocateIdleRecords(const std::vector<ShardId>& pinning_shard_ids) {
+  const std::map<ShardId, Lsn> previous_lsns = std::exchange(pinning_lsns_, {});
+  std::vector<ShardId> idle_shard_ids;
+  for (const ShardId shard_id : pinning_shard_ids) {
+    const replication::ShardStore* store = find_store_(shard_id);
+    if (store == nullptr || !store->is_loaded()) continue;
+    pinning_lsns_[shard_id] = store->last_lsn();
+    const auto previous = previous_lsns.find(shard_id);
+    if (previous != previous_lsns.end() && previous->second == store->last_lsn() &&
+        store->GetCheckpointBacklog().IsEmpty()) {
+      idle_shard_ids.push_back(shard_id);
+    }
+  }
+  const auto free_bytes = static_cast<uint64_t>(directory_->pool()->disk_budget().GetFreeBytes());
+  host_.log().RelocateRecords(
+      idle_shard_ids,
+      std::min(kMaxRelocationBytes,
+               std::min(host_.log().GetSizeBytes(), free_bytes) / kRelocationDivisor));
 }
 
 void CheckpointScheduler::RelievePool() {

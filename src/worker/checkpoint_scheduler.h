@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "io/resource_budget.h"
@@ -33,6 +34,7 @@ class CheckpointScheduler {
 
  private:
   int64_t ChooseLogRetentionBytes();
+  void RelocateIdleRecords(const std::vector<ShardId>& pinning_shard_ids);
   void RelievePool();
   void StartEviction(replication::ShardStore& store);
   bool IsIdle();
@@ -51,6 +53,8 @@ class CheckpointScheduler {
   Metric& urgency_percent_ = host_.loop().metrics().AddGauge(
       "kintsugi_checkpoint_urgency_percent", "The pace of the last step: 100 is unpaced.");
   std::set<ShardId> dirty_shard_ids_;
+  // The last LSN of each shard that pinned the log at the last poll.
+  std::map<ShardId, Lsn> pinning_lsns_;
   std::deque<ShardId> due_shard_ids_;
   std::set<ShardId> checkpointing_shard_ids_;
   // Those of them that are between two steps.

@@ -205,13 +205,13 @@ void WorkerNode::SendHeartbeat() {
   scheduler_.AdvanceClock();
   placements_.ScheduleDeferredPolls();
   loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
-  snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes());
+  storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
+  disk_budget.Refresh();
+  snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes(), disk_budget.GetRetentionLimitBytes());
   snapshot_count_.Set(static_cast<int64_t>(snapshots_.size()));
   if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));
   log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));
-  storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
-  disk_budget.Refresh();
   free_disk_bytes_.Set(disk_budget.GetFreeBytes());
   peers_.RefreshDiskSpace(config_.min_free_disk_bytes);
   if (!control_.is_synchronized()) return;

@@ -1,6 +1,7 @@
 """Small, nearly full and faulty disks: a statement fails alone, and space comes back."""
 
 import os
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -189,3 +190,71 @@ def test_copy_is_exempt_from_the_statement_limit_on_temporary_files(start_cluste
         for index in range(40000):
             copy.write(f"{index}\t{index:900}\n")
     assert cluster.query_value("SELECT count(*) FROM items") == 40000
+
+
+def overwrite_row(cluster, table, size_bytes):
+    """Logs about size_bytes without enlarging a shard, slowly enough for the workers' polls."""
+    with cluster.connect() as connection:
+        for _ in range(size_bytes // 100_000):
+            connection.execute(f"UPDATE {table} SET content = %s WHERE id = 1",
+                               [os.urandom(50_000).hex()])
+            time.sleep(0.01)
+
+
+def test_a_snapshot_ends_before_its_log_fills_the_disk(start_cluster, restart_on_volume):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=4 * MIB)
+    restart_on_volume(cluster, WORKERS, 40 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 1)
+    with assert_no_failover(cluster), cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        reader.execute("SELECT count(*) FROM items")
+        overwrite_row(cluster, "items", 48 * MIB)
+        with pytest.raises(errors.SnapshotTooOld):
+            reader.execute("SELECT count(*) FROM items")
+        reader.execute("ROLLBACK")
+
+
+def test_an_inactive_placement_keeps_its_entries_without_pinning_the_log(start_cluster):
+    cluster = start_pair(start_cluster, log_retention_bytes=MIB)
+    for table in ("idle_items", "items"):
+        cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY, content text)")
+        cluster.query(f"SELECT create_distributed_table('{table}', 'id', shard_count => 1, "
+                      "colocate_with => 'none')")
+        insert_rows(cluster, 1, 10, table)
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('idle_items', 1)")
+    source, name = (name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s ORDER BY is_leader DESC",
+        [shard_id]))
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    insert_rows(cluster, 11, 10, "idle_items")
+    cluster.query("SELECT kintsugi.deactivate_placement(%s, %s)", [shard_id, name])
+    overwrite_row(cluster, "items", 6 * MIB)
+    wait_until(lambda: cluster.get_metrics(name)["kintsugi_worker_log_bytes"] < 3 * MIB, timeout=20,
+               description="a trimmed log")
+    cluster.kill(source, name)
+    cluster.start_node(name)
+    wait_until(lambda: not cluster.query_value(
+        "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [source]))
+    cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, name])
+    assert count_intact_rows(cluster, "idle_items") == 20
+
+
+def test_a_repair_is_abandoned_before_its_log_fills_the_disk(start_cluster, restart_on_volume):
+    cluster = start_cluster(coordinators=1, workers=3, racks=3, failure_timeout_ms=3000,
+                            balance_leaders=False, min_free_disk_bytes=4 * MIB,
+                            repair_bytes_per_second=10_000)
+    names = cluster.get_node_names("worker")
+    restart_on_volume(cluster, names, 44 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 3000)
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")
+    follower = cluster.query_value(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s AND NOT is_leader",
+        [shard_id])
+    cluster.kill(follower)
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.repairs WHERE shard_id = %s AND "
+                                     "phase = 'copy' AND bytes_total > 0", [shard_id]))
+    overwrite_row(cluster, "items", 48 * MIB)
+    assert cluster.query("SELECT FROM kintsugi.repairs WHERE end_reason LIKE '%log grew too%'")
+    assert count_intact_rows(cluster) == 2999

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "storage/execution/short_index_cells.h"
 #include "storage/pages/non_blocking_scope.h"
 
 namespace kintsugi::storage {
@@ -88,6 +89,7 @@ Status RollbackJournal::LoadRecord(size_t index) {
     std::memcpy(page, kept_pages_[index - first_kept_index].get(), kPageSize);
   } else {
     RETURN_IF_ERROR(writer_.ReadCommittedPage(page_numbers_[index], page, ReadMode::kCached));
+    RepairFragmentCount(page, writer_.GetPageCount());
   }
   const uint32_t nonce = absl::big_endian::Load32(&header_[kNonceOffset]);
   absl::big_endian::Store32(page + kPageSize, ComputeRecordChecksum(nonce, page));

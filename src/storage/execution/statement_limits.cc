@@ -19,7 +19,7 @@ const ShrinkableLimit<int> kMinRefusedAllocationBytes("limits.min_refused_alloca
 constexpr size_t kMaxRowBytes = 512 << 20;
 constexpr size_t kMaxValueHeaderBytes = 16;
 // A smaller write is judged only at its end, because an interrupt undoes the whole SQLite
-// transaction. It always succeeds unless it enlarges the shard.
+// transaction. It succeeds unless it enlarges the shard, or the log is filling the disk.
 constexpr int64_t kMaxSmallWriteBytes = 1 << 20;
 
 constinit thread_local StatementLimits* current_limits = nullptr;
@@ -129,8 +129,12 @@ bool StatementLimits::CheckDisk(bool is_complete) {
   // Rebalancing a tree after a deletion may take a new page.
   const bool enlarges_shard = added_bytes > 0 && !statement_.sql().starts_with("DELETE");
   const bool is_small = added_bytes + changed_bytes <= kMaxSmallWriteBytes;
-  if (is_small && !(is_complete && enlarges_shard)) return true;
   const DiskBudget& budget = connection_.vfs().pool()->disk_budget();
+  if (const Status status = is_complete ? budget.CheckLogSpace() : Status(); !status.ok()) {
+    Fail(status);
+    return false;
+  }
+  if (is_small && !(is_complete && enlarges_shard)) return true;
   // The follower will hold the new rows in its log and in its file.
   const int64_t follower_bytes =
       options_.follower_available_disk_bytes - 2 * pages.added_bytes() - pages.changed_bytes();

@@ -8,6 +8,7 @@
 #include "common/shrinkable_limit.h"
 #include "io/allowed_disk_wait.h"
 #include "storage/execution/rollback_journal.h"
+#include "storage/execution/short_index_cells.h"
 #include "storage/execution/statement_limits.h"
 #include "storage/pages/page_cache.h"
 
@@ -67,6 +68,7 @@ struct VfsCallbacks {
     Status status = vfs.source_->ReadPage(page_number, is_partial ? page : output.data(), mode);
     if (is_partial && status.ok())
       std::memcpy(output.data(), page + offset % kPageSize, output.size());
+    if (!is_partial && status.ok()) RepairFragmentCount(output.data(), vfs.source_->GetPageCount());
     if (!status.HasCode(kNotCachedCode)) return ReportStatus(file, std::move(status));
     vfs.missing_page_number_ = page_number;
     // This code fails only the statement. SQLITE_IOERR would roll back the whole transaction.

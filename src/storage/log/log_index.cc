@@ -27,6 +27,7 @@ void LogIndex::ApplyRecord(const RecordHeader& header, LogOffset offset) {
   } else {
     shard = {.base_lsn = header.lsn, .epoch_starts = {{header.lsn, header.epoch}}};
   }
+  shard.last_offset = offset;
 }
 
 void LogIndex::DropRecordsBefore(LogOffset offset) {
@@ -114,6 +115,25 @@ std::vector<ShardId> LogIndex::ListShardsRequiredBefore(LogOffset offset) const 
   }
   std::sort(shard_ids.begin(), shard_ids.end());
   return shard_ids;
+}
+
+Lsn LogIndex::GetLastUnrequiredLsn(ShardId shard_id) const {
+  const Shard& shard = *FindShard(shard_id);
+  return std::clamp(shard.trim_lsn, shard.base_lsn, shard.GetLastLsn());
+}
+
+std::vector<ShardId> LogIndex::ListShardsUnchangedSince(LogOffset offset) const {
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (shard.last_offset < offset) shard_ids.push_back(shard_id);
+  }
+  std::sort(shard_ids.begin(), shard_ids.end());
+  return shard_ids;
+}
+
+std::optional<LogOffset> LogIndex::FindLastOffset(ShardId shard_id) const {
+  const Shard* shard = FindShard(shard_id);
+  return shard == nullptr ? std::nullopt : std::optional(shard->last_offset);
 }
 
 }  // namespace kintsugi::storage

@@ -40,6 +40,12 @@ class LogIndex {
   LogOffset FindFirstRequiredOffset() const;
   // The shards with such a record below `offset`, in increasing order.
   std::vector<ShardId> ListShardsRequiredBefore(LogOffset offset) const;
+  // The shard's last LSN that is not required. Requires that the shard has a range.
+  Lsn GetLastUnrequiredLsn(ShardId shard_id) const;
+  // The shards whose last record of any type is below `offset`, in increasing order.
+  std::vector<ShardId> ListShardsUnchangedSince(LogOffset offset) const;
+  // The offset of the shard's last record of any type, if it has a range.
+  std::optional<LogOffset> FindLastOffset(ShardId shard_id) const;
 
  private:
   static constexpr int kPayloadSizeBitCount = std::bit_width(kMaxLogPayloadBytes);
@@ -58,6 +64,7 @@ class LogIndex {
 
     Lsn base_lsn = 0;  // Of the record before the first entry.
     Lsn trim_lsn = 0;
+    LogOffset last_offset = 0;
     std::deque<PackedEntry> entries;
     // The first LSN of each run of equal epochs, in increasing order.
     std::vector<std::pair<Lsn, Epoch>> epoch_starts;

@@ -16,6 +16,7 @@ constexpr uint64_t kMinSegmentBytes = 4 << 10;
 constexpr uint64_t kFirstSegmentBytes = 256 << 10;
 constexpr uint64_t kLargeBatchBytes = 128 << 10;
 constexpr uint64_t kMaxGrowthFactor = 2;
+constexpr uint64_t kMinRetainedSegmentCount = 4;
 // Each segment holds a descriptor.
 constexpr size_t kMaxRetainedSegmentCount = 128;
 // Reading this many cached records takes about as long as a hand-off to another thread.
@@ -74,6 +75,15 @@ struct RecordReads {
   std::vector<Location> locations;
 };
 
+// The records of one shard that follow `base_lsn`, as of its record at `last_offset`.
+struct Relocation {
+  ShardId shard_id = 0;
+  Lsn base_lsn = 0;
+  LogOffset last_offset = 0;
+  RecordReads reads;
+  Result<std::vector<LogRecord>> records = std::vector<LogRecord>();
+};
+
 class SegmentedLog : public StatementLog {
  public:
   SegmentedLog(EventLoop* loop, FileSystem* file_system, Options options)
@@ -121,6 +131,7 @@ class SegmentedLog : public StatementLog {
   std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const override {
     return index_.GetEpoch(shard_id, lsn);
   }
+  uint64_t GetBytesAfter(ShardId shard_id, Lsn lsn) const override;
   std::vector<ShardId> ListShards() const override { return index_.ListShards(); }
   Result<std::vector<LogRecord>> Read(ShardId shard_id, Lsn from_lsn,
                                       uint64_t max_bytes) const override {
@@ -137,6 +148,7 @@ class SegmentedLog : public StatementLog {
   void SetTrimLsn(ShardId shard_id, Lsn lsn) override { index_.SetTrimLsn(shard_id, lsn); }
   void SetRetentionBytes(uint64_t size_bytes) override { options_.retention_bytes = size_bytes; }
   std::vector<ShardId> Trim() override;
+  void RelocateRecords(const std::vector<ShardId>& shard_ids, uint64_t max_bytes) override;
 
  private:
   Result<RecoveredLog> RecoverOrReplaceDirectory(uint64_t new_disk_id);
@@ -151,6 +163,7 @@ class SegmentedLog : public StatementLog {
   const LogSegment& FindSegment(LogOffset offset) const;
   bool ExceedsRetention() const;
   void DeleteSegments(std::vector<LogSegment> segments);
+  void FinishRelocation(const Relocation& relocation);
 
   EventLoop* const loop_;
   FileSystem* const file_system_;
@@ -165,6 +178,7 @@ class SegmentedLog : public StatementLog {
   // No spare segment is started before the log reaches this offset.
   LogOffset next_spare_offset_ = 0;
   uint64_t first_required_segment_ = 0;
+  bool is_relocating_ = false;
 
   BatchHeader durable_batch_;
   SyncSequence durable_sequence_ = 0;
@@ -321,7 +335,10 @@ void SegmentedLog::FinishWrite() {
 
 void SegmentedLog::PrepareSpareSegment() {
   next_spare_offset_ = UINT64_MAX;
-  const uint64_t size_bytes = std::min(options_.segment_bytes, 2 * segments_.back().size_bytes);
+  // The retention shrinks on a nearly full disk.
+  const uint64_t size_bytes =
+      std::min({options_.segment_bytes, 2 * segments_.back().size_bytes,
+                std::max(kMinSegmentBytes, options_.retention_bytes / kMinRetainedSegmentCount)});
   auto created = std::make_shared<std::optional<LogSegment>>();
   auto create = [created, size_bytes, file_system = file_system_, directory = options_.directory,
                  number = next_segment_number_++] {
@@ -395,8 +412,15 @@ std::vector<ShardId> SegmentedLog::Trim() {
   // A segment whose first write is running may not hold a batch after a crash.
   const LogOffset durable_end_offset =
       running_write_ ? running_write_->start_offset : open_batch_offset_;
-  const uint64_t first_required_segment =
-      FindSegment(std::min(index_.FindFirstRequiredOffset(), durable_end_offset - 1)).number;
+  const LogSegment& first_required =
+      FindSegment(std::min(index_.FindFirstRequiredOffset(), durable_end_offset - 1));
+  const uint64_t first_required_segment = first_required.number;
+  // Each shard's last LSN must outlive its records, or else a missing or old file would pass for
+  // current. These records share a batch with the release of the segments.
+  for (const ShardId shard_id : index_.ListShardsUnchangedSince(first_required.start_offset)) {
+    const LogRange range = *GetRange(shard_id);
+    AddRecord(RecordType::kTruncate, shard_id, range.last_lsn, range.last_epoch, {});
+  }
   first_required_segment_ = std::max(first_required_segment_, first_required_segment);
 
   // Recovery takes a missing segment for damage unless a durable batch has released it.
@@ -414,6 +438,58 @@ std::vector<ShardId> SegmentedLog::Trim() {
   if (!ExceedsRetention()) return {};
   if (first_required_segment_ > durable_batch_.first_required_segment) RequestSync();
   return index_.ListShardsRequiredBefore(segments_[1].start_offset);
+}
+
+uint64_t SegmentedLog::GetBytesAfter(ShardId shard_id, Lsn lsn) const {
+  const LogRange range = GetRange(shard_id).value_or(LogRange());
+  const Lsn last_unpinned_lsn = std::max<Lsn>(lsn, range.first_lsn - 1);
+  if (last_unpinned_lsn >= range.last_lsn) return 0;
+  return open_batch_offset_ + open_batch_.size() -
+         index_.GetEntry(shard_id, last_unpinned_lsn + 1).offset;
+}
+
+void SegmentedLog::RelocateRecords(const std::vector<ShardId>& shard_ids, uint64_t max_bytes) {
+  if (is_relocating_) return;
+  auto relocations = std::make_shared<std::vector<Relocation>>();
+  for (const ShardId shard_id : shard_ids) {
+    const std::optional<LogRange> range = GetRange(shard_id);
+    if (!range) continue;
+    const Lsn base_lsn = index_.GetLastUnrequiredLsn(shard_id);
+    uint64_t size_bytes = 0;
+    for (Lsn lsn = base_lsn + 1; lsn <= range->last_lsn && size_bytes <= max_bytes; ++lsn) {
+      size_bytes += sizeof(RecordHeader) + index_.GetEntry(shard_id, lsn).payload_size_bytes;
+    }
+    if (size_bytes == 0 || size_bytes > max_bytes) continue;
+    max_bytes -= size_bytes;
+    relocations->push_back({shard_id, base_lsn, *index_.FindLastOffset(shard_id),
+                            *SelectRecords(shard_id, base_lsn + 1, UINT64_MAX)});
+  }
+  if (relocations->empty()) return;
+  is_relocating_ = true;
+  auto read = [relocations] {
+    for (Relocation& relocation : *relocations) {
+      relocation.records = relocation.reads.Run(ReadMode::kCached);
+    }
+  };
+  loop_->RunInBackground(Lane::kBulk, std::move(read), lifetime_.Guard([this, relocations] {
+    is_relocating_ = false;
+    for (const Relocation& relocation : *relocations) FinishRelocation(relocation);
+  }));
+}
+
+// The reset and the records share one batch, so a crash leaves either the old ones or the new ones.
+void SegmentedLog::FinishRelocation(const Relocation& relocation) {
+  const ShardId shard_id = relocation.shard_id;
+  const Lsn base_lsn = relocation.base_lsn;
+  if (!relocation.records.ok() || index_.FindLastOffset(shard_id) != relocation.last_offset ||
+      index_.GetLastUnrequiredLsn(shard_id) != base_lsn) {
+    return;
+  }
+  KINTSUGI_PROBE("log.records_relocated");
+  Reset(shard_id, base_lsn, GetEpoch(shard_id, base_lsn).value_or(0));
+  for (const LogRecord& record : *relocation.records) {
+    Append(shard_id, record.lsn, record.epoch, record.payload);
+  }
 }
 
 // A segment that survives or reappears is harmless: recovery drops what precedes a gap.
@@ -435,7 +511,8 @@ void SegmentedLog::DeleteSegments(std::vector<LogSegment> segments) {
 Result<std::unique_ptr<StatementLog>> StatementLog::Open(EventLoop* loop, FileSystem* file_system,
                                                          Options options) {
   options.segment_bytes =
-      std::min(options.segment_bytes, std::max(kMinSegmentBytes, options.retention_bytes / 4));
+      std::min(options.segment_bytes,
+               std::max(kMinSegmentBytes, options.retention_bytes / kMinRetainedSegmentCount));
   auto log = std::make_unique<SegmentedLog>(loop, file_system, std::move(options));
   RETURN_IF_ERROR(log->Recover());
   return std::unique_ptr<StatementLog>(std::move(log));

@@ -92,11 +92,12 @@ class StatementLog {
   // Makes the next sync start at least `interval_us` after the start of the previous one.
   virtual void SuggestSyncInterval(int64_t interval_us) = 0;
 
-  // A range survives Trim, but a shard whose records were all trimmed has none after a restart, so
-  // store the applied LSN and its epoch in the shard's state.
+  // A range survives Trim and restarts. Versions before 0.5 lost it with the shard's last record.
   virtual std::optional<LogRange> GetRange(ShardId shard_id) const = 0;
   // Known for first_lsn..last_lsn, and usually for first_lsn - 1. Needs no I/O.
   virtual std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const = 0;
+  // The size of what the log has written, for all shards, since the record after `lsn`.
+  virtual uint64_t GetBytesAfter(ShardId shard_id, Lsn lsn) const = 0;
   // The shards that have a range, in increasing order.
   virtual std::vector<ShardId> ListShards() const = 0;
 
@@ -121,6 +122,10 @@ class StatementLog {
   // Deletes old segments in the background. Call it about once a second. If the log still exceeds
   // retention_bytes, returns the shards that pin its oldest segment; they need a checkpoint.
   virtual std::vector<ShardId> Trim() = 0;
+  // Writes these shards' records above their trim LSNs again in the background, at the log's end,
+  // so that they pin no old segment. It drops their older records. It skips a shard that changes
+  // meanwhile, or whose records are unreadable or do not fit in `max_bytes` with the others.
+  virtual void RelocateRecords(const std::vector<ShardId>& shard_ids, uint64_t max_bytes) = 0;
 };
 
 }  // namespace kintsugi::storage

@@ -7,6 +7,8 @@ namespace kintsugi::storage {
 namespace {
 
 constexpr int64_t kMaxUnmeasuredBytes = 2 << 20;
+// Short multi-shard reads must succeed on a full disk too.
+constexpr int64_t kMinRetentionLimitBytes = 1 << 20;
 // A volume that is far below a large min_free_disk_bytes must still be able to recover.
 constexpr int64_t kMaxRecoveryReserveBytes = 1 << 30;
 
@@ -33,6 +35,21 @@ void DiskBudget::Refresh() {
     free_bytes_ = static_cast<int64_t>(space->free_bytes);
     total_bytes_ = static_cast<int64_t>(space->total_bytes);
   }
+}
+
+uint64_t DiskBudget::GetRetentionLimitBytes() const {
+  return std::max<int64_t>(free_bytes_, kMinRetentionLimitBytes);
+}
+
+Status DiskBudget::CheckLogSpace() const {
+  if (free_bytes_ >= std::min<int64_t>(log_excess_bytes_, GetRecoveryReserveBytes(limits_) / 8)) {
+    return {};
+  }
+  return Error{.sqlstate = std::string(sqlstate::kDiskFull),
+               .message = fmt::format("disk is nearly full: the log of the shard's leader cannot "
+                                      "be trimmed, and is using up min_free_disk_bytes ({})",
+                                      limits_.min_free_disk_bytes),
+               .hint = "Drop a table, or add disk space."};
 }
 
 Status DiskBudget::CheckWrite(int64_t available_bytes, bool enlarges_shard) const {

@@ -25,7 +25,7 @@ struct DiskLimits {
 //   2 R    temporary files
 //   R      writes that enlarge a shard
 //   R / 4  large writes that do not, such as deletes
-//   R / 8  checkpoints
+//   R / 8  checkpoints, and small writes while the log cannot be trimmed
 //   0      the log
 //
 // Thread-safe. See journal/resource-limits.md.
@@ -46,8 +46,15 @@ class DiskBudget {
   // Whether reserved pages should be written, and free pages returned, without delay.
   bool IsUnderPressure() const { return GetAvailableBytes() < 3 * reserved_bytes_; }
 
+  // The most old pages and log that one snapshot or repair may retain: as much as it leaves free.
+  uint64_t GetRetentionLimitBytes() const;
+  // Notes by how much the log exceeds its retention, because shards still need its old records.
+  void SetLogExcessBytes(int64_t size_bytes) { log_excess_bytes_ = size_bytes; }
+
   // These fail with 53100.
 
+  // For a write of any size.
+  Status CheckLogSpace() const;
   // `available_bytes` is a worker's GetAvailableBytes() after the write.
   Status CheckWrite(int64_t available_bytes, bool enlarges_shard) const;
   Status CheckTemporaryWrite(int64_t size_bytes);
@@ -68,6 +75,7 @@ class DiskBudget {
   std::atomic<int64_t> reserved_bytes_ = 0;
   std::atomic<int64_t> temporary_bytes_ = 0;
   std::atomic<int64_t> unmeasured_bytes_ = 0;
+  std::atomic<int64_t> log_excess_bytes_ = 0;
 };
 
 // Space for pages that a checkpoint will have to write. It must not outlive its budget.

@@ -82,5 +82,37 @@ TEST(ShardStateTest, RefusesAnUnknownFormatVersion) {
       ShardState::Parse(record.SerializeAsString()).status().HasCode(sqlstate::kDataCorrupted));
 }
 
+TEST(ShardStateTest, DropsTheOldestRowsWhileTheFloorStands) {
+  ShardState state;
+  for (Lsn lsn = 1; lsn <= 40; ++lsn) {
+    rpc::LogEntry entry = MakeWrite(1, lsn + 1, /*sequence_floor=*/1);
+    entry.set_origin(lsn <= 20 ? 8 : 7);
+    state.Record(lsn, entry, {std::string(1'000'000, 'x'), 1, 1});
+    if (lsn % 10 == 0) state = *ShardState::Parse(*state.Serialize());
+  }
+  EXPECT_LT(state.Serialize()->size(), 17'000'000U);
+  for (Lsn lsn = 1; lsn <= 40; ++lsn) {
+    const WriteResult* result = state.FindResult(lsn <= 20 ? 8 : 7, lsn + 1);
+    ASSERT_NE(result, nullptr);
+    EXPECT_EQ(result->has_lost_rows, lsn <= 24) << lsn;
+  }
+}
+
+TEST(ShardStateTest, BoundsTheResultCountWithoutForgettingARequest) {
+  constexpr Lsn kWriteCount = 300'000;
+  ShardState state;
+  for (Lsn lsn = 1; lsn <= kWriteCount; ++lsn) {
+    state.Record(lsn, MakeWrite(1, lsn + 1, /*sequence_floor=*/1), {});
+  }
+  const std::string bytes = *state.Serialize();
+  EXPECT_LT(bytes.size(), 1'000'000U);
+  state = *ShardState::Parse(bytes);
+  for (uint64_t sequence = 2; sequence <= kWriteCount + 1; ++sequence) {
+    ASSERT_TRUE(state.FindResult(7, sequence) != nullptr || state.IsBelowFloor(7, sequence));
+  }
+  EXPECT_FALSE(state.IsBelowFloor(7, 1)) << "the write that holds the floor may still run";
+  EXPECT_FALSE(state.IsBelowFloor(7, kWriteCount + 2));
+}
+
 }  // namespace
 }  // namespace kintsugi::replication

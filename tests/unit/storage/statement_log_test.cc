@@ -237,5 +237,54 @@ TEST(StatementLogTest, CrashCheckFailsWithoutTheSync) {
   EXPECT_FALSE(has_survived);
 }
 
+TEST(StatementLogTest, LastLsnOutlivesTrimmedRecordsAndRestarts) {
+  LogMachine machine;
+  machine.AppendSynced(2, 1, 3);
+  machine.log->SetTrimLsn(2, 3);
+  for (Lsn lsn = 1; lsn <= 200; ++lsn) {
+    machine.AppendSynced(1, lsn, lsn);
+    machine.log->SetTrimLsn(1, lsn);
+    machine.log->Trim();
+  }
+  machine.Settle();
+  machine.Restart();
+  EXPECT_EQ(ReadAll(*machine.log, 2), "last 3@1:");
+}
+
+TEST(StatementLogTest, RelocatedRecordsSurviveCrashesAndPinNoOldSegment) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    LogMachine machine(seed);
+    machine.log->Append(2, 1, 1, "checkpointed");
+    machine.log->Append(2, 2, 1, "a");
+    machine.log->Append(2, 3, 4, "b");
+    machine.Settle();
+    machine.log->SetTrimLsn(2, 1);
+    machine.file_system->CrashAfterChanges(machine.scheduler.random().DrawBetween(0, 400), [] {});
+    for (Lsn lsn = 1; machine.file_system->is_connected(); ++lsn) {
+      machine.AppendSynced(1, lsn, lsn);
+      machine.log->SetTrimLsn(1, lsn);
+      machine.log->RelocateRecords(machine.log->Trim(), /*max_bytes=*/100);
+      ASSERT_LT(machine.log->GetSizeBytes(), 30'000U);
+    }
+    machine.Stop();
+    machine.disk.LosePower(machine.scheduler.random());
+    machine.Start();
+    ASSERT_OK(machine.log->GetRecoveryDamage());
+    EXPECT_TRUE(ReadAll(*machine.log, 2).ends_with(" 2@1=a 3@4=b")) << seed;
+    EXPECT_EQ(machine.log->GetEpoch(2, 1), Epoch(1));
+  }
+}
+
+TEST(StatementLogTest, RelocationSkipsAShardThatChangesMeanwhile) {
+  LogMachine machine;
+  machine.log->Append(1, 1, 1, "old");
+  machine.Settle();
+  machine.log->RelocateRecords({1}, /*max_bytes=*/100);
+  machine.log->Truncate(1, 0);
+  machine.log->Append(1, 1, 2, "new");
+  machine.Settle();
+  EXPECT_EQ(ReadAll(*machine.log, 1), "last 1@2: 1@2=new");
+}
+
 }  // namespace
 }  // namespace kintsugi::storage

@@ -1,0 +1,23 @@
+# C9: An open snapshot fills the disk with log
+
+Found by a model that tested storage independently. On 96 MiB volumes, an open `REPEATABLE READ` transaction and 3,108 small updates made
+both workers exit with `53100`, and one could not restart.
+
+Cause: a snapshot pinned the log up to `snapshot_retention_bytes`, and a repair up to 16 GiB, whatever the free space. Writes that do not
+enlarge a shard were never refused. New log segments were as large as ever on a nearly full disk.
+
+Fix:
+
+- A snapshot, a streaming read and a repair retain at most as much as is still free (`DiskBudget::GetRetentionLimitBytes`). That includes
+  old pages, which spill to disk and had the same mistake.
+- A repair is judged by the log that it pins itself. It was judged by the whole log's size.
+- A long scan releases its log pin once its view is built, instead of at its first rows.
+- A segment is at most a quarter of the current retention, which shrinks with the free space.
+- If the log still cannot be trimmed, exceeds its retention by more than the free space, and that is below an eighth of
+  `min_free_disk_bytes`, the leader refuses all writes with `53100`. Logged entries and schema changes are exempt.
+
+Left: only a leader refuses for its own disk. A follower in that state exits, and its leader goes on alone.
+
+Cost: a snapshot ends after about half of the space that was free at its start.
+
+Tests: `test_a_snapshot_ends_before_its_log_fills_the_disk` and `test_a_repair_is_abandoned_before_its_log_fills_the_disk`.

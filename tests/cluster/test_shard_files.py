@@ -1,0 +1,82 @@
+"""Shard files that are missing, old or damaged, and what repair may do to them."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+
+ROW_COUNT = 6000  # Enough for a checkpoint after two quiet seconds.
+SUM_QUERY = "SELECT sum(amount) FROM items"
+
+
+def start_pair(start_cluster, **settings):
+    return start_cluster(**{"coordinators": 1, "workers": 2, "racks": 2, "balance_leaders": False,
+                            "failure_timeout_ms": 3000, "scrub_bytes_per_second": 0, **settings})
+
+
+def create_shard(cluster, table="items", row_count=ROW_COUNT):
+    """Returns the id of the table's only shard, its leader and its follower."""
+    cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY, amount int, content text)")
+    cluster.query(f"SELECT create_distributed_table('{table}', 'id', shard_count => 1, "
+                  "colocate_with => 'none')")
+    cluster.query(f"INSERT INTO {table} SELECT n, 1, repeat(md5(n::text), 25) "
+                  f"FROM generate_series(1, {row_count}) n")
+    shard_id = cluster.query_value(f"SELECT get_shard_id_for_distribution_column('{table}', 1)")
+    return shard_id, *list_active_nodes(cluster, shard_id)
+
+
+def list_active_nodes(cluster, shard_id):
+    return [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s AND state = 'active' "
+        "ORDER BY is_leader DESC", [shard_id])]
+
+
+def get_shard_path(cluster, name, shard_id):
+    return Path(cluster.get_node(name)["data_directory"]) / "shards" / f"{shard_id}.db"
+
+
+def trim_log(cluster, name):
+    """Writes to the table `other` until the worker has deleted all its current log segments."""
+    segments = list((Path(cluster.get_node(name)["data_directory"]) / "log").iterdir())
+
+    def write_and_check():
+        cluster.query("UPDATE other SET content = %s", [os.urandom(100_000).hex()])
+        return not any(path.exists() for path in segments)
+
+    wait_until(write_and_check, timeout=30, description="a trimmed log")
+
+
+def wait_for_unavailability(cluster, shard_id, reason):
+    wait_until(lambda: reason in (cluster.query_value(
+        "SELECT unavailable_reason FROM kintsugi.shards WHERE shard_id = %s", [shard_id]) or ""),
+        timeout=20, description=f"the reason '{reason}'")
+
+
+@pytest.mark.parametrize("is_open", [False, True], ids=["restarted", "running"])
+def test_an_old_file_is_not_served(start_cluster, tmp_path, is_open):
+    cluster = start_pair(start_cluster, log_retention_bytes=1 << 20, max_open_shard_count=1)
+    shard_id, leader, follower = create_shard(cluster, row_count=10)
+    create_shard(cluster, "other", 1)
+    path = get_shard_path(cluster, leader, shard_id)
+    wait_until(lambda: trim_log(cluster, leader) or path.exists())
+    shutil.copy(path, tmp_path / "old.db")
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: trim_log(cluster, leader)
+               or path.read_bytes() != (tmp_path / "old.db").read_bytes())
+    trim_log(cluster, leader)
+    if is_open:
+        descriptors = Path(f"/proc/{cluster.get_node(leader)['pid']}/fd")
+        wait_until(lambda: cluster.query("UPDATE other SET amount = 0 RETURNING id") and not any(
+            link.resolve() == path for link in descriptors.iterdir()), description="a closed file")
+        shutil.copy(tmp_path / "old.db", path)
+        assert cluster.query_value(SUM_QUERY) == 20
+        return
+    cluster.kill(follower)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader])
+    cluster.kill(leader)
+    shutil.copy(tmp_path / "old.db", path)
+    cluster.start_node(leader)
+    wait_for_unavailability(cluster, shard_id, "cannot recover its placement")
