@@ -59,7 +59,7 @@ def check_list(table, key, items, appends, observations):
             yield "wrong_result", f"{name} has another position for {operation}"
         else:
             ranked_operations.append((2 * length, operation.start, operation.end, operation))
-    yield from check_real_time_order(ranked_operations, table != "reference_lists")
+    yield from check_real_time_order(ranked_operations, not table.endswith("reference_lists"))
 
 
 def check_transactions(transactions, lists):

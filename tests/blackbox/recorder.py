@@ -11,7 +11,7 @@ import traceback
 from . import migration_workloads, monitor, row_workloads, snapshot_workloads, workloads
 from .generated_workload import GeneratedWorkload
 from .history import HistoryWriter
-from .schema import COUNTERS_PER_SESSION
+from .schema import COUNTERS_PER_SESSION, GUARDED_TABLES
 from .workloads import LOCK_HOLDER_TIMEOUT, LONG_TIMEOUT, Session
 
 SHORT_TIMEOUT = 3
@@ -72,6 +72,9 @@ def plan_sessions(coordinator_count, rate):
     sessions += [(GeneratedWorkload(), rate * 0.1 / len(GENERATED_SESSION_TIMEOUTS), timeout)
                  for timeout in GENERATED_SESSION_TIMEOUTS]
     sessions.append((partial(workloads.run_foreign_key_race, is_deferred=True), 3, LONG_TIMEOUT))
+    for table, steps_per_second, hold_seconds in zip(GUARDED_TABLES, (30, 1), (0, 0.1)):
+        step = partial(workloads.run_guarded_append, table=table, hold_seconds=hold_seconds)
+        sessions += [(step, steps_per_second, LONG_TIMEOUT)] * coordinator_count
     sessions.append((migration_workloads.run_migration, 2, LONG_TIMEOUT))
     sessions += [(migration_workloads.run_advisory_lock, 2, LONG_TIMEOUT)] * (2 * coordinator_count)
     return sessions

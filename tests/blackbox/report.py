@@ -51,12 +51,14 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
     id_limit = math.inf if time_limit is None else get_id_at(time_limit)
     waits = list(checks.measure_repair_waits(by_kind["repair_window"],
                                              select("append", "increment")))
+    # These wait for each other's locks, so they do not measure the delay of a repair.
+    guarded_appends = [operation._replace(kind="append") for operation in select("guarded_append")]
     violations = defaultdict(list)
     for name, evidence in itertools.chain(
             state_violations,
             checks.check_state(state, static_row_count),
-            check_lists(select("append", "read"), {table: state[table] for table in LIST_TABLES},
-                        key_limit),
+            check_lists(itertools.chain(select("append", "read"), guarded_appends),
+                        {table: state[table] for table in LIST_TABLES}, key_limit),
             checks.check_audits(by_kind["audit"]),
             check_snapshots(select(*SNAPSHOT_KINDS)),
             checks.check_foreign_keys(select("insert_parent", "delete_parent", "insert_child"),

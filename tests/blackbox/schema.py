@@ -2,7 +2,9 @@
 
 import hashlib
 
-LIST_TABLES = ("lists", "plain_lists", "reference_lists")
+# The index of each is the key of its row in `guards`.
+GUARDED_TABLES = ("guarded_lists", "guarded_reference_lists")
+LIST_TABLES = ("lists", "plain_lists", "reference_lists", *GUARDED_TABLES)
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 1000
 # The table of each key that snapshot_workloads.run_ordered_writes increments.
@@ -64,6 +66,18 @@ def create_bulk_rows(client):
     client.execute("SELECT create_distributed_table('bulk_rows', 'key', colocate_with => 'none', "
                    "shard_count => 2)")
     client.execute("ALTER TABLE bulk_rows ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
+
+
+def create_guarded_lists(client):
+    """A guard is never on the shard of the list that it protects."""
+    client.execute("CREATE TABLE guards (key bigint PRIMARY KEY)")
+    for table in GUARDED_TABLES:
+        client.execute(f"CREATE TABLE {table} (key bigint PRIMARY KEY, items text NOT NULL)")
+    for table in ("guards", "guarded_lists"):
+        client.execute(f"SELECT create_distributed_table('{table}', 'key', "
+                       "colocate_with => 'none', shard_count => 1)")
+    client.execute("SELECT create_reference_table('guarded_reference_lists')")
+    client.copy_rows("COPY guards FROM STDIN", [[key] for key in range(len(GUARDED_TABLES))])
 
 
 def format_generated_table(table, has_constraint=True):
@@ -164,6 +178,7 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     client.execute("ALTER TABLE events ADD FOREIGN KEY (site_key) REFERENCES sites (key)")
     client.execute("CREATE INDEX events_write_id ON events (write_id)")
     create_bulk_rows(client)
+    create_guarded_lists(client)
     create_generated_tables(client)
     create_migration_tables(client)
     client.execute("CREATE SEQUENCE tickets")

@@ -202,6 +202,7 @@ def test_counter_checks(steps, expected):
 
 def make_state(**changes):
     return {"lists": {0: "1,"}, "plain_lists": {}, "reference_lists": {}, "parents": set(),
+            "guarded_lists": {}, "guarded_reference_lists": {},
             "children": set(), "balances": [[INITIAL_BALANCE]] * ACCOUNT_COUNT,
             "event_counts": {}, "counters": {}, "counter_shard_ids": {0: "1"}, "key_groups": {},
             "migration_versions": [0], "migration_rows": get_expected_migration_rows(0, 1),

@@ -9,7 +9,7 @@ from .checks import NO_ROW_CHANGED, UNIQUE_VIOLATION
 from .client import CONNECTION_LOST, NOT_CONNECTED, Client, QueryError
 from .history import (ACKNOWLEDGED, KEYS_PER_GENERATION, REFUSED, UNKNOWN, Operation,
                       get_first_key, summarize_list)
-from .schema import ACCOUNT_COUNT
+from .schema import ACCOUNT_COUNT, GUARDED_TABLES
 
 MAX_SESSION_COUNT = 1000
 RECONNECT_DELAY = 0.05
@@ -160,6 +160,27 @@ def run_conditional_append(session):
         observations.extend([key, *summarize_list(items.removesuffix(element))] for items, in rows)
 
     session.perform("append", ["lists", write_id, [key], observations], append)
+
+
+def run_guarded_append(session, table, hold_seconds):
+    """Reads a list and writes it back with one more id, under only the lock of a row in `guards`.
+
+    hold_seconds makes sessions wait for that lock even at a low rate. Data: as for run_append.
+    """
+    write_id, observations = session.generate_id(), []
+    key = get_first_key(time.monotonic())
+
+    def append(client):
+        client.execute("SELECT FROM guards WHERE key = $1 FOR UPDATE", GUARDED_TABLES.index(table))
+        rows = client.execute(f"SELECT items FROM {table} WHERE key = $1", key)
+        items = rows[0][0] if rows else ""
+        observations.append([key, *summarize_list(items)])
+        time.sleep(hold_seconds)
+        client.execute(f"INSERT INTO {table} VALUES ($1, $2) ON CONFLICT (key) DO UPDATE "
+                       "SET items = excluded.items", key, f"{items}{write_id},")
+
+    session.perform("guarded_append", [table, write_id, [key], observations], append,
+                    is_transaction=True)
 
 
 def run_multi_key_append(session):

@@ -240,7 +240,8 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinato
                  "read_balances", "repeatable_read", "self_join", "read_steps", "write_step",
                  "truncate", "read_default", "insert_events", "count_events", "read_counter",
                  "next_value", "scan", "read_column", "read_bulk_load", "read_session_state",
-                 "generated", "migration", "read_migrations", "deferred_insert", "advisory_lock"):
+                 "generated", "migration", "read_migrations", "deferred_insert", "advisory_lock",
+                 "guarded_append"):
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
     return report
