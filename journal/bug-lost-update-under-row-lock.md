@@ -33,3 +33,7 @@ reads fail with `40001` after `request_timeout_ms`.
 **Tests.** `tests/cluster/test_prepared_transactions.py` pauses the coordinator after the decision.
 `test_the_next_lock_holder_reads_the_previous_holder_s_write` and
 `test_a_read_fails_while_the_outcome_of_a_prepared_write_is_unavailable` read the old balance with 0.4.0.
+
+Neither checker had a write that depended on an earlier statement's read. Both now read a list and write it back under the
+lock of another shard's row. With 0.4.0, 20 s of the black-box load lost 57 of 1,558 appends to a distributed list and 5 of 50
+to a reference list. The simulator's scenario `contend_for_row_lock` catches the removal of `reads_wait_for_decided`.

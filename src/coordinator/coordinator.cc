@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backup/metadata_archiver.h"
+#include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/expiry/expiry_service.h"
 #include "coordinator/session/sql_server.h"
@@ -71,6 +72,7 @@ class Coordinator::Implementation {
                                                            resources_.file_system, backup_progress_,
                                                            config_.session_lease_ms);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
+    group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
     RETURN_IF_ERROR(metadata_.Start());
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
                                               metadata_.GetChannelServer());
@@ -96,9 +98,10 @@ class Coordinator::Implementation {
   NodeResources resources_;
   metadata::Service metadata_;
   std::vector<std::unique_ptr<LoopContext>> contexts_;
-  // These two run on the last SQL loop, which gets sessions last.
+  // These three run on the last SQL loop, which gets sessions last.
   std::unique_ptr<backup::MetadataArchiver> archiver_;
   std::unique_ptr<ExpiryService> expiry_;
+  std::unique_ptr<DroppedGroupCollector> group_collector_;
   std::unique_ptr<SqlServer> sql_server_;
   Callback on_shutdown_;
   Lifetime lifetime_;

@@ -14,8 +14,14 @@ void AddToHash(uint64_t value, uint64_t& hash) {
 ClusterContent ExportContent(const Snapshot& snapshot) {
   ClusterContent content;
   *content.mutable_catalog() = snapshot.catalog->data();
+  // A restore needs nothing from the shards of dropped groups.
+  content.mutable_catalog()->clear_groups();
+  for (const catalog::ColocationGroup& group : snapshot.catalog->data().groups()) {
+    if (!group.is_dropped()) *content.mutable_catalog()->add_groups() = group;
+  }
   *content.mutable_references() = snapshot.references->Export();
   snapshot.groups.Visit([&](const Group& group) {
+    if (snapshot.catalog->FindGroup(group.id)->is_dropped()) return;
     ClusterContent::Group& output = *content.add_groups();
     output.set_id(group.id);
     output.set_first_shard_id(group.first_shard_id);

@@ -319,6 +319,8 @@ Step Leader::Run(const RequestPointer& request) {
       return participant_.RunResolve(*request);
     case rpc::GET_DECISION:
       return IsFrozen() ? Step::kBlocked : snapshot_resolver_.RunGetDecision(*request);
+    case rpc::GET_UNRESOLVED:
+      return IsFrozen() ? Step::kBlocked : participant_.RunGetUnresolved(*request);
     case rpc::FORGET:
       return participant_.RunForget(*request);
     case rpc::ROLLBACK_TO:

@@ -20,13 +20,15 @@ class RequestQueues {
   RequestQueues(Host& host, ShardStore& store, ConnectionScheduler& scheduler)
       : host_(host), store_(store), scheduler_(scheduler) {}
 
-  // Reads outside transactions, and GET_DECISION.
+  // Reads outside transactions, GET_DECISION and GET_UNRESOLVED.
   Queue& reads() { return reads_; }
   // All other requests.
   Queue& writes() { return writes_; }
   Queue& GetQueue(const PendingRequest& request) {
-    return request.IsPlainRead() || request.request.operation() == rpc::GET_DECISION ? reads_
-                                                                                     : writes_;
+    const rpc::Operation operation = request.request.operation();
+    const bool is_read =
+        request.IsPlainRead() || operation == rpc::GET_DECISION || operation == rpc::GET_UNRESOLVED;
+    return is_read ? reads_ : writes_;
   }
   size_t GetRequestCount() const;
   // These cover the queued and the blocked requests.

@@ -299,6 +299,17 @@ Step TransactionParticipant::RunResolve(const PendingRequest& request) {
   return responder_.Answer(request, std::move(response));
 }
 
+Step TransactionParticipant::RunGetUnresolved(const PendingRequest& request) {
+  // The entry that is being written may be a decision.
+  if (writer_.IsWritingRows()) return Step::kBlocked;
+  rpc::Response response = MakeResponse(request.request.sequence());
+  response.set_may_decide(!store_.state().decisions().empty() || HasOpenTransactions());
+  for (const auto& [key, transaction] : transactions_.transactions()) {
+    if (transaction->is_prepared) response.add_deciding_shard_ids(transaction->deciding_shard_id);
+  }
+  return responder_.Answer(request, std::move(response));
+}
+
 Step TransactionParticipant::RunForget(const PendingRequest& request) {
   const rpc::TransactionId& id = request.request.transaction();
   if (!store_.state().decisions().contains(MakeTransactionKey(id)))

@@ -39,6 +39,7 @@ class TransactionParticipant {
   Step RunCommitPrepared(const RequestPointer& request);
   Step RunAbort(const PendingRequest& request);
   Step RunResolve(const PendingRequest& request);
+  Step RunGetUnresolved(const PendingRequest& request);
   Step RunForget(const PendingRequest& request);
   Step RunRollbackTo(const PendingRequest& request);
 

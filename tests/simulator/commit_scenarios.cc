@@ -1,5 +1,6 @@
 // Scripted episodes that interrupt two-phase commits under load: see scenarios.cc.
 #include "simulator/costly_workload.h"
+#include "simulator/row_lock_workload.h"
 #include "simulator/simulation_driver.h"
 
 namespace kintsugi::simulator {
@@ -8,6 +9,11 @@ namespace {
 constexpr int kRoundCount = 4;
 // For a COMMIT to arrive before its sender loses power.
 constexpr int64_t kDeliveryDelayUs = 20 * kMicrosecondsPerMillisecond;
+
+Task<> RunQuery(Session* session, std::string sql) {
+  auto query = session->Query(std::move(sql));
+  co_await query;
+}
 
 }  // namespace
 
@@ -55,6 +61,59 @@ void Simulation::LoseUncommittedDecision(const Cast& /*cast*/) {
 void Simulation::ReadAfterLongWrites(const Cast& /*cast*/) {
   if (auto* const module = workload_.FindModule<CostlyWorkload>())
     module->ReadOwnLongWrites(operator_session_);
+}
+
+// The next holder of a row lock is fast, and the previous holder's coordinator is slow.
+void Simulation::ContendForRowLock(const Cast& /*cast*/) {
+  auto* const module = workload_.FindModule<RowLockWorkload>();
+  if (module == nullptr) return;
+  module->StartBurst();
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string& host = random_.DrawElement(cluster_.coordinators())->name();
+    cluster_.network().SetExtraDelay(host, random_.DrawLogarithmic(1000, 40'000));
+    RunFor(kSecondUs / 2);
+    cluster_.network().SetExtraDelay(host, 0);
+  }
+  module->StopBurst();
+  RunUntil([module] { return !module->is_burst_running(); }, 20 * kSecondUs);
+}
+
+// A coordinator stops after a decision, and the deciding shard's table is dropped before any
+// worker can deliver or ask for that decision.
+void Simulation::DropDecidingShard(const Cast& cast) {
+  const std::string suffix = std::to_string(scheduler_.now_us());
+  Session writer(&cluster_, &verdict_, "script");
+  writer.PinCoordinator(&cast.secondary);
+  // The shard with the shorter statement decides.
+  for (const std::string& sql :
+       {fmt::format("CREATE TABLE staged_{0} (key int); CREATE TABLE kept_{0} (note text); "
+                    "SELECT create_distributed_table('staged_{0}', 'key', shard_count => 1, "
+                    "colocate_with => 'none')",
+                    suffix),
+        fmt::format("BEGIN; INSERT INTO staged_{0} VALUES (1); INSERT INTO kept_{0} VALUES ('{1}')",
+                    suffix, std::string(500, 'x'))}) {
+    if (!writer.QueryBlocking(sql).ok()) return;
+  }
+  TaskScope scope;
+  scope.Spawn(RunQuery(&writer, "COMMIT"));
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.secondary, kSecondUs)) return;
+  IsolateMachine(cast.secondary, {});
+  Session dropper(&cluster_, &verdict_, "script");
+  dropper.PinCoordinator(&cast.primary);
+  dropper.set_timeout_us(10 * kSecondUs);
+  // Another client's commit may have hit the probe.
+  if (dropper.QueryBlocking("SELECT FROM staged_" + suffix).rows.empty()) return;
+  for (Machine* worker : cluster_.workers()) Impose("pause", *worker);
+  if (!dropper.QueryBlocking("DROP TABLE staged_" + suffix).ok()) return;
+  Impose("power_loss", cast.secondary);
+  RunFor(kSecondUs);
+  Heal();
+  RequireHealth();
+  const QueryResult result =
+      operator_session_.QueryBlocking(fmt::format("SELECT FROM kept_{} FOR UPDATE", suffix));
+  if (result.ok() && result.rows.empty()) {
+    verdict_.ReportViolation("lost write: a decided transaction was aborted after DROP TABLE");
+  }
 }
 
 }  // namespace kintsugi::simulator

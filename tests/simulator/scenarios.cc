@@ -66,6 +66,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"write_with_stale_metadata", &Simulation::WriteWithStaleMetadata},
       {"remove_key_after_clock_jump", &Simulation::RemoveKeyAfterClockJump},
       {"lose_uncommitted_decision", &Simulation::LoseUncommittedDecision},
+      {"contend_for_row_lock", &Simulation::ContendForRowLock},
+      {"drop_deciding_shard", &Simulation::DropDecidingShard},
       {"damage_shard_files", &Simulation::DamageShardFiles}};
   return scenarios;
 }

@@ -105,6 +105,8 @@ class Simulation {
   void ReadAfterLongWrites(const Cast& cast);
   void LoseUncommittedDecision(const Cast& cast);
   void StallCommitsDuringBackup(const Cast& cast);
+  void ContendForRowLock(const Cast& cast);
+  void DropDecidingShard(const Cast& cast);
 
   // In restore_scenarios.cc.
   void WriteWithStaleMetadata(const Cast& cast);

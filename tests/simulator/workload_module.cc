@@ -7,6 +7,7 @@
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
 #include "simulator/migration_workload.h"
+#include "simulator/row_lock_workload.h"
 #include "simulator/snapshot_workload.h"
 
 namespace kintsugi::simulator {
@@ -39,6 +40,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        25,
        {"stall_commits_during_backup", "write_with_stale_metadata", "remove_key_after_clock_jump"}},
       {CreateModule<CostlyWorkload>, 30, {}},
+      {CreateModule<RowLockWorkload>, 30, {"contend_for_row_lock"}},
   };
   return definitions;
 }

@@ -3,6 +3,7 @@
 
 #include "common/log.h"
 #include "coordinator/admin/support.h"
+#include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/shard_requests.h"
 #include "metadata/placement.h"
 #include "types/hash.h"
@@ -151,8 +152,9 @@ Task<Result<RowBatch>> RepairPlacement(AdminCall call) {
 
 Task<Result<RowBatch>> VerifyPlacements(AdminCall call) {
   std::vector<ShardId> shard_ids;
-  call.context.snapshot()->shards.Visit([&](const Shard& shard) {
-    if (shard.epoch != 0) shard_ids.push_back(shard.id);
+  const metadata::SnapshotPtr snapshot = call.context.snapshot();
+  snapshot->shards.Visit([&](const Shard& shard) {
+    if (shard.epoch != 0 && !IsShardDropped(*snapshot, shard)) shard_ids.push_back(shard.id);
   });
   std::vector<std::pair<ShardId, bool>> verdicts;
   ResponseHandler on_response = [&verdicts](ShardId id, rpc::Response& response) {

@@ -144,7 +144,8 @@ class ShardCall final : private Cancellation::Observer {
   }
   bool IsReadOnly() const {
     return request_.operation() == rpc::READ || request_.operation() == rpc::VERIFY ||
-           request_.operation() == rpc::OPEN_SNAPSHOT;
+           request_.operation() == rpc::OPEN_SNAPSHOT ||
+           request_.operation() == rpc::GET_UNRESOLVED;
   }
   bool HasStatement() const {
     return request_.operation() == rpc::READ || request_.operation() == rpc::WRITE;

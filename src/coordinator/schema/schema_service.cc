@@ -88,6 +88,23 @@ TableId FindAbandonedTable(const metadata::Snapshot& snapshot) {
   return 0;
 }
 
+// Marks the groups of `old_catalog` that `data` does not use as dropped.
+void MarkDroppedGroups(const catalog::Catalog& old_catalog, catalog::CatalogData* data) {
+  sql::ddl::RemoveUnusedGroups(data);
+  std::set<ColocationId> used_ids;
+  for (catalog::ColocationGroup& group : *data->mutable_groups()) {
+    // A commit that repeats its validation stages the same group again.
+    group.clear_is_dropped();
+    used_ids.insert(group.id());
+  }
+  for (const catalog::ColocationGroup& group : old_catalog.data().groups()) {
+    if (!used_ids.contains(group.id())) (*data->add_groups() = group).set_is_dropped(true);
+  }
+  auto& groups = *data->mutable_groups();
+  std::sort(groups.pointer_begin(), groups.pointer_end(),
+            [](const auto* left, const auto* right) { return left->id() < right->id(); });
+}
+
 }  // namespace
 
 SchemaService::SchemaService(EventLoop& loop, metadata::Client& metadata, ShardRunner& shard_runner,
@@ -292,7 +309,7 @@ Task<> SchemaService::RunRecovery() {
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
                                         catalog::CatalogData new_data,
                                         const sql::ddl::MigrationOptions& options) {
-  sql::ddl::RemoveUnusedGroups(&new_data);
+  MarkDroppedGroups(old_catalog, &new_data);
   const catalog::Catalog new_catalog(std::move(new_data));
   const catalog::CatalogPtr old_overlay = sql::ddl::OverlayStagedTables(old_catalog);
   const catalog::CatalogPtr new_overlay = sql::ddl::OverlayStagedTables(new_catalog);
@@ -310,6 +327,11 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
   for (auto& [group_id, steps] : migrations) {
     metadata::GroupChange* group_change = change.add_group_changes();
     group_change->set_colocation_id(group_id);
+    // A group that loses its last table is never used again, so freeing its pages would be wasted.
+    const catalog::ColocationGroup* group = new_catalog.FindGroup(group_id);
+    if (group != nullptr && group->is_dropped() && !old_catalog.GetGroupTables(group_id).empty()) {
+      continue;
+    }
     group_change->mutable_steps()->Swap(&steps);
     if (!added_columns) continue;
     group_change->mutable_deferrable()->mutable_added_column_names()->Add(added_columns->begin(),

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "coordinator/execution/dropped_groups.h"
 #include "coordinator/system/relation.h"
 #include "metadata/snapshot.h"
 #include "types/context.h"
@@ -28,8 +29,14 @@ void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
   });
 }
 
+// A shard of dropped tables concerns an operator only while it is unavailable.
+bool IsListed(const Snapshot& snapshot, const metadata::Shard& shard) {
+  return !IsShardDropped(snapshot, shard) || !snapshot.DescribeUnavailability(shard).empty();
+}
+
 void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    if (!IsListed(snapshot, shard)) return;
     const std::string reason = snapshot.DescribeUnavailability(shard);
     rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
               snapshot.GetShardSize(shard.id), shard.is_distrusted, reason.empty(),
@@ -39,6 +46,7 @@ void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
 
 void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    if (!IsListed(snapshot, shard)) return;
     for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
       if (placement.node_id == 0) continue;
       const std::string reason = snapshot.DescribeUnavailability(shard, placement);

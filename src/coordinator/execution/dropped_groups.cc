@@ -1,0 +1,161 @@
+#include "coordinator/execution/dropped_groups.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "backup/progress.h"
+#include "common/log.h"
+#include "common/probe.h"
+#include "coordinator/execution/shard_requests.h"
+#include "io/future.h"
+#include "sql/ddl/editor.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// The delay doubles after each attempt to erase a group.
+constexpr int64_t kMinRetryDelayUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxRetryDelayUs = 5 * kMicrosecondsPerSecond;
+// A backup that cannot be written must not keep a dropped table's disk space forever.
+constexpr int64_t kArchiveTimeoutUs = 300 * kMicrosecondsPerSecond;
+constexpr int64_t kArchivePollIntervalUs = 250 * kMicrosecondsPerMillisecond;
+
+bool IsGroupDropped(const metadata::Snapshot& snapshot, ColocationId group_id) {
+  const catalog::ColocationGroup* group = snapshot.catalog->FindGroup(group_id);
+  return group != nullptr && group->is_dropped();
+}
+
+bool AreShardsAvailable(const metadata::Snapshot& snapshot, const std::vector<ShardId>& shard_ids) {
+  return std::ranges::all_of(shard_ids, [&](ShardId id) {
+    return snapshot.DescribeUnavailability(*snapshot.FindShard(id)).empty();
+  });
+}
+
+// Returns whether `predicate` holds for the GET_UNRESOLVED response of any of `shard_ids`.
+Task<Result<bool>> FindUnresolved(LoopContext& context, std::vector<ShardId> shard_ids,
+                                  Function<bool(const rpc::Response&)> predicate) {
+  bool is_found = false;
+  ResponseHandler on_response = [&](ShardId /*shard_id*/, rpc::Response& response) {
+    is_found |= predicate(response);
+    return Status();
+  };
+  rpc::Request request;
+  request.set_operation(rpc::GET_UNRESOLVED);
+  CO_RETURN_IF_ERROR(co_await CallShards(context, std::move(shard_ids), std::move(request),
+                                         std::move(on_response)));
+  co_return is_found;
+}
+
+}  // namespace
+
+bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
+  return IsGroupDropped(snapshot, shard.colocation_id);
+}
+
+DroppedGroupCollector::DroppedGroupCollector(LoopContext& context) : context_(context) {
+  tasks_.Spawn(WatchCatalog());
+}
+
+Task<> DroppedGroupCollector::WatchCatalog() {
+  while (true) {
+    co_await context_.metadata().WaitForChange(kMaxRetryDelayUs);
+    const metadata::SnapshotPtr snapshot = context_.snapshot();
+    if (!context_.is_serving()) continue;
+    const bool is_primary = snapshot->primary_node_id == context_.metadata().node_id();
+    std::erase_if(group_tasks_, [&](const auto& entry) {
+      return !is_primary || !IsGroupDropped(*snapshot, entry.first);
+    });
+    for (const catalog::ColocationGroup& group : snapshot->catalog->data().groups()) {
+      if (!is_primary || !group.is_dropped()) continue;
+      const auto [entry, is_new] = group_tasks_.try_emplace(group.id());
+      if (is_new) entry->second.Spawn(CollectGroup(group.id()));
+    }
+  }
+}
+
+Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
+  co_await WaitUntilArchived();
+  for (int64_t delay_us = kMinRetryDelayUs;; delay_us = std::min(2 * delay_us, kMaxRetryDelayUs)) {
+    co_await Sleep(context_.loop(), delay_us);
+    if (!IsGroupDropped(*context_.snapshot(), group_id)) continue;
+    const metadata::Group group = *context_.snapshot()->FindGroup(group_id);
+    const Result<bool> is_needed = co_await MayDecideCommits(group);
+    Status status = is_needed.status();
+    if (status.ok() && !*is_needed) status = co_await EraseGroup(group);
+    if (!status.ok() && delay_us == kMaxRetryDelayUs) {
+      LOG_WARNING("dropped shards not erased", "colocation_id", group_id, "reason",
+                  status.ToString());
+    }
+  }
+}
+
+Task<> DroppedGroupCollector::WaitUntilArchived() {
+  const metadata::LogIndex index = context_.snapshot()->index;
+  const int64_t deadline_us = context_.loop().GetMonotonicTimeUs() + kArchiveTimeoutUs;
+  while (!context_.snapshot()->backup_settings.directory().empty() &&
+         backup::CombineReports(*context_.snapshot()).closed_index < index) {
+    if (context_.loop().GetMonotonicTimeUs() >= deadline_us) {
+      LOG_WARNING("the backup may lack the last writes of dropped tables", "waited_s",
+                  kArchiveTimeoutUs / kMicrosecondsPerSecond);
+      break;
+    }
+    co_await Sleep(context_.loop(), kArchivePollIntervalUs);
+  }
+}
+
+// A coordinator commits only if it held its table locks after the transaction's last write. So
+// every transaction that a shard of the group can still decide is open there already.
+Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group) {
+  if (!KINTSUGI_SAFETY_RULE("dropped_shards_keep_decisions")) co_return false;
+  std::vector<ShardId> shard_ids = group.ListShardIds();
+  if (!AreShardsAvailable(*context_.snapshot(), shard_ids)) {
+    co_return co_await HasPreparedParticipants(std::move(group));
+  }
+  Function<bool(const rpc::Response&)> may_decide = [](const rpc::Response& response) {
+    return response.may_decide();
+  };
+  co_return co_await FindUnresolved(context_, std::move(shard_ids), std::move(may_decide));
+}
+
+Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Group group) {
+  KINTSUGI_PROBE("schema.dropped_shard_unavailable");
+  const metadata::SnapshotPtr snapshot = context_.snapshot();
+  std::vector<ShardId> shard_ids;
+  snapshot->shards.Visit([&](const metadata::Shard& shard) {
+    if (shard.epoch != 0 && !IsShardDropped(*snapshot, shard)) shard_ids.push_back(shard.id);
+  });
+  if (!AreShardsAvailable(*snapshot, shard_ids)) {
+    co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                        "an unavailable shard of the group may hold a commit decision for another "
+                        "unavailable shard");
+  }
+  Function<bool(const rpc::Response&)> depends_on_group = [&group](const rpc::Response& response) {
+    return std::ranges::any_of(response.deciding_shard_ids(), [&group](ShardId id) {
+      return id >= group.first_shard_id && id < group.first_shard_id + group.shard_count;
+    });
+  };
+  co_return co_await FindUnresolved(context_, std::move(shard_ids), std::move(depends_on_group));
+}
+
+Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group) {
+  while (true) {
+    const metadata::SnapshotPtr snapshot = context_.snapshot();
+    if (!IsGroupDropped(*snapshot, group.id) ||
+        snapshot->FindGroup(group.id)->schema_version != group.schema_version) {
+      co_return Status();
+    }
+    metadata::Command command;
+    metadata::SchemaChange& change = *command.mutable_schema_change();
+    change.set_expected_catalog_version(snapshot->catalog->version());
+    *change.mutable_catalog() = snapshot->catalog->data();
+    sql::ddl::RemoveIf(change.mutable_catalog()->mutable_groups(),
+                       [&](const auto& entry) { return entry.id() == group.id; });
+    KINTSUGI_PROBE("schema.dropped_group_erased");
+    const Result<metadata::CommandResult> result =
+        co_await context_.metadata().Propose(std::move(command));
+    if (!result.status().HasCode(metadata::kCatalogVersionConflict)) co_return result.status();
+  }
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "coordinator/execution/loop_context.h"
+#include "io/task.h"
+
+namespace kintsugi::coordinator {
+
+// Whether the shard has no table left, and only waits for the DroppedGroupCollector.
+bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& shard);
+
+// Erases the co-location groups that are marked as dropped, on the primary. A request to an erased
+// shard counts as answered without a commit decision, so a group stays until no other shard can
+// need one of its decisions. It also stays, for a limited time, until the backup has its last
+// writes.
+class DroppedGroupCollector {
+ public:
+  explicit DroppedGroupCollector(LoopContext& context);
+
+ private:
+  Task<> WatchCatalog();
+  Task<> CollectGroup(ColocationId group_id);
+  Task<> WaitUntilArchived();
+  // Whether a transaction on another shard may depend on a decision of `group`, now or later.
+  Task<Result<bool>> MayDecideCommits(metadata::Group group);
+  // The same for a group with unavailable shards, found by asking all other shards.
+  Task<Result<bool>> HasPreparedParticipants(metadata::Group group);
+  // Does nothing if `group` has been used again since it had this schema version.
+  Task<Status> EraseGroup(metadata::Group group);
+
+  LoopContext& context_;
+  std::map<ColocationId, TaskScope> group_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::coordinator
