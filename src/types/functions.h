@@ -137,6 +137,10 @@ inline constexpr size_t kMaxPackedColumns = 64;
 std::string RenderPackRows(std::span<const std::string> columns);
 std::string RenderUnpackRows(const std::string& packed);
 
+// operands[0] `comparison` ANY or ALL of the array operands[1], as one call without a subquery.
+std::string RenderElementComparison(const ResolvedCall& comparison, bool is_any,
+                                    std::span<const std::string> operands);
+
 struct SortKey {
   std::string sql;
   Oid type;
@@ -149,6 +153,7 @@ struct AggregateClauses {
   std::vector<SortKey> order_by;      // The ORDER BY inside the call. Not with `window`.
   std::string filter;                 // The FILTER condition, or empty.
   std::optional<std::string> window;  // The text between the parentheses of OVER.
+  bool is_cumulative = false;         // The frame starts at UNBOUNDED PRECEDING.
 };
 
 // An aggregate or window function with all its clauses. DISTINCT and ORDER BY work for every

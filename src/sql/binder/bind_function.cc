@@ -258,18 +258,22 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
   for (const Node& item : node.agg_order()) {
     ASSIGN_OR_RETURN(ExpressionPtr value,
                      BindExpression(item.sort_by().node(), GetAggregateArgumentClause(clause)));
-    if (node.agg_distinct()) {
+    // The key of WITHIN GROUP is the last argument, also if it has a subquery.
+    if (node.agg_within_group() && IsVolatile(*value)) value = arguments.back();
+    // A volatile key that repeats an argument is the same evaluation.
+    if (node.agg_distinct() || IsVolatile(*value)) {
       const auto argument =
           std::find_if(arguments.begin(), arguments.end(), [&](const ExpressionPtr& candidate) {
             return context_->AreEqual(*candidate, *value) ||
                    context_->AreEqual(StripImplicitCasts(*candidate), *value);
           });
-      if (argument == arguments.end()) {
+      if (argument != arguments.end()) {
+        value = *argument;
+      } else if (node.agg_distinct()) {
         return MakeError(
             sqlstate::kInvalidColumnReference,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
       }
-      value = *argument;
     }
     ASSIGN_OR_RETURN(const OrderKey key, BindOrderKey(item.sort_by(), std::move(value)));
     call.arguments.push_back(key.expression);
@@ -288,6 +292,10 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
   if (!clause.Allows(Clause::kAggregates)) {
     return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in {}",
                      clause.name);
+  }
+  // Equal volatile calls are separate, unless one is a key that refers to a target.
+  if (IsVolatile(*aggregate) && clause.name != "ORDER BY" && clause.name != "DISTINCT ON") {
+    return context_->MakeReference(context_->AddDefinition(aggregate, &clause.scope->aggregates));
   }
   return DeferCall(std::move(aggregate), &clause.scope->aggregates);
 }

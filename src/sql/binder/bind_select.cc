@@ -3,6 +3,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/select_clauses.h"
 #include "sql/binder/view_recorder.h"
+#include "sql/binder/window_operators.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -168,8 +169,8 @@ Result<ExpressionPtr> Binder::BindRowCount(const Node& node, std::string_view na
   if (!variables.empty()) {
     return MakeUnsupportedError(fmt::format("{} that refers to an outer query", name));
   }
-  if (!IsVolatile(*count) && !ContainsSubquery(*count)) return count;
-  return MakeExpression(Expression::Kind::kOnce, oid::kInt8, {count});
+  const bool is_repeatable = !IsVolatile(*count) && !ContainsSubquery(*count);
+  return is_repeatable ? count : MakeSingleEvaluation(count, context_);
 }
 
 Status Binder::BindDistinctClause(const pg_query::SelectStmt& node, Scope* scope,
@@ -361,8 +362,12 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
     RETURN_IF_ERROR(ApplyGrouping(&scope, &clauses, &relation));
   }
   if (!scope.windows.empty()) {
-    relation =
-        MakeRelation({.kind = Kind::kWindow, .children = {relation}, .definitions = scope.windows});
+    std::vector<ExpressionPtr*> values;
+    for (NamedValue& target : clauses.targets) values.push_back(&target.value);
+    for (OrderKey& key : clauses.order_keys) values.push_back(&key.expression);
+    for (ExpressionPtr& key : clauses.distinct_on_keys) values.push_back(&key);
+    ASSIGN_OR_RETURN(relation, BuildWindowOperators(relation, scope.windows, values, context_));
+    RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   }
   relation = ApplyOrdering(relation, scope, &clauses);
   if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));

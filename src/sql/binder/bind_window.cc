@@ -1,4 +1,3 @@
-#include <limits>
 #include <sstream>
 
 #include "sql/binder/binder.h"
@@ -57,41 +56,6 @@ Result<int64_t> GetFixedLength(const types::Value& interval, types::Oid key_type
   return length;
 }
 
-// Infinite timestamps are stored as the extreme integers. As floating-point infinities, they do not
-// change when SQLite adds a RANGE offset.
-ExpressionPtr ConvertInfinities(const ExpressionPtr& key) {
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
-  const types::Oid type = key->type.oid;
-  return MakeExpression(
-      Kind::kSimpleCase, type,
-      {key, MakeInteger(type, INT64_MAX), MakeConstant(type, types::Value::Real(kInfinity)),
-       MakeInteger(type, INT64_MIN), MakeConstant(type, types::Value::Real(-kInfinity)), key});
-}
-
-// SQLite rounds a RANGE bound just below the smallest bigint up to that value. This matters if the
-// frame excludes the current row because it lies wholly at lower values.
-ExpressionPtr RefuseSmallestInteger(const ExpressionPtr& key) {
-  return MakeExpression(Kind::kSimpleCase, oid::kInt8,
-                        {key, MakeInteger(oid::kInt8, INT64_MIN),
-                         MakeRaise(oid::kInt8, sqlstate::kFeatureNotSupported,
-                                   "a RANGE frame below the smallest bigint is not supported"),
-                         key});
-}
-
-// Requires a RANGE frame with an offset.
-void AdaptRangeKey(Expression* call) {
-  ExpressionPtr& key = call->arguments.back();
-  const int lower_frame_option = call->clauses.sort_orders[0].is_descending
-                                     ? frame_option::kStartOffsetFollowing
-                                     : frame_option::kEndOffsetPreceding;
-  if (!IsIntegerType(key->type.oid)) {
-    key = ConvertInfinities(key);
-  } else if (key->type.oid == oid::kInt8 &&
-             (call->clauses.frame_options & lower_frame_option) != 0) {
-    key = RefuseSmallestInteger(key);
-  }
-}
-
 }  // namespace
 
 Result<ExpressionPtr> Binder::BindWindowCall(const pg_query::FuncCall& node, Expression call,
@@ -141,10 +105,6 @@ Status Binder::BindWindow(const pg_query::WindowDef& node, const Clause& clause,
     ASSIGN_OR_RETURN(call->clauses.end_offset,
                      BindFrameOffset(node.end_offset(), call, "ending", clause));
   }
-  if ((node.frame_options() & frame_option::kRange) != 0 &&
-      (node.has_start_offset() || node.has_end_offset())) {
-    AdaptRangeKey(call);
-  }
   return {};
 }
 
@@ -158,11 +118,8 @@ Result<int64_t> Binder::BindFrameOffset(const Node& node, Expression* call,
           sqlstate::kWindowingError,
           "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
     }
-    ExpressionPtr& key = call->arguments.back();
-    if (key->type.oid == oid::kDate) {
-      ASSIGN_OR_RETURN(key, Coerce(key, oid::kTimestamp));
-    }
-    key_type = key->type.oid;
+    key_type = call->arguments.back()->type.oid;
+    if (key_type == oid::kDate) key_type = oid::kTimestamp;
   }
   const bool is_interval = key_type == oid::kTimestamp || key_type == oid::kTimestamptz;
   if (!is_interval && !IsIntegerType(key_type)) {

@@ -5,6 +5,42 @@
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
+namespace {
+
+// Computes the volatile arguments of `calls` above `rows`. SQLite would evaluate an argument again
+// as a sort key, and only once for equal calls.
+RelationPtr ExtractVolatileArguments(RelationPtr rows, std::vector<Definition>* calls,
+                                     StatementContext* context) {
+  std::vector<Definition> filters;
+  std::vector<Definition> values;
+  for (Definition& call : *calls) {
+    if (!IsVolatile(*call.expression)) continue;
+    const CallClauses& clauses = call.expression->clauses;
+    ExpressionList arguments = call.expression->arguments;
+    ExpressionPtr filter;
+    if (clauses.has_filter) {
+      ExpressionPtr& condition = arguments[clauses.argument_count];
+      filter = condition = context->MakeReference(context->AddDefinition(condition, &filters));
+    }
+    std::map<ExpressionPtr, ExpressionPtr> references;
+    for (ExpressionPtr& argument : arguments) {
+      if (!IsVolatile(*argument)) continue;
+      ExpressionPtr& reference = references[argument];
+      if (reference == nullptr) {
+        const ExpressionPtr value =
+            filter == nullptr ? argument
+                              : MakeExpression(Expression::Kind::kCase, argument->type,
+                                               {filter, argument, MakeNull(argument->type)});
+        reference = context->MakeReference(context->AddDefinition(value, &values));
+      }
+      argument = reference;
+    }
+    call.expression = ReplaceArguments(call.expression, std::move(arguments));
+  }
+  return MakeCompute(MakeCompute(std::move(rows), std::move(filters)), std::move(values));
+}
+
+}  // namespace
 
 Grouping::Grouping(const Scope& scope, const ExpressionList& keys, StatementContext* context)
     : scope_(scope), context_(context) {
@@ -95,11 +131,13 @@ RelationPtr Grouping::MakeAggregation(RelationPtr child) const {
     volatile_keys.push_back(key);
     key.expression = context_->MakeReference(key.variable);
   }
+  std::vector<Definition> calls = scope_.aggregates;
+  child = ExtractVolatileArguments(std::move(child), &calls, context_);
   return MakeRelation({.kind = Relation::Kind::kAggregate,
                        .children = {MakeCompute(std::move(child), std::move(volatile_keys))},
                        .keys = std::move(keys),
                        .dependent_key_count = determining_tables_.size(),
-                       .definitions = scope_.aggregates});
+                       .definitions = std::move(calls)});
 }
 
 }  // namespace kintsugi::sql

@@ -4,6 +4,7 @@
 
 #include "sql/generator/access_paths.h"
 #include "sql/generator/sql_generator.h"
+#include "sql/parser.h"
 
 // Conditions, in the forms that SQLite 3.40 plans correctly. See journal/sqlite-planner.md.
 namespace kintsugi::sql {
@@ -44,12 +45,49 @@ void SqlGenerator::AddConditions(const ExpressionList& conditions,
     const bool was_in_condition = std::exchange(is_in_condition_, true);
     std::string sql = Render(environment_->SimplifyCondition(condition), Usage::kFilter);
     is_in_condition_ = was_in_condition;
+    // SQLite would evaluate a volatile operand once, as the key of an index search.
+    if (IsVolatile(*condition)) sql = fmt::format("CASE WHEN {} THEN 1 END", sql);
     if (sql.find("COLLATE") != std::string::npos && !HasUncollatedSubquery(condition) &&
         HasCorrelatedSubquery(*condition)) {
       sql = ExposeSubquery(fmt::format("CASE WHEN {} THEN 1 END", sql));
     }
     texts->push_back(std::move(sql));
   }
+}
+
+bool IsSamplingCondition(const Relation& relation, const Expression& condition) {
+  return IsVolatile(condition) &&
+         !Intersects(GetFreeVariables(condition), GetOutputVariables(relation));
+}
+
+// SQLite tests such a condition in the outermost loop of its SELECT, so that has only one.
+void SqlGenerator::AddSamplingConditions(const Relation& relation, Block* block) {
+  ExpressionList conditions = relation.conditions;
+  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+    return !IsSamplingCondition(relation, *condition);
+  });
+  if (conditions.empty()) return;
+  if (!block->has_work_table) {
+    block->is_volatile = true;
+    if (block->scan == nullptr) *block = Wrap(*block, relation.used_variables);
+    AddConditions(conditions, &block->conditions);
+    block->is_volatile = true;
+    return;
+  }
+  // A work table cannot be wrapped, so the condition reads a column of each table instead.
+  std::vector<std::string> tests;
+  for (const RelationPtr& child : relation.children) {
+    if (child->used_variables.empty()) continue;
+    const VariableId column = *child->used_variables.begin();
+    tests.push_back(fmt::format("typeof({}) <> ''", GetTexts({column})[0]));
+  }
+  if (block->table_count > std::max<size_t>(tests.size(), 1)) {
+    Fail(
+        MakeUnsupportedError("a volatile condition of no column on this join of a recursive term"));
+  }
+  AddConditions(conditions, &tests);
+  block->conditions.push_back(
+      fmt::format("CASE WHEN {} THEN 1 END", JoinOperands(std::move(tests), "AND")));
 }
 
 std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage usage) {
@@ -146,6 +184,7 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
   const Relation& child = *filter.children[0];
   Block block = BuildOpen(child);
   for (const ExpressionPtr& condition : filter.conditions) {
+    if (IsSamplingCondition(filter, *condition)) continue;
     const auto contains_subquery = [](const ExpressionPtr& item) {
       return ContainsSubquery(*item);
     };
@@ -161,6 +200,7 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
       AddConditions({condition}, &block.conditions);
     }
   }
+  AddSamplingConditions(filter, &block);
   return block;
 }
 

@@ -262,15 +262,19 @@ std::string SqlGenerator::RenderCoalesce(const Expression& expression) {
 
 std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Usage usage) {
   const ExpressionPtr& array = expression.arguments[1];
+  const bool is_any = expression.kind == Kind::kAnyElement;
+  // SQLite would run a subquery that reads no column only once.
+  if (IsVolatile(expression) && environment_ != nullptr) {
+    return types::RenderElementComparison(expression.call, is_any,
+                                          RenderList(expression.arguments));
+  }
   const ExpressionPtr unnest = MakeFunctionCall("unnest", {array});
   const auto render_elements = [&](const std::string& array_sql) {
     return types::RenderCall(unnest->call, {&array_sql, 1});
   };
   const std::string name = fmt::format("r{}", ++name_count_);
-  const bool is_any = expression.kind == Kind::kAnyElement;
   const bool is_filter = is_any && usage == Usage::kFilter;
-  const bool is_fixed =
-      GetFreeVariables(*array).empty() && !ContainsSubquery(*array) && !IsVolatile(*array);
+  const bool is_fixed = GetFreeVariables(*array).empty() && !ContainsSubquery(*array);
   if (expression.call.function->comparison == (is_any ? "=" : "<>") && (is_filter || is_fixed) &&
       environment_ != nullptr) {
     const std::string left = RenderCollated(expression.arguments[0]);
@@ -364,6 +368,8 @@ std::string SqlGenerator::RenderAggregate(const Expression& call) {
     window = fmt::format("PARTITION BY {}", fmt::join(partition_terms, ", "));
   if (!sort_terms.empty()) window += fmt::format(" ORDER BY {}", fmt::join(sort_terms, ", "));
   clauses.window = window + RenderFrame(layout);
+  clauses.is_cumulative = layout.frame_options == 0 ||
+                          (layout.frame_options & frame_option::kStartUnboundedPreceding) != 0;
   return RestoreCollation(types::RenderAggregate(call.call, texts, clauses), call.type.oid);
 }
 

@@ -20,6 +20,9 @@ constexpr size_t kMaxMergedTableCount = 60;
 bool IsFilteredTable(const Relation& relation) {
   if (relation.kind == Kind::kFilter) {
     const Relation& child = *relation.children[0];
+    for (const ExpressionPtr& condition : relation.conditions) {
+      if (IsSamplingCondition(relation, *condition)) return false;
+    }
     return child.kind == Kind::kTable || child.kind == Kind::kFunction || child.IsStep() ||
            child.kind == Kind::kInput;
   }
@@ -155,6 +158,9 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
   Block result;
   VariableSet preceding_variables;
   ExpressionList conditions = join.conditions;
+  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+    return IsSamplingCondition(join, *condition);
+  });
   for (const RelationPtr& child : join.children)
     column_constants_.merge(FindColumnConstants(*child));
   Relation filtered_join = join;
@@ -197,6 +203,7 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
     result.from += from_items[index];
   }
   AddConditions(conditions, &result.conditions);
+  AddSamplingConditions(join, &result);
   return result;
 }
 

@@ -140,6 +140,8 @@ class SqlGenerator {
   Block BuildFilter(const Relation& filter);
   void JoinSubqueryRows(const Expression& membership, Block* block);
   void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
+  // Adds the conditions of `relation` for which IsSamplingCondition() holds.
+  void AddSamplingConditions(const Relation& relation, Block* block);
   std::string RenderInSubquery(const Expression& expression, Usage usage);
   std::string RenderRowLookup(const Expression& membership, const std::vector<std::string>& row);
   bool HasCorrelatedSubquery(const Expression& expression) const;
@@ -220,6 +222,9 @@ std::string JoinOperands(std::vector<std::string> operands, std::string_view key
 std::string RenderRaise(std::string_view sqlstate, std::string_view message);
 // Returns `sql`, but for raising the deferred error in the parameters from `error_parameter` on.
 std::string RenderErrorGuard(const std::string& sql, size_t error_parameter);
+// Whether `condition` of the filter or join `relation` is volatile and reads none of its columns.
+// It must still be tested once for each row.
+bool IsSamplingCondition(const Relation& relation, const Expression& condition);
 // Returns an equal expression in which SQLite's parser sees a subquery.
 std::string ExposeSubquery(const std::string& sql);
 // Wraps a column of RETURNING, so that ON CONFLICT DO UPDATE recognizes the row as written.

@@ -41,18 +41,32 @@ Definition* FindDefinition(Relation* source, VariableId variable) {
   return nullptr;
 }
 
-// The columns by which a returned row is matched with the row that was proposed.
+// The columns by which a returned row is matched with the row that was proposed. Rows that agree
+// in them are on one shard, and so keep their order.
 std::vector<uint32_t> GetMatchingColumns(const catalog::Table& table, const WriteAction& action) {
-  if (action.conflict && !action.conflict->key_column_ids.empty()) {
-    return action.conflict->key_column_ids;
+  std::vector<uint32_t> column_ids = {table.distribution_column_id()};
+  const std::optional<ConflictClause>& conflict = action.conflict;
+  if (!conflict || (!conflict->assignments.empty() && conflict->condition == nullptr)) {
+    return column_ids;
   }
-  std::vector<uint32_t> column_ids;
-  if (const catalog::Index* primary_key = catalog::FindPrimaryKey(table)) {
-    for (const catalog::IndexKey& key : primary_key->keys()) column_ids.push_back(key.column_id());
-  } else {
-    for (const catalog::Column& column : table.columns()) column_ids.push_back(column.id());
+  // Some rows may be skipped. The others keep the values that the conflict clause does not assign.
+  const bool updates = !conflict->assignments.empty();
+  for (const catalog::Column& column : table.columns()) {
+    const auto is_assigned = [&](const auto& item) { return item.first == column.id(); };
+    const bool is_kept =
+        !updates || (std::ranges::count(conflict->key_column_ids, column.id()) > 0 &&
+                     std::ranges::none_of(conflict->assignments, is_assigned));
+    if (is_kept && column.id() != column_ids[0]) column_ids.push_back(column.id());
   }
   return column_ids;
+}
+
+// Numbers the rows that agree in `keys`, in their order.
+RelationPtr NumberDuplicates(RelationPtr rows, const ExpressionList& keys,
+                             StatementContext* context, VariableId* position, VariableId* number) {
+  rows = MakeRanking("row_number", std::move(rows), {}, {}, context, position);
+  return MakeRanking("row_number", std::move(rows), keys, {{context->MakeReference(*position)}},
+                     context, number);
 }
 
 }  // namespace
@@ -97,6 +111,7 @@ Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAct
   if (relation->IsStep()) return MakeUnsupportedError("nextval in an UPDATE of a reference table");
   HoistHostCalls(relation);
   if (HasHostCall(*relation)) return MakeHostCallError();
+  RETURN_IF_ERROR(GatherVolatileSubqueries(*relation));
   for (Relation* operand : GetOperands(*relation)) {
     RETURN_IF_ERROR(DistributeReferenceSource(operand, action));
   }
@@ -147,25 +162,29 @@ void Distributor::RouteInsert(Relation* write) {
 Status Distributor::RestoreInputOrder(Relation* write) {
   const catalog::Table& table = *write->table;
   const WriteAction& action = *write->write;
-  VariableId position = 0;
-  Relation first_positions{.kind = Kind::kAggregate,
-                           .children = {MakeRanking("row_number", action.partitioned_rows, {}, {},
-                                                    context_, &position)}};
-  ExpressionList conditions;
+  ExpressionList proposed_keys;
+  ExpressionList written_keys;
   for (const uint32_t column_id : GetMatchingColumns(table, action)) {
-    const VariableId proposed = context_->AddDefinition(
-        context_->MakeReference(action.values.at(column_id)), &first_positions.keys);
-    const VariableId written = write->variables[GetColumnIndex(table, column_id)];
-    conditions.push_back(
-        MakeNotDistinct(context_->MakeReference(proposed), context_->MakeReference(written)));
+    proposed_keys.push_back(context_->MakeReference(action.values.at(column_id)));
+    written_keys.push_back(
+        context_->MakeReference(write->variables[GetColumnIndex(table, column_id)]));
   }
-  const VariableId first_position = context_->AddDefinition(
-      MakeAggregateCall("min", {context_->MakeReference(position)}), &first_positions.definitions);
-  InsertParent(Kind::kLeftJoin, write);
-  write->children.push_back(MakeRelation(std::move(first_positions)));
-  write->conditions = std::move(conditions);
+  VariableId position = 0;
+  VariableId proposed_number = 0;
+  const RelationPtr proposed = NumberDuplicates(action.partitioned_rows, proposed_keys, context_,
+                                                &position, &proposed_number);
   InsertParent(Kind::kOrder, write);
-  write->order_keys = {{context_->MakeReference(first_position)}};
+  VariableId written_position = 0;
+  VariableId written_number = 0;
+  const RelationPtr written = NumberDuplicates(write->children[0], written_keys, context_,
+                                               &written_position, &written_number);
+  ExpressionList conditions = {MakeOperatorCall("=", context_->MakeReference(proposed_number),
+                                                context_->MakeReference(written_number))};
+  for (size_t i = 0; i < proposed_keys.size(); ++i) {
+    conditions.push_back(MakeNotDistinct(proposed_keys[i], written_keys[i]));
+  }
+  write->children = {MakeJoin(Kind::kLeftJoin, written, proposed, std::move(conditions))};
+  write->order_keys = {{context_->MakeReference(position)}};
   return Distribute(write);
 }
 
@@ -180,6 +199,7 @@ Status Distributor::DistributeWrite(Relation* write) {
 
   HoistHostCalls(write);
   if (HasHostCall(*write)) return MakeHostCallError();
+  RETURN_IF_ERROR(GatherVolatileSubqueries(*write));
   Location conflicting_row = action.location;
   if (table.kind() == catalog::TABLE_DISTRIBUTED && action.conflict &&
       !action.conflict->assignments.empty()) {

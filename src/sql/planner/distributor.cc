@@ -16,13 +16,42 @@ bool IsOnShards(const Relation& relation) {
 }
 bool IsNowhere(const Location& location) { return location.kind == Location::Kind::kNowhere; }
 
-ExpressionPtr WrapHostCalls(const ExpressionPtr& expression) {
+ExpressionPtr WrapHostCalls(const ExpressionPtr& expression, StatementContext* context) {
   if (!ContainsNode(*expression, IsHostNode)) return expression;
   if (IsHostNode(*expression) && GetFreeVariables(*expression).empty() &&
       !IsVolatile(*expression)) {
-    return MakeExpression(Expression::Kind::kOnce, expression->type, {expression});
+    return MakeSingleEvaluation(expression, context);
   }
-  return MapArguments(expression, WrapHostCalls);
+  return MapArguments(
+      expression, [&](const ExpressionPtr& argument) { return WrapHostCalls(argument, context); });
+}
+
+// Whether `relation` is the step that evaluates a call which WrapHostCalls has wrapped.
+bool IsHoistedHostCall(const Relation& relation) {
+  return relation.kind == Kind::kCompute && IsEmptyRow(*relation.children[0]) &&
+         relation.definitions.size() == 1 && IsHostNode(*relation.definitions[0].expression) &&
+         !IsCorrelated(relation);
+}
+
+bool IsVolatileFunction(const Relation& relation) {
+  return relation.kind == Kind::kFunction && IsVolatile(relation) && !IsCorrelated(relation);
+}
+
+// Several set-returning calls of a select list are one subquery, which SQLite evaluates anew only
+// if it is correlated.
+Status RefuseVolatileSetCalls(const Relation& join) {
+  if (join.kind != Kind::kInnerJoin ||
+      (join.children.size() == 2 && HasAtMostOneRow(*join.children[0]))) {
+    return {};
+  }
+  for (const RelationPtr& child : join.children) {
+    const Relation& calls = child->kind == Kind::kFilter ? *child->children[0] : *child;
+    if (calls.is_inner_loop && calls.kind != Kind::kFunction &&
+        ContainsRelation(calls, IsVolatileFunction)) {
+      return MakeUnsupportedError("a volatile set-returning call beside another in a select list");
+    }
+  }
+  return {};
 }
 
 // Replaces the children of `component` by their join, with the conditions that read only them.
@@ -33,7 +62,9 @@ void ExtractJoin(const JoinComponent& component, Relation* join) {
   }
   const VariableSet variables = GetOutputVariables(part);
   std::erase_if(join->conditions, [&](const ExpressionPtr& condition) {
-    const bool is_internal = Includes(variables, GetFreeVariables(*condition));
+    const VariableSet read_variables = GetFreeVariables(*condition);
+    const bool is_internal =
+        Includes(variables, read_variables) && !(read_variables.empty() && IsVolatile(*condition));
     if (is_internal) part.conditions.push_back(condition);
     return is_internal;
   });
@@ -53,27 +84,36 @@ int GetStayingPriority(const JoinComponent& component, const Relation& join) {
 }  // namespace
 
 void Distributor::HoistHostCalls(Relation* relation) {
-  for (ExpressionPtr* slot : GetExpressionSlots(relation)) *slot = WrapHostCalls(*slot);
+  for (ExpressionPtr* slot : GetExpressionSlots(relation)) *slot = WrapHostCalls(*slot, context_);
 }
 
 Status Distributor::Distribute(Relation* relation) {
   if (relation->is_located) return {};
   if (relation->kind == Kind::kWrite) return DistributeWrite(relation);
+  RETURN_IF_ERROR(RefuseVolatileSetCalls(*relation));
   for (Relation* operand : GetOperands(*relation)) RETURN_IF_ERROR(Distribute(operand));
+  RETURN_IF_ERROR(GatherVolatileSubqueries(*relation));
   if (relation->IsStep() && IsCorrelated(*relation->children[0])) {
     return MakeUnsupportedError("nextval or an administrative function in a correlated subquery");
   }
   if (relation->common_table) RETURN_IF_ERROR(ShareCommonTable(*relation->common_table));
   if (relation->kind == Kind::kFullJoin) {
-    // Each side is evaluated twice.
+    // Each side, and the condition, is evaluated twice.
     for (const RelationPtr& child : relation->children) {
       if (IsVolatile(*child) && !IsCorrelated(*child)) Gather(child.get());
     }
+    if (IsVolatile(*relation)) {
+      return MakeUnsupportedError(
+          "a FULL JOIN with a volatile condition or a volatile, correlated side");
+    }
   }
+
   relation->location = locator_.Locate(*relation);
   if (IsNowhere(relation->location)) RETURN_IF_ERROR(ResolveLocation(relation));
   RouteByRows(relation);
   relation->is_located = true;
+  // A function in FROM is called once, and one in a select list for each row.
+  if (!relation->is_inner_loop && IsVolatileFunction(*relation)) Gather(relation);
   return {};
 }
 
@@ -99,7 +139,8 @@ Status Distributor::ResolveLocation(Relation* relation) {
     relation->location = locator_.Locate(*relation);
     return !IsNowhere(relation->location);
   };
-  HoistHostCalls(relation);
+  if (!IsHoistedHostCall(*relation)) HoistHostCalls(relation);
+  for (Relation* operand : GetOperands(*relation)) RETURN_IF_ERROR(Distribute(operand));
   if (IsNowhere(locator_.LocateSource(*relation))) {
     if (relation->kind == Kind::kInnerJoin) RETURN_IF_ERROR(ResolveInnerJoin(relation));
     if (relation->kind == Kind::kLeftJoin) RETURN_IF_ERROR(ResolveLeftJoin(relation));
@@ -204,6 +245,16 @@ Status Distributor::GatherSubquery(const Expression& subquery) {
   return {};
 }
 
+Status Distributor::GatherVolatileSubqueries(const Relation& relation) {
+  for (const Expression* subquery : GetSubqueries(relation)) {
+    Relation* rows = subquery->relation.get();
+    if (!IsVolatile(*rows) || IsCorrelated(*rows)) continue;
+    RETURN_IF_ERROR(Distribute(rows));
+    RETURN_IF_ERROR(GatherSubquery(*subquery));
+  }
+  return {};
+}
+
 // Gathers the uncorrelated subqueries that cannot run where the operator's rows are.
 Status Distributor::GatherSubqueries(Relation* relation) {
   Location location = locator_.LocateSource(*relation);
@@ -230,7 +281,7 @@ Status Distributor::ResolveInnerJoin(Relation* join) {
   for (const RelationPtr& child : children) {
     const Location& location = child->location;
     if ((location.needs_coordinator || location.may_differ || is_lateral) && !IsOnShards(*child) &&
-        !IsCorrelated(*child)) {
+        !IsEvaluatedPerRow(*child)) {
       Gather(child.get());
     }
   }

@@ -33,6 +33,8 @@ class Distributor {
   Status MoveOffShards(Relation* relation);
   Status MoveOperandsOffShards(Relation* relation);
   Status GatherSubqueries(Relation* relation);
+  // Gathers the uncorrelated ones, which must be evaluated once.
+  Status GatherVolatileSubqueries(const Relation& relation);
   Status GatherSubquery(const Expression& subquery);
   Status ResolveInnerJoin(Relation* join);
   Status ResolveLeftJoin(Relation* join);
@@ -40,8 +42,8 @@ class Distributor {
   // Limits `*rows` to those that `conditions` can match with the rows of a small gather.
   Status AddSemiJoins(const ExpressionList& conditions, RelationPtr* rows);
   void RouteByRows(Relation* relation);
-  // Evaluates the host calls that read no variable in an earlier step.
-  static void HoistHostCalls(Relation* relation);
+  // Evaluates the host calls that read no variable in an earlier step. This may add subqueries.
+  void HoistHostCalls(Relation* relation);
 
   // split_operators.cc
   // These do nothing if the operator cannot be split.

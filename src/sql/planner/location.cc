@@ -102,6 +102,11 @@ bool IsStableValue(const Expression& value) {
   });
 }
 
+bool IsEvaluatedPerRow(const Relation& operand) {
+  const Relation& source = operand.kind == Kind::kFilter ? *operand.children[0] : operand;
+  return IsCorrelated(operand) || (source.is_inner_loop && IsVolatile(source));
+}
+
 Location GetTableLocation(const catalog::Table& table) {
   if (table.kind() == catalog::TABLE_REFERENCE) return {};
   Location location{.kind = kShards,
@@ -177,7 +182,7 @@ Location Locator::LocateInnerJoin(const Relation& join) const {
   RestrictKeys(join, &location);
   for (const RelationPtr& child : join.children) {
     if (child->location.kind != kAnywhere) continue;
-    location = AddUnsharded(std::move(location), child->location, IsCorrelated(*child));
+    location = AddUnsharded(std::move(location), child->location, IsEvaluatedPerRow(*child));
   }
   return location;
 }
@@ -294,7 +299,12 @@ Location Locator::AddSubquery(Location source, const Relation& relation,
     inner.key_variables.clear();
     return Pin(source, inner);
   }
-  if (FollowsRowsOf(inner, source) || HaveSameShard(source, inner)) return source;
+  if (FollowsRowsOf(inner, source)) return source;
+  if (HaveSameShard(source, inner)) {
+    // On another shard the subquery has another value, which may raise an error.
+    source.is_pinned = true;
+    return source;
+  }
   // As a whole condition, `key IN (SELECT key ...)` needs only the rows of the same shard.
   const bool is_conjunct =
       (relation.kind == Kind::kFilter || relation.kind == Kind::kInnerJoin) &&

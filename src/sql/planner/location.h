@@ -10,6 +10,9 @@ namespace kintsugi::sql {
 // Whether `value` is the same for all rows of a statement, so that it can choose shards.
 bool IsStableValue(const Expression& value);
 
+// Whether an inner join must evaluate its child `operand` anew for each row of the others.
+bool IsEvaluatedPerRow(const Relation& operand);
+
 // The location of a scan of `table`, without its key variables.
 Location GetTableLocation(const catalog::Table& table);
 

@@ -135,7 +135,9 @@ class ConditionPusher {
   static void MergeInnerJoins(Relation* join) {
     std::vector<RelationPtr> children;
     for (const RelationPtr& child : join->children) {
-      if (child->kind != Kind::kInnerJoin) {
+      // A volatile condition is tested once for each row of its own join.
+      const auto is_volatile = [](const ExpressionPtr& item) { return IsVolatile(*item); };
+      if (child->kind != Kind::kInnerJoin || std::ranges::any_of(child->conditions, is_volatile)) {
         children.push_back(child);
         continue;
       }

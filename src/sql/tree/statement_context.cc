@@ -29,11 +29,10 @@ bool StatementContext::Match(const Expression& left, const Expression& right,
                              ConstantPairs* pairs) const {
   if (&left == &right) return true;
   if (left.kind != right.kind || left.type != right.type || left.id != right.id ||
-      left.value != right.value || left.text != right.text ||
-      left.call.function != right.call.function || left.clauses != right.clauses ||
-      left.relation != right.relation || left.outputs != right.outputs ||
-      left.arguments.size() != right.arguments.size() || left.kind == Kind::kNextValue ||
-      left.kind == Kind::kOnce) {
+      left.text != right.text || left.call.function != right.call.function ||
+      left.clauses != right.clauses || left.relation != right.relation ||
+      left.outputs != right.outputs || left.arguments.size() != right.arguments.size() ||
+      left.kind == Kind::kNextValue || left.kind == Kind::kOnce) {
     return false;
   }
   if (left.kind == Kind::kCast && left.type.typmod >= 0 && left.coercion != right.coercion) {
@@ -59,6 +58,16 @@ void StatementContext::RequireEqualConstants(const Expression& left, const Expre
 bool StatementContext::AreEqual(const Expression& left, const Expression& right) {
   ConstantPairs pairs;
   if (!Match(left, right, &pairs)) return false;
+  for (const auto& [left_constant, right_constant] : pairs) {
+    if (left_constant->value == right_constant->value) continue;
+    // Equal expressions share one evaluation, which shows in the result of these.
+    if (IsVolatile(left) || (left.call.function != nullptr &&
+                             left.call.function->kind == types::FunctionKind::kSetReturning)) {
+      ReadConstant(*left_constant);
+      ReadConstant(*right_constant);
+    }
+    return false;
+  }
   for (const auto& pair : pairs) RequireEqualConstants(*pair.first, *pair.second);
   return true;
 }
@@ -87,6 +96,20 @@ RelationPtr MakeDistinctOn(RelationPtr child, const ExpressionList& distinct_key
       MakeRanking("row_number", std::move(child), distinct_keys, order_keys, context, &row_number);
   return MakeFilter(std::move(child), {MakeOperatorCall("=", context->MakeReference(row_number),
                                                         MakeInteger(types::oid::kInt8, 1))});
+}
+
+ExpressionPtr MakeSingleEvaluation(ExpressionPtr value, StatementContext* context) {
+  const types::Type type = value->type;
+  if (!ContainsSubquery(*value)) return MakeExpression(Kind::kOnce, type, {std::move(value)});
+  // No pass looks inside kOnce, but all must see a subquery.
+  std::vector<Definition> definitions;
+  const VariableId result = context->AddDefinition(std::move(value), &definitions);
+  Relation step{.kind = Relation::Kind::kGather,
+                .children = {MakeCompute(MakeEmptyRow(), std::move(definitions))}};
+  return MakeExpression({.kind = Kind::kScalarSubquery,
+                         .type = type,
+                         .relation = MakeRelation(std::move(step)),
+                         .outputs = {result}});
 }
 
 ExpressionPtr MakeAggregateSubquery(RelationPtr child, ExpressionPtr aggregate,

@@ -52,6 +52,7 @@ class StatementContext {
  private:
   using ConstantPairs = std::vector<std::pair<const Expression*, const Expression*>>;
 
+  // Whether the expressions are equal apart from the values of the constants in `*pairs`.
   bool Match(const Expression& left, const Expression& right, ConstantPairs* pairs) const;
   void RequireEqualConstants(const Expression& left, const Expression& right);
 
@@ -69,6 +70,8 @@ RelationPtr MakeRanking(std::string_view function_name, RelationPtr child,
                         const ExpressionList& partition_keys,
                         const std::vector<OrderKey>& order_keys, StatementContext* context,
                         VariableId* result);
+// Returns `value`, which reads no variable, as the result of a step that runs once.
+ExpressionPtr MakeSingleEvaluation(ExpressionPtr value, StatementContext* context);
 // Returns the scalar subquery (SELECT `aggregate` FROM `child`).
 ExpressionPtr MakeAggregateSubquery(RelationPtr child, ExpressionPtr aggregate,
                                     StatementContext* context);

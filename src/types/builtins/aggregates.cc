@@ -1,5 +1,7 @@
 // General-purpose aggregates and window functions.
 
+#include <deque>
+
 #include "types/builtins/builtins.h"
 #include "types/row.h"
 #include "types/values/numeric_total.h"
@@ -23,6 +25,55 @@ class Fold : public Accumulator {
  private:
   const ScalarFunction step_;
   Value result_;
+};
+
+// The maximum if `direction` is 1, and the minimum if it is -1.
+class Extreme : public Accumulator {
+ public:
+  Extreme(int direction, bool is_moving) : direction_(direction), is_moving_(is_moving) {}
+
+  void Add(const Call& call) override {
+    // Of equal values PostgreSQL keeps the last, except for bpchar.
+    const int replacing_order = call.types[0] == kBpchar ? 1 : 0;
+    while (!candidates_.empty() &&
+           direction_ * CompareValues(call.types[0], call[0], candidates_.back().value) >=
+               replacing_order) {
+      size_bytes_ -= candidates_.back().GetSizeBytes();
+      candidates_.pop_back();
+    }
+    if (is_moving_ || candidates_.empty()) {
+      candidates_.push_back({Value(call[0]), added_count_});
+      CheckValueSize(size_bytes_ += candidates_.back().GetSizeBytes());
+    }
+    ++added_count_;
+  }
+  bool Remove(ValueView /*argument*/) override {
+    if (!candidates_.empty() && candidates_.front().index == removed_count_) {
+      size_bytes_ -= candidates_.front().GetSizeBytes();
+      candidates_.pop_front();
+    }
+    ++removed_count_;
+    return true;
+  }
+  Value Finish() const override {
+    return candidates_.empty() ? Value() : candidates_.front().value;
+  }
+
+ private:
+  struct Candidate {
+    size_t GetSizeBytes() const { return sizeof(Candidate) + value.bytes().size(); }
+
+    Value value;
+    size_t index;  // Among the added values.
+  };
+
+  const int direction_;
+  const bool is_moving_;
+  // The values that no later one replaces, in their order. The first is the result.
+  std::deque<Candidate> candidates_;
+  size_t size_bytes_ = 0;
+  size_t added_count_ = 0;
+  size_t removed_count_ = 0;
 };
 
 class IntegerSum : public Accumulator {
@@ -215,6 +266,14 @@ void RegisterAggregates(Registry& registry) {
       entry.SetSqliteName(name).SetSplit(entry, entry);
     }
   }
+  // RenderAggregate chooses these where SQLite's own functions would be wrong.
+  for (const std::string_view name : {"$min", "$max", "$moving_min", "$moving_max"}) {
+    const auto factory = MakeAccumulatorFactory<Extreme>(name.ends_with("max") ? 1 : -1,
+                                                         name.starts_with("$moving"));
+    registry.AddAggregate(name, {kAnyElement}, kAnyElement, factory)
+        .implementation.removes_by_position = true;
+  }
+
   const auto intersect_bits = [](int64_t a, int64_t b) { return a & b; };
   const auto unite_bits = [](int64_t a, int64_t b) { return a | b; };
   for (const std::string_view name : {"bool_and", "every", "bool_or"}) {

@@ -52,6 +52,24 @@ Value ApplyToPackedValues(const Call& call) {
       {arguments, {descriptor.types.data(), descriptor.types.size()}, call.context});
 }
 
+// The arguments are those of RenderElementComparison, with the descriptor last.
+Value CompareElements(const Call& call) {
+  if (call[1].is_null()) return {};
+  const bool is_any = call[2].integer() != 0;
+  const Descriptor descriptor = Descriptor::Parse(call[3], FunctionKind::kScalar);
+  descriptor.CheckArgumentCount(2);
+  Value result = Value::Boolean(!is_any);
+  for (const ValueView element : DecodeArray(call[1]).elements) {
+    const ValueView operands[] = {call[0], element};
+    Value outcome = EvaluateScalar(
+        *descriptor.function,
+        {operands, {descriptor.types.data(), descriptor.types.size()}, call.context});
+    if (outcome == Value::Boolean(is_any)) return outcome;
+    if (outcome.is_null()) result = {};
+  }
+  return result;
+}
+
 template <bool kUsesFloatDigits>
 Value CastValue(const Call& call, ValueView value, Oid source, Oid target, int32_t typmod,
                 bool is_explicit) {
@@ -98,6 +116,8 @@ void RegisterInternalFunctions(Registry& registry) {
       .SetVolatile();
   registry.Add("$pack_values", {kOpaque}, kBytea, PackValues).SetVariadic().SetNonStrict();
   registry.Add("$apply_packed", {kOpaque}, kOpaque, ApplyToPackedValues).SetVariadic();
+  registry.Add("$compare_elements", {kOpaque, kOpaque, kBool, kOpaque}, kBool, CompareElements)
+      .SetNonStrict();
   registry.AddAggregate("$pack_rows", {kOpaque}, kBytea, MakeAccumulatorFactory<RowPacker>())
       .SetVariadic()
       .SetNonStrict();

@@ -17,7 +17,8 @@ class Aggregation {
       : descriptor_(std::move(descriptor)),
         argument_count_(argument_count),
         is_sorted_(descriptor_.is_distinct || !descriptor_.keys.empty()),
-        keeps_rows_(is_sorted_ || is_window),
+        keeps_rows_(is_sorted_ ||
+                    (is_window && !descriptor_.function->implementation->removes_by_position)),
         needs_replay_(is_sorted_) {}
 
   // `values` are the arguments and then the sort keys.
@@ -29,7 +30,10 @@ class Aggregation {
     if (!needs_replay_) Accumulate(values.first(argument_count_), context);
   }
 
-  void RemoveFirstRow() {
+  void RemoveFirstRow(ValueView first_argument) {
+    if (!keeps_rows_ && accumulator_ && !first_argument.is_null()) {
+      KINTSUGI_CHECK(accumulator_->Remove(first_argument));
+    }
     if (rows_.empty()) return;
     buffered_bytes_ -= GetSizeBytes(rows_.front());
     needs_replay_ = needs_replay_ || !Deaccumulate(rows_.front());
@@ -140,10 +144,12 @@ void AddRow(sqlite3_context* call, int count, sqlite3_value** values) {
   });
 }
 
-void RemoveRow(sqlite3_context* call, int /*count*/, sqlite3_value** /*values*/) {
+void RemoveRow(sqlite3_context* call, int /*count*/, sqlite3_value** values) {
   Aggregation* aggregation = FindAggregation(call);
   if (aggregation == nullptr) return;
-  RunCallback(call, [&](EvaluationContext* /*context*/) { aggregation->RemoveFirstRow(); });
+  RunCallback(call, [&](EvaluationContext* /*context*/) {
+    aggregation->RemoveFirstRow(GetValue(values[0]));
+  });
 }
 
 void ReturnResult(sqlite3_context* call) {

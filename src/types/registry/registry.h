@@ -52,6 +52,8 @@ struct Implementation {
   // ever change.
   uint32_t id = 0;
   bool needs_argument_types = false;
+  // Accumulator::Remove never fails and ignores its argument, so a window keeps no rows.
+  bool removes_by_position = false;
   ScalarFunction evaluate;
   AccumulatorFactory create_accumulator;
   SetFunction create_generator;

@@ -82,6 +82,20 @@ std::string RenderNativeAggregate(const ResolvedCall& call, Operands arguments, 
                      ApplyCollation(arguments[0], call.argument_types[0]));
 }
 
+bool HasMovingFrame(const AggregateClauses& clauses) {
+  return clauses.window && !clauses.is_cumulative;
+}
+
+// SQLite 3.40 loses the min or max of a moving frame of several pages, and ignores its FILTER. Of
+// equal values it keeps the first, and PostgreSQL the last, which shows for 1.0 and 1.00.
+bool CanUseNativeExtreme(const ResolvedCall& call, const AggregateClauses& clauses) {
+  const Oid type = call.argument_types[0];
+  const bool has_one_encoding =
+      GetTypeInfo(type).storage_class == StorageClass::kInteger || type == oid::kText;
+  const bool has_order = clauses.window || !clauses.order_by.empty();
+  return !HasMovingFrame(clauses) && (has_one_encoding || !has_order);
+}
+
 std::string RenderHexLiteral(std::string_view bytes) {
   std::string literal = "x'";
   AppendHex(bytes, &literal);
@@ -181,15 +195,21 @@ std::string RenderUnpackRows(const std::string& packed) {
   return RenderInternalCall("$unpack_rows", {&packed, 1});
 }
 
+std::string RenderElementComparison(const ResolvedCall& comparison, bool is_any,
+                                    Operands operands) {
+  const std::string arguments[] = {operands[0], operands[1], is_any ? "1" : "0",
+                                   Describe(comparison).Render()};
+  return RenderInternalCall("$compare_elements", arguments);
+}
+
 std::string RenderAggregate(const ResolvedCall& call, Operands arguments,
                             const AggregateClauses& clauses) {
   const Function& function = *call.function;
-  if (clauses.window && !clauses.filter.empty() &&
-      (function.name == "min" || function.name == "max")) {
-    // SQLite 3.40 ignores their FILTER if the start of the frame moves.
-    const std::string filtered =
-        fmt::format("CASE WHEN {} THEN {} END", clauses.filter, arguments[0]);
-    return RenderAggregate(call, {&filtered, 1}, {.window = clauses.window});
+  if ((function.name == "min" || function.name == "max") && !CanUseNativeExtreme(call, clauses)) {
+    ResolvedCall own_call = call;
+    own_call.function = &Registry::Get().GetInternal(
+        fmt::format("${}{}", HasMovingFrame(clauses) ? "moving_" : "", function.name));
+    return RenderAggregate(own_call, arguments, clauses);
   }
   std::string sql;
   if (!function.implementation->sqlite_name.empty()) {

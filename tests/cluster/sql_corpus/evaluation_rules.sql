@@ -122,3 +122,157 @@ SELECT order_id, s.* FROM orders o, LATERAL (SELECT count(*) FILTER (WHERE o.fla
   max(coalesce(o.flat_fee, 0, i.fee)), array_agg(DISTINCT coalesce(o.flat_fee, 0, i.fee)) FROM items i WHERE i.order_id = o.order_id) s;
 SELECT order_id, (SELECT sum((SELECT a FROM (SELECT o.flat_fee AS a, i.fee AS b) s)) FROM items i) FROM orders o;
 UPDATE orders o SET total = (SELECT sum(coalesce(o.flat_fee, 0, other.flat_fee)) FROM orders other) RETURNING *;
+
+-- min and max of moving frames of many pages
+CREATE TABLE readings (sensor_id int, minute int, value int, label text, price numeric, code char(4));
+INSERT INTO readings SELECT 1, n, nullif(n * 153 % 1007, 5), repeat(md5(n::text), 3), round(n * 153 % 97, n % 3), n * 7 % 1000
+  FROM generate_series(1, 1500) n;
+SELECT minute, max(value) OVER w, min(value) OVER w, max(price) OVER w, min(price) OVER w, max(code) OVER w,
+  max(value) FILTER (WHERE minute % 3 = 0) OVER w FROM readings WINDOW w AS (ORDER BY minute ROWS 700 PRECEDING);
+SELECT minute, max(label) OVER w, min(label) OVER w, max(ARRAY[value]) OVER w FROM readings
+  WINDOW w AS (ORDER BY minute RANGE BETWEEN 5 FOLLOWING AND 200 FOLLOWING);
+SELECT minute, max(value) OVER (ORDER BY minute / 3 GROUPS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING),
+  min(value) OVER (PARTITION BY minute % 5 ORDER BY minute ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING),
+  min(price) OVER (ORDER BY minute ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW),
+  max(price) OVER (ORDER BY minute) FROM readings;
+SELECT max(price ORDER BY minute), min(price ORDER BY minute DESC), min(DISTINCT value ORDER BY value) FROM readings;
+SELECT id, max(code) OVER w, min(span) OVER w, max(weight) OVER w FROM (VALUES (1, 'a'::bpchar, interval '1 day', '0'::float8),
+  (2, 'a ', '24 hours', '-0'), (3, NULL, NULL, 'NaN')) v (id, code, span, weight) WINDOW w AS (ORDER BY id);
+
+-- large frame offsets take no time
+CREATE TABLE readings (sensor_id int, minute int, value int);
+INSERT INTO readings SELECT n % 2, n, n % 7 FROM generate_series(1, 12) n;
+SELECT minute, sum(value) OVER w, first_value(value) OVER w, rank() OVER w, lag(value) OVER w FROM readings
+  WINDOW w AS (PARTITION BY sensor_id ORDER BY minute DESC ROWS BETWEEN 1 FOLLOWING AND 1000000000000 FOLLOWING);
+SELECT minute, sum(minute) OVER (ORDER BY value GROUPS BETWEEN 0 FOLLOWING AND 2147483647000 FOLLOWING EXCLUDE TIES),
+  max(minute) OVER (ORDER BY minute ROWS BETWEEN 0 FOLLOWING AND 2147483647000 FOLLOWING EXCLUDE CURRENT ROW),
+  count(*) OVER (ORDER BY value GROUPS BETWEEN 1000000000000 FOLLOWING AND UNBOUNDED FOLLOWING),
+  count(*) OVER (ORDER BY minute ROWS BETWEEN 1000000000000 FOLLOWING AND 2000000000000 FOLLOWING),
+  count(*) OVER (ORDER BY minute ROWS BETWEEN 1000000000000 FOLLOWING AND 1 FOLLOWING),
+  count(*) OVER (ORDER BY minute ROWS BETWEEN 2000000000000 PRECEDING AND 1000000000000 PRECEDING),
+  count(*) OVER (ORDER BY value GROUPS BETWEEN 1000000000000 PRECEDING AND 1000000000000 FOLLOWING) FROM readings;
+SELECT count(*) OVER (ROWS BETWEEN 2 FOLLOWING AND 1000000000000 FOLLOWING) FROM readings;
+SELECT count(*) OVER (ORDER BY value ROWS BETWEEN 1 FOLLOWING AND 1000000000000 FOLLOWING EXCLUDE TIES) FROM readings; -- refused
+
+-- calls over one window see its peers in one order
+CREATE TABLE invoices (customer_id int, invoice_id int, day date, amount int);
+INSERT INTO invoices SELECT n % 2, n, date '2027-01-01' + n % 3, n * 153 % 1007 FROM generate_series(1, 600) n;
+WITH x AS (SELECT invoice_id, lag(invoice_id) OVER w AS previous_id, rank() OVER (ORDER BY amount), lead(invoice_id) OVER w AS next_id
+  FROM invoices WINDOW w AS (PARTITION BY customer_id ORDER BY day))
+  SELECT count(a.rank) FROM x a JOIN x b ON b.invoice_id = a.next_id WHERE b.previous_id IS DISTINCT FROM a.invoice_id;
+SELECT count(rank) FROM (SELECT invoice_id, row_number() OVER w AS position, rank() OVER (ORDER BY amount),
+  first_value(invoice_id) OVER (w RANGE '1 day' PRECEDING) AS first_id FROM invoices WINDOW w AS (ORDER BY day)) x
+  WHERE position = 1 AND first_id <> invoice_id;
+SELECT count(rank), count(DISTINCT paid + coalesce(remaining, 0)) FROM (SELECT sum(amount) OVER (w ROWS UNBOUNDED PRECEDING) AS paid,
+  rank() OVER (ORDER BY amount), sum(amount) OVER (w ROWS BETWEEN 1 FOLLOWING AND 100000 FOLLOWING) AS remaining
+  FROM invoices WINDOW w AS (ORDER BY day)) x;
+SELECT count(*) FROM (SELECT invoice_id, row_number() OVER w AS position, first_value(invoice_id) OVER w AS first_id FROM invoices
+  WINDOW w AS (ORDER BY random())) x WHERE (position = 1) <> (first_id = invoice_id);
+SELECT bool_and(value >= previous) FROM (SELECT value, lag(value) OVER (ORDER BY position) AS previous
+  FROM (SELECT random() AS value, row_number() OVER (ORDER BY random()) AS position FROM invoices) x) y;
+
+-- a window call evaluates its arguments only on the rows that it returns
+CREATE TABLE parcels (parcel_id int PRIMARY KEY, fee int, weight int, reading text);
+INSERT INTO parcels VALUES (1, 30, 3, '17'), (2, NULL, 2, '21'), (3, 5, 0, 'n/a');
+SELECT parcel_id, first_value(fee / weight) OVER w, nth_value(10 / weight, 2) OVER w FROM parcels WINDOW w AS (ORDER BY weight DESC);
+SELECT parcel_id, lag(reading::int) OVER w, lag(fee, 1, fee / weight) OVER w, lead(1 / (fee - 30), 1, -parcel_id) OVER w,
+  lag(coalesce(fee, 7), 2) OVER w, lag(upper(reading), parcel_id - 1, reading || '!') OVER w FROM parcels WINDOW w AS (ORDER BY parcel_id);
+SELECT parcel_id, lag(fee / weight + (SELECT count(*) FROM parcels)) OVER (ORDER BY parcel_id) FROM parcels;
+SELECT parcel_id, lag((SELECT fee + weight FROM generate_series(1, 1))) OVER (ORDER BY parcel_id) FROM parcels;
+SELECT parcel_id, lead(fee / weight) OVER (ORDER BY parcel_id) FROM parcels; -- fails
+
+-- a volatile condition is tested for each row
+CREATE TABLE routes (route_id int PRIMARY KEY);
+CREATE TABLE stops (route_id int, stop_id int, zone int, PRIMARY KEY (route_id, stop_id));
+CREATE TABLE zones (zone int);
+CREATE INDEX ON stops (zone);
+INSERT INTO routes VALUES (1);
+INSERT INTO zones VALUES (1);
+INSERT INTO stops SELECT 1, n, 1 FROM generate_series(1, 1000) n;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes LEFT JOIN stops USING (route_id) WHERE random() < 0.5;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes JOIN stops USING (route_id) WHERE route_id = 1 AND random() < 0.5;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes a, routes b, stops s WHERE a.route_id = b.route_id AND random() < 0.5;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes r JOIN (SELECT * FROM stops WHERE random() < 0.5) s USING (route_id);
+SELECT count(*) BETWEEN 300 AND 700 FROM routes r, LATERAL (SELECT * FROM stops WHERE route_id = r.route_id AND random() < 0.5) s;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes r LEFT JOIN stops s ON s.route_id = r.route_id AND random() < 0.5;
+SELECT count(*) BETWEEN 300 AND 700 FROM routes, generate_series(1, 1000) WHERE random() < 0.5;
+SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE zone = floor(random() * 2)::int;
+SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE floor(random() * 2)::int > ANY (ARRAY[0, 5]);
+SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE zone = ANY (string_to_array(floor(random() * 2)::text, ',')::int[]);
+SELECT n, n + floor(random()) < ALL (elements), n + floor(random()) >= ANY (elements) FROM (VALUES (1), (3), (NULL)) a (n),
+  (VALUES ('{}'::int[]), ('{2}'), ('{2,NULL}'), (NULL)) b (elements);
+WITH RECURSIVE walk (depth, zone) AS (SELECT 0, 1 UNION ALL SELECT 1, s.zone FROM walk w JOIN stops s ON s.zone = w.zone
+  WHERE depth = 0 AND random() < 0.5) SELECT count(*) BETWEEN 300 AND 700 FROM walk;
+WITH changed AS (UPDATE stops s SET zone = s.zone + 1 FROM zones z WHERE z.zone = s.zone AND random() < 0.5 RETURNING 1)
+  SELECT count(*) BETWEEN 300 AND 700 FROM changed;
+WITH changed AS (UPDATE stops SET zone = zone + 1 WHERE random() < 0.5 RETURNING 1) SELECT count(*) BETWEEN 300 AND 700 FROM changed;
+WITH removed AS (DELETE FROM stops WHERE random() < 0.5 RETURNING 1) SELECT count(*) BETWEEN 300 AND 700 FROM removed;
+
+-- a volatile call runs as often as in PostgreSQL
+CREATE TABLE parcels (parcel_id int PRIMARY KEY, hours float8);
+INSERT INTO parcels SELECT n, 100 FROM generate_series(1, 2000) n;
+SELECT count(DISTINCT tag) FROM parcels, unnest(ARRAY[gen_random_uuid(), gen_random_uuid()]) tag;
+SELECT count(DISTINCT tag) FROM (SELECT unnest(ARRAY[gen_random_uuid(), gen_random_uuid()]) AS tag FROM parcels) s;
+SELECT count(DISTINCT (SELECT (SELECT random()) FROM parcels other WHERE other.parcel_id = p.parcel_id)) FROM parcels p;
+SELECT count(DISTINCT (SELECT (SELECT random()) + 0 * p.parcel_id)) FROM parcels p;
+SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM parcels;
+SELECT bool_and(total >= previous) FROM (SELECT total, lag(total) OVER () AS previous
+  FROM (SELECT sum(random()) AS total FROM parcels GROUP BY parcel_id % 50 ORDER BY sum(random())) s) pairs;
+SELECT percentile_cont(0.95) WITHIN GROUP (ORDER BY hours * random()) BETWEEN 88 AND 99,
+  percentile_disc(0.05) WITHIN GROUP (ORDER BY (hours * random())::int) BETWEEN 1 AND 12 FROM parcels;
+SELECT array_agg(DISTINCT floor(random() * 3) ORDER BY floor(random() * 3)) FROM parcels;
+SELECT (array_agg(floor(random() * 3) ORDER BY floor(random() * 3)))[1:50] FROM parcels;
+SELECT sum(floor(random()) + 6 / (parcel_id - 1)) FILTER (WHERE parcel_id BETWEEN 2 AND 4) FROM parcels;
+INSERT INTO parcels SELECT generate_series(1, 20) ON CONFLICT (parcel_id) DO UPDATE SET hours = (SELECT random());
+SELECT count(DISTINCT hours) FROM parcels;
+SELECT * FROM parcels a FULL JOIN parcels b ON a.parcel_id = b.parcel_id AND random() < 0.5; -- refused
+SELECT unnest(ARRAY[random()]), generate_series(1, 2) FROM parcels; -- refused
+
+-- a statement does not get the plan of one whose volatile expressions differed
+SELECT bool_and(previous <= value) FROM (SELECT value, lag(value) OVER () AS previous
+  FROM (SELECT floor(random() * 1000) AS value FROM generate_series(1, 100) ORDER BY floor(random() * 999)) sorted) pairs;
+SELECT bool_and(previous <= value) FROM (SELECT value, lag(value) OVER () AS previous
+  FROM (SELECT floor(random() * 1000) AS value FROM generate_series(1, 100) ORDER BY floor(random() * 1000)) sorted) pairs;
+SELECT generate_series(1, 3) GROUP BY generate_series(1, 2);
+SELECT generate_series(1, 3) GROUP BY generate_series(1, 3);
+
+-- a subquery in LIMIT or in a catalog function is part of the statement
+CREATE TABLE parcels (parcel_id int PRIMARY KEY, weight int);
+CREATE TABLE slots (slot_id int PRIMARY KEY);
+INSERT INTO parcels SELECT n, n % 7 FROM generate_series(1, 20) n;
+INSERT INTO slots VALUES (1), (2);
+WITH added AS (INSERT INTO slots VALUES (3), (4), (5)) SELECT generate_series(1, 9) LIMIT (SELECT count(*) FROM slots);
+WITH statistics AS (SELECT count(*) AS total, max(weight) AS heaviest FROM parcels) SELECT parcel_id FROM parcels
+  WHERE weight < (SELECT heaviest FROM statistics) ORDER BY 1 LIMIT (SELECT total / 10 FROM statistics) OFFSET (SELECT 1);
+WITH statistics AS (SELECT 23::oid AS type_id, max(weight) AS heaviest FROM parcels)
+  SELECT parcel_id, format_type((SELECT type_id FROM statistics), NULL) FROM parcels WHERE weight = (SELECT heaviest FROM statistics);
+SELECT format_type((SELECT (weight + 22)::oid FROM parcels WHERE parcel_id = 1), NULL);
+WITH removed AS (DELETE FROM parcels WHERE parcel_id > 17 RETURNING *)
+  SELECT slot_id FROM slots ORDER BY 1 FETCH FIRST (SELECT min(weight) FROM removed) ROWS WITH TIES;
+DELETE FROM parcels WHERE parcel_id IN (SELECT parcel_id FROM parcels ORDER BY 1 LIMIT (SELECT count(*) FROM slots)) RETURNING *;
+SELECT CASE WHEN parcel_id < 0 THEN (SELECT 1 LIMIT (SELECT 1 / (count(*) - 5) FROM slots)) END FROM parcels;
+SELECT * FROM parcels LIMIT (SELECT -count(*) FROM slots); -- fails
+
+-- a subquery on one key runs on no other shard
+CREATE TABLE stops (route_id int, stop_id int, PRIMARY KEY (route_id, stop_id));
+INSERT INTO stops SELECT * FROM generate_series(1, 8) route_id, generate_series(1, 4) stop_id;
+SELECT * FROM stops WHERE route_id = 1 AND stop_id > 8 / (SELECT count(*) FROM stops WHERE route_id = 1)
+  UNION ALL SELECT * FROM stops WHERE route_id > 1;
+SELECT * FROM stops a LEFT JOIN (SELECT * FROM stops WHERE route_id = 1
+  AND stop_id > 8 / (SELECT count(*) FROM stops WHERE route_id = 1)) b USING (route_id, stop_id);
+
+-- RETURNING gives inserted rows in the order of the input
+CREATE TABLE marks (group_id int, code text, value int);
+INSERT INTO marks VALUES (1, 'a', 1), (2, 'b', 2), (1, 'a', 1), (NULL, 'c', 3), (3, 'c', 3), (2, 'b', 2), (NULL, 'c', 3) RETURNING *; -- ordered
+DELETE FROM marks;
+CREATE UNIQUE INDEX ON marks (group_id, lower(code));
+INSERT INTO marks SELECT n % 5, CASE WHEN n % 3 > 0 THEN 'c' || n END, n FROM generate_series(1, 30) n
+  ON CONFLICT (group_id, lower(code)) DO UPDATE SET value = 0 RETURNING *; -- ordered
+INSERT INTO marks SELECT n % 5, CASE WHEN n % 3 > 0 THEN 'C' || n END, n FROM generate_series(40, 20, -1) n
+  ON CONFLICT (group_id, lower(code)) DO UPDATE SET value = -excluded.value, code = 'x' || excluded.code RETURNING *; -- ordered
+INSERT INTO marks SELECT n % 5, CASE WHEN n % 3 > 0 THEN 'c' || n % 50 END, n FROM generate_series(1, 100) n
+  ON CONFLICT DO NOTHING RETURNING *; -- ordered
+DELETE FROM marks WHERE value > 30 OR value < 0;
+CREATE UNIQUE INDEX ON marks (group_id, code);
+INSERT INTO marks SELECT n % 5, 'c' || n, n FROM generate_series(30, 1, -1) n
+  ON CONFLICT (group_id, code) DO UPDATE SET value = 0 WHERE excluded.value % 2 = 0 RETURNING *; -- ordered

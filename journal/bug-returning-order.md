@@ -1,0 +1,19 @@
+# W37: RETURNING rows came out of input order
+
+**Found.** By a model that tested single and large statements independently. It showed for an upsert whose conflict
+target has an expression or a NULL, and for identical rows of a table without a key.
+
+**Cause.** The coordinator matched returned rows with proposed ones by key columns, which do not identify a row in these
+cases.
+
+**Fix.** A shard returns its rows in order, so the nth returned row of a distribution key is the nth proposed one. If
+the conflict clause can skip rows, the columns that it leaves unchanged are matched too.
+
+**Not fixed:** if `DO UPDATE ... WHERE` skips a row and the conflict target has an expression, rows of different
+distribution keys may still be interleaved in another order. SQLite's `RETURNING` cannot name the source row. A client
+cannot match such a result by position anyway, because rows are missing.
+
+**Cost.** Two sorts on the coordinator replace one grouping. Not measured.
+
+**Test.** The script "RETURNING gives inserted rows in the order of the input" of
+`tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
