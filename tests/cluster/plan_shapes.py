@@ -12,8 +12,9 @@ AGGREGATES = ["count(*)", "sum({})", "max({})", "min({})", "count(DISTINCT {})",
 
 
 class ShapeGenerator:
-    def __init__(self, random):
+    def __init__(self, random, tables=TABLES):
         self._random = random
+        self._tables = tables
         self._aliases = (f"r{number}" for number in itertools.count())
         self._common_tables = []
 
@@ -63,7 +64,7 @@ class ShapeGenerator:
             return f"{'LATERAL ' if visible else ''}({query}) {alias}", alias
         if self._chance(0.06):
             return f"(VALUES (1, 2), (3, 1), (NULL, 4)) {alias} (k, v)", alias
-        return f"{self._random.choice(TABLES + self._common_tables * 3)} {alias}", alias
+        return f"{self._random.choice(self._tables + self._common_tables * 3)} {alias}", alias
 
     def _generate_source(self, depth, outer):
         source, alias = self._generate_item(depth, [], outer)

@@ -13,14 +13,10 @@ from psycopg import pq
 import edge_values as edge
 from calls import load_signatures
 from statement import Statement
-from workloads import WORKLOADS
+from workloads import SUITES
 
-# The statement was not applied, and the summary reports how often and why.
-REFUSALS = {
-    "0A000",  # Not supported.
-    "54001",  # Nested too deeply.
-    "40P01",  # Parallel seeds use different tables but the same shards, so they can deadlock.
-}
+# The statement is not supported and was not applied. The summary reports how often and why.
+REFUSAL = "0A000"
 FLOAT_FORMATS = {700: ">f", 701: ">d"}
 ARRAY_OIDS = {1000, 1007, 1009, 1016, 1022, 1182, 1185, 1231, 3807}
 
@@ -110,10 +106,11 @@ def describe_difference(seed, statement, actual, expected):
             f"  Kintsugi:   {describe(actual, expected)}")
 
 
-def generate_statements(seed, signatures):
+def generate_statements(seed, signatures, suite="general"):
     random = Random(seed)
     yield Statement("schema", f"SET TIME ZONE '{random.choice(edge.TIME_ZONES)}'")
-    yield from WORKLOADS[seed % len(WORKLOADS)](random, f"s{seed}", signatures)
+    workloads = SUITES[suite]
+    yield from workloads[seed % len(workloads)](random, f"s{seed}", signatures)
 
 
 def compare_statements(seed, statements, kintsugi, postgres):
@@ -125,7 +122,7 @@ def compare_statements(seed, statements, kintsugi, postgres):
             assert not actual.sqlstate, f"seed {seed}: {statement.sql}: {actual.message}"
             continue
         report.statement_counts[statement.category] += 1
-        if actual.sqlstate in REFUSALS:
+        if actual.sqlstate == REFUSAL:
             report.refused_counts[statement.category] += 1
             report.refusal_reasons[re.sub(r'".*"|\(.*\)|\d+', "*", actual.message)] += 1
             if postgres.pgconn.transaction_status == pq.TransactionStatus.INTRANS:
@@ -144,9 +141,10 @@ def compare_statements(seed, statements, kintsugi, postgres):
     return report
 
 
-def run_seed(seed, kintsugi_url, postgres_url):
+def run_seed(seed, kintsugi_url, postgres_url, suite="general"):
+    """Requires that no other seed runs on the cluster, where it could cause a deadlock."""
     with psycopg.connect(kintsugi_url, autocommit=True) as kintsugi, \
             psycopg.connect(postgres_url, autocommit=True) as postgres:
         postgres.execute("SET jit = off")
-        statements = generate_statements(seed, load_signatures(postgres))
+        statements = generate_statements(seed, load_signatures(postgres), suite)
         return compare_statements(seed, statements, kintsugi, postgres)

@@ -12,6 +12,9 @@ def urls():
     try:
         cluster.start()
         yield cluster.url, postgres.create_database()
+        # Equal answers do not show a statement that the follower replays differently.
+        cluster.assert_placements_match()
+        assert cluster.list_placement_faults() == []
     finally:
         postgres.destroy()
         cluster.destroy()

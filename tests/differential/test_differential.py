@@ -14,10 +14,12 @@ from tables import distribute_table
 MAX_REFUSED_SHARE = 0.15
 
 
-@pytest.mark.parametrize("seed", [
-    pytest.param(seed, marks=[pytest.mark.sanitizers] if seed < 5 else []) for seed in range(40)])
-def test_outcomes_equal_those_of_postgres(urls, seed):
-    report = run_seed(seed, *urls)
+@pytest.mark.parametrize("suite, seed", [
+    pytest.param(suite, seed, marks=[pytest.mark.sanitizers] if seed < sanitized_count else [])
+    for suite, seed_count, sanitized_count in [("general", 40, 5), ("evaluation", 12, 2)]
+    for seed in range(seed_count)])
+def test_outcomes_equal_those_of_postgres(urls, suite, seed):
+    report = run_seed(seed, *urls, suite)
     print(report.format_summary())
     assert not report.differences, "\n".join(report.differences[:10])
     assert report.refused_counts.total() < MAX_REFUSED_SHARE * report.statement_counts.total()

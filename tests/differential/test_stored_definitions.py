@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from calls import load_signatures
-from comparison import REFUSALS, compare_statements, execute_statement, generate_statements
+from comparison import REFUSAL, compare_statements, execute_statement, generate_statements
 from statement import Statement
 
 SEED_COUNT = int(os.environ.get("KINTSUGI_DEFINITION_SEEDS", "5"))
@@ -42,7 +42,7 @@ def list_comparisons(statement, kintsugi, postgres):
         return
     with kintsugi.transaction(force_rollback=True):
         outcome, definition = store_view(kintsugi, statement.sql, len(expected.columns))
-    if outcome.sqlstate not in REFUSALS:
+    if outcome.sqlstate != REFUSAL:
         yield "view", statement.sql, outcome, expected
     if definition:
         yield "definition", definition, execute_sql(postgres, definition), expected

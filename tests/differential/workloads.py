@@ -5,6 +5,8 @@ from calls import CallGenerator, quote
 from constraint_workload import generate_constraint_workload
 from expressions import COLUMN_TYPES, COMPARISONS
 from index_queries import IndexQueryGenerator
+from large_workload import generate_large_workload
+from nested_workload import generate_nested_workload
 from queries import QueryGenerator
 from statement import Statement
 from tables import TABLE_KINDS, Table, create_index, distribute_table, generate_key_constraints
@@ -224,7 +226,10 @@ def generate_index_workload(random, prefix, signatures):
     return RelationalWorkload(random, prefix, index_query_share=0.9).generate()
 
 
-# A seed selects one of these by its remainder.
-WORKLOADS = [generate_call_workload, generate_edge_value_workload, generate_relational_workload,
-             generate_index_workload, generate_constraint_workload, generate_relational_workload,
-             generate_index_workload]
+# A seed selects one workload of a suite by its remainder.
+SUITES = {
+    "evaluation": [generate_nested_workload, generate_large_workload, generate_nested_workload],
+    "general": [generate_call_workload, generate_edge_value_workload, generate_relational_workload,
+                generate_index_workload, generate_constraint_workload, generate_relational_workload,
+                generate_index_workload],
+}
