@@ -15,6 +15,17 @@ namespace {
 
 std::string_view GetFileName(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
+constexpr std::array kSections = {Archive::Section::kMetadata, Archive::Section::kLog,
+                                  Archive::Section::kImages, Archive::Section::kProgress};
+
+// The name of every segment and image is three numbers.
+bool IsArchiveFileName(std::string_view name) {
+  if (name.ends_with(Archive::kTemporarySuffix))
+    name.remove_suffix(Archive::kTemporarySuffix.size());
+  return name.find_first_not_of("0123456789-") == std::string_view::npos &&
+         std::ranges::count(name, '-') == 2;
+}
+
 }  // namespace
 
 Result<Archive> Archive::Open(FileSystem& file_system, const std::string& directory) {
@@ -28,26 +39,38 @@ Result<Archive> Archive::Open(FileSystem& file_system, const std::string& direct
   ArchiveIdentity identity;
   RETURN_IF_ERROR(reader->ReadAt(0, identity));
   archive.cluster_id_ = identity.cluster_id();
+  archive.archive_id_ = identity.archive_id();
   return archive;
 }
 
-Status Archive::Initialize() const {
+Result<uint64_t> Archive::Initialize(uint64_t new_archive_id) const {
   ASSIGN_OR_RETURN(const bool exists, file_system_->Exists(GetIdentityPath()));
-  if (exists) return CheckIdentity();
+  if (exists) {
+    RETURN_IF_ERROR(CheckIdentity());
+    ASSIGN_OR_RETURN(const Archive stored, Open(*file_system_, directory_));
+    return stored.archive_id_.value_or(0);
+  }
   ASSIGN_OR_RETURN(RecordWriter writer,
                    RecordWriter::Create(*file_system_, GetIdentityPath().append(kTemporarySuffix)));
   ArchiveIdentity identity;
   identity.set_cluster_id(cluster_id_);
+  identity.set_archive_id(new_archive_id);
   RETURN_IF_ERROR(writer.Append(identity));
-  return PublishFile(GetIdentityPath());
+  RETURN_IF_ERROR(PublishFile(GetIdentityPath()));
+  return new_archive_id;
 }
 
 Status Archive::CheckIdentity() const {
   ASSIGN_OR_RETURN(const Archive stored, Open(*file_system_, directory_));
-  if (stored.cluster_id_ == cluster_id_) return {};
+  if (stored.cluster_id_ != cluster_id_) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} holds the backups of cluster {:016x}, expected {:016x}", directory_,
+                     stored.cluster_id_, cluster_id_);
+  }
+  if (!archive_id_ || stored.archive_id_ == archive_id_) return {};
   return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                   "{} holds the backups of cluster {:016x}, expected {:016x}", directory_,
-                   stored.cluster_id_, cluster_id_);
+                   "{} was replaced by another backup directory: call kintsugi.start_backup again",
+                   directory_);
 }
 
 std::string Archive::GetPath(BackupId backup_id, Section section, NodeId node_id,
@@ -66,7 +89,7 @@ Status Archive::PublishFile(const std::string& path) const {
 }
 
 Result<std::vector<BackupId>> Archive::ListBackups() const {
-  ASSIGN_OR_RETURN(std::vector<BackupId> backup_ids, ListNumbers(directory_));
+  ASSIGN_OR_RETURN(std::vector<BackupId> backup_ids, ListBackupDirectories());
   ASSIGN_OR_RETURN(const std::vector<BackupId> removed_ids, ListNumbers(GetMarkerDirectory()));
   if (removed_ids.empty()) return backup_ids;
   std::erase_if(backup_ids, [&](BackupId backup_id) { return backup_id <= removed_ids.back(); });
@@ -84,7 +107,7 @@ Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section 
   for (const NodeId node_id : node_ids) {
     ASSIGN_OR_RETURN(const auto names, ListNames(fmt::format("{}/{}", directory, node_id)));
     for (const std::string& name : names) {
-      if (name.ends_with(kTemporarySuffix)) continue;
+      if (!IsArchiveFileName(name) || name.ends_with(kTemporarySuffix)) continue;
       paths.push_back(GetPath(backup_id, section, node_id, name));
     }
   }
@@ -101,16 +124,17 @@ Status Archive::RemoveBackupsThrough(BackupId last_id) const {
     if (removed_id >= last_id) break;
     RETURN_IF_ERROR(file_system_->Remove(fmt::format("{}/{}", GetMarkerDirectory(), removed_id)));
   }
-  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, ListNumbers(directory_));
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, ListBackupDirectories());
   for (const BackupId backup_id : backup_ids) {
     if (backup_id > last_id) break;
-    RETURN_IF_ERROR(RemoveTree(fmt::format("{}/{}", directory_, backup_id), /*depth=*/3));
+    RETURN_IF_ERROR(RemoveBackup(backup_id));
   }
   return {};
 }
 
 std::string Archive::GetSectionDirectory(BackupId backup_id, Section section) const {
-  constexpr std::array<std::string_view, 3> kNames = {"metadata", "log", "images"};
+  constexpr std::array<std::string_view, kSections.size()> kNames = {"metadata", "log", "images",
+                                                                     "progress"};
   return fmt::format("{}/{}/{}", directory_, backup_id, kNames[static_cast<size_t>(section)]);
 }
 
@@ -124,20 +148,51 @@ Result<std::vector<uint64_t>> Archive::ListNumbers(const std::string& directory)
   ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(directory));
   std::vector<uint64_t> numbers;
   for (const std::string& name : names) {
-    if (uint64_t number = 0; absl::SimpleAtoi(name, &number)) numbers.push_back(number);
+    uint64_t number = 0;
+    if (absl::SimpleAtoi(name, &number) && std::to_string(number) == name)
+      numbers.push_back(number);
   }
   std::ranges::sort(numbers);
   return numbers;
 }
 
-Status Archive::RemoveTree(const std::string& path, int depth) const {
-  if (depth > 0) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(path));
-    for (const std::string& name : names) {
-      RETURN_IF_ERROR(RemoveTree(fmt::format("{}/{}", path, name), depth - 1));
+Result<std::vector<BackupId>> Archive::ListBackupDirectories() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(directory_));
+  std::vector<BackupId> backup_ids;
+  for (const uint64_t number : numbers) {
+    for (const Section section : kSections) {
+      ASSIGN_OR_RETURN(const auto node_ids, ListNumbers(GetSectionDirectory(number, section)));
+      if (node_ids.empty()) continue;
+      backup_ids.push_back(number);
+      break;
     }
   }
-  return file_system_->Remove(path);
+  return backup_ids;
+}
+
+Status Archive::RemoveBackup(BackupId backup_id) const {
+  for (const Section section : kSections) {
+    const std::string section_directory = GetSectionDirectory(backup_id, section);
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> node_ids, ListNumbers(section_directory));
+    for (const uint64_t node_id : node_ids) {
+      const std::string directory = fmt::format("{}/{}", section_directory, node_id);
+      ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(directory));
+      for (const std::string& name : names) {
+        if (!IsArchiveFileName(name)) continue;
+        RETURN_IF_ERROR(file_system_->Remove(fmt::format("{}/{}", directory, name)));
+      }
+      RETURN_IF_ERROR(RemoveIfEmpty(directory));
+    }
+    RETURN_IF_ERROR(RemoveIfEmpty(section_directory));
+  }
+  return RemoveIfEmpty(fmt::format("{}/{}", directory_, backup_id));
+}
+
+Status Archive::RemoveIfEmpty(const std::string& directory) const {
+  const Result<std::vector<std::string>> names = file_system_->ListDirectory(directory);
+  if (names.status().HasCode(sqlstate::kUndefinedFile)) return {};
+  RETURN_IF_ERROR(names.status());
+  return names->empty() ? file_system_->Remove(directory) : Status();
 }
 
 std::string MakeSegmentName(uint64_t metadata_index, Incarnation incarnation, uint64_t sequence) {

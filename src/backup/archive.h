@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "common/ids.h"
 #include "common/status.h"
 #include "io/file_system.h"
+#include "rpc/backup.pb.h"
 
 namespace kintsugi::backup {
 
@@ -21,17 +23,24 @@ using BackupId = uint64_t;
 //   <backup id>/metadata/<node id>/<segment>    MetadataPoints, from each coordinator
 //   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
 //   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
+//   <backup id>/progress/<node id>/<segment>    A copy of a coordinator's latest MetadataPoint
+// Files with other names are ignored, and never removed.
 // A backup has one image of each shard, and the segments from its start to the next one's. The
 // names of segments sort by the Raft index at which they were created.
 // Cheap to copy. Calls that return a Status or Result block, perhaps forever: see Lane::kArchive.
 class Archive {
  public:
-  enum class Section { kMetadata, kLog, kImages };
+  enum class Section { kMetadata, kLog, kImages, kProgress };
   // Of a file that is not finished. Listings omit it.
   static constexpr std::string_view kTemporarySuffix = ".tmp";
 
   Archive(FileSystem& file_system, std::string directory, uint64_t cluster_id)
       : file_system_(&file_system), directory_(std::move(directory)), cluster_id_(cluster_id) {}
+  // For writers, which must not continue their chains in a replaced directory.
+  Archive(FileSystem& file_system, const rpc::BackupSettings& settings, uint64_t cluster_id)
+      : Archive(file_system, settings.directory(), cluster_id) {
+    archive_id_ = settings.archive_id();
+  }
   // Opens the archive of any cluster.
   static Result<Archive> Open(FileSystem& file_system, const std::string& directory);
 
@@ -39,8 +48,8 @@ class Archive {
   const std::string& directory() const { return directory_; }
   uint64_t cluster_id() const { return cluster_id_; }
 
-  // Creates the archive unless it exists. Refuses that of another cluster.
-  Status Initialize() const;
+  // Creates the archive unless it exists, and returns its id. Refuses that of another cluster.
+  Result<uint64_t> Initialize(uint64_t new_archive_id) const;
   // Fails unless the directory holds the archive of cluster_id(), as when it is not mounted.
   Status CheckIdentity() const;
 
@@ -66,13 +75,20 @@ class Archive {
   // A missing directory is empty.
   Result<std::vector<std::string>> ListNames(const std::string& directory) const;
   Result<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
-  // `depth` is the number of directory levels from `path` down to the files.
-  Status RemoveTree(const std::string& path, int depth) const;
+  // Includes removed backups.
+  Result<std::vector<BackupId>> ListBackupDirectories() const;
+  Status RemoveBackup(BackupId backup_id) const;
+  Status RemoveIfEmpty(const std::string& directory) const;
 
   FileSystem* file_system_;
   std::string directory_;
   uint64_t cluster_id_;
+  std::optional<uint64_t> archive_id_;
 };
+
+inline bool IsSameArchive(const rpc::BackupSettings& left, const rpc::BackupSettings& right) {
+  return left.directory() == right.directory() && left.archive_id() == right.archive_id();
+}
 
 // `sequence` rises within an incarnation of the node.
 std::string MakeSegmentName(uint64_t metadata_index, Incarnation incarnation, uint64_t sequence);

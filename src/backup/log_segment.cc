@@ -18,6 +18,7 @@ constexpr size_t kSearchedBackupCount = 2;
 
 void AddChunks(ShardIncrement& increment, LogBatch& batch, std::string& payload) {
   const Result<std::vector<storage::LogRecord>> records = increment.read_entries();
+  increment.is_read = true;
   increment.read_status = records.status();
   if (!records.ok()) return;
   ShardPosition& position = increment.position;

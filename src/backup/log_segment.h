@@ -26,7 +26,8 @@ struct ShardIncrement {
   uint64_t closed_index = 0;
   uint64_t next_closed_index = 0;
   Lsn closing_lsn = 0;
-  Status read_status;  // Of `read_entries`.
+  bool is_read = false;  // Whether the writer has called `read_entries`.
+  Status read_status;
 };
 
 class LogSegmentWriter {

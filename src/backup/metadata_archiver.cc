@@ -37,11 +37,25 @@ class MetadataArchiver::SegmentWriter {
       status = writer_->Append(pending.point, pending.snapshot ? content_ : std::string_view(),
                                first_content_);
     }
+    if (status.ok()) status = WriteProgress(pending.point);
     if (!status.ok()) writer_ = nullptr;
     return status;
   }
 
  private:
+  // A reader takes damage at a segment's end for a torn write. This file tells it the difference.
+  Status WriteProgress(const MetadataPoint& point) {
+    if (point.restorable_index() == written_restorable_index_) return {};
+    const std::string path = archive_.GetPath(backup_id_, Archive::Section::kProgress, node_id_,
+                                              MakeSegmentName(backup_id_, 0, 0));
+    ASSIGN_OR_RETURN(RecordWriter writer,
+                     archive_.CreateFile(std::string(path).append(Archive::kTemporarySuffix)));
+    RETURN_IF_ERROR(writer.Append(point));
+    RETURN_IF_ERROR(archive_.PublishFile(path));
+    written_restorable_index_ = point.restorable_index();
+    return {};
+  }
+
   // A repetition replaces the file of the failed attempt.
   Status StartSegment(const MetadataPoint& point, Incarnation incarnation) {
     const std::string path = archive_.GetPath(backup_id_, Archive::Section::kMetadata, node_id_,
@@ -55,6 +69,7 @@ class MetadataArchiver::SegmentWriter {
   const Archive archive_;
   const NodeId node_id_;
   BackupId backup_id_ = 0;
+  uint64_t written_restorable_index_ = 0;
   std::unique_ptr<RecordWriter> writer_;
   std::string first_content_;
   std::string content_;
@@ -76,14 +91,17 @@ MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_
 }
 
 Archive MetadataArchiver::GetArchive() const {
-  return {file_system_, GetSettings().directory(), snapshot_->cluster_id};
+  return {file_system_, GetSettings(), snapshot_->cluster_id};
 }
 
 void MetadataArchiver::HandleSnapshot() {
+  for (const metadata::SnapshotPtr& snapshot : metadata_.TakeContentSnapshots()) {
+    if (IsSameArchive(snapshot->backup_settings, GetSettings())) AddPoint(snapshot);
+  }
   // Without a session, this coordinator may be replaying old entries.
   if (metadata_.session_id() == 0) return;
   const metadata::SnapshotPtr previous = std::exchange(snapshot_, metadata_.snapshot());
-  const bool is_same_archive = previous->backup_settings.directory() == GetSettings().directory();
+  const bool is_same_archive = IsSameArchive(previous->backup_settings, GetSettings());
   if (!is_same_archive) Restart();
   if (GetSettings().directory().empty() || previous->index == snapshot_->index) return;
   const uint64_t version = metadata::ComputeContentVersion(*snapshot_);
@@ -141,8 +159,10 @@ void MetadataArchiver::UpdateRestorableIndex() {
   }
   const auto unclosed =
       std::ranges::lower_bound(state_.recent_points, std::pair(shards.closed_index, INT64_MIN));
-  if (unclosed != state_.recent_points.begin() && unclosed[-1].first >= shards.base_index) {
-    state_.restorable_index = std::max(state_.restorable_index, unclosed[-1].first);
+  if (unclosed != state_.recent_points.begin() && unclosed[-1].first >= shards.base_index &&
+      unclosed[-1].first > state_.restorable_index) {
+    state_.restorable_index = unclosed[-1].first;
+    state_.base_index = shards.base_index;
   }
 }
 
@@ -164,6 +184,7 @@ Task<> MetadataArchiver::WritePoints() {
     PendingPoint pending = state_.pending_points.front();
     MetadataPoint& point = pending.point;
     point.set_restorable_index(state_.restorable_index);
+    point.set_base_index(state_.base_index);
     if (state_.restorable_index > state_.imaged_index)
       point.set_complete_backup_id(state_.imaged_backup_id);
     auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };

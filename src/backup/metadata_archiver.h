@@ -50,7 +50,7 @@ class MetadataArchiver {
   metadata::SnapshotPtr snapshot_;
   uint64_t content_version_ = 0;  // Of snapshot_.
 
-  // These last until the directory changes.
+  // These last until the archive changes.
   struct State {
     std::deque<PendingPoint> pending_points;
     size_t pending_snapshot_count = 0;
@@ -59,6 +59,7 @@ class MetadataArchiver {
     // The (index, time) of the points that are not known to be restorable in the archive.
     std::deque<std::pair<uint64_t, int64_t>> recent_points;
     uint64_t restorable_index = 0;
+    uint64_t base_index = 0;  // See MetadataPoint.
     // The latest backup of which all shards had an image, and the index at which that was seen.
     BackupId imaged_backup_id = 0;
     uint64_t imaged_index = 0;

@@ -1,8 +1,8 @@
 #include "backup/metadata_history.h"
 
 #include <algorithm>
+#include <set>
 
-#include "backup/archive.pb.h"
 #include "common/probe.h"
 #include "io/event_loop.h"
 
@@ -11,8 +11,6 @@ namespace {
 
 // Between two primaries, or a primary and the clock that the time of a restore was read from.
 constexpr int64_t kMaxClockSkewUs = 2 * kMicrosecondsPerSecond;
-// The longest time without a point that a restore may skip.
-constexpr int64_t kMaxGapUs = 5 * kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -31,8 +29,12 @@ Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
   Status damage;
   uint64_t damaged_index = 0;
   ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  // Coordinators may be writing. They write a segment first, so it is read last.
   for (const BackupId backup_id : backup_ids) {
     history.completed_indexes_[backup_id] = UINT64_MAX;
+    RETURN_IF_ERROR(history.LoadProgress(backup_id));
+  }
+  for (const BackupId backup_id : backup_ids) {
     ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(backup_id, Archive::Section::kMetadata));
     for (const std::string& path : paths) {
       const Status status = history.LoadSegment(path);
@@ -46,10 +48,10 @@ Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
   }
   std::vector<Point>& points = history.points_;
   std::ranges::stable_sort(points, {}, &Point::index);
-  points.erase(
-      std::unique(points.begin(), points.end(),
-                  [](const Point& left, const Point& right) { return left.index == right.index; }),
-      points.end());
+  for (Point& point : std::exchange(points, {})) {
+    const bool is_duplicate = !points.empty() && points.back().index == point.index;
+    (is_duplicate ? history.duplicate_points_ : points).push_back(std::move(point));
+  }
   if (!damage.ok() && (points.empty() || points.back().index <= damaged_index)) return damage;
   for (const auto& [backup_id, completed_index] : history.completed_indexes_) {
     const auto first_point = history.FindPointAfter(backup_id - 1);
@@ -73,8 +75,86 @@ Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> ti
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} has no complete backup",
                      archive_.directory());
   }
-  if (time_us) return FindPointAtTime(*time_us);
-  return ReadRestorePoint(*std::prev(FindPointAfter(restorable_index_)));
+  if (!time_us) return FindLatestPoint();
+  ASSIGN_OR_RETURN(RestorePoint point, FindPointAtTime(*time_us));
+  const auto encloses_time = [&](const std::pair<uint64_t, uint64_t>& indexes) {
+    return GetTimeUs(indexes.first) <= *time_us && *time_us <= GetTimeUs(indexes.second);
+  };
+  if (std::ranges::any_of(ListCoveredIndexes(), encloses_time)) return point;
+  // A gap may begin later than the coordinators knew.
+  const Status status = CheckRestorePlans(archive_, point.ListShards(), point.cut);
+  if (status.HasCode(sqlstate::kDataCorrupted)) return MakeUncoveredError(*time_us);
+  RETURN_IF_ERROR(status);
+  return point;
+}
+
+std::string MetadataHistory::DescribeCoverage() const {
+  std::string text;
+  for (const auto& [first_index, last_index] : ListCoveredIndexes()) {
+    text += fmt::format("{}from {} to {}", text.empty() ? "" : ", and ",
+                        FormatTime(GetTimeUs(first_index)), FormatTime(GetTimeUs(last_index)));
+  }
+  return text;
+}
+
+std::vector<std::pair<uint64_t, uint64_t>> MetadataHistory::ListCoveredIndexes() const {
+  std::vector<std::pair<uint64_t, uint64_t>> intervals;
+  for (const auto& [base_index, last_index] : covered_indexes_) {
+    const auto first = FindPointAfter(std::max(base_index, first_restorable_index_) - 1);
+    if (first == points_.end() || first->index > last_index) continue;
+    if (intervals.empty() || base_index > intervals.back().second) {
+      intervals.emplace_back(first->index, last_index);
+    }
+    intervals.back().second = std::max(intervals.back().second, last_index);
+  }
+  return intervals;
+}
+
+Status MetadataHistory::MakeUncoveredError(int64_t time_us) const {
+  return MakeError(sqlstate::kInvalidParameterValue,
+                   "cannot restore to {}: the backups cover the time {}", FormatTime(time_us),
+                   DescribeCoverage());
+}
+
+// If the point itself is lost, a later one of the same content version stands in for it.
+Result<RestorePoint> MetadataHistory::FindLatestPoint() const {
+  const auto after = FindPointAfter(restorable_index_);
+  const Point& before = after[-1];
+  if (before.index == restorable_index_) return ReadRestorePoint(before);
+  if (after == points_.end() || after->content_version != before.content_version) {
+    return MakeError(
+        sqlstate::kDataCorrupted,
+        "{} has lost the metadata of its latest point, at index {}: a metadata file is "
+        "missing, or its end is damaged. The last intact point is at {}",
+        archive_.directory(), restorable_index_, FormatTime(before.time_us));
+  }
+  Point point = *after;
+  point.index = restorable_index_;
+  point.time_us = before.time_us;
+  return ReadRestorePoint(point);
+}
+
+// A damaged file is ignored, because the segments have the same record.
+Status MetadataHistory::LoadProgress(BackupId backup_id) {
+  ASSIGN_OR_RETURN(const auto paths, archive_.ListFiles(backup_id, Archive::Section::kProgress));
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), path));
+    MetadataPoint point;
+    const Status status = reader.ReadAt(0, point);
+    if (status.HasCode(sqlstate::kDataCorrupted)) continue;
+    RETURN_IF_ERROR(status);
+    NoteProgress(point);
+  }
+  return {};
+}
+
+void MetadataHistory::NoteProgress(const MetadataPoint& point) {
+  restorable_index_ = std::max(restorable_index_, point.restorable_index());
+  uint64_t& last_index = covered_indexes_[point.base_index()];
+  last_index = std::max(last_index, point.restorable_index());
+  const auto completed = completed_indexes_.find(point.complete_backup_id());
+  if (completed == completed_indexes_.end()) return;
+  completed->second = std::min(completed->second, point.restorable_index());
 }
 
 Status MetadataHistory::LoadSegment(const std::string& path) {
@@ -88,10 +168,7 @@ Status MetadataHistory::LoadSegment(const std::string& path) {
     points_.push_back({point.index(), point.time_us(), point.commit_time_us(),
                        point.session_lease_us(), point.content_version(), shared_path,
                        content_offset});
-    restorable_index_ = std::max(restorable_index_, point.restorable_index());
-    const auto completed = completed_indexes_.find(point.complete_backup_id());
-    if (completed == completed_indexes_.end()) continue;
-    completed->second = std::min(completed->second, point.restorable_index());
+    NoteProgress(point);
   }
 }
 
@@ -112,12 +189,7 @@ Result<MetadataHistory::PointIterator> MetadataHistory::FindEnclosingPoint(int64
     if (time_us < min_time_us || time_us > point->time_us) continue;
     if (after == points_.end() || get_gap_us(point) < get_gap_us(after)) after = point;
   }
-  if (after == points_.end()) {
-    return MakeError(sqlstate::kInvalidParameterValue,
-                     "cannot restore to {}: the backups cover the time from {} to {}",
-                     FormatTime(time_us), FormatTime(GetTimeUs(first_restorable_index_)),
-                     FormatTime(GetTimeUs(restorable_index_)));
-  }
+  if (after == points_.end()) return MakeUncoveredError(time_us);
   return after;
 }
 
@@ -148,10 +220,10 @@ Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
                      "cannot restore to {}: by a worker's clock, the backups begin at {}",
                      FormatTime(time_us), FormatTime(last->commit_time_us));
   }
-  const bool is_exact = last == after || last->index + 1 == last[1].index;
-  if (!is_exact && std::min(time_us, last[1].time_us) - last->time_us > kMaxGapUs) {
+  if (last != after && last->index + 1 != last[1].index) {
     return MakeError(sqlstate::kInvalidParameterValue,
-                     "cannot restore to {}: no metadata was archived between {} and {}",
+                     "cannot restore to {}: no metadata was archived between {} and {}, which are "
+                     "the nearest times that can be restored",
                      FormatTime(time_us), FormatTime(last->time_us), FormatTime(last[1].time_us));
   }
   ASSIGN_OR_RETURN(RestorePoint point, ReadRestorePoint(*last));
@@ -161,24 +233,44 @@ Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
     point.cut.set_complete_index(last->index);
   }
   point.cut.set_max_commit_time_us(time_us);
-  point.time_us = is_exact ? time_us : last->time_us;
+  point.time_us = time_us;
   return point;
 }
 
-Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const {
+Result<metadata::ClusterContent> MetadataHistory::ReadContent(const Point& point) const {
   ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), *point.path));
   MetadataPoint message;
   RETURN_IF_ERROR(reader.ReadAt(0, message));
-  ASSIGN_OR_RETURN(std::string content, reader.ReadPayload());
+  ASSIGN_OR_RETURN(std::string bytes, reader.ReadPayload());
   if (point.content_offset != 0) {
     RETURN_IF_ERROR(reader.ReadAt(point.content_offset, message));
-    ASSIGN_OR_RETURN(content, reader.ReadPayload(content));
+    ASSIGN_OR_RETURN(bytes, reader.ReadPayload(bytes));
   }
+  metadata::ClusterContent content;
+  if (content.ParseFromString(bytes)) return content;
+  return MakeError(sqlstate::kDataCorrupted, "{} has malformed metadata at offset {}", *point.path,
+                   point.content_offset);
+}
+
+// A later point of the same version differs only by higher sequence values.
+Result<metadata::ClusterContent> MetadataHistory::FindContent(const Point& point) const {
+  Result<metadata::ClusterContent> content = ReadContent(point);
+  if (!content.status().HasCode(sqlstate::kDataCorrupted)) return content;
+  std::set<std::pair<const std::string*, uint64_t>> records{
+      {point.path.get(), point.content_offset}};
+  for (const std::vector<Point>* points : {&duplicate_points_, &points_}) {
+    for (auto copy = std::ranges::lower_bound(*points, point.index, {}, &Point::index);
+         copy != points->end() && copy->content_version == point.content_version; ++copy) {
+      if (!records.emplace(copy->path.get(), copy->content_offset).second) continue;
+      if (auto copied_content = ReadContent(*copy); copied_content.ok()) return copied_content;
+    }
+  }
+  return content;
+}
+
+Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const {
   RestorePoint result{.time_us = point.time_us};
-  if (!result.content.ParseFromString(content)) {
-    return MakeError(sqlstate::kDataCorrupted, "{} has malformed metadata at offset {}",
-                     *point.path, point.content_offset);
-  }
+  ASSIGN_OR_RETURN(result.content, FindContent(point));
   result.cut.set_complete_index(point.index + 1);
   result.cut.set_end_index(point.index + 1);
   for (const metadata::ClusterContent::Group& group : result.content.groups()) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/archive.pb.h"
 #include "backup/restore_plan.h"
 #include "metadata/command.pb.h"
 
@@ -40,6 +41,8 @@ class MetadataHistory {
   int64_t GetTimeUs(uint64_t index) const;
   // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered.
   Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us) const;
+  // Returns "from TIME to TIME" for each interval in which no shard's log has a gap.
+  std::string DescribeCoverage() const;
 
  private:
   struct Point {
@@ -55,7 +58,13 @@ class MetadataHistory {
 
   explicit MetadataHistory(Archive archive) : archive_(std::move(archive)) {}
 
+  Status LoadProgress(BackupId backup_id);
   Status LoadSegment(const std::string& path);
+  void NoteProgress(const MetadataPoint& point);
+  // Returns the first and last index of each interval of DescribeCoverage().
+  std::vector<std::pair<uint64_t, uint64_t>> ListCoveredIndexes() const;
+  Status MakeUncoveredError(int64_t time_us) const;
+  Result<RestorePoint> FindLatestPoint() const;
   PointIterator FindPointAfter(uint64_t index) const;
   Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
   // Returns the first restorable point whose time is not before `time_us`.
@@ -65,10 +74,15 @@ class MetadataHistory {
   PointIterator FindCompletePoint(PointIterator last, int64_t time_us) const;
   // With all writes up to the index of `point`.
   Result<RestorePoint> ReadRestorePoint(const Point& point) const;
+  // If the record of `point` is damaged, it reads another one of the same content version.
+  Result<metadata::ClusterContent> FindContent(const Point& point) const;
+  Result<metadata::ClusterContent> ReadContent(const Point& point) const;
 
   Archive archive_;
   std::vector<Backup> backups_;
   std::vector<Point> points_;                       // By ascending index.
+  std::vector<Point> duplicate_points_;             // Other coordinators' copies of points_.
+  std::map<uint64_t, uint64_t> covered_indexes_;    // The last restorable index of each base index.
   std::map<BackupId, uint64_t> completed_indexes_;  // The first restorable index of each.
   uint64_t first_restorable_index_ = UINT64_MAX;
   uint64_t restorable_index_ = 0;

@@ -222,4 +222,16 @@ Result<RestorePlans> PlanRestore(const Archive& archive, const ShardGroups& shar
   return Planner(archive, shards, cut).Run();
 }
 
+Status CheckRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut) {
+  constexpr size_t kBatchShardCount = 512;
+  while (!shards.empty()) {
+    ShardGroups batch;
+    while (!shards.empty() && batch.size() < kBatchShardCount) {
+      batch.insert(shards.extract(shards.begin()));
+    }
+    RETURN_IF_ERROR(PlanRestore(archive, batch, &cut).status());
+  }
+  return {};
+}
+
 }  // namespace kintsugi::backup

@@ -38,5 +38,7 @@ using RestorePlans = std::map<ShardId, RestorePlan>;
 // every shard has a plan. If `cut` is null, a plan has all archived entries of its shard.
 Result<RestorePlans> PlanRestore(const Archive& archive, const ShardGroups& shards,
                                  const rpc::RestoreCut* cut);
+// Fails like PlanRestore, with bounded memory.
+Status CheckRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut);
 
 }  // namespace kintsugi::backup

@@ -41,7 +41,8 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
     }
     EndChain(config.shard_id(), /*dropped_at_index=*/0);
     if (!is_led) continue;
-    const ChainPointer chain = chains_[config.shard_id()] = CreateChain(config);
+    const ChainPointer chain = chains_[config.shard_id()] =
+        CreateChain(config, is_enabled() && config.leader_epoch() > 1 && !update.is_complete());
     if (!is_enabled() || config.epoch() != 1 || update.is_complete()) continue;
     chain->StartEmpty(settings_.backup_id());
     needs_new_segment_ = true;
@@ -83,34 +84,48 @@ void ShardArchiver::FillReport(rpc::BackupReport& report) const {
 
 void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   needs_new_segment_ |= settings.backup_id() != settings_.backup_id();
-  if (std::exchange(settings_, settings).directory() == settings.directory()) return;
+  if (IsSameArchive(std::exchange(settings_, settings), settings)) return;
   tasks_.CancelAll();
   needs_new_segment_ = true;
+  retired_chains_.clear();
   final_increments_.clear();
   log_status_ = image_status_ = {};
   copied_bytes_ = 0;
-  for (auto& [shard_id, chain] : chains_) chain = CreateChain(find_placement_(shard_id)->config());
+  for (auto& [shard_id, chain] : chains_) {
+    chain = CreateChain(find_placement_(shard_id)->config(), /*has_predecessor=*/false);
+  }
   if (!is_enabled()) return;
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
 }
 
-ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& config) const {
+ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& config,
+                                                       bool has_predecessor) const {
   std::vector<NodeId> node_ids(config.inactive_node_ids().begin(),
                                config.inactive_node_ids().end());
   node_ids.insert(node_ids.end(), {config.leader_node_id(), config.follower_node_id()});
   if (const shard::Placement* placement = find_placement_(config.shard_id())) {
     node_ids.push_back(placement->config().leader_node_id());
   }
-  return std::make_shared<ShardChain>(config, std::move(node_ids));
+  return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor);
 }
 
 void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
   const auto entry = chains_.extract(shard_id);
-  if (!entry || !entry.mapped()->has_position()) return;
-  needs_new_segment_ = true;
-  final_increments_[shard_id] =
-      entry.mapped()->MakeFinalIncrement(host_, *find_placement_(shard_id), dropped_at_index);
+  if (!entry || !is_enabled()) return;
+  const ChainPointer& chain = entry.mapped();
+  shard::Placement& placement = *find_placement_(shard_id);
+  if (chain->has_position()) {
+    needs_new_segment_ = true;
+    final_increments_.emplace(shard_id,
+                              chain->MakeFinalIncrement(host_, placement, dropped_at_index));
+  } else if (placement.leader() != nullptr) {
+    chain->Retire(placement.leader()->replicator().commit_lsn());
+    std::erase_if(retired_chains_, [shard_id](const ChainPointer& earlier) {
+      return earlier->position().shard_id() == shard_id;
+    });
+    retired_chains_.push_back(chain);
+  }
 }
 
 bool ShardArchiver::IsCurrent(const ChainPointer& chain) const {
@@ -127,7 +142,7 @@ Task<> ShardArchiver::ArchiveLog() {
     if (status.ok()) {
       const Result<bool> has_backlog = co_await WriteRound();
       status = has_backlog.status();
-      if (status.ok()) pause_us = *has_backlog ? 0 : kRoundPauseUs;
+      if (status.ok()) pause_us = *has_backlog || !final_increments_.empty() ? 0 : kRoundPauseUs;
     }
     SetArchiveStatus(status, log_status_);
   }
@@ -136,25 +151,35 @@ Task<> ShardArchiver::ArchiveLog() {
 Task<Status> ShardArchiver::WriteFinalIncrements() {
   if (final_increments_.empty()) co_return Status();
   Increments increments;
-  for (const auto& [shard_id, increment] : final_increments_) increments.push_back(increment);
+  for (auto entry = final_increments_.begin(); entry != final_increments_.end();
+       entry = final_increments_.upper_bound(entry->first)) {
+    increments.push_back(entry->second);
+  }
   const std::shared_ptr<LogSegmentWriter> segment = CreateSegment();
   const Result<Increments> written =
       co_await WriteIncrements(segment, std::move(increments), metadata_index_);
   CO_RETURN_IF_ERROR(written.status());
   for (const ShardIncrement& increment : *written) {
-    final_increments_.erase(increment.position.shard_id());
+    const auto entry = final_increments_.lower_bound(increment.position.shard_id());
+    // A round has a size limit, and may have left this increment out.
+    const bool is_unread = increment.read_entries && !increment.is_read;
+    entry->second = increment;
+    entry->second.is_read = false;
+    if (!is_unread && !ContinueFinalIncrement(host_, entry->second)) final_increments_.erase(entry);
   }
   co_return Status();
 }
 
 Task<Status> ShardArchiver::ResumeChains() {
-  std::vector<ChainPointer> chains;
-  std::set<ShardId> shard_ids;
-  std::set<NodeId> node_ids;
+  std::vector<ChainPointer> chains = retired_chains_;
   for (const auto& [shard_id, chain] : chains_) {
     if (chain->has_position() || find_placement_(shard_id)->leader() == nullptr) continue;
     chains.push_back(chain);
-    shard_ids.insert(shard_id);
+  }
+  std::set<ShardId> shard_ids;
+  std::set<NodeId> node_ids;
+  for (const ChainPointer& chain : chains) {
+    shard_ids.insert(chain->position().shard_id());
     node_ids.insert(chain->writer_node_ids().begin(), chain->writer_node_ids().end());
   }
   if (chains.empty()) co_return Status();
@@ -164,12 +189,17 @@ Task<Status> ShardArchiver::ResumeChains() {
   CO_ASSIGN_OR_RETURN(const auto positions,
                       co_await RunArchiveJob(host_.loop(), std::move(search), log_status_));
   for (const ChainPointer& chain : chains) {
-    if (!IsCurrent(chain)) continue;
     const ShardId shard_id = chain->position().shard_id();
     const auto found = positions.find(shard_id);
-    chain->Resume(host_, *find_placement_(shard_id),
-                  found == positions.end() ? nullptr : &found->second, settings_.backup_id());
-    needs_new_segment_ |= chain->has_position();
+    const ShardPosition* archived = found == positions.end() ? nullptr : &found->second;
+    if (chain->is_retired()) {
+      std::optional<ShardIncrement> increment = chain->ResumeRetired(host_, archived);
+      if (increment || !chain->has_searches_left()) std::erase(retired_chains_, chain);
+      if (increment) final_increments_.emplace(shard_id, *std::move(increment));
+    } else if (IsCurrent(chain)) {
+      chain->Resume(host_, *find_placement_(shard_id), archived, settings_.backup_id());
+      needs_new_segment_ |= chain->has_position();
+    }
   }
   co_return Status();
 }

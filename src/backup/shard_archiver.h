@@ -29,9 +29,9 @@ class ShardArchiver {
   using ChainPointer = std::shared_ptr<ShardChain>;
   using Increments = std::vector<ShardIncrement>;
 
-  Archive GetArchive() const { return {file_system_, settings_.directory(), cluster_id_}; }
+  Archive GetArchive() const { return {file_system_, settings_, cluster_id_}; }
   void ApplySettings(const rpc::BackupSettings& settings);
-  ChainPointer CreateChain(const rpc::ShardConfig& config) const;
+  ChainPointer CreateChain(const rpc::ShardConfig& config, bool has_predecessor) const;
   void EndChain(ShardId shard_id, uint64_t dropped_at_index);
   bool IsCurrent(const ChainPointer& chain) const;
 
@@ -62,7 +62,9 @@ class ShardArchiver {
   rpc::BackupSettings settings_;
   // The shards that this worker leads as of metadata_index_.
   std::map<ShardId, ChainPointer> chains_;
-  std::map<ShardId, ShardIncrement> final_increments_;
+  // Both are of ended leaderships, of which a shard may have several.
+  std::vector<ChainPointer> retired_chains_;
+  std::multimap<ShardId, ShardIncrement> final_increments_;
 
   std::shared_ptr<LogSegmentWriter> segment_;
   bool needs_new_segment_ = true;

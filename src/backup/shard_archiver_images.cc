@@ -112,8 +112,12 @@ Task<Result<bool>> ShardArchiver::CopyPages(std::shared_ptr<const storage::Shard
     if (settings_.bytes_per_second() == 0) continue;
     const auto duration_us =
         static_cast<int64_t>(chunk_bytes * kMicrosecondsPerSecond / settings_.bytes_per_second());
-    co_await Sleep(loop,
-                   std::max<int64_t>(start_time_us + duration_us - loop.GetMonotonicTimeUs(), 0));
+    // A new backup has its own rate, and does not wait for this pause.
+    for (const int64_t end_time_us = start_time_us + duration_us;
+         settings_.backup_id() == backup_id && loop.GetMonotonicTimeUs() < end_time_us;) {
+      co_await Sleep(
+          loop, std::clamp<int64_t>(end_time_us - loop.GetMonotonicTimeUs(), 0, kPollIntervalUs));
+    }
   }
   co_return true;
 }

@@ -9,8 +9,9 @@ namespace {
 
 const ShrinkableLimit<uint64_t> kIncrementSizeBytes("backup.increment_size_bytes", 2 << 20, 4096);
 constexpr uint64_t kFinalIncrementSizeBytes = 32 << 20;
-// The previous leader writes its last entries in its next round.
-constexpr int kMaxSearchCount = 4;
+// The previous leader writes its last entries in its next round, or, if it led only briefly, after
+// it has found those of its own predecessor.
+constexpr int kMaxSearchCount = 8;
 // A log this short is smaller than an image.
 const ShrinkableLimit<uint64_t> kMaxImagelessEntryCount("backup.max_imageless_entry_count", 8, 0);
 
@@ -18,6 +19,11 @@ bool HasEntriesAfter(replication::Host& host, const replication::ShardStore& sto
   if (lsn >= store.last_lsn()) return lsn == store.last_lsn();
   const std::optional<storage::LogRange> range = host.log().GetRange(store.shard_id());
   return range && range->first_lsn <= lsn + 1;
+}
+
+bool HasEntries(replication::Host& host, ShardId shard_id, Lsn first_lsn, Lsn last_lsn) {
+  const std::optional<storage::LogRange> range = host.log().GetRange(shard_id);
+  return range && range->first_lsn <= first_lsn && last_lsn <= range->last_lsn;
 }
 
 // Whether the state reflects every entry that has a timestamp.
@@ -28,8 +34,11 @@ bool IsStateSettled(shard::Placement& placement) {
 
 }  // namespace
 
-ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids)
-    : leader_epoch_(config.leader_epoch()), writer_node_ids_(std::move(writer_node_ids)) {
+ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
+                       bool has_predecessor)
+    : leader_epoch_(config.leader_epoch()),
+      writer_node_ids_(std::move(writer_node_ids)),
+      has_predecessor_(has_predecessor) {
   position_.set_shard_id(config.shard_id());
 }
 
@@ -52,11 +61,29 @@ void ShardChain::Resume(replication::Host& host, shard::Placement& placement,
     has_position_ = true;
   } else if (store.last_lsn() <= kMaxImagelessEntryCount && HasEntriesAfter(host, store, 0)) {
     StartEmpty(backup_id);
-  } else if (archived == nullptr || ++search_count_ >= kMaxSearchCount) {
+  } else if ((archived == nullptr && !has_predecessor_) || ++search_count_ >= kMaxSearchCount) {
     if (leader_epoch_ > 1) KINTSUGI_PROBE("backup.chain_broken");
     Restart(store);
   }
 }
+
+std::optional<ShardIncrement> ShardChain::ResumeRetired(replication::Host& host,
+                                                        const ShardPosition* archived) {
+  ++search_count_;
+  if (archived == nullptr) return std::nullopt;
+  if (archived->lsn() >= *retired_lsn_) {
+    search_count_ = kMaxSearchCount;
+    return std::nullopt;
+  }
+  // The archive and this log have only committed entries there, so equal LSNs are the same entry.
+  if (!HasEntries(host, position_.shard_id(), archived->lsn() + 1, *retired_lsn_))
+    return std::nullopt;
+  KINTSUGI_PROBE("backup.retired_chain_resumed");
+  position_ = *archived;
+  return SelectEntries(host, *retired_lsn_, kFinalIncrementSizeBytes);
+}
+
+bool ShardChain::has_searches_left() const { return search_count_ < kMaxSearchCount; }
 
 void ShardChain::BeginClosure(shard::Placement& placement, uint64_t metadata_index) {
   if (closure_ || metadata_index <= closed_index_ || !IsStateSettled(placement)) return;
@@ -156,6 +183,17 @@ ShardIncrement ShardChain::SelectEntries(replication::Host& host, Lsn last_lsn,
         host.log().PrepareRead(position_.shard_id(), position_.lsn() + 1, max_bytes);
   }
   return increment;
+}
+
+bool ContinueFinalIncrement(replication::Host& host, ShardIncrement& increment) {
+  const ShardId shard_id = increment.position.shard_id();
+  const Lsn next_lsn = increment.position.lsn() + 1;
+  if (!increment.read_status.ok() || next_lsn > increment.last_lsn ||
+      !HasEntries(host, shard_id, next_lsn, increment.last_lsn)) {
+    return false;
+  }
+  increment.read_entries = host.log().PrepareRead(shard_id, next_lsn, kFinalIncrementSizeBytes);
+  return true;
 }
 
 }  // namespace kintsugi::backup

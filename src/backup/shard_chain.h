@@ -17,8 +17,9 @@ namespace kintsugi::backup {
 //  3. The entries up to then are committed and archived.
 class ShardChain {
  public:
-  // `writer_node_ids` may have archived the shard before.
-  ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids);
+  // `writer_node_ids` may have archived the shard before. With `has_predecessor`, one of them has.
+  ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
+             bool has_predecessor);
 
   Epoch leader_epoch() const { return leader_epoch_; }
   const std::vector<NodeId>& writer_node_ids() const { return writer_node_ids_; }
@@ -34,6 +35,15 @@ class ShardChain {
   // starts anew, or leaves the chain without a position if another search may find a later one.
   void Resume(replication::Host& host, shard::Placement& placement, const ShardPosition* archived,
               BackupId backup_id);
+
+  // For a leadership that has ended without a position: the entries up to `last_lsn` may be in no
+  // other worker's log.
+  void Retire(Lsn last_lsn) { retired_lsn_ = last_lsn; }
+  bool is_retired() const { return retired_lsn_.has_value(); }
+  // Like Resume(). Returns the entries that the archive lacks, once it has found them.
+  std::optional<ShardIncrement> ResumeRetired(replication::Host& host,
+                                              const ShardPosition* archived);
+  bool has_searches_left() const;
 
   // The rest require has_position().
 
@@ -65,7 +75,9 @@ class ShardChain {
 
   Epoch leader_epoch_;
   std::vector<NodeId> writer_node_ids_;
+  const bool has_predecessor_;
   int search_count_ = 0;
+  std::optional<Lsn> retired_lsn_;
   bool has_position_ = false;
   ShardPosition position_;
   uint64_t generation_ = 0;
@@ -77,5 +89,9 @@ class ShardChain {
   Lsn first_backup_lsn_ = 0;
   BackupId recorded_backup_id_ = 0;  // The last position().backup_id() that a segment has.
 };
+
+// For a final increment that was written. Selects its remaining entries, and returns false if it
+// has none or the log has lost them.
+bool ContinueFinalIncrement(replication::Host& host, ShardIncrement& increment);
 
 }  // namespace kintsugi::backup

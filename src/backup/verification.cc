@@ -8,9 +8,6 @@ namespace {
 
 using Section = Archive::Section;
 
-// Bounds the memory of the plans.
-constexpr size_t kBatchShardCount = 512;
-
 // Returns the size of the file's records.
 Result<uint64_t> VerifyRecords(const Archive& archive, const std::string& path,
                                google::protobuf::MessageLite&& message) {
@@ -38,13 +35,7 @@ Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t
   ASSIGN_OR_RETURN(const RestorePoint point, history.FindRestorePoint(time_us));
   ShardGroups shards = point.ListShards();
   Verification result{.time_us = point.time_us, .shard_count = shards.size()};
-  while (!shards.empty()) {
-    ShardGroups batch;
-    while (!shards.empty() && batch.size() < kBatchShardCount) {
-      batch.insert(shards.extract(shards.begin()));
-    }
-    RETURN_IF_ERROR(PlanRestore(archive, batch, &point.cut).status());
-  }
+  RETURN_IF_ERROR(CheckRestorePlans(archive, std::move(shards), point.cut));
   for (const MetadataHistory::Backup& backup : history.backups()) {
     for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
       ASSIGN_OR_RETURN(const std::vector<std::string> paths, archive.ListFiles(backup.id, section));

@@ -11,16 +11,14 @@ using backup::FormatTime;
 Status ListBackups(const std::string& directory) {
   ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(GetPosixFileSystem(), directory));
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
-  int64_t first_time_us = 0;
   fmt::print("{:<12} {:<30} {}\n", "backup_id", "started_at", "completed_at");
   for (const backup::MetadataHistory::Backup& entry : history.backups()) {
     fmt::print("{:<12} {:<30} {}\n", entry.id,
                entry.started_at_us == 0 ? "unknown" : FormatTime(entry.started_at_us),
                entry.completed_at_us == 0 ? "incomplete" : FormatTime(entry.completed_at_us));
-    if (first_time_us == 0) first_time_us = entry.completed_at_us;
   }
-  ASSIGN_OR_RETURN(const backup::RestorePoint latest, history.FindRestorePoint(std::nullopt));
-  fmt::print("Restorable from {} to {}.\n", FormatTime(first_time_us), FormatTime(latest.time_us));
+  RETURN_IF_ERROR(history.FindRestorePoint(std::nullopt).status());
+  fmt::print("Restorable {}.\n", history.DescribeCoverage());
   return {};
 }
 

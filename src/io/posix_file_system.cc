@@ -281,6 +281,7 @@ class PosixFileSystem final : public FileSystem {
          entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
+    if (error == std::errc::not_a_directory) return MakeFileError("list", path, ENOENT);
     if (error) return MakeFileError("list", path, error.value());
     std::sort(names.begin(), names.end());
     return names;

@@ -84,6 +84,16 @@ void Client::Refresh() {
   for (const auto& [id, waiter] : change_waiters_) waiter.Set();
 }
 
+std::vector<SnapshotPtr> Client::TakeContentSnapshots() {
+  std::vector<SnapshotPtr> snapshots;
+  const std::lock_guard lock(shared_state_.mutex);
+  for (auto& queue = shared_state_.content_snapshots;
+       !queue.empty() && queue.front()->index <= snapshot_->index; queue.pop_front()) {
+    snapshots.push_back(std::move(queue.front()));
+  }
+  return snapshots;
+}
+
 void Client::ReportApplied() {
   std::vector<LockId> drained_ids;
   std::vector<LockId> undrained_ids;

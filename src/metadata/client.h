@@ -73,6 +73,9 @@ class Client {
   // Never null. It changes only between callbacks of the loop, just before the listeners run, so
   // copy the pointer to keep using a snapshot across a suspension.
   const SnapshotPtr& snapshot() const { return snapshot_; }
+  // snapshot() may skip entries. This returns the Changes::content_snapshots up to its index, in
+  // order. Only one listener of a coordinator may call it.
+  std::vector<SnapshotPtr> TakeContentSnapshots();
   // `listener` runs after each change of snapshot() or session_id(), and when the lease is renewed.
   void AddListener(Callback listener) { listeners_.push_back(std::move(listener)); }
   // Ends at the next such change, or after `timeout_us`.

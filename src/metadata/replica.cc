@@ -239,6 +239,11 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     if (was_restored || !changes.node_ids.empty()) IndexCoordinators();
     UpdateSessionClocks(*snapshot_, loop_.GetMonotonicTimeUs(), session_clocks_);
     session_->OnApplied(changes, was_restored);
+    for (const SnapshotPtr& snapshot : changes.content_snapshots) {
+      const std::lock_guard lock(shared_state_.mutex);
+      if (shared_state_.content_snapshots.size() == SharedState::kMaxContentSnapshotCount) break;
+      if (!shared_state_.loops.empty()) shared_state_.content_snapshots.push_back(snapshot);
+    }
     Publish();
   }
   health_->AnnounceCandidacy();

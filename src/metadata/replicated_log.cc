@@ -140,6 +140,8 @@ void ReplicatedLog::ProposeBatches() {
   while (!waiting_commands_.empty() && waiting_term_ == raft_.term() && raft_.CanPropose()) {
     CommandBatch batch;
     batch.set_wall_time_us(loop_.GetWallTimeUs());
+    if (const Node* node = state().FindNode(raft_.leader_id()))
+      batch.set_wall_time_node_id(node->id);
     size_t size_bytes = 0;
     while (!waiting_commands_.empty() && size_bytes < kMaxBatchBytes) {
       size_bytes += sizeof(Command) + waiting_commands_.front().GetCachedSize();

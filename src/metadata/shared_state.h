@@ -43,6 +43,9 @@ struct SharedState {
 
   std::mutex mutex;
   Publication publication;
+  // Changes::content_snapshots that the archiver has not taken. Later ones are dropped.
+  static constexpr size_t kMaxContentSnapshotCount = 256;
+  std::deque<SnapshotPtr> content_snapshots;
   std::deque<LoopState> loops;
   std::atomic<bool> is_report_posted = false;
 };

@@ -247,8 +247,9 @@ struct Snapshot {
   std::vector<LockDescription> DescribeLocks() const;
 
   LogIndex index = 0;
-  int64_t wall_time_us = 0;  // The primary's, when it proposed the last commands.
-  uint64_t cluster_id = 0;   // Random.
+  int64_t wall_time_us = 0;      // The primary's, when it proposed the last commands.
+  NodeId wall_time_node_id = 0;  // Whose clock that is, or zero. An image does not keep it.
+  uint64_t cluster_id = 0;       // Random.
   // The highest Command.commit_time_us. A restore to an earlier time cannot use this content.
   int64_t commit_time_us = 0;
   NodeId primary_node_id = 0;

@@ -5,6 +5,16 @@
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
+namespace {
+
+Status CheckUploadId(const State& state, uint64_t upload_id) {
+  if (!state.restore_parts.empty() && state.restore_parts.front()->upload_id() == upload_id) {
+    return {};
+  }
+  return MakeError(sqlstate::kObjectInUse, "another call of restore_cluster has replaced this one");
+}
+
+}  // namespace
 
 Status CheckClusterIsNew(const Snapshot& snapshot) {
   const catalog::CatalogData& data = snapshot.catalog->data();
@@ -28,9 +38,32 @@ Status StateMachine::ChangeBackupSettings(const rpc::BackupSettings& settings) {
   return {};
 }
 
+Status StateMachine::AddRestorePart(const RestorePart& part) {
+  RETURN_IF_ERROR(CheckClusterIsNew(state_));
+  if (part.index() == 0) {
+    state_.restore_parts.clear();
+  } else {
+    RETURN_IF_ERROR(CheckUploadId(state_, part.upload_id()));
+  }
+  state_.restore_parts.push_back(std::make_shared<const RestorePart>(part));
+  return {};
+}
+
 Status StateMachine::RestoreCluster(const ClusterRestore& restore) {
   RETURN_IF_ERROR(CheckClusterIsNew(state_));
-  const ClusterContent& content = restore.content();
+  if (restore.upload_id() == 0) return RestoreContent(restore, restore.content());
+  RETURN_IF_ERROR(CheckUploadId(state_, restore.upload_id()));
+  std::string serialized;
+  for (const auto& part : state_.restore_parts) serialized += part->data();
+  ClusterContent content;
+  const bool is_parsed = content.ParseFromString(std::exchange(serialized, {}));
+  KINTSUGI_CHECK(is_parsed);
+  RETURN_IF_ERROR(RestoreContent(restore, content));
+  state_.restore_parts.clear();
+  return {};
+}
+
+Status StateMachine::RestoreContent(const ClusterRestore& restore, const ClusterContent& content) {
   KINTSUGI_CHECK(restore.placements_size() == content.groups_size());
   for (int index = 0; index < content.groups_size(); ++index) {
     RETURN_IF_ERROR(
@@ -40,7 +73,11 @@ Status StateMachine::RestoreCluster(const ClusterRestore& restore) {
   catalog::CatalogData data = content.catalog();
   data.set_version(std::max(data.version(), state_.catalog->version()) + 1);
   for (catalog::Role& role : *data.mutable_roles()) {
-    if (role.id() == catalog::kBootstrapRoleId) role = *state_.catalog->FindRole(role.id());
+    if (role.id() != catalog::kBootstrapRoleId) continue;
+    const catalog::Role restored = std::exchange(role, *state_.catalog->FindRole(role.id()));
+    // A command of version 0.4 drops the memberships.
+    if (restore.upload_id() != 0)
+      *role.mutable_member_of_role_ids() = restored.member_of_role_ids();
   }
   state_.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
   ApplyReferenceChange(content.references());

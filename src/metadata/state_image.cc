@@ -220,6 +220,7 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_restore_order() = state.restore_order;
   output.set_wall_time_us(state.wall_time_us);
   output.set_commit_time_us(state.commit_time_us);
+  for (const auto& part : state.restore_parts) *output.add_restore_parts() = *part;
   state.nodes.Visit([&](const Node& node) { Encode(node, *output.add_nodes()); });
   state.groups.Visit([&](const Group& group) { EncodeGroup(state, group, *output.add_groups()); });
   state.repairs.Visit([&](const Repair& repair) { Encode(repair, *output.add_repairs()); });
@@ -255,6 +256,9 @@ Status StateMachine::Restore(const std::string& image) {
   state_.restore_order = input.restore_order();
   state_.wall_time_us = input.wall_time_us();
   state_.commit_time_us = input.commit_time_us();
+  for (RestorePart& part : *input.mutable_restore_parts()) {
+    state_.restore_parts.push_back(std::make_shared<const RestorePart>(std::move(part)));
+  }
   for (const image::Node& node : input.nodes()) state_.nodes.Edit(node.id()) = Decode(node);
   for (const image::Group& group : input.groups()) DecodeGroup(group, state_);
   for (const image::Repair& repair : input.repairs()) {

@@ -16,6 +16,11 @@ catalog::CatalogPtr ReplaceAdminPassword(const catalog::Catalog& catalog,
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
+bool MayChangeContent(const Command& command) {
+  return command.has_schema_change() || command.has_sequence_reset() ||
+         command.session_renewal().sets_admin_password();
+}
+
 }  // namespace
 
 bool IsPrimaryCommand(const Command& command) {
@@ -29,11 +34,21 @@ StateMachine::StateMachine() {
 }
 
 void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
+  const bool records_snapshots = !state_.backup_settings.directory().empty() &&
+                                 std::ranges::any_of(batch.commands(), MayChangeContent);
+  const auto record_snapshot = [&] {
+    if (records_snapshots) changes_.content_snapshots.push_back(std::make_shared<State>(state_));
+  };
+  record_snapshot();
   state_.index = index;
   wall_time_us_ = batch.wall_time_us();
-  if (wall_time_us_ != 0) state_.wall_time_us = wall_time_us_;
+  if (wall_time_us_ != 0) {
+    state_.wall_time_us = wall_time_us_;
+    state_.wall_time_node_id = batch.wall_time_node_id();
+  }
   for (const Command& command : batch.commands()) ApplyCommand(command);
   if (std::exchange(are_locks_changed_, false)) GrantLocks();
+  record_snapshot();
 }
 
 void StateMachine::ApplyCommand(const Command& command) {
@@ -97,6 +112,8 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return {};
     case Command::kBackupSettings:
       return ChangeBackupSettings(command.backup_settings());
+    case Command::kRestorePart:
+      return AddRestorePart(command.restore_part());
     case Command::kClusterRestore:
       return RestoreCluster(command.cluster_restore());
     case Command::kShardRestore:

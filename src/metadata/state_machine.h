@@ -17,6 +17,7 @@ struct State : Snapshot {
   NodeId last_node_id = kFirstWorkerId - 1;
   ShardId last_shard_id = 0;
   RepairId last_repair_id = 0;
+  std::vector<std::shared_ptr<const RestorePart>> restore_parts;  // Of one upload.
 };
 
 // What applied entries did, so that observers need not compare whole states.
@@ -40,6 +41,8 @@ struct Changes {
   std::vector<RepairId> repair_ids;
   std::vector<ColocationId> group_ids;
   std::vector<std::string> reference_changes;  // Serialized.
+  // While backups run: the states before and after each entry that may change the ClusterContent.
+  std::vector<SnapshotPtr> content_snapshots;
   std::vector<SessionResult> results;
   std::vector<PlacementEvent> placement_events;
   uint64_t primary_command_count = 0;  // See IsPrimaryCommand.
@@ -121,7 +124,9 @@ class StateMachine {
 
   // state_backups.cc
   Status ChangeBackupSettings(const rpc::BackupSettings& settings);
+  Status AddRestorePart(const RestorePart& part);
   Status RestoreCluster(const ClusterRestore& restore);
+  Status RestoreContent(const ClusterRestore& restore, const ClusterContent& content);
   void RestoreGroup(const ClusterContent::Group& group, const GroupPlacement& placement);
   Status RestoreShard(const ShardRestore& restore);
   void OrderRestore(ShardId shard_id, NodeId node_id);

@@ -35,9 +35,10 @@ void ControlClient::Connect() {
   const CoordinatorAddress& coordinator = GetCoordinator();
   channel_ = rpc::Channel::Connect(
       host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
-      {.on_message = [this](auto message, auto /*payload*/) { HandleMessage(message); },
+      {.on_message = [this](auto message, auto payload) { HandleMessage(message, payload); },
        .on_close = [this](const Status& reason) { HandleFailure(reason.ToString()); }});
   connect_time_us_ = host_.loop().GetMonotonicTimeUs();
+  reference_parts_ = std::string();
   WatchSilence();
 
   rpc::WorkerMessage message;
@@ -114,10 +115,13 @@ void ControlClient::Flush() {
   message_.Clear();
 }
 
-void ControlClient::HandleMessage(std::string_view message) {
+void ControlClient::HandleMessage(std::string_view message, std::string_view payload) {
   rpc::PrimaryMessage update;
   if (!rpc::ParseMessage(message, update)) return Reconnect();
   if (update.is_not_primary()) return HandleNotPrimary(update);
+  reference_parts_ += payload;
+  if (update.is_reference_part()) return;
+  if (!update.MergeFromString(std::exchange(reference_parts_, {}))) return Reconnect();
   if (!update.refusal().empty()) {
     timer_.Cancel();
     channel_ = nullptr;

@@ -43,7 +43,7 @@ class ControlClient {
   void Flush();
 
  private:
-  void HandleMessage(std::string_view message);
+  void HandleMessage(std::string_view message, std::string_view payload);
   const CoordinatorAddress& GetCoordinator() const;
   void HandleNotPrimary(const rpc::PrimaryMessage& reply);
   void UpdateCoordinators(const rpc::PrimaryMessage& update);
@@ -72,6 +72,7 @@ class ControlClient {
   uint64_t term_ = 0;  // The highest that a primary or a candidate has announced.
   uint64_t requested_position_ = 0;
   int64_t connect_time_us_ = 0;
+  std::string reference_parts_;  // See PrimaryMessage.is_reference_part.
   Timer timer_;
 
   rpc::WorkerMessage message_;

@@ -1,9 +1,14 @@
 """Expiry of old rows by the table options expire_column and expire_after."""
 
+import os
+import time
+from pathlib import Path
+from unittest import mock
+
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import run_command, wait_until
 
 OLD = "now() - interval '3 days'"
 
@@ -106,3 +111,42 @@ def test_invalid_expiry_is_refused(module_cluster, sql, sqlstate, message):
         with pytest.raises(psycopg.Error, match=message) as error:
             connection.execute(sql)
         assert error.value.sqlstate == sqlstate
+
+
+def test_rows_with_a_null_distribution_key_expire(module_cluster):
+    cluster = module_cluster
+    cluster.query("CREATE TABLE unrouted (id int, at timestamptz)")
+    cluster.query("SELECT create_distributed_table('unrouted', 'id')")
+    cluster.query(f"INSERT INTO unrouted SELECT CASE WHEN i > 300 THEN i END, {OLD} "
+                  "FROM generate_series(1, 400) i UNION ALL SELECT NULL, now()")
+    cluster.query("ALTER TABLE unrouted SET (expire_column = at, expire_after = '10 minutes')")
+    wait_for_rows(cluster, "SELECT count(*) FROM unrouted", [(1,)])
+
+
+def test_one_fast_clock_expires_nothing(start_cluster, tmp_path):
+    library = tmp_path / "fast_clock.so"
+    run_command("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("fast_clock.c"))
+    cluster = start_cluster(coordinators=2, workers=2, racks=2)
+    correct_name = cluster.get_primary_name()
+    [fast_name] = set(cluster.get_node_names("coordinator")) - {correct_name}
+    cluster.query("CREATE TABLE events (id int PRIMARY KEY, at timestamptz) "
+                  "WITH (expire_column = at, expire_after = '10 minutes')")
+    cluster.query("INSERT INTO events VALUES (1, now())")
+    cluster.terminate(fast_name)
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(library)):
+        cluster.start_node(fast_name)
+
+    def make_fast_coordinator_primary():
+        time.sleep(1)  # A primary that stops hands over only to a voter that has caught up.
+        cluster.terminate(correct_name)
+        cluster.start_node(correct_name)
+        return cluster.get_primary_name(correct_name) == fast_name
+
+    wait_until(make_fast_coordinator_primary)
+    cluster.terminate(correct_name)
+    # The primary is now the only coordinator with a session, for longer than a pass takes.
+    time.sleep(3)
+    cluster.start_node(correct_name)
+    cluster.query(f"INSERT INTO events VALUES (2, {OLD})", coordinator=correct_name)
+    wait_until(lambda: not cluster.query("SELECT FROM events WHERE id = 2"))
+    assert cluster.query("SELECT id FROM events") == [(1,)]

@@ -42,8 +42,12 @@ Task<Result<RowBatch>> StartBackup(AdminCall call) {
   CO_ASSIGN_OR_RETURN(*command.mutable_backup_settings(), ParseSettings(call.arguments));
   const backup::Archive archive(call.context.file_system(), command.backup_settings().directory(),
                                 call.context.snapshot()->cluster_id);
-  auto initialize = [archive] { return archive.Initialize(); };
-  CO_RETURN_IF_ERROR(co_await AccessArchive(call, std::move(initialize)));
+  auto initialize = [archive, id = call.context.loop().GetRandom()] {
+    return archive.Initialize(id);
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t archive_id,
+                      co_await AccessArchive(call, std::move(initialize)));
+  command.mutable_backup_settings()->set_archive_id(archive_id);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   co_return MakeVoidResult();
 }

@@ -4,6 +4,7 @@
 #include "backup/metadata_history.h"
 #include "backup/progress.h"
 #include "common/log.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/admin/archive_access.h"
 #include "metadata/placement.h"
 #include "metadata/state_machine.h"
@@ -15,6 +16,8 @@ namespace {
 namespace oid = types::oid;
 
 constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+const ShrinkableLimit<size_t> kRestorePartSizeBytes("backup.restore_part_size_bytes", 4 << 20,
+                                                    4096);
 
 // Fails with the first error of a worker, which goes on trying.
 Task<Status> WaitUntilRestored(AdminCall& call) {
@@ -34,19 +37,56 @@ struct PreparedRestore {
   int64_t time_us = 0;  // The result has every write that was acknowledged before.
 };
 
+struct PreparedClusterRestore : PreparedRestore {
+  std::string serialized_content;
+  metadata::ClusterContent content;  // Without the reference rows.
+};
+
 // Blocking.
-Result<PreparedRestore> PrepareClusterRestore(FileSystem& file_system, const std::string& directory,
-                                              std::optional<int64_t> time_us) {
+Result<PreparedClusterRestore> PrepareClusterRestore(FileSystem& file_system,
+                                                     const std::string& directory,
+                                                     std::optional<int64_t> time_us) {
   ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system, directory));
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
-  PreparedRestore prepared{.time_us = point.time_us};
+  PreparedClusterRestore prepared;
+  prepared.time_us = point.time_us;
+  prepared.serialized_content = point.content.SerializeAsString();
+  prepared.content = std::move(point.content);
+  prepared.content.clear_references();
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
-  *restore.mutable_content() = std::move(point.content);
   restore.mutable_order()->set_directory(directory);
   restore.mutable_order()->set_cluster_id(archive.cluster_id());
   *restore.mutable_order()->mutable_cut() = std::move(point.cut);
   return prepared;
+}
+
+// The new cluster's administrator replaces the backup's, and must not take another role's name.
+Status CheckAdminName(const catalog::Catalog& current, const catalog::CatalogData& restored) {
+  const std::string& name = current.FindRole(catalog::kBootstrapRoleId)->name();
+  for (const catalog::Role& role : restored.roles()) {
+    if (role.name() != name || role.id() == catalog::kBootstrapRoleId) continue;
+    return MakeError(sqlstate::kDuplicateObject,
+                     "the backup has a role \"{}\", which is also this cluster's admin_user: "
+                     "restore into a cluster with another admin_user",
+                     name);
+  }
+  return {};
+}
+
+// The content has all reference rows, and may exceed the size of one command.
+Task<Status> UploadContent(AdminCall& call, uint64_t upload_id, std::string_view content) {
+  for (uint32_t index = 0; !content.empty(); ++index) {
+    CO_RETURN_IF_ERROR(GetCancellationStatus(call.cancellation));
+    metadata::Command command;
+    metadata::RestorePart& part = *command.mutable_restore_part();
+    part.set_upload_id(upload_id);
+    part.set_index(index);
+    part.set_data(std::string(content.substr(0, kRestorePartSizeBytes)));
+    content.remove_prefix(part.data().size());
+    CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  }
+  co_return Status();
 }
 
 Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
@@ -58,16 +98,21 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   auto prepare = [&file_system = call.context.file_system(), directory, time_us] {
     return PrepareClusterRestore(file_system, directory, time_us);
   };
-  CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  CO_ASSIGN_OR_RETURN(PreparedClusterRestore prepared,
+                      co_await AccessArchive(call, std::move(prepare)));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
+  CO_RETURN_IF_ERROR(CheckAdminName(*snapshot->catalog, prepared.content.catalog()));
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
-  for (const metadata::ClusterContent::Group& group : restore.content().groups()) {
+  for (const metadata::ClusterContent::Group& group : prepared.content.groups()) {
     CO_ASSIGN_OR_RETURN(*restore.add_placements(),
                         policy.PlaceGroup(*snapshot, group.id(), group.shard_count()));
   }
   LOG_INFO("restoring the cluster", "directory", directory, "time",
            backup::FormatTime(prepared.time_us));
+  restore.set_upload_id(call.context.loop().GetRandom() | 1U);
+  CO_RETURN_IF_ERROR(
+      co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
   RowBatch batch;

@@ -40,10 +40,10 @@ Task<> ExpiryService::AssignWorkers() {
   }
 }
 
-// The primary takes part only if it is alone, so that two clocks decide what has expired.
+// The primary takes part only if the cluster has no other coordinator: see HasExpiryClocks().
 std::vector<NodeId> ExpiryService::ListAssignedWorkers() const {
   const metadata::Snapshot& snapshot = *context_.snapshot();
-  if (!context_.is_serving() ||
+  if (!context_.is_serving() || !HasExpiryClocks(context_) ||
       std::ranges::none_of(snapshot.catalog->data().tables(), &catalog::Table::has_expiry)) {
     return {};
   }

@@ -48,9 +48,13 @@ class ShardExpiry final : private SchemaGuard {
         metrics_(metrics),
         identity_indexes_(sql::GetIdentityIndexes(table)) {
     std::vector<std::string> names;
+    std::vector<std::string> matched_names;
     std::vector<std::string> input_names;
     for (const size_t index : identity_indexes_) {
       names.push_back(sql::GetPhysicalName(table, index));
+      // IN never matches a NULL distribution key. The row id beside it is unique in the shard.
+      if (sql::IsNullable(table, index)) continue;
+      matched_names.push_back(names.back());
       input_names.push_back(catalog::GetPhysicalColumnName(names.size()));
     }
     const std::string identity = absl::StrJoin(names, ", ");
@@ -59,9 +63,10 @@ class ShardExpiry final : private SchemaGuard {
     select_sql_ = fmt::format("SELECT {0} FROM {1} WHERE {2} < ?1 ORDER BY {2} LIMIT {3} OFFSET ?2",
                               identity, table_name, column, kReadRowCount.value());
     // The row may have changed since it was read. The unary plus keeps the plan on the identity.
-    delete_sql_ = fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT {} FROM {}) AND +{} < ?1",
-                              table_name, identity, absl::StrJoin(input_names, ", "),
-                              sql::RenderRowSet(-1, names.size()), column);
+    delete_sql_ =
+        fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT {} FROM {}) AND +{} < ?1", table_name,
+                    absl::StrJoin(matched_names, ", "), absl::StrJoin(input_names, ", "),
+                    sql::RenderRowSet(-1, names.size()), column);
   }
 
   Task<Status> Run() {
@@ -94,6 +99,9 @@ class ShardExpiry final : private SchemaGuard {
 
   // Rows expire early only if this coordinator's clock and the primary's are both ahead.
   Result<int64_t> ComputeCutoff() const {
+    if (!HasExpiryClocks(context_)) {
+      return MakeError(sqlstate::kSerializationFailure, "this coordinator has become the primary");
+    }
     const int64_t now = types::ConvertUnixToTimestamp(
         std::min(context_.loop().GetWallTimeUs(), context_.snapshot()->wall_time_us));
     ASSIGN_OR_RETURN(const int64_t cutoff, types::CatchFailure([&] {
@@ -146,7 +154,11 @@ class ShardExpiry final : private SchemaGuard {
       co_return Status();
     }
     const std::string_view code = response.status().error().sqlstate;
-    if (!code.starts_with("23") && code != sqlstate::kLockNotAvailable) co_return response.status();
+    // A foreign key's action can also fail for one row with a data exception or at a limit.
+    if (!code.starts_with("22") && !code.starts_with("23") && !code.starts_with("54") &&
+        code != sqlstate::kLockNotAvailable) {
+      co_return response.status();
+    }
     if (rows.size() == 1) {
       ++skipped_count_;
       metrics_.skipped_row_count.Add();
@@ -199,6 +211,17 @@ class ShardExpiry final : private SchemaGuard {
 };
 
 }  // namespace
+
+bool HasExpiryClocks(LoopContext& context) {
+  const metadata::Snapshot& snapshot = *context.snapshot();
+  const NodeId own_id = context.metadata().node_id();
+  if (snapshot.wall_time_node_id != 0 && snapshot.wall_time_node_id != own_id) return true;
+  bool is_alone = true;
+  snapshot.nodes.Visit([&](const metadata::Node& node) {
+    is_alone &= node.id == own_id || !node.IsCurrentCoordinator();
+  });
+  return is_alone;
+}
 
 ExpiryMetrics::ExpiryMetrics(MetricRegistry& registry)
     : deleted_row_count(

@@ -17,4 +17,8 @@ struct ExpiryMetrics {
 Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
                          ExpiryMetrics& metrics);
 
+// Whether two nodes' clocks decide what has expired: this coordinator's, and the one that stamped
+// its metadata. Only a cluster with one coordinator relies on a single clock.
+bool HasExpiryClocks(LoopContext& context);
+
 }  // namespace kintsugi::coordinator

@@ -74,11 +74,16 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   worker.link = std::move(link);
   worker.link->on_message = [this, id](rpc::WorkerMessage& message) { HandleMessage(id, message); };
   worker.link->on_close = [this, id] { Detach(id, "its connection closed"); };
+  worker.link->on_drained = [this, id] {
+    Worker& drained = workers_.at(id);
+    drained.updates.Send(*drained.link->channel, context_.GetTimeUs());
+  };
   worker.was_connected = true;
   context_.heard_at_us[id] = context_.GetTimeUs();
   ProposeStatus(id, true, worker.is_stopping, "it connected");
 
   worker.feed = {};
+  worker.updates = {};
   worker.feed.MarkComplete(state, node, context_.log.raft().term());
   worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
   // Failovers wait while a new primary does this for every worker, so the cache misses overlap.
@@ -95,24 +100,26 @@ void WorkerDirectory::Detach(NodeId id, std::string_view reason) {
   Worker& worker = workers_.at(id);
   worker.link = nullptr;
   worker.feed = {};
+  worker.updates = {};
   ProposeStatus(id, false, worker.is_stopping, reason);
 }
 
-const std::string& WorkerDirectory::GetSerializedReferences() {
-  if (serialized_references_.empty()) {
+UpdateQueue::SharedBytes WorkerDirectory::GetSerializedReferences() {
+  if (serialized_references_ == nullptr) {
     rpc::PrimaryMessage message;
     message.set_resets_references(true);
     *message.add_reference_changes() = context_.state().references->Export();
-    serialized_references_ = message.SerializeAsString();
+    serialized_references_ = std::make_shared<const std::string>(message.SerializeAsString());
   }
   return serialized_references_;
 }
 
-void WorkerDirectory::Flush(Worker& worker, std::string_view serialized_references) {
+void WorkerDirectory::Flush(Worker& worker, UpdateQueue::SharedBytes serialized_references) {
   const State& state = context_.state();
-  std::string message = worker.feed.TakeMessage(
-      state, state.GetRepairBytesPerSecond(context_.config), worker.stored_position);
-  worker.link->channel->SendSerialized(message.append(serialized_references));
+  worker.updates.Add(worker.feed.TakeMessage(state, state.GetRepairBytesPerSecond(context_.config),
+                                             worker.stored_position),
+                     std::move(serialized_references));
+  worker.updates.Send(*worker.link->channel, context_.GetTimeUs());
   worker.sent_at_us = context_.GetTimeUs();
 }
 
@@ -188,8 +195,9 @@ void WorkerDirectory::Tick() {
     }
     if (stores_positions) ProposePosition(id);
     if (worker.link == nullptr) continue;
-    if (silence_us > kCloseTimeoutUs ||
-        worker.link->channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {
+    if (std::min(silence_us, now_us - worker.updates.busy_until_us()) > kCloseTimeoutUs ||
+        worker.link->channel->GetPendingOutputSize() + worker.updates.backlog_bytes() >
+            kMaxPendingOutputBytes) {
       Detach(id, "it reads no updates");
     } else if (now_us - worker.sent_at_us >= kHeartbeatIntervalUs) {
       Flush(worker);
@@ -224,17 +232,17 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
     next_round_node_ids_.erase(id);
   }
 
-  std::string serialized_references;
+  UpdateQueue::SharedBytes serialized_references;
   if (!changes.reference_changes.empty()) {
-    serialized_references_ = {};
+    serialized_references_ = nullptr;
     rpc::PrimaryMessage message;
     message.mutable_reference_changes()->Add(changes.reference_changes.begin(),
                                              changes.reference_changes.end());
-    serialized_references = message.SerializeAsString();
+    serialized_references = std::make_shared<const std::string>(message.SerializeAsString());
   }
   const bool concerns_all =
-      !serialized_references.empty() || previous.GetRepairBytesPerSecond(context_.config) !=
-                                            state.GetRepairBytesPerSecond(context_.config);
+      serialized_references != nullptr || previous.GetRepairBytesPerSecond(context_.config) !=
+                                              state.GetRepairBytesPerSecond(context_.config);
   std::set<NodeId> affected_ids;
   if (concerns_all || !changes.node_ids.empty() || !changes.group_ids.empty()) {
     for (auto& [id, worker] : workers_) {

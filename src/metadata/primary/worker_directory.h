@@ -8,6 +8,7 @@
 #include "metadata/primary/context.h"
 #include "metadata/primary/proposal_gate.h"
 #include "metadata/primary/suspicion_tracker.h"
+#include "metadata/primary/update_queue.h"
 #include "metadata/primary/worker_feed.h"
 #include "metadata/primary/worker_registrar.h"
 
@@ -35,6 +36,7 @@ class WorkerDirectory {
   struct Worker {
     std::shared_ptr<WorkerRegistrar::Link> link;  // Null while it is not connected.
     WorkerFeed feed;
+    UpdateQueue updates;
     int64_t sent_at_us = 0;
     bool was_connected = false;  // In this term.
     Incarnation incarnation = 0;
@@ -57,8 +59,8 @@ class WorkerDirectory {
   void ProposePosition(NodeId id);
   // Proposes the requested positions together, once the previous round is applied.
   void StartPositionRound();
-  void Flush(Worker& worker, std::string_view serialized_references = {});
-  const std::string& GetSerializedReferences();
+  void Flush(Worker& worker, UpdateQueue::SharedBytes serialized_references = nullptr);
+  UpdateQueue::SharedBytes GetSerializedReferences();
 
   PrimaryContext& context_;
   const SuspicionTracker& suspicions_;
@@ -66,7 +68,7 @@ class WorkerDirectory {
   std::map<NodeId, Worker> workers_;
   ProposalGate gate_;
   WorkerRegistrar registrar_;
-  std::string serialized_references_;  // A cache; empty if it is stale.
+  UpdateQueue::SharedBytes serialized_references_;  // A cache; null if it is stale.
   int64_t ticked_at_us_;
   int64_t resumed_at_us_;  // When the term began, or this loop's last stall ended.
   int64_t positions_stored_at_us_;

@@ -9,7 +9,8 @@ namespace {
 
 Status CreateSegment(const Archive& archive, BackupId backup_id) {
   return archive
-      .CreateFile(archive.GetPath(backup_id, Archive::Section::kMetadata, /*node_id=*/1, "segment"))
+      .CreateFile(archive.GetPath(backup_id, Archive::Section::kMetadata, /*node_id=*/1,
+                                  MakeSegmentName(backup_id, 1, 0)))
       .status();
 }
 
@@ -17,7 +18,7 @@ TEST(ArchiveTest, RemovedBackupIsNotListedAfterLateWrite) {
   simulator::Disk disk;
   simulator::SimulatedFileSystem file_system(&disk, /*seed=*/1);
   const Archive archive(file_system, "/archive", /*cluster_id=*/1);
-  ASSERT_TRUE(archive.Initialize().ok());
+  ASSERT_TRUE(archive.Initialize(/*new_archive_id=*/1).ok());
   for (const BackupId backup_id : {10, 20, 30}) ASSERT_TRUE(CreateSegment(archive, backup_id).ok());
 
   ASSERT_TRUE(archive.RemoveBackupsThrough(10).ok());

@@ -1,0 +1,229 @@
+"""A restore has all that the backup's status and commands report, or is refused."""
+
+import datetime
+import re
+import shutil
+import threading
+
+import pytest
+from psycopg import errors
+
+from harness import run_kintsugi, wait_until
+from test_backup import (add_notes, create_notes, dump_tables, get_status,
+                         restore_cluster, start_backup, wait_for_backup)
+
+SMALL = {"coordinators": 1, "workers": 2, "racks": 2}
+
+
+def get_current_time():
+    return datetime.datetime.now(datetime.timezone.utc)
+
+
+def verify_time(directory, target_time):
+    return run_kintsugi("backup", "verify", directory, "--time", target_time, check=False)
+
+
+def wait_for_recovered_backup(cluster):
+    wait_until(lambda: get_status(cluster)["error"] is None)
+    wait_for_backup(cluster)
+
+
+def create_rates(cluster):
+    cluster.query("CREATE TABLE rates (value int); SELECT create_reference_table('rates')")
+    cluster.query("INSERT INTO rates VALUES (0)")
+
+
+def test_large_reference_tables_reach_a_restarted_worker_and_a_restore(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.query("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+    source.query("SELECT create_reference_table('documents')")
+    create_notes(source)
+    for index in range(15):
+        source.query("INSERT INTO documents SELECT n + %s, repeat('x', 100000) "
+                     "FROM generate_series(1, 200) n", [index * 200])
+    join = "SELECT count(*), sum(length(d.body)) FROM notes n LEFT JOIN documents d USING (id)"
+    source.stop()
+    source.start()
+    source.wait_for_redundancy()
+    assert source.query(join) == [(2000, 200_000_000)]
+    start_backup(source, tmp_path)
+    source.stop()
+    target = start_cluster(**SMALL)
+    restore_cluster(target, tmp_path)
+    assert target.query(join) == [(2000, 200_000_000)]
+    assert target.query_value("SELECT count(*) FROM documents") == 3000
+
+
+def test_time_whose_metadata_was_not_archived_is_refused(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL), tmp_path / "backups"
+    create_rates(source)
+    start_backup(source, directory)
+    directory.rename(tmp_path / "unmounted")
+    times = []
+    with source.connect() as connection:
+        # These are more changes than a coordinator queues for the directory.
+        for _ in range(100):
+            connection.execute("UPDATE rates SET value = value + 1")
+            times.append(get_current_time())
+    (tmp_path / "unmounted").rename(directory)
+    wait_for_recovered_backup(source)
+    source.stop()
+    target = start_cluster(**SMALL)
+    with pytest.raises(errors.InvalidParameterValue, match="nearest times") as refusal:
+        restore_cluster(target, directory, times[90])
+    nearest_times = re.search(r"between (.+) and (.+), which", str(refusal.value)).groups()
+    assert [verify_time(directory, time).returncode for time in nearest_times] == [0, 0]
+    assert restore_cluster(target, directory, times[20]) == times[20]
+    assert target.query("TABLE rates") == [(21,)]
+
+
+def test_every_time_between_concurrent_metadata_changes_is_restorable(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_rates(source)
+    source.query("CREATE SEQUENCE tickets")
+    start_backup(source, tmp_path)
+    times = []
+
+    def run_statements(sql):
+        with source.connect() as connection:
+            for _ in range(10):
+                times.append(get_current_time())
+                connection.execute(sql)
+
+    threads = [threading.Thread(target=run_statements, args=[sql]) for sql in [
+        "UPDATE rates SET value = value + 1", "SELECT setval('tickets', 1)",
+        *["SELECT pg_advisory_xact_lock_shared(1)"] * 4]]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    wait_for_backup(source)
+    for time in times:
+        assert f"restored to {time:%F %T}" in verify_time(tmp_path, time).stdout
+
+
+def test_time_in_a_gap_of_the_log_is_refused_before_the_restore_begins(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL, log_retention_bytes=1 << 20), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory)
+    directory.rename(tmp_path / "unmounted")
+    for index in range(30):
+        source.query("UPDATE notes SET body = (SELECT string_agg(md5(random()::text || n || id), "
+                     "'') FROM generate_series(1, 30) n)")
+        if index == 2:
+            gap_time = get_current_time()
+    (tmp_path / "unmounted").rename(directory)
+    wait_for_recovered_backup(source)
+    assert ", and from " in run_kintsugi("backup", "list", directory).stdout
+    target = start_cluster(**SMALL)
+    with pytest.raises(errors.InvalidParameterValue, match="cover the time from .*, and from"):
+        restore_cluster(target, directory, gap_time)
+    restore_cluster(target, directory)
+    assert dump_tables(target) == dump_tables(source)
+
+
+def test_replaced_directory_is_restorable_only_after_new_images(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory)
+    directory.rename(tmp_path / "lost")
+    source.query("SELECT kintsugi.start_backup(%s, bytes_per_second => 1)", [str(directory)])
+    wait_until(lambda: list(directory.glob("*/images/*/*")) and list(directory.glob("*/log/*/*")))
+    assert get_status(source)["restorable_until"] is None
+    assert "no complete backup" in run_kintsugi("backup", "list", directory, check=False).stderr
+    # This also ends the pause that the first rate has begun.
+    start_backup(source, directory)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, directory)
+    assert dump_tables(target) == dump_tables(source)
+
+
+def test_damaged_metadata_is_read_from_another_coordinator(start_cluster, tmp_path):
+    source, intact, damaged = start_cluster(workers=3), tmp_path / "intact", tmp_path / "damaged"
+    create_notes(source)
+    start_backup(source, intact)
+    for coordinator in range(3):
+        wait_for_backup(source, coordinator)
+    source.stop()
+    paths = list(intact.glob("*/metadata/*/*"))
+    assert len(paths) == 3
+    for path in paths:
+        shutil.copytree(intact, damaged, dirs_exist_ok=True)
+        content = bytearray(path.read_bytes())
+        content[200] ^= 1  # In the first payload.
+        (damaged / path.relative_to(intact)).write_bytes(content)
+        assert "Restorable from" in run_kintsugi("backup", "list", damaged).stdout
+        assert "is damaged" in run_kintsugi("backup", "verify", damaged, check=False).stderr
+
+
+def test_damaged_end_of_the_metadata_is_not_taken_for_a_torn_write(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_rates(source)
+    start_backup(source, tmp_path)
+    [path] = tmp_path.glob("*/metadata/*/*")
+    intact_size_bytes = path.stat().st_size
+    source.query("UPDATE rates SET value = 1")
+    wait_for_backup(source)
+    source.stop()
+    path.write_bytes(path.read_bytes()[:intact_size_bytes].ljust(path.stat().st_size, b"\0"))
+    result = run_kintsugi("backup", "verify", tmp_path, check=False)
+    assert result.returncode == 1 and "has lost the metadata of its latest point" in result.stderr
+    with pytest.raises(errors.DataCorrupted, match="The last intact point is at"):
+        restore_cluster(start_cluster(**SMALL), tmp_path)
+
+
+def test_retention_removes_only_its_own_files(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source)
+    start_backup(source, tmp_path, ", retained_count => 1")
+    [first_backup] = tmp_path.glob("[0-9]*")
+    foreign_paths = [tmp_path / "1" / "exports" / "daily" / "parcels.dump", tmp_path / "2",
+                     first_backup / "SHA256SUMS", next(first_backup.glob("images/*")) / "README"]
+    for path in foreign_paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("foreign")
+    run_kintsugi("backup", "verify", tmp_path)
+    for _ in range(2):
+        start_backup(source, tmp_path, ", retained_count => 1")
+    wait_until(lambda: len({path.parents[2] for path in tmp_path.glob("*/images/*/*-*")}) == 1)
+    assert all(path.exists() for path in foreign_paths)
+
+
+def test_restore_keeps_roles_apart_from_the_new_administrator(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.query("CREATE TABLE notes (id int); CREATE ROLE readers; GRANT SELECT ON notes TO "
+                 "readers; GRANT readers TO kintsugi; CREATE ROLE ops LOGIN PASSWORD 'secret'")
+    start_backup(source, tmp_path)
+    with pytest.raises(errors.DuplicateObject, match='role "ops"'):
+        restore_cluster(start_cluster(**SMALL, admin_user="ops"), tmp_path)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, tmp_path)
+    assert target.query_value("SELECT count(*) FROM pg_auth_members") == 1
+
+
+def test_quick_changes_of_leader_leave_no_gap(start_cluster, tmp_path):
+    source = start_cluster(coordinators=1, workers=4)
+    create_notes(source, shard_count=16)
+    start_backup(source, tmp_path)
+    is_stopping = threading.Event()
+
+    def write_notes():
+        with source.connect() as connection:
+            while not is_stopping.wait(0.003):
+                connection.execute("UPDATE notes SET body = 'x' WHERE id = (random() * 2000)::int")
+
+    writer = threading.Thread(target=write_notes)
+    writer.start()
+    try:
+        for number in [1, 2]:
+            source.add_worker(f"rack-{number + 3}")
+            source.query("SELECT kintsugi.drain_worker(%s)", [f"worker-{number}"])
+            wait_for_backup(source)
+    finally:
+        is_stopping.set()
+        writer.join()
+    add_notes(source, 1)
+    wait_for_backup(source)
+    # A shard gets a second image only after a gap.
+    shard_ids = [path.name.split("-")[0] for path in tmp_path.glob("*/images/*/*")]
+    assert sorted(shard_ids) == sorted(set(shard_ids))
