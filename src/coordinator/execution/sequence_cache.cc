@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "catalog/sequence_values.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -27,6 +29,12 @@ Task<Result<std::vector<int64_t>>> SequenceCache::DrawValues(catalog::ObjectId s
   if (counter == nullptr || counter->reset_count != entry.block.reset_count ||
       metadata_.loop().GetMonotonicTimeUs() >= entry.block_expiry_us) {
     entry.block.value_count = 0;
+  }
+  if (const catalog::Sequence* sequence = metadata_.snapshot()->catalog->FindSequence(sequence_id);
+      sequence != nullptr && (!catalog::HaveSameValues(*sequence, entry.options) ||
+                              sequence->cache_size() != entry.options.cache_size())) {
+    entry.options = *sequence;
+    DiscardReservedValues(sequence_id);
   }
   const auto demand = std::make_shared<Demand>(metadata_.loop(), value_count);
   entry.demands.push_back(demand);

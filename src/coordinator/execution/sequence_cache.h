@@ -40,6 +40,8 @@ class SequenceCache {
   struct Entry {
     metadata::SequenceBlock block;  // The unused values.
     int64_t block_expiry_us = 0;
+    // The options at the last draw. The block and any reservation in flight are at least as new.
+    catalog::Sequence options;
     std::deque<std::shared_ptr<Demand>> demands;
     bool is_reserving = false;
 

@@ -164,6 +164,11 @@ Result<bool> Editor::CheckCreation(const pg_query::RangeVar& relation, bool if_n
     return false;
   }
   RETURN_IF_ERROR(CheckRelationNameIsFree(name.name));
+  if (std::ranges::find(data().roles(), context_.role_id, &catalog::Role::id) ==
+      data().roles().end()) {
+    return MakeError(sqlstate::kUndefinedObject, "role {} was concurrently dropped",
+                     context_.role_id);
+  }
   return true;
 }
 

@@ -133,6 +133,12 @@ Status ApplyToTarget(Editor& editor, const pg_query::GrantStmt& statement, const
   return {};
 }
 
+// The owner's earlier grant merges into the ownership, and so passes to the next owner.
+void SetOwner(const Target& target, catalog::RoleId role_id) {
+  target.access->set_owner_role_id(role_id);
+  UpdateGrant(target.access, role_id, 0, target.valid_privileges);
+}
+
 }  // namespace
 
 Status GrantPrivileges(Editor& editor, const pg_query::GrantStmt& statement) {
@@ -159,15 +165,14 @@ Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::Rol
       return MakeError(sqlstate::kFeatureNotSupported, "cannot change owner of sequence \"{}\"",
                        relation.sequence->name());
     }
-    relation.sequence->mutable_access()->set_owner_role_id(role->id());
+    SetOwner(MakeTarget(relation.sequence), role->id());
     return {};
   }
   catalog::Table* table = relation.table_or_view();
-  table->mutable_access()->set_owner_role_id(role->id());
-  UpdateGrant(table->mutable_access(), role->id(), 0, kTablePrivileges);
+  SetOwner(MakeTarget(table), role->id());
   for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
     if (sequence.owner_table_id() != table->id()) continue;
-    sequence.mutable_access()->set_owner_role_id(role->id());
+    SetOwner(MakeTarget(&sequence), role->id());
   }
   return {};
 }
