@@ -44,6 +44,8 @@ void SetMemoryLimits(const MemoryLimits& limits) {
 
 int64_t GetStatementMemoryBytes() { return total_reserved_bytes; }
 
+bool IsStatementMemoryScarce() { return total_reserved_bytes > process_limits.node_bytes / 2; }
+
 MemoryAccount::~MemoryAccount() {
   Detach();
   if (reserved_bytes_ != 0) total_reserved_bytes -= reserved_bytes_;

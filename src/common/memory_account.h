@@ -29,6 +29,8 @@ struct MemoryLimits {
 void SetMemoryLimits(const MemoryLimits& limits);
 // What all accounts use beyond their first MiB.
 int64_t GetStatementMemoryBytes();
+// Whether that is over half of the node's limit, so that whatever can spill should do so.
+bool IsStatementMemoryScarce();
 
 // One statement's memory. Only one thread at a time may use it.
 class MemoryAccount {

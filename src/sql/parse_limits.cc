@@ -99,16 +99,24 @@ Status MakeDepthError() {
   return MakeError(sqlstate::kStatementTooComplex, "statement is nested too deeply");
 }
 
-Status CheckParseLimits(std::string_view query) {
-  if (query.size() < kMaxEstimatedDepth) return {};
-  DepthEstimator estimator;
+size_t EstimateParseMemoryBytes(std::string_view query) {
   Lexer lexer(query);
   size_t memory_bytes = query.size() * kMemoryPerQueryByte;
   while (true) {
     const Token token = lexer.ReadToken();
     memory_bytes += EstimateMemoryBytes(token);
+    if (token.kind == Token::Kind::kEnd) return memory_bytes;
+  }
+}
+
+Status CheckParseLimits(std::string_view query) {
+  if (query.size() < kMaxEstimatedDepth) return {};
+  DepthEstimator estimator;
+  Lexer lexer(query);
+  while (true) {
+    const Token token = lexer.ReadToken();
     if (!estimator.AddToken(token)) return MakeDepthError();
-    if (token.kind == Token::Kind::kEnd) return AdmitMemory(memory_bytes);
+    if (token.kind == Token::Kind::kEnd) return AdmitMemory(EstimateParseMemoryBytes(query));
   }
 }
 

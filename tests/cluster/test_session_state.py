@@ -131,6 +131,57 @@ def test_copy_condition_needs_the_select_privilege(module_cluster):
                 pass
 
 
+def test_sequence_privileges_are_those_of_postgresql(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("""
+            CREATE ROLE clerk; CREATE SEQUENCE unowned; CREATE TABLE invoices (id serial);
+            CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY);
+            GRANT USAGE ON SEQUENCE invoices_id_seq, unowned TO clerk;
+            GRANT INSERT ON orders TO clerk;
+            ALTER TABLE invoices OWNER TO clerk; ALTER TABLE invoices OWNER TO kintsugi;
+            ALTER SEQUENCE unowned OWNER TO clerk; ALTER SEQUENCE unowned OWNER TO kintsugi""")
+        connection.execute("SET ROLE clerk; INSERT INTO orders DEFAULT VALUES")
+        for call in ("lastval()", "nextval('invoices_id_seq')", "nextval('unowned')"):
+            assert get_last_outcome(connection, f"SELECT {call}") == b"42501"
+
+
+def test_dropped_role_creates_no_object(module_cluster):
+    module_cluster.query("CREATE ROLE former LOGIN PASSWORD 'p';"
+                         "GRANT CREATE ON SCHEMA public TO PUBLIC")
+    with (module_cluster.connect(user="former", password="p") as connection,
+          module_cluster.connect(user="former", password="p") as migration):
+        migration.execute("BEGIN; CREATE TABLE orphan (id int)")
+        module_cluster.query("DROP ROLE former")
+        for statement in ("TABLE orphan (id int)", "VIEW orphan AS SELECT 1", "SEQUENCE orphan"):
+            assert get_last_outcome(connection, f"CREATE {statement}") == b"42704"
+        assert get_last_outcome(migration, "COMMIT") in (b"42704", b"40001")
+
+
+def test_nextval_uses_the_options_of_a_committed_change(module_cluster):
+    with module_cluster.connect() as connection:
+        assert get_last_outcome(
+            connection, "CREATE SEQUENCE ranges CACHE 20", "SELECT nextval('ranges')",
+            "ALTER SEQUENCE ranges INCREMENT BY 50", "SELECT nextval('ranges'), nextval('ranges')"
+        ) == [[b"70", b"120"]]
+
+
+@pytest.mark.parametrize("is_distributed", [False, True])
+@pytest.mark.parametrize("bad_row", ["750,,1000", "3,x,1000"])
+def test_copy_names_the_line_of_a_violation(module_cluster, is_distributed, bad_row):
+    reference = "" if is_distributed else "REFERENCES staff"
+    with module_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS staff; CREATE TABLE staff "
+                           f"(id int PRIMARY KEY, name text NOT NULL, manager_id int {reference})")
+        if is_distributed:
+            connection.execute("SELECT create_distributed_table('staff', 'id', shard_count => 32)")
+        rows = [bad_row if line == 750 else f"{line},x,1000" for line in range(1, 1001)]
+        with pytest.raises(errors.IntegrityError) as failure:
+            with connection.cursor().copy("COPY staff FROM STDIN (FORMAT csv)") as copy:
+                copy.write("\n".join(rows))
+        assert failure.value.diag.context == "COPY staff, line 750"
+        assert connection.execute("SELECT count(*) FROM staff").fetchone() == (0,)
+
+
 def test_discard_all_works_after_the_default_role_is_revoked(module_cluster):
     module_cluster.query("CREATE ROLE team; CREATE ROLE pooled LOGIN PASSWORD 'p' IN ROLE team;"
                          "ALTER ROLE pooled SET role = team")

@@ -78,17 +78,24 @@ Task<std::optional<uint64_t>> PlanRun::FindFailedCopyRow(Status error) {
   const rpc::RowSet& input = failed_write_->request.statement().inputs(0);
   RowBatchView suspects{input.rows(), input.row_count(), input.column_count()};
   uint64_t row_index = failed_write_->first_row_index;
-  while (suspects.row_count > 0) {
-    const RowBatchView half = GetFirstRows(suspects, (suspects.row_count + 1) / 2);
+  // The first suspects, which fail only a foreign key. Later rows may still be their duplicates.
+  uint64_t cleared_row_count = 0;
+  while (suspects.row_count > cleared_row_count) {
+    const RowBatchView half =
+        GetFirstRows(suspects, (cleared_row_count + suspects.row_count + 1) / 2);
     const Status status = co_await RepeatFailedWrite(half);
     if (status.ok()) {
       suspects.rows.remove_prefix(half.rows.size());
       suspects.row_count -= half.row_count;
       row_index += half.row_count;
+      cleared_row_count = 0;
+    } else if (status.HasCode(sqlstate::kForeignKeyViolation)) {
+      cleared_row_count = half.row_count;
     } else if (!status.HasCode(error.error().sqlstate)) {
       break;
-    } else if (half.row_count == 1) {
-      co_return copy_rows_->FindInputIndex(failed_write_->request.shard_id(), row_index);
+    } else if (half.row_count == cleared_row_count + 1) {
+      co_return copy_rows_->FindInputIndex(failed_write_->request.shard_id(),
+                                           row_index + cleared_row_count);
     } else {
       suspects = half;
     }
@@ -101,6 +108,9 @@ Task<Status> PlanRun::RepeatFailedWrite(RowBatchView rows) {
   call.request() = failed_write_->request;
   // The search must not delay the error behind another transaction.
   call.request().set_lock_timeout_ms(kSearchLockTimeoutMs);
+  // A write that succeeds must not prepare the transaction.
+  call.request().clear_is_last_write();
+  call.request().clear_deciding_shard_id();
   rpc::Statement& statement = *call.request().mutable_statement();
   statement.mutable_inputs(0)->set_rows(rows.rows.data(), rows.rows.size());
   statement.mutable_inputs(0)->set_row_count(rows.row_count);

@@ -73,9 +73,12 @@ void RowSpool::AppendToPartition(size_t partition, RowBatchView batch) {
   partitions_[partition].size_bytes += batch.rows.size();
   row_count_ += batch.row_count;
   size_bytes_ += batch.rows.size();
+  is_memory_scarce_ =
+      GetMemoryBytes() >= kUnaccountedBytes &&
+      (IsStatementMemoryScarce() || !memory_.SetUsage(static_cast<int64_t>(GetMemoryBytes())));
 }
 
-bool RowSpool::IsFull() const { return size_bytes_ - spilled_size_bytes_ >= kMemoryLimitBytes; }
+bool RowSpool::IsFull() const { return is_memory_scarce_ || GetMemoryBytes() >= kMemoryLimitBytes; }
 
 Task<Status> RowSpool::WaitUntilWritable(Cancellation* cancellation) {
   CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
@@ -103,6 +106,8 @@ Task<Status> RowSpool::WaitUntilWritable(Cancellation* cancellation) {
     }
   }
   spilled_size_bytes_ = size_bytes_;
+  is_memory_scarce_ = false;
+  memory_.SetUsage(0);
   co_return Status();
 }
 

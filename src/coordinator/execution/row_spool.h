@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/execution/spill_file.h"
@@ -20,9 +21,9 @@ namespace kintsugi::coordinator {
 
 class LoopContext;
 
-// Rows in bounded memory: what exceeds 16 MiB goes to a temporary file. Append all rows,
-// then read them any number of times. A spool has one or more partitions, each an ordered sequence
-// of batches. It suits a suspended portal too.
+// Rows in bounded memory: what exceeds 16 MiB, or 1 MiB while the node is short of memory, goes to
+// a temporary file. Append all rows, then read them any number of times. A spool has one or more
+// partitions, each an ordered sequence of batches. It suits a suspended portal too.
 class RowSpool final : public RowSink {
  public:
   struct BatchRange {
@@ -30,6 +31,9 @@ class RowSpool final : public RowSink {
     size_t begin = 0;
     size_t end = 0;
   };
+
+  // A spool may keep this much in memory without counting toward the node's limit.
+  static constexpr uint64_t kUnaccountedBytes = 1 << 20;
 
   // The spools of one statement share an `account`. Without one, the spool has its own.
   explicit RowSpool(LoopContext& context, TemporarySpacePtr account = nullptr);
@@ -94,6 +98,8 @@ class RowSpool final : public RowSink {
   uint64_t row_count_ = 0;
   uint64_t size_bytes_ = 0;
   uint64_t spilled_size_bytes_ = 0;
+  MemoryAccount memory_;
+  bool is_memory_scarce_ = false;
 };
 
 }  // namespace kintsugi::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "pgwire/bytes.h"
 #include "pgwire/server_messages.h"
 
 namespace kintsugi::coordinator {
@@ -15,6 +16,8 @@ constexpr int64_t kReplyDelayIntervalCount = 80;
 constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMinProbeIntervalUs = 10 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxProbeIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kPausedProbeDelayUs = 250 * kMicrosecondsPerMillisecond;
+constexpr int64_t kSkipTimeoutUs = 5 * kMicrosecondsPerSecond;
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -85,10 +88,39 @@ size_t ClientStream::ReceiveData(std::string_view data) {
   if (incoming_.size() >= kMaxIncomingBytes) {
     is_reading_paused_ = true;
     connection_->PauseReading();
+    if (phase_ == Phase::kSession) {
+      end_timer_.Start(kPausedProbeDelayUs, [this] { CheckEnd(kPausedProbeDelayUs); });
+    }
   }
   SetSignal(input_signal_);
   if (input_waiter_) std::exchange(input_waiter_, nullptr).resume();
   return data.size();
+}
+
+void ClientStream::ResumeReading() {
+  if (!std::exchange(is_reading_paused_, false)) return;
+  if (!has_input_ended_) end_timer_.Cancel();
+  connection_->ResumeReading();
+}
+
+Task<std::optional<char>> ClientStream::SkipOversizedFrame() {
+  if (is_retained_text_in_input_) MoveRetainedText();
+  const char type = input_[offset_];
+  size_t remaining_bytes = 1 + static_cast<size_t>(pgwire::LoadInt32(&input_[offset_ + 1]));
+  while (remaining_bytes > input_.size() - offset_) {
+    remaining_bytes -= input_.size() - offset_;
+    input_.clear();
+    offset_ = 0;
+    if (incoming_.empty()) {
+      const Promise<> signal = input_signal_.emplace(loop_);
+      std::ignore = co_await WaitForSignal(signal, nullptr, kSkipTimeoutUs);
+      if (incoming_.empty()) co_return std::nullopt;
+    }
+    input_.swap(incoming_);
+    ResumeReading();
+  }
+  offset_ += remaining_bytes;
+  co_return type;
 }
 
 Status ClientStream::DecodeFrame(pgwire::Frame& frame) const {
@@ -134,7 +166,7 @@ Status ClientStream::PeekFrame(pgwire::Frame& frame) {
     incoming_.clear();
   }
   offset_ = 0;
-  if (std::exchange(is_reading_paused_, false)) connection_->ResumeReading();
+  ResumeReading();
   return DecodeFrame(frame);
 }
 

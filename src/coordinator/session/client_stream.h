@@ -67,6 +67,9 @@ class ClientStream {
   InputAwaiter WaitForInput() { return InputAwaiter(*this); }
   // Waits for the next frame and consumes it. `cancellation` may be null.
   Task<Result<pgwire::Frame>> ReadFrame(Cancellation* cancellation);
+  // Requires that PeekFrame() has failed with 54000. Drops that message as it arrives, which makes
+  // the stream usable again, and returns its type. Returns nullopt if the client stops sending it.
+  Task<std::optional<char>> SkipOversizedFrame();
   bool HasUnreadInput() const { return offset_ < input_.size() || !incoming_.empty(); }
   // Keeps the start of `text`, a part of the current frame, until the next call. Usually that
   // copies nothing, because the stream keeps the whole buffer and reads into another.
@@ -98,11 +101,13 @@ class ClientStream {
   size_t ReceiveData(std::string_view data);
   bool IsWaitingForInput() const { return input_waiter_ || input_signal_; }
   void ReportClose();
+  void ResumeReading();
   void MoveRetainedText();
   void ScheduleEndCheck() {
     if (has_input_ended_) end_timer_.Start(0, [this] { CheckEnd(0); });
   }
-  // Closes a stream whose input has ended, once it has nothing left to do.
+  // Closes a stream whose input has ended, once it has nothing left to do. Also runs while reading
+  // is paused, which hides the end.
   void CheckEnd(int64_t waited_us);
   void SendDelayedReplies();
   Status DecodeFrame(pgwire::Frame& frame) const;

@@ -12,23 +12,12 @@ constexpr int kHoldOption = 0x20;
 
 }  // namespace
 
-Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
-                                              const CompiledStatement& statement,
-                                              std::span<const types::Value> parameters) {
-  const pg_query::DeclareCursorStmt& declaration = statement.parsed.node->declare_cursor_stmt();
-  const int options = declaration.options();
-  if ((options & kBinaryOption) != 0) co_return sql::MakeUnsupportedError("DECLARE BINARY");
-  if ((options & kScrollOption) != 0) co_return sql::MakeUnsupportedError("DECLARE SCROLL");
-  const bool is_holdable = (options & kHoldOption) != 0;
-  if (!is_holdable && session.transaction.state() == TransactionBlock::State::kNone) {
-    co_return MakeError(sqlstate::kNoActiveSqlTransaction,
-                        "DECLARE CURSOR can only be used in transaction blocks");
-  }
+Task<Result<std::shared_ptr<PendingRows>>> SpoolQuery(SessionContext& session,
+                                                      const CompiledStatement& statement,
+                                                      std::span<const types::Value> parameters,
+                                                      bool defers_errors) {
   CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
   auto rows = std::make_shared<PendingRows>(session.context, statement.plan().result_columns);
-  // The query runs now, but as in PostgreSQL, only a FETCH reports an error in its data.
-  const bool defers_errors =
-      !is_holdable && statement.write_name.empty() && !statement.calls_routine;
   const size_t savepoint_index = defers_errors ? session.executor.CreateSavepoint() : 0;
   const Result<uint64_t> row_count = co_await session.executor.Execute(
       statement.plan(), statement.catalog_version, parameters, rows->spool);
@@ -41,6 +30,43 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
     session.executor.ReleaseSavepoint(savepoint_index);
   }
   CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await RetainRows(session, *rows));
+  co_return rows;
+}
+
+Task<Status> RetainRows(SessionContext& session, PendingRows& rows) {
+  if (rows.spool.IsFull()) CO_RETURN_IF_ERROR(co_await rows.spool.WaitUntilWritable(nullptr));
+  const uint64_t unaccounted_bytes = rows.spool.GetMemoryBytes() % RowSpool::kUnaccountedBytes;
+  rows.charge = {session.memory, unaccounted_bytes + rows.batch.rows.size()};
+  co_return session.memory->CheckLimits();
+}
+
+Task<Result<uint64_t>> FetchRows(SessionContext& session, std::shared_ptr<PendingRows> rows,
+                                 uint64_t max_row_count, bool skips_rows, ResultWriter& writer) {
+  const Timer timeout = session.StartPreparationTimeout();
+  CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                      co_await writer.SendPendingRows(rows, max_row_count, skips_rows,
+                                                      session.preparation_cancellation));
+  CO_RETURN_IF_ERROR(co_await RetainRows(session, *rows));
+  co_return row_count;
+}
+
+Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
+                                              const CompiledStatement& statement,
+                                              std::span<const types::Value> parameters) {
+  const pg_query::DeclareCursorStmt& declaration = statement.parsed.node->declare_cursor_stmt();
+  const int options = declaration.options();
+  if ((options & kBinaryOption) != 0) co_return sql::MakeUnsupportedError("DECLARE BINARY");
+  if ((options & kScrollOption) != 0) co_return sql::MakeUnsupportedError("DECLARE SCROLL");
+  const bool is_holdable = (options & kHoldOption) != 0;
+  if (!is_holdable && session.transaction.state() == TransactionBlock::State::kNone) {
+    co_return MakeError(sqlstate::kNoActiveSqlTransaction,
+                        "DECLARE CURSOR can only be used in transaction blocks");
+  }
+  const bool defers_errors =
+      !is_holdable && statement.write_name.empty() && !statement.calls_routine;
+  CO_ASSIGN_OR_RETURN(auto rows,
+                      co_await SpoolQuery(session, statement, parameters, defers_errors));
   CO_ASSIGN_OR_RETURN(
       const auto cursor,
       session.portals.Open(declaration.portalname(), session.transaction.savepoint_count()));
@@ -61,7 +87,7 @@ Task<Result<CommandTag>> ExecuteFetch(SessionContext& session, const pg_query::F
   if (!statement.ismove()) CO_RETURN_IF_ERROR(writer.Start(rows->columns));
   CO_ASSIGN_OR_RETURN(
       const uint64_t row_count,
-      co_await writer.SendPendingRows(rows, statement.how_many(), statement.ismove()));
+      co_await FetchRows(session, rows, statement.how_many(), statement.ismove(), writer));
   writer.Finish();
   co_return CommandTag{statement.ismove() ? "MOVE " : "FETCH ", row_count};
 }

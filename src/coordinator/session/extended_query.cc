@@ -1,4 +1,5 @@
 #include "coordinator/session/compilation.h"
+#include "coordinator/session/cursor_commands.h"
 #include "coordinator/session/session.h"
 #include "coordinator/session/statement_runner.h"
 
@@ -9,6 +10,21 @@ namespace {
 bool IsCopyFrom(const CompiledStatement& statement) {
   return statement.kind == CompiledStatement::Kind::kUtility &&
          statement.parsed.node->copy_stmt().is_from();
+}
+
+// PostgreSQL commits these at once if they are the first statement before a Sync.
+bool MustCommitByItself(const CompiledStatement& statement) {
+  if (statement.kind != CompiledStatement::Kind::kUtility) return false;
+  const pg_query::Node& node = *statement.parsed.node;
+  return node.vacuum_stmt().is_vacuumcmd() || node.index_stmt().concurrent() ||
+         node.drop_stmt().concurrent();
+}
+
+// Whether the statement reads tables, and running it early changes nothing but its snapshot.
+bool IsPureRead(const CompiledStatement& statement) {
+  const sql::Plan& plan = statement.plan();
+  return statement.kind == CompiledStatement::Kind::kPlan && statement.write_name.empty() &&
+         !statement.calls_routine && plan.command == sql::Command::kSelect && !plan.tables.empty();
 }
 
 }  // namespace
@@ -38,7 +54,8 @@ Task<Status> Session::HandleParse(std::string_view payload) {
     CO_ASSIGN_OR_RETURN(prepared, co_await PrepareInSessionContext(
                                       state_, prepared.compiled->parsed, message.parameter_types));
   }
-  CO_RETURN_IF_ERROR(state_.prepared_statements.Add(message.statement_name, std::move(prepared)));
+  CO_RETURN_IF_ERROR(
+      state_.prepared_statements.Add(message.statement_name, std::move(prepared), state_.memory));
   pgwire::AppendSignal(pgwire::Signal::kParseComplete, state_.stream.output());
   co_return Status();
 }
@@ -67,6 +84,7 @@ Status Session::HandleBind(std::string_view payload) {
     state_.portals.Close(bind_.portal_name);
     return status;
   }
+  if (IsPureRead(*portal->statement->compiled)) unstarted_portal_name_ = bind_.portal_name;
   pgwire::AppendSignal(pgwire::Signal::kBindComplete, state_.stream.output());
   return {};
 }
@@ -89,7 +107,12 @@ Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
     }
     portal.parameters.emplace_back(value);
   }
-  return {};
+  if (bind_.portal_name.empty()) return {};
+  size_t size_bytes = 0;
+  for (const types::Value& value : portal.parameters)
+    size_bytes += sizeof(value) + value.view().bytes().size();
+  portal.charge = {state_.memory, size_bytes};
+  return state_.memory->CheckLimits();
 }
 
 Status Session::HandleDescribe(std::string_view payload) {
@@ -150,7 +173,8 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   // Everything up to Sync is one transaction. A lone statement commits by itself, which saves a
   // round trip to the worker, so the next message decides. A client cannot expect a reply before it
   // sends that message.
-  if (state_.transaction.state() == TransactionBlock::State::kNone) {
+  if (state_.transaction.state() == TransactionBlock::State::kNone &&
+      !MustCommitByItself(*prepared.compiled)) {
     pgwire::Frame next;
     while (state_.stream.PeekFrame(next).ok() && next.size == 0) {
       co_await state_.stream.WaitForInput();
@@ -184,8 +208,49 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
       co_return Status();
     }
     portal->pending_rows = writer.TakeExcessRows();
-    if (portal->pending_rows != nullptr) portal->state = Portal::State::kSuspended;
+    if (portal->pending_rows != nullptr) {
+      portal->state = Portal::State::kSuspended;
+      CO_RETURN_IF_ERROR(co_await RetainRows(state_, *portal->pending_rows));
+    }
     pgwire::AppendSignal(pgwire::Signal::kPortalSuspended, state_.stream.output());
+    co_return Status();
+  }
+  co_return MakeCatalogContentionError();
+}
+
+bool Session::MustStartPortalBefore(const pgwire::Frame& frame) {
+  const std::string_view name = *unstarted_portal_name_;
+  const auto starts_with_name = [name](std::string_view fields) {
+    return fields.substr(0, fields.find('\0')) == name;
+  };
+  const bool runs_or_closes_portal =
+      ((frame.type == 'E' || frame.type == 'B') && starts_with_name(frame.payload)) ||
+      (frame.type == 'C' && frame.payload.starts_with('P') &&
+       starts_with_name(frame.payload.substr(1))) ||
+      (frame.type == 'S' && !state_.transaction.is_in_block()) ||
+      (frame.type == 'Q' && name.empty()) || frame.type == 'X' || is_skipping_;
+  if (runs_or_closes_portal) unstarted_portal_name_.reset();
+  return !runs_or_closes_portal && frame.type != 'D';
+}
+
+Task<Status> Session::StartPortal() {
+  const std::string name = *std::exchange(unstarted_portal_name_, std::nullopt);
+  CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(name, "portal"));
+  PreparedStatement& prepared = *portal->statement;
+  state_.activity.statement = portal->statement;
+  state_.transaction.BeginImplicit();
+  metrics_.statement_count.Add();
+  for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {
+    CO_RETURN_IF_ERROR(cancel_reason_);
+    CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
+    state_.PrepareForStatement();
+    CO_RETURN_IF_ERROR(co_await Revalidate(state_, prepared));
+    const CompiledStatementPtr statement = prepared.compiled;
+    if (!IsPureRead(*statement)) co_return Status();
+    auto rows = co_await SpoolQuery(state_, *statement, portal->parameters, /*defers_errors=*/true);
+    if (rows.status().HasCode(kCatalogChanged)) continue;
+    CO_ASSIGN_OR_RETURN(portal->pending_rows, std::move(rows));
+    portal->state = Portal::State::kSuspended;
     co_return Status();
   }
   co_return MakeCatalogContentionError();
@@ -197,12 +262,13 @@ Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_
   if (portal->statement != nullptr) plan = &portal->statement->compiled->plan();
   uint64_t row_count = 0;
   if (portal->pending_rows != nullptr) {
+    CO_RETURN_IF_ERROR(cancel_reason_);
     state_.PrepareForStatement();
     ResultWriter writer(state_.context, state_.stream, state_.evaluation,
                         {.formats = pgwire::FormatCodes(portal->result_formats)});
     CO_RETURN_IF_ERROR(writer.Start(portal->pending_rows->columns));
-    CO_ASSIGN_OR_RETURN(
-        row_count, co_await writer.SendPendingRows(portal->pending_rows, max_row_count, false));
+    CO_ASSIGN_OR_RETURN(row_count, co_await FetchRows(state_, portal->pending_rows, max_row_count,
+                                                      /*skips_rows=*/false, writer));
   } else if (plan == nullptr || !plan->returns_rows) {
     co_return MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
   }

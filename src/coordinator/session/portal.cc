@@ -2,11 +2,22 @@
 
 #include <algorithm>
 
+#include "sql/parse_limits.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
 constexpr size_t kMaxPreparedStatementCount = 10000;
 constexpr size_t kMaxPortalCount = 1000;
+
+// Sessions share a cached plan, so each pays for a part. One reference may be the cache's.
+size_t EstimateMemoryBytes(const CompiledStatementPtr& statement) {
+  size_t size_bytes =
+      sizeof(CompiledStatement) + sql::EstimateParseMemoryBytes(statement->parsed.text);
+  for (const sql::Step& step : statement->plan().steps)
+    size_bytes += sizeof(step) + step.sql.size();
+  return size_bytes / std::max<size_t>(statement.use_count() - 1, 1);
+}
 
 void MarkClosed(Portal& portal) {
   portal.state = Portal::State::kClosed;
@@ -15,7 +26,8 @@ void MarkClosed(Portal& portal) {
 
 }  // namespace
 
-Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prepared) {
+Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prepared,
+                                   const SessionMemoryPtr& memory) {
   prepared.is_named = !name.empty();
   auto statement = std::make_shared<PreparedStatement>(std::move(prepared));
   if (name.empty()) {
@@ -27,6 +39,8 @@ Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prep
                      "a session can have at most {} prepared statements",
                      kMaxPreparedStatementCount);
   }
+  statement->charge = {memory, EstimateMemoryBytes(statement->compiled)};
+  RETURN_IF_ERROR(memory->CheckLimits());
   if (named_.emplace(name, std::move(statement)).second) return {};
   return MakeError(sqlstate::kDuplicatePreparedStatement,
                    "prepared statement \"{}\" already exists", name);

@@ -20,6 +20,7 @@ struct PreparedStatement {
   bool is_named = false;
   // If set, `compiled` is the session's own, with its literals converted in this context.
   std::shared_ptr<const types::EvaluationContext> preparation_context;
+  SessionMemory::Charge charge;
 };
 
 struct Portal {
@@ -30,6 +31,7 @@ struct Portal {
   std::vector<types::Value> parameters;
   std::string result_formats;                 // As pgwire::FormatCodes encodes them.
   std::shared_ptr<PendingRows> pending_rows;  // Set while suspended.
+  SessionMemory::Charge charge;               // For the parameters of a named portal.
   // The number of savepoints at creation, less those released since.
   size_t savepoint_count = 0;
   bool is_holdable = false;
@@ -39,8 +41,8 @@ struct Portal {
 // A session's prepared statements. "" names the unnamed one.
 class PreparedStatementTable {
  public:
-  // Fails with 42P05 for a name in use, and with 54000 above the limit.
-  Status Add(std::string_view name, PreparedStatement prepared);
+  // Fails with 42P05 for a name in use, and with 54000 or 53200 above a limit.
+  Status Add(std::string_view name, PreparedStatement prepared, const SessionMemoryPtr& memory);
   // Fails with 26000.
   Result<std::shared_ptr<PreparedStatement>> Find(std::string_view name) const;
   void Remove(std::string_view name);

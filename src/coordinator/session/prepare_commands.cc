@@ -77,7 +77,8 @@ Task<Result<CommandTag>> ExecutePrepare(SessionContext& session,
   if (prepared.compiled->kind != CompiledStatement::Kind::kPlan) {
     co_return sql::MakeUnsupportedError(sql::DescribeNode(statement.query()));
   }
-  CO_RETURN_IF_ERROR(session.prepared_statements.Add(statement.name(), std::move(prepared)));
+  CO_RETURN_IF_ERROR(
+      session.prepared_statements.Add(statement.name(), std::move(prepared), session.memory));
   co_return CommandTag{"PREPARE"};
 }
 

@@ -106,7 +106,8 @@ Task<Status> ResultWriter::WaitUntilWritable(Cancellation* cancellation) {
 }
 
 Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows> rows,
-                                                     uint64_t max_row_count, bool skips_rows) {
+                                                     uint64_t max_row_count, bool skips_rows,
+                                                     Cancellation& cancellation) {
   uint64_t moved_row_count = 0;
   while (moved_row_count < max_row_count) {
     if (rows->unread.row_count == 0) {
@@ -115,6 +116,7 @@ Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows
         break;
       }
       if (moved_row_count > 0) co_await Sleep(loop_context_.loop(), 0);
+      CO_RETURN_IF_ERROR(cancellation.reason());
       CO_ASSIGN_OR_RETURN(rows->batch, co_await rows->spool.ReadBatch(rows->next_batch_index++));
       rows->unread = rows->batch.view();
     }
@@ -123,7 +125,7 @@ Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows
     moved_row_count += count;
     if (skips_rows) continue;
     CO_RETURN_IF_ERROR(AppendRows(taken));
-    if (IsFull()) CO_RETURN_IF_ERROR(co_await WaitUntilWritable(nullptr));
+    if (IsFull()) CO_RETURN_IF_ERROR(co_await WaitUntilWritable(&cancellation));
   }
   co_return moved_row_count;
 }

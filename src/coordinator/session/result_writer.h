@@ -10,6 +10,7 @@
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/session/client_stream.h"
+#include "coordinator/session/session_memory.h"
 #include "pgwire/client_messages.h"
 #include "sql/plan.h"
 #include "types/context.h"
@@ -38,6 +39,7 @@ struct PendingRows {
   RowBatch batch;
   RowBatchView unread;  // The rest of `batch`.
   Status error;         // The result of fetching beyond these rows.
+  SessionMemory::Charge charge;
 };
 
 // Sends one statement's rows to the client as DataRow messages.
@@ -68,7 +70,7 @@ class ResultWriter final : public RowSink {
   // Moves up to `max_row_count` of `rows` to the client, or nowhere if `skips_rows`. Returns how
   // many it moved.
   Task<Result<uint64_t>> SendPendingRows(std::shared_ptr<PendingRows> rows, uint64_t max_row_count,
-                                         bool skips_rows);
+                                         bool skips_rows, Cancellation& cancellation);
 
   uint64_t row_count() const { return row_count_; }
   bool has_reached_limit() const { return row_count_ == options_.max_row_count; }

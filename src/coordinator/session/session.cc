@@ -17,6 +17,8 @@ constexpr int kMessagesPerYield = 128;
 // A session reuses its buffers, so their addresses rarely change.
 constexpr uint32_t kRequestsPerWorkingSetUpdate = 8;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
+// No valid message has this type.
+constexpr char kOversizedMessageType = 0;
 
 // The detail of a constraint violation quotes stored values, of both tables for a foreign key.
 bool MayReadDetail(const Error& error, const catalog::Catalog& catalog, catalog::RoleId role_id) {
@@ -59,7 +61,7 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
       idle_timer_(context.loop()) {
   // A statement that is cut off may still commit, so its client gets no error code.
   state_.advisory_locks.SetLossHandler(
-      [this](const Status& reason) { handlers_.on_timeout(is_idle_ ? reason : Status()); });
+      [this](const Status& reason) { handlers_.on_timeout(is_idle() ? reason : Status()); });
 }
 
 Status Session::CompleteStartup(const Login& login, int32_t secret_key) {
@@ -82,17 +84,36 @@ Task<Status> Session::Run() {
   ClientStream& stream = state_.stream;
   StartIdleTimer();
   for (int message_count = 0;;) {
-    if (!stop_reason_.ok() && (is_terminating_ ? is_idle_ : IsBetweenTransactions())) {
-      co_return stop_reason_;
-    }
+    if (!stop_reason_.ok() && MayStop()) co_return stop_reason_;
     if (stream.IsOutputFull()) CO_RETURN_IF_ERROR(co_await stream.WaitUntilWritable(nullptr));
     if (++message_count % kMessagesPerYield == 0) co_await Sleep(state_.context.loop(), 0);
     pgwire::Frame frame;
-    CO_RETURN_IF_ERROR(stream.PeekFrame(frame));
-    if (frame.size == 0) {
+    Status status = stream.PeekFrame(frame);
+    if (status.HasCode(sqlstate::kProgramLimitExceeded)) {
+      // Drivers report a fatal error as a lost connection, whose outcome is unknown.
+      const std::optional<char> type = co_await stream.SkipOversizedFrame();
+      if (!type) co_return status;
+      frame = {.type = *type};
+      unstarted_portal_name_.reset();
+    } else if (!status.ok()) {
+      co_return status;
+    } else if (frame.size == 0) {
       stream.Flush();
+      // As in PostgreSQL, a cancel request does not outlast a wait for the client.
+      is_waiting_for_message_ = true;
+      cancel_reason_ = Status();
+      if (!stop_reason_.ok() && MayStop()) co_return stop_reason_;
       co_await stream.WaitForInput();
+      is_waiting_for_message_ = false;
       message_count = 0;
+      continue;
+    }
+    if (unstarted_portal_name_ && MustStartPortalBefore(frame)) {
+      BeginActivity();
+      status = co_await StartPortal();
+      EndActivity(status, /*is_statement=*/true);
+      if (!status.ok()) CO_RETURN_IF_ERROR(HandleError(status));
+      is_skipping_ = !status.ok();
       continue;
     }
     stream.ConsumeFrame(frame);
@@ -104,8 +125,9 @@ Task<Status> Session::Run() {
     is_idle_ = false;
     idle_timer_.Cancel();
 
-    Status status;
-    switch (frame.type) {
+    switch (status.ok() ? frame.type : kOversizedMessageType) {
+      case kOversizedMessageType:
+        break;
       case 'B':
         status = HandleBind(frame.payload);
         break;
@@ -148,13 +170,7 @@ Task<Status> Session::Run() {
                             static_cast<int>(frame.type));
     }
     if (stale_statement_ != nullptr) status = co_await RevalidateAndRepeat(frame);
-    if (!status.ok()) {
-      // Any other error says that the request was not applied, as `stop_reason_` does.
-      if (is_terminating_)
-        co_return status.HasCode(sqlstate::kOutcomeUnknown) ? status : stop_reason_;
-      CO_RETURN_IF_ERROR(state_.ConfirmLogin());
-      ReportError(status);
-    }
+    if (!status.ok()) CO_RETURN_IF_ERROR(HandleError(status));
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;
     if (ends_request && state_.advisory_locks.is_in_use()) {
@@ -194,14 +210,14 @@ PortableSessionState Session::ExportState() {
 }
 
 void Session::Cancel() {
-  if (is_idle_) return;
+  if (is_idle()) return;
   cancel_reason_ = MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request");
   state_.Cancel(cancel_reason_);
 }
 
 bool Session::RequestStop(Status reason) {
   stop_reason_ = std::move(reason);
-  return IsBetweenTransactions() && !state_.stream.IsOutputFull();
+  return MayStop() && !state_.stream.IsOutputFull();
 }
 
 void Session::Terminate(Status reason) {
@@ -222,6 +238,11 @@ void Session::EndActivity(const Status& status, bool is_statement) {
 
 bool Session::IsBetweenTransactions() const {
   return is_idle_ && state_.transaction.state() == TransactionBlock::State::kNone;
+}
+
+bool Session::MayStop() const {
+  return is_idle() &&
+         (is_terminating_ || state_.transaction.state() == TransactionBlock::State::kNone);
 }
 
 void Session::UpdateWorkingSet() {
@@ -247,6 +268,14 @@ void Session::StartIdleTimer() {
                   "terminating connection due to idle-{} timeout",
                   is_in_block ? "in-transaction" : "session"));
   });
+}
+
+Status Session::HandleError(const Status& status) {
+  // Any other error says that the request was not applied, as `stop_reason_` does.
+  if (is_terminating_) return status.HasCode(sqlstate::kOutcomeUnknown) ? status : stop_reason_;
+  RETURN_IF_ERROR(state_.ConfirmLogin());
+  ReportError(status);
+  return {};
 }
 
 void Session::ReportError(const Status& status) {

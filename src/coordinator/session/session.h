@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,8 +49,8 @@ class Session {
   bool CanMigrate() const;
   PortableSessionState ExportState();
 
-  // Whether the session waits for the next request.
-  bool is_idle() const { return is_idle_; }
+  // Whether the session waits for the next request, or for the next message of one.
+  bool is_idle() const { return is_idle_ || is_waiting_for_message_; }
   // Cancels the running statement, if there is one.
   void Cancel();
   // Makes Run() return `reason` once the session is outside a transaction. Returns true if it is so
@@ -71,8 +72,11 @@ class Session {
   // A Parse, and the commit at a Sync, may be logged but are not in the histogram.
   void EndActivity(const Status& status, bool is_statement);
   bool IsBetweenTransactions() const;
+  bool MayStop() const;
   void UpdateWorkingSet();
   void StartIdleTimer();
+  // Returns the fatal error that replaces `status`, or else reports `status`.
+  Status HandleError(const Status& status);
   void ReportError(const Status& status);
   void SendReadyForQuery();
   void SendCommandTag(const CommandTag& tag);
@@ -96,6 +100,10 @@ class Session {
   Task<Status> RevalidateAndRepeat(pgwire::Frame frame);
   Status HandleClose(std::string_view payload);
   Task<Status> HandleExecute(std::string_view payload);
+  // A query has the snapshot of its Bind, so it runs then unless its Execute is next. Both require
+  // `unstarted_portal_name_`.
+  bool MustStartPortalBefore(const pgwire::Frame& frame);
+  Task<Status> StartPortal();
   Task<Status> ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_row_count);
 
   SessionContext state_;
@@ -106,6 +114,7 @@ class Session {
   bool is_terminating_ = false;
   // Set from ReadyForQuery until the next message.
   bool is_idle_ = true;
+  bool is_waiting_for_message_ = false;
   // A cancel request for the current request, in case it arrives between two of its statements.
   Status cancel_reason_;
   // After an error in the extended protocol, messages are skipped until Sync.
@@ -114,6 +123,9 @@ class Session {
 
   // Set by a Bind or Describe that needs RevalidateAndRepeat(), and until that ends.
   std::shared_ptr<PreparedStatement> stale_statement_;
+
+  // Set from the Bind of a query until it runs.
+  std::optional<std::string> unstarted_portal_name_;
 
   // Reused between messages.
   pgwire::BindMessage bind_;

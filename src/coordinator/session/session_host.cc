@@ -181,6 +181,8 @@ Result<Value> SessionHost::GetSequenceValue(Arguments arguments) const {
   if (HasNull(arguments)) return Value::Null();
   if (arguments.empty()) {
     ASSIGN_OR_RETURN(const int64_t value, session_.executor.GetLastSequenceValue());
+    RETURN_IF_ERROR(CheckSequenceAccess(session_.executor.sequence_values().last_sequence_id,
+                                        catalog::PRIVILEGE_SELECT | catalog::PRIVILEGE_USAGE));
     return Value::Integer(value);
   }
   const int64_t sequence_id = arguments[0].integer();
