@@ -2,7 +2,6 @@
 
 #include "replication/entry_fragments.h"
 #include "replication/prepared_migration.h"
-#include "storage/execution/schema_steps.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -33,7 +32,8 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
 
 Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState& state,
                                   ShardId shard_id, const rpc::LogEntry& entry,
-                                  const StatementList& statements) {
+                                  const StatementList& statements,
+                                  const storage::StepErrorFilter& ignores_step_error) {
   switch (entry.kind()) {
     case rpc::LogEntry::WRITE: {
       ASSIGN_OR_RETURN(WriteResult result, RunStatements(database, shard_id, statements,
@@ -44,7 +44,7 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
     }
     case rpc::LogEntry::SCHEMA_CHANGE:
       RETURN_IF_ERROR(statements.VisitAll([&](const rpc::LoggedStatement& logged) {
-        return ReplaySchemaChange(database, logged);
+        return ReplaySchemaChange(database, logged, ignores_step_error);
       }));
       return WriteResult();
     case rpc::LogEntry::COMMIT_PREPARED: {
@@ -93,8 +93,11 @@ Status ReplayPrepared(storage::Database& database, ShardId shard_id,
       .status();
 }
 
-Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged) {
-  if (!logged.has_statement()) return storage::ApplySchemaSteps(database, logged.schema_steps());
+Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged,
+                          const storage::StepErrorFilter& ignores_error) {
+  if (!logged.has_statement()) {
+    return storage::ApplySchemaSteps(database, logged.schema_steps(), ignores_error);
+  }
   return database.ExecuteScript(logged.statement().sql(), {.is_replay = true}).status;
 }
 
@@ -127,8 +130,8 @@ Result<rpc::LogEntry::Kind> ReplayEntry(const ReplayTarget& target, Lsn lsn,
   WriteResult result;
   if (!target.skips_statements &&
       LogicalTime{entry.timestamp_index(), entry.timestamp_counter()} <= target.max_timestamp) {
-    ASSIGN_OR_RETURN(result,
-                     ReplayEffects(target.database, state, target.shard_id, entry, statements));
+    ASSIGN_OR_RETURN(result, ReplayEffects(target.database, state, target.shard_id, entry,
+                                           statements, target.ignores_step_error));
   }
   state.Record(lsn, std::move(entry), std::move(result), std::move(statements));
   return kind;

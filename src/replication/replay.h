@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "replication/shard_state.h"
 #include "rpc/peer.pb.h"
+#include "storage/execution/schema_steps.h"
 #include "storage/shard_file.h"
 
 // Applies log entries to a shard's tables and state. A followers' replay, a repair's catch-up and
@@ -28,7 +29,8 @@ Status ReplayPrepared(storage::Database& database, ShardId shard_id,
                       const PreparedTransaction& prepared);
 
 // Runs a statement of a SCHEMA_CHANGE entry.
-Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged);
+Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged,
+                          const storage::StepErrorFilter& ignores_error = nullptr);
 
 struct ReplayTarget {
   storage::Database& database;
@@ -40,6 +42,7 @@ struct ReplayTarget {
   bool skips_statements = false;
   // If set, it may change the kind of each whole entry before that is applied.
   std::function<void(rpc::LogEntry&)> edit_entry;
+  storage::StepErrorFilter ignores_step_error;
 };
 
 // Applies the serialized entry at `lsn`, and returns its kind.

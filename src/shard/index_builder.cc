@@ -17,6 +17,7 @@ constexpr int64_t kReportIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr uint64_t kJobGroupId = UINT64_MAX;
 // A follower must replay these before it can lead. The limit also lets a repair target catch up.
 constexpr size_t kMaxUnappliedSliceCount = 6;
+constexpr int64_t kResidentIdleTimeoutUs = 200 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -134,8 +135,13 @@ bool IndexBuilder::MayRunSlice() {
     applied_lsn = std::min(applied_lsn, replica.applied_lsn);
   }
   std::erase_if(unapplied_slice_lsns_, [&](Lsn lsn) { return lsn <= applied_lsn; });
-  // Each slice would make a long transaction repeat all its writes.
-  return unapplied_slice_lsns_.size() < kMaxUnappliedSliceCount && !context_.scheduler.IsOccupied();
+  if (unapplied_slice_lsns_.size() >= kMaxUnappliedSliceCount || store_.is_busy()) return false;
+  // Each slice would make a long transaction repeat all its writes. But an idle one may be waiting
+  // for this build.
+  return !context_.scheduler.IsOccupied() ||
+         host_.loop().GetMonotonicTimeUs() -
+                 context_.scheduler.resident()->last_statement_time_us >=
+             kResidentIdleTimeoutUs;
 }
 
 // A build stops at twice min_free_disk_bytes, so that it makes no write fail.

@@ -7,8 +7,9 @@ namespace kintsugi::shard {
 Status PrivateView::Advance(std::span<const storage::LogRecord> records) {
   KINTSUGI_CHECK(!is_complete_);
   if (!database_) RETURN_IF_ERROR(Open());
-  const replication::ReplayTarget target = {*database_, state_, shard_id_, image().pool(),
-                                            definition_.timestamp};
+  replication::ReplayTarget target = {*database_, state_, shard_id_, image().pool(),
+                                      definition_.timestamp};
+  target.ignores_step_error = std::bind_front(&PrivateView::IgnoreStepError, this);
   for (const storage::LogRecord& record : records) {
     if (record.lsn > last_lsn()) break;
     KINTSUGI_CHECK(record.lsn == next_lsn_);
@@ -21,6 +22,23 @@ Status PrivateView::Advance(std::span<const storage::LogRecord> records) {
       replication::ReplayStatements(*database_, shard_id_, definition_.own_writes).status());
   is_complete_ = true;
   return {};
+}
+
+// A schema change after the snapshot was validated on later rows, so it may fail on these. The read
+// needs no new index, and no rows of a table that it does not name.
+bool PrivateView::IgnoreStepError(const rpc::SchemaStep& step, const Status& status) {
+  if (step.kind() == rpc::SchemaStep::DROP_INDEX)
+    return omitted_index_names_.erase(step.name()) != 0;
+  const std::string& code = status.error().sqlstate;
+  const bool is_data_error = code.starts_with("22") || code.starts_with("23");
+  if (!is_data_error || definition_.timestamp == LogicalTime::Max()) return false;
+  if (step.kind() == rpc::SchemaStep::COPY_ROWS) {
+    return definition_.query.find(step.name()) == std::string_view::npos;
+  }
+  const bool creates_index =
+      step.kind() == rpc::SchemaStep::CREATE_INDEX || step.kind() == rpc::SchemaStep::PUBLISH_INDEX;
+  if (creates_index) omitted_index_names_.insert(step.name());
+  return creates_index;
 }
 
 Status PrivateView::Open() {

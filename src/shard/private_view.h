@@ -1,9 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "replication/snapshot_registry.h"
+#include "rpc/schema_steps.h"
 #include "shard/replication_names.h"
 
 namespace kintsugi::shard {
@@ -20,6 +24,7 @@ class PrivateView {
     Lsn last_lsn = 0;
     LogicalTime timestamp = LogicalTime::Max();
     StatementList own_writes;
+    std::string_view query;  // The SQL of the read, which must outlive the view.
   };
 
   PrivateView(ShardId shard_id, Definition definition)
@@ -41,11 +46,13 @@ class PrivateView {
 
  private:
   Status Open();
+  bool IgnoreStepError(const rpc::SchemaStep& step, const Status& status);
 
   const ShardId shard_id_;
   const Definition definition_;
   Lsn next_lsn_ = definition_.file_lsn + 1;
   bool is_complete_ = false;
+  std::set<std::string> omitted_index_names_;
   ShardState state_;
   std::unique_ptr<storage::Database> database_;
 };

@@ -75,6 +75,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   if (MustYieldToResident(transaction.get())) return Step::kBlocked;
   storage::Database* database = scheduler_.Acquire(transaction, is_long);
   if (database == nullptr) return Step::kStalled;
+  if (transaction) transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
   if (transaction && transaction->is_long && transaction->time_slice_end_us == 0) {
     transaction->time_slice_end_us =
         host_.loop().GetMonotonicTimeUs() +
@@ -112,7 +113,10 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       },
       lifetime_.Guard([this, transaction, result, skips_undo = options.skips_undo] {
         const RequestPointer finished = std::move(queues_.running());
-        if (transaction) transaction->last_active_time_us = host_.GetRunningTimeUs();
+        if (transaction) {
+          transaction->last_active_time_us = host_.GetRunningTimeUs();
+          transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
+        }
         if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
         FinishStatement(*finished, transaction.get(), std::move(*result));
       }),

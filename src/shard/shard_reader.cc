@@ -140,6 +140,7 @@ Step ShardReader::StartView(const RequestPointer& request, PrivateView::Definiti
                             PinnedCommitPointer commit) {
   // Otherwise the next view would replay the same entries again.
   if (store_.applied_lsn() - store_.file_lsn() > kCheapReplayEntryCount) scheduler_.RequestCommit();
+  view.query = request->request.statement().sql();
   snapshot_reads_.Start(request, std::move(view), std::move(commit));
   return Step::kDone;
 }

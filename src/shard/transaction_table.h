@@ -44,6 +44,8 @@ struct Transaction {
   int64_t last_active_time_us = 0;
   // Until then, no other statement evicts it. Zero until its first long use of the connection.
   int64_t time_slice_end_us = 0;
+  // The monotonic time at which one of its statements last started or ended.
+  int64_t last_statement_time_us = 0;
 
   // The other fields are set once it is prepared.
   ShardId deciding_shard_id = 0;

@@ -107,6 +107,20 @@ class LoopShardRunner final : public ShardRunner {
   LoopContext& context_;
 };
 
+Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& transaction,
+                                   rpc::Request request,
+                                   std::shared_ptr<Cancellation> cancellation) {
+  ShardCall call(context.shard_client());
+  FillMissingContext(context.loop(), request);
+  call.request() = std::move(request);
+  CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
+  call.Start({.cancellation = cancellation.get()});
+  const Status status = co_await call.Wait();
+  transaction.RecordWrite(call);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(*call.response().mutable_rows());
+}
+
 }  // namespace
 
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
@@ -120,15 +134,18 @@ rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statem
 Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
                                                  ShardTransaction& transaction,
                                                  rpc::Request request) {
-  ShardCall call(context.shard_client());
-  FillMissingContext(context.loop(), request);
-  call.request() = std::move(request);
-  CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
-  call.Start({});
-  const Status status = co_await call.Wait();
-  transaction.RecordWrite(call);
-  CO_RETURN_IF_ERROR(status);
-  co_return std::move(*call.response().mutable_rows());
+  // A write without a recorded outcome would end the transaction, so destroying this task only
+  // cancels it.
+  const auto cancellation = std::make_shared<Cancellation>();
+  const auto cancel = [](Cancellation* target) {
+    target->Cancel(MakeError(sqlstate::kQueryCanceled, "the write was abandoned"));
+  };
+  const std::unique_ptr<Cancellation, decltype(cancel)> guard(cancellation.get(), cancel);
+  const Promise<Result<std::string>> result(context.loop());
+  transaction.SpawnWrite(
+      ForwardResult(RunWrite(context, transaction, std::move(request), cancellation), result));
+  const Future<Result<std::string>> future = result.GetFuture();
+  co_return co_await future;
 }
 
 void SeedRandomValues(EventLoop& loop, rpc::StatementContext& context) {

@@ -231,6 +231,10 @@ ShardTransaction::Savepoint ShardTransaction::CreateSavepoint() const {
 }
 
 Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellation* cancellation) {
+  while (!spawned_writes_.empty()) {
+    CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
+    co_await Sleep(client_.loop(), kMicrosecondsPerMillisecond);
+  }
   CO_RETURN_IF_ERROR(CheckIntact());
   std::vector<ShardId> aborted_shard_ids;
   Savepoint shortened;

@@ -68,6 +68,9 @@ class ShardTransaction {
   // savepoint includes a write to them.
   Task<Status> AbortParticipants(std::vector<ShardId> shard_ids, Cancellation* cancellation);
 
+  // Runs a write whose caller may stop waiting for it. RollBackTo awaits its outcome.
+  void SpawnWrite(Task<> write) { spawned_writes_.Spawn(std::move(write)); }
+
   Savepoint CreateSavepoint() const;
   Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
 
@@ -119,6 +122,7 @@ class ShardTransaction {
   bool is_busy_ = true;
   bool was_busy_ = true;  // At any time since the last keep-alive.
   Timer keep_alive_timer_;
+  TaskScope spawned_writes_;
 };
 
 }  // namespace kintsugi::coordinator

@@ -20,6 +20,7 @@ class Interruption {
     if (result_.has_value()) result_->Set(reason_);
   }
   void Clear() { reason_ = {}; }
+  bool is_raised() const { return !reason_.ok(); }
 
   // Returns the task's result, or destroys the task and returns the reason.
   Task<Status> Run(Task<Status> task) {

@@ -11,6 +11,7 @@
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/index_build.h"
+#include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/table_move.h"
@@ -84,9 +85,7 @@ class SchemaCommit {
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
       co_return co_await DryRun();
     }
-    const bool has_work =
-        !plan_.moves.empty() || !plan_.validations.empty() || !plan_.index_builds.empty();
-    if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : has_work) {
+    if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : plan_.HasWork()) {
       if (finished_plan_.has_value()) co_return co_await RollBack();
       co_return co_await StageAndValidate();
     }
@@ -226,7 +225,7 @@ class SchemaCommit {
     for (const ddl::IndexBuild& build : plan_.index_builds) {
       CO_RETURN_IF_ERROR(co_await BuildIndex(service_, locks_, build));
     }
-    co_return Status();
+    co_return co_await CheckMigrationSpace(service_, locks_.shard_runner(), plan_.size_estimates);
   }
 
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {

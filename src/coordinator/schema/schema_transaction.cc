@@ -63,6 +63,7 @@ SchemaTransaction::Implementation::Implementation(SchemaTransaction& owner)
 Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit edit,
                                                                      DdlContext context) {
   const Call call(*this);
+  CO_RETURN_IF_ERROR(co_await stage_.FinishMigration());
   CO_RETURN_IF_ERROR(Rebase());
   // The edit may drop the foreign key.
   if (HasRemoval(GetState().applied_effect_count,
@@ -117,6 +118,7 @@ bool SchemaTransaction::Implementation::CommitsShards() const {
 
 Task<Status> SchemaTransaction::Implementation::Commit() {
   const Call call(*this);
+  CO_RETURN_IF_ERROR(co_await stage_.FinishMigration());
   if (has_lost_locks_) co_return MakeLostLockError();
   Task<Status> checks = RunWorkspaceChecks([](catalog::ObjectId) { return true; });
   CO_RETURN_IF_ERROR(co_await checks);

@@ -44,6 +44,7 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
     const sql::Plan& plan, std::optional<uint64_t> catalog_version,
     bool uses_transaction_snapshot) {
   const Call call(*this);
+  CO_RETURN_IF_ERROR(co_await stage_.FinishMigration());
   const auto is_stale = [&] {
     return catalog_version.has_value() && GetCatalog()->version() != *catalog_version;
   };

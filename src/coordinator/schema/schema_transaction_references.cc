@@ -68,6 +68,7 @@ std::span<const ReferenceEffect> SchemaTransaction::Implementation::GetEffects()
 
 Task<Status> SchemaTransaction::Implementation::CheckConstraints(ConstraintFilter is_checked) {
   const Call call(*this);
+  CO_RETURN_IF_ERROR(co_await stage_.FinishMigration());
   CO_RETURN_IF_ERROR(Rebase());
   CO_RETURN_IF_ERROR(co_await RunWorkspaceChecks(is_checked));
   const RemovalFilter is_due = [&](const KeyRemoval& removal) {

@@ -1,5 +1,6 @@
 #include "coordinator/schema/table_move.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 #include <vector>
@@ -14,6 +15,10 @@ namespace {
 
 // Reading goes on until this much is buffered, so that each shard's insert has many rows.
 constexpr size_t kInsertBatchBytes = 4 << 20;
+// Each read aims at that size too, judging by the rows of the previous one.
+constexpr size_t kFirstReadRowCount = 256;
+constexpr size_t kMaxReadRowCount = 4096;
+constexpr size_t kReadGrowthFactor = 4;
 
 class TableCopy {
  public:
@@ -23,13 +28,22 @@ class TableCopy {
 
   Task<Status> Run() {
     rpc::Statement read;
-    read.set_sql(move_.first_read_sql);
+    size_t row_limit = kFirstReadRowCount;
     while (true) {
-      CO_ASSIGN_OR_RETURN(const std::string rows,
-                          co_await locks_.shard_runner().Read(metadata::kPlainShardId, read));
-      if (rows.empty()) co_return co_await Flush();
-      CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(rows));
-      read.set_sql(move_.next_read_sql);
+      read.set_sql(fmt::format(
+          "{} LIMIT {}", read.parameters().empty() ? move_.first_read_sql : move_.next_read_sql,
+          row_limit));
+      const Result<std::string> rows =
+          co_await locks_.shard_runner().Read(metadata::kPlainShardId, read);
+      if (rows.status().HasCode(sqlstate::kProgramLimitExceeded) && row_limit > 1) {
+        row_limit = 1;
+        continue;
+      }
+      CO_RETURN_IF_ERROR(rows.status());
+      if (rows->empty()) co_return co_await Flush();
+      row_limit = std::clamp<size_t>(row_limit * kInsertBatchBytes / rows->size(), 1,
+                                     std::min(row_limit * kReadGrowthFactor, kMaxReadRowCount));
+      CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(*rows));
       read.set_parameters(std::string(last_key));
       if (move_.colocation_id == 0) {
         CO_RETURN_IF_ERROR(CheckReferenceChangeSize(buffered_bytes_));

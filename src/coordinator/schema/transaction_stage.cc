@@ -312,7 +312,13 @@ Task<Status> TransactionStage::MigrateParticipants() {
   Task<Status> visit = service_.VisitShards(
       shards_.ListParticipants(), [this](ShardId id) { return shards_.MigrateParticipant(id); });
   const Status status = co_await interruption_.Run(std::move(visit));
-  co_return status.ok() ? status : Fail(status);
+  has_interrupted_migration_ = !status.ok() && interruption_.is_raised();
+  co_return status.ok() || has_interrupted_migration_ ? status : Fail(status);
+}
+
+Task<Status> TransactionStage::FinishMigration() {
+  if (!has_interrupted_migration_) co_return Status();
+  co_return co_await MigrateParticipants();
 }
 
 Status TransactionStage::Fail(const Status& status) {

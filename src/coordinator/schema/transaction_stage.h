@@ -46,6 +46,10 @@ class TransactionStage {
   // Fails with 40001 if the transaction can only be rolled back.
   Status CheckIntact() const;
 
+  // Repeats an interrupted migration of the participants. It must precede their next statement and
+  // the commit.
+  Task<Status> FinishMigration();
+
   // Whether a table has no rows on shards for a transaction that has written `written_table_ids`.
   bool IsEmpty(TableId table_id, const std::set<TableId>& written_table_ids) const;
   // Returns the published catalog with the staged tables, less the constraints that their rows are
@@ -103,6 +107,7 @@ class TransactionStage {
   // See MakeValidatedCatalog.
   std::map<TableId, catalog::Table> validated_tables_;
   ShardId record_shard_id_ = 0;
+  bool has_interrupted_migration_ = false;
   bool has_record_ = false;
   bool is_committing_ = false;
   Status failure_;

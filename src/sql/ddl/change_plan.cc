@@ -10,6 +10,7 @@
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
+#include "sql/ddl/size_query.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/staged_tables.h"
 #include "sql/ddl/table_copy.h"
@@ -38,7 +39,9 @@ class ChangePlanner {
       if (table == nullptr) continue;
       AddRelatedTables(new_catalog_, *table, &related_ids);
       if (HasOldRows(*table) && IsMoved(*table)) PlanMove(*table);
-      if (!IsEmpty(*table)) PlanTable(*table);
+      if (IsEmpty(*table)) continue;
+      PlanTable(*table);
+      if (table->kind() != catalog::TABLE_REFERENCE) PlanSizeEstimate(*table);
     }
     for (TableId id : related_ids) {
       const catalog::Table* table = new_catalog_.FindTable(id);
@@ -197,7 +200,7 @@ class ChangePlanner {
     }
     const std::string select = fmt::format("SELECT {}, {} FROM {}", Join(values), Join(key),
                                            catalog::GetPhysicalTableName(table.id()));
-    const std::string order = fmt::format("ORDER BY {} LIMIT {}", Join(key), kMoveBatchRowCount);
+    const std::string order = "ORDER BY " + Join(key);
     TableMove& move = plan_.moves.emplace_back(
         TableMove{.table_id = table.id(),
                   .first_read_sql = fmt::format("{} {}", select, order),
@@ -293,6 +296,24 @@ class ChangePlanner {
                     plan_.validations.end());
       }
     }
+  }
+
+  void PlanSizeEstimate(const catalog::Table& table) {
+    const catalog::Table& old_table = GetOldTable(table);
+    const bool is_rebuilt = IsRebuilt(
+        IsMoved(table) ? MakeStagedTable(old_table, table) : old_table, table, draft_.conversions);
+    std::vector<const catalog::Index*> indexes;
+    for (const catalog::Index& index : table.indexes()) {
+      const bool exists =
+          catalog::FindIndex(old_table, index.id()) != nullptr ||
+          std::ranges::count(plan_.index_builds, index.id(), &IndexBuild::index_id) != 0;
+      if (!index.is_primary() && (is_rebuilt || IsMoved(table) || !exists)) {
+        indexes.push_back(&index);
+      }
+    }
+    if (!is_rebuilt && indexes.empty()) return;
+    plan_.size_estimates.push_back(
+        {table.colocation_id(), RenderSizeQuery(table, is_rebuilt, indexes, RenderRows(table))});
   }
 
   const rpc::StatementContext& GetCheckContext(const catalog::Constraint& check) const {
@@ -431,7 +452,7 @@ void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* 
 
 bool ChangePlan::IsSameWork(const ChangePlan& other) const {
   return moves == other.moves && validations == other.validations &&
-         index_builds == other.index_builds;
+         index_builds == other.index_builds && size_estimates == other.size_estimates;
 }
 
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,

@@ -30,8 +30,8 @@ struct TableMove {
   bool operator==(const TableMove&) const = default;
 
   TableId table_id = 0;
-  // Reads at most kMoveBatchRowCount rows on the plain shard. A row is the values of the column ids
-  // 1 to `column_count`, and then `key_count` values: the parameters of `next_read_sql`.
+  // Queries of the plain shard, to which the reader appends a LIMIT. A row is the values of the
+  // column ids 1 to `column_count`, and then `key_count` values: the parameters of `next_read_sql`.
   std::string first_read_sql;
   std::string next_read_sql;
   size_t column_count = 0;
@@ -46,7 +46,14 @@ struct TableMove {
   std::string insert_sql;  // Its input has `column_count` columns.
 };
 
-inline constexpr size_t kMoveBatchRowCount = 4096;
+// A query for the bytes that the migration adds to a shard's file, by copying a table or building
+// its indexes. A migration cannot fail, so the space must be checked before.
+struct SizeEstimate {
+  bool operator==(const SizeEstimate&) const = default;
+
+  ColocationId colocation_id = 0;
+  std::string sql;
+};
 
 // A new index that every shard builds as a hidden index, beside writes.
 struct IndexBuild {
@@ -66,6 +73,10 @@ struct IndexBuild {
 struct ChangePlan {
   // Whether shards take part: `operation` must be published first.
   bool is_staged() const { return !operation.colocation_ids().empty(); }
+  bool HasWork() const {
+    return !moves.empty() || !validations.empty() || !index_builds.empty() ||
+           !size_estimates.empty();
+  }
   bool IsSameWork(const ChangePlan& other) const;
 
   // Its guard triggers refuse, with 40001, the writes that would invalidate the work below.
@@ -73,6 +84,7 @@ struct ChangePlan {
   std::vector<TableMove> moves;
   std::vector<Validation> validations;   // Run after the moves.
   std::vector<IndexBuild> index_builds;  // Run after the validations.
+  std::vector<SizeEstimate> size_estimates;
 };
 
 // `written_table_ids` are the tables whose rows the transaction may have changed.

@@ -129,18 +129,8 @@ class GroupMigration {
     const catalog::Table* old_table = FindTable(old_catalog_, id);
     const catalog::Table* new_table = FindTable(new_catalog_, id);
     if (old_table == nullptr || new_table == nullptr) return false;
-    return options_.truncated_table_ids.contains(id) || IsRebuilt(*old_table, *new_table);
-  }
-
-  bool IsRebuilt(const catalog::Table& old_table, const catalog::Table& new_table) const {
-    const auto has_new_type = [&](const catalog::Column& column) {
-      const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
-      return old_column != nullptr &&
-             RenderColumnDefinition(*old_column) != RenderColumnDefinition(column);
-    };
-    return options_.conversions.contains(new_table.id()) ||
-           std::ranges::any_of(new_table.columns(), has_new_type) ||
-           GetClusteringColumnIds(old_table) != GetClusteringColumnIds(new_table);
+    return options_.truncated_table_ids.contains(id) ||
+           IsRebuilt(*old_table, *new_table, options_.conversions);
   }
 
   // The objects that do not survive as one of `others`.
@@ -189,7 +179,7 @@ class GroupMigration {
                       types::RenderColumnDefault(GetInitialValue(column))));
     }
     const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
-    if (!IsRebuilt(old_table, new_table)) return;
+    if (!IsRebuilt(old_table, new_table, options_.conversions)) return;
     Add(SchemaStep::RENAME_TABLE, name, fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
     Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name));
     Add(SchemaStep::COPY_ROWS, name,
@@ -317,6 +307,18 @@ std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
          table.id()});
   }
   return indexes;
+}
+
+bool IsRebuilt(const catalog::Table& old_table, const catalog::Table& new_table,
+               const Conversions& conversions) {
+  const auto has_new_type = [&](const catalog::Column& column) {
+    const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
+    return old_column != nullptr &&
+           RenderColumnDefinition(*old_column) != RenderColumnDefinition(column);
+  };
+  return conversions.contains(new_table.id()) ||
+         std::ranges::any_of(new_table.columns(), has_new_type) ||
+         GetClusteringColumnIds(old_table) != GetClusteringColumnIds(new_table);
 }
 
 catalog::Table MakeStagedTable(const catalog::Table& old_table, const catalog::Table& new_table) {

@@ -23,6 +23,10 @@ std::string RenderConvertedColumns(const catalog::Table& table, const Conversion
 std::string RenderIndexKey(const catalog::IndexKey& key);
 std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table);
 
+// Whether the migration between two definitions copies the table's rows.
+bool IsRebuilt(const catalog::Table& old_table, const catalog::Table& new_table,
+               const Conversions& conversions);
+
 // The definition of the table into which a moved table's rows are copied: the new columns, and the
 // primary key only if the rows are known to satisfy it.
 catalog::Table MakeStagedTable(const catalog::Table& old_table, const catalog::Table& new_table);

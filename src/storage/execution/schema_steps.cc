@@ -135,10 +135,11 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
 
 }  // namespace
 
-Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps) {
+Status ApplySchemaSteps(Database& database, const rpc::SchemaSteps& steps,
+                        const StepErrorFilter& ignores_error) {
   for (const SchemaStep& step : steps) {
     const Status status = ApplyStep(database, step);
-    if (status.ok()) continue;
+    if (status.ok() || (ignores_error && ignores_error(step, status))) continue;
     Error error = status.error();
     error.message = fmt::format("schema step {} of {} failed: {}",
                                 SchemaStep::Kind_Name(step.kind()), step.name(), error.message);

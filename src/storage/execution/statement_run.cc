@@ -471,7 +471,10 @@ bool StatementRun::FailWithCode(int code) {
 bool StatementRun::FailWithStopReason() {
   if (!CheckControlStatus(connection_.permanent_fault())) return false;
   if (!limits_.failure().ok()) return Fail(limits_.GetFailureOutcome(), limits_.failure());
-  if (!row_hook_status_.ok()) return Fail(ExecuteOutcome::kUserError, row_hook_status_);
+  // The meter also interrupts the queries of the row hook.
+  if (!row_hook_status_.ok() && meter_.state() == WorkMeter::State::kRunning) {
+    return Fail(ExecuteOutcome::kUserError, row_hook_status_);
+  }
   return Fail(meter_.state() == WorkMeter::State::kCancelled ? ExecuteOutcome::kCancelled
                                                              : ExecuteOutcome::kBudgetExceeded,
               meter_.GetFailure());

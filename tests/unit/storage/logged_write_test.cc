@@ -68,6 +68,21 @@ TEST_F(LoggedWriteTest, ResolvedWriteEvaluatesNoExpression) {
   ExpectRows("SELECT * FROM t", Query(leader_.database(), "SELECT * FROM t"));
 }
 
+TEST_F(LoggedWriteTest, BudgetThatEndsInTheRowHookIsNoUserError) {
+  for (uint64_t budget = 1000; budget < 30000; budget += 1000) {
+    ShardFile shard(directory_, 100 + budget);
+    ASSERT_OK(shard.Open());
+    ASSERT_OK(shard.database()
+                  .ExecuteScript("CREATE TABLE t(k, v); INSERT INTO t SELECT i, 0 FROM " +
+                                 GenerateSeries(20000))
+                  .status);
+    const ExecuteResult result = shard.database().Execute(
+        MakeStatement("UPDATE t SET v = random()"),
+        {.is_logged = true, .last_row_id = &last_row_id_, .work_budget = budget});
+    EXPECT_EQ(result.outcome, ExecuteOutcome::kBudgetExceeded) << result.status.ToString();
+  }
+}
+
 TEST_F(LoggedWriteTest, ChangesPassUniqueIndexesInTheirOriginalOrder) {
   RunOnBoth(
       "CREATE TABLE t(k PRIMARY KEY, u UNIQUE) WITHOUT ROWID; INSERT INTO t VALUES (1, 1), (2, 2)");

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+
+#include "common/status.h"
+#include "coordinator/schema/schema_service.h"
+#include "io/task.h"
+#include "sql/ddl/change_plan.h"
+
+namespace kintsugi::coordinator {
+
+// Fails with 53100 if the migration would leave a worker with an active placement less than
+// min_free_disk_bytes, by its latest report. Runs the estimates on shards only if space is short.
+Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
+                                 std::span<const sql::ddl::SizeEstimate> estimates);
+
+}  // namespace kintsugi::coordinator
