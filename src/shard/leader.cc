@@ -298,7 +298,20 @@ void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() con
   }
 }
 
+void Leader::RaiseReferenceVersion(rpc::Request& message) {
+  if (message.sender_reference_version() >= max_writer_reference_version_) {
+    if (message.operation() == rpc::WRITE) {
+      max_writer_reference_version_ = message.sender_reference_version();
+    }
+  } else if (message.names_reference_tables() && !message.has_snapshot() &&
+             KINTSUGI_SAFETY_RULE("references_follow_shard_writes")) {
+    message.set_reference_version(
+        std::max(message.reference_version(), max_writer_reference_version_));
+  }
+}
+
 Step Leader::Run(const RequestPointer& request) {
+  RaiseReferenceVersion(request->request);
   switch (request->request.operation()) {
     case rpc::READ:
       if (const auto step = snapshot_resolver_.AwaitDecidedCommits(*request)) return *step;

@@ -68,6 +68,8 @@ class Leader {
   bool IsFrozen() const { return store_.frozen_commit() != nullptr; }
   void RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const);
   Step Run(const RequestPointer& request);
+  // Makes a statement wait for the reference writes that precede the shard's latest rows.
+  void RaiseReferenceVersion(rpc::Request& message);
   Step RunVerify(const RequestPointer& request);
   bool MayRunReads() const;
   bool MayRunWrites() const;
@@ -111,6 +113,7 @@ class Leader {
   int64_t lease_expiry_us_ = 0;              // Of the previous leader.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_reference_version_ = 0;
+  uint64_t max_writer_reference_version_ = 0;  // See Request.sender_reference_version.
   Lifetime lifetime_;
 };
 

@@ -223,6 +223,7 @@ void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
   client.batch.mutable_clock()->set_commit_time_us(host_.snapshots().commit_time_us());
+  client.batch.set_reference_version(host_.cluster().reference_version);
   client.channel->Send(client.batch);
   client.batch.Clear();
   client.batch_row_bytes = 0;

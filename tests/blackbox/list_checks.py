@@ -12,17 +12,14 @@ from collections import defaultdict
 from .history import ACKNOWLEDGED, REFUSED
 
 
-def check_real_time_order(ranked_operations, are_reads_monotonic):
-    """Takes (rank, start, end, operation). None may end before one of lower rank starts.
-
-    Without are_reads_monotonic, a read may see less than an earlier read did.
-    """
+def check_real_time_order(ranked_operations):
+    """Takes (rank, start, end, operation). None may end before one of lower rank starts."""
     # Within a rank, operations are in order of their start, so none ends before an earlier starts.
     ranked_operations.sort(key=lambda entry: entry[:2])
     latest_operations = {}
     for _, start, end, operation in ranked_operations:
-        for kind, latest in latest_operations.items():
-            if end < latest.start and (are_reads_monotonic or "append" in (kind, operation.kind)):
+        for latest in latest_operations.values():
+            if end < latest.start:
                 yield "linearizability", f"{operation} ended before {latest} started"
         if start >= latest_operations.get(operation.kind, operation).start:
             latest_operations[operation.kind] = operation
@@ -59,7 +56,7 @@ def check_list(table, key, items, appends, observations):
             yield "wrong_result", f"{name} has another position for {operation}"
         else:
             ranked_operations.append((2 * length, operation.start, operation.end, operation))
-    yield from check_real_time_order(ranked_operations, not table.endswith("reference_lists"))
+    yield from check_real_time_order(ranked_operations)
 
 
 def check_transactions(transactions, lists):

@@ -70,12 +70,13 @@ def test_list_checks(operations, lists, expected):
     assert get_names(check_lists(operations, {"lists": dict(enumerate(lists))})) == expected
 
 
-@pytest.mark.parametrize("append_end, expected", [(9, set()), (2.5, {"linearizability"})])
-def test_reference_reads_may_go_back_only_before_the_acknowledgment(append_end, expected):
+@pytest.mark.parametrize("append_end", [9, 2.5])
+def test_reference_reads_may_not_go_back(append_end):
     table = "reference_lists"
     operations = [make_append(1, 0, append_end, table=table), make_read("1,", 1, 2, table),
                   make_read("", 3, 4, table)]
-    assert get_names(check_lists(operations, {"lists": {}, table: {0: "1,"}})) == expected
+    assert get_names(check_lists(operations, {"lists": {}, table: {0: "1,"}})) == {
+        "linearizability"}
 
 
 def is_linearizable_by_search(operations, items):

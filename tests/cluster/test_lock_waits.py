@@ -8,6 +8,7 @@ import pytest
 from psycopg import errors
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts, get_balance
+from background_session import open_sessions
 
 # Runs on the shard for minutes.
 LONG_WRITE = """UPDATE accounts SET balance = (
@@ -131,3 +132,18 @@ def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_clus
     create_accounts(module_cluster, account_count=40, shard_count=shard_count)
     with ThreadPoolExecutor(8) as pool:
         assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
+
+
+def test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout(module_cluster):
+    create_accounts(module_cluster, account_count=1, shard_count=1)
+    with open_sessions(module_cluster, 3) as (holder, waiter, loader):
+        holder.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1")
+        holder.start_statement("SELECT pg_sleep(60)")
+        waiter.execute("SET lock_timeout = 1500")
+        update = waiter.start_statement("UPDATE accounts SET balance = 1 WHERE id = 1")
+        deadline = time.monotonic() + 15
+        while not update.done() and time.monotonic() < deadline:
+            loader.execute("TRUNCATE ledger")
+            loader.execute("INSERT INTO ledger VALUES (2, 1, 0)")
+            time.sleep(0.2)
+        assert update.result(0) == "55P03"

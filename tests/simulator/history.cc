@@ -42,13 +42,6 @@ bool History::ObserveWrite(const std::string& object_name, WriteId write_id) {
   return write.observed_object_names.insert(object_name).second;
 }
 
-size_t History::GetAcknowledgedLength(const std::string& list_name) {
-  const std::vector<WriteId>& items = lists_[list_name];
-  size_t length = items.size();
-  while (length > 0 && GetWriteState(items[length - 1]) != WriteState::kAcknowledged) --length;
-  return length;
-}
-
 void History::ObserveMember(const std::string& set_name, WriteId write_id) {
   ObserveWrite(set_name, write_id);
 }

@@ -45,9 +45,6 @@ class History {
 
   // Call it when an operation begins, and pass the result to ObserveList.
   size_t GetKnownLength(const std::string& list_name) { return lists_[list_name].size(); }
-  // The same for a list in a reference table. There a read must see every acknowledged write, but
-  // coordinators show a write at different times while it is in flight.
-  size_t GetAcknowledgedLength(const std::string& list_name);
   // Records a committed value of the list.
   void ObserveList(const std::string& list_name, const std::vector<WriteId>& items,
                    size_t known_length);

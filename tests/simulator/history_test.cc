@@ -35,15 +35,6 @@ TEST_F(HistoryTest, DetectsAStaleRead) {
   EXPECT_THAT(verdict_.violation(), StartsWith("stale read"));
 }
 
-TEST_F(HistoryTest, ReferenceReadMayMissOnlyWritesInFlight) {
-  history_.SetWriteState(0, WriteState::kAcknowledged);
-  history_.ObserveList("a", {0, 1}, 0);
-  history_.ObserveList("a", {0}, history_.GetAcknowledgedLength("a"));
-  EXPECT_EQ(verdict_.violation(), "");
-  history_.ObserveList("a", {}, history_.GetAcknowledgedLength("a"));
-  EXPECT_THAT(verdict_.violation(), StartsWith("stale read"));
-}
-
 TEST_F(HistoryTest, DetectsDivergedValues) {
   history_.ObserveList("a", {0}, 0);
   history_.ObserveList("a", {1}, 0);

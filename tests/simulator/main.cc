@@ -59,6 +59,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"reads_wait_for_decided", "contend_for_row_lock"},
       {"reads_wait_for_recovered", "lose_unsynced_commit"},
       {"recovery_publishes_commit", "interrupt_migrations"},
+      {"reference_reads_confirmed", "delay_metadata"},
+      {"references_follow_shard_writes", "overtake_reference_join"},
       {"resolve_unsafe_writes", "restart_with_cold_caches"},
       {"restart_on_later_changes", "delay_snapshot_reads"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},

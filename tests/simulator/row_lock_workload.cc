@@ -88,8 +88,7 @@ Task<> RowLockWorkload::AppendUnderLock(Session& session, int64_t key) {
   QueryResult result = co_await lock;
   std::string items;
   if (result.ok()) {
-    const size_t known_length =
-        key == kReferenceKey ? history.GetAcknowledgedLength(name) : history.GetKnownLength(name);
+    const size_t known_length = history.GetKnownLength(name);
     auto read = session.Query(MakeRead(key));
     result = co_await read;
     if (result.ok()) {

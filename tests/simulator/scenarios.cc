@@ -47,6 +47,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
       {"hide_reference_write", &Simulation::HideReferenceWrite},
+      {"overtake_reference_join", &Simulation::OvertakeReferenceJoin},
       {"hide_cascade_commit", &Simulation::HideCascadeCommit},
       {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
       {"commit_on_deposed_leader", &Simulation::CommitOnDeposedLeader},

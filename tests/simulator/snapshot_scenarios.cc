@@ -125,10 +125,7 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   if (!WaitForProbe("metadata.schema_lock_granted", cast.primary, kSecondUs)) return;
   Cut(cast.primary, cast.secondary);
   RunFor(random_.DrawBetween(10, 50) * kMillisecondUs);
-  client.StartQuery(
-      fmt::format("INSERT INTO charges SELECT key, 0, tariff_id FROM accounts, tariffs "
-                  "WHERE key = 100 AND tariff_id = {}",
-                  tariff_id));
+  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id));
   if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
   // current_setting() makes the coordinator read the reference table.
   client.StartQuery(
@@ -138,6 +135,44 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
                   tariff_id),
       "dangling foreign key");
   RunFor(300 * kMillisecondUs);
+  Heal();
+  RunUntil([&] { return client.is_finished(); }, 2 * kSecondUs);
+}
+
+// A session writes a reference table and then a shard. The shard's leader gets only the second
+// write, and then a join that was sent before both.
+void Simulation::OvertakeReferenceJoin(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
+  const int64_t suffix = scheduler_.now_us();
+  for (const std::string& sql :
+       {fmt::format("CREATE TABLE first_{0} (value int); CREATE TABLE second_{0} (key bigint, "
+                    "value int); SELECT create_reference_table('first_{0}'), "
+                    "create_distributed_table('second_{0}', 'key', colocate_with => 'lists')",
+                    suffix),
+        fmt::format("INSERT INTO first_{} VALUES (0)", suffix),
+        fmt::format("INSERT INTO second_{} VALUES (0, 0)", suffix)}) {
+    if (!operator_session_.QueryBlocking(sql).ok()) return;
+  }
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient reader(&cluster_, &verdict_, third);
+  Cut(cast.primary, cast.leader);
+  cluster_.network().CutLink(third.name(), cast.leader.name());
+  reader.StartQuery(
+      fmt::format("SELECT FROM first_{0} f, second_{0} s WHERE s.key = 0 AND f.value < s.value{1}",
+                  suffix, random_.DrawPercent(50) ? "" : " FOR UPDATE OF s"),
+      "writes are out of order");
+  for (const std::string& sql :
+       {fmt::format("UPDATE first_{} SET value = 1", suffix),
+        fmt::format("UPDATE second_{} SET value = 1 WHERE key = 0", suffix)}) {
+    RunFor(10 * kMillisecondUs);
+    writer.StartQuery(sql);
+    if (!RunUntil([&] { return writer.has_succeeded(); }, 500 * kMillisecondUs)) break;
+  }
+  cluster_.network().HealLink(third.name(), cast.leader.name());
+  RunFor(500 * kMillisecondUs);
+  Heal();
+  RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
 // Neither the workers nor the reader's coordinator hear that a cascade is about to commit.

@@ -187,9 +187,7 @@ Task<> Workload::ReadList(Session& session) {
 }
 
 Task<bool> Workload::ReadFrom(Session& session, List list) {
-  const size_t known_length = list.table == "reference_lists"
-                                  ? history_.GetAcknowledgedLength(list.GetName())
-                                  : history_.GetKnownLength(list.GetName());
+  const size_t known_length = history_.GetKnownLength(list.GetName());
   auto query = session.Query(
       fmt::format("SELECT items FROM {} WHERE key = $1{}", list.table, DrawExtraCondition()),
       list.key);
@@ -215,7 +213,7 @@ Task<> Workload::ReadAllLists(Session& session) {
 }
 
 Task<> Workload::ReadReferenceListOnWorker(Session& session) {
-  const size_t known_length = history_.GetAcknowledgedLength("reference_lists/0");
+  const size_t known_length = history_.GetKnownLength("reference_lists/0");
   auto query = session.Query(
       "SELECT r.items FROM lists l JOIN reference_lists r ON r.key = 0 WHERE l.key = $1",
       DrawKey());

@@ -6,6 +6,7 @@
 #include "common/probe.h"
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/local_engine.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/execution/shard_requests.h"
@@ -90,6 +91,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
                                                   node.config.request_timeout_ms)),
       worker_prober_(std::make_unique<WorkerProber>(
           *shard_client_, std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
+      reference_visibility_(std::make_unique<ReferenceVisibility>(metadata, *shard_client_)),
       table_locks_(std::make_unique<TableLocks>(metadata)),
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
       local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
@@ -139,6 +141,7 @@ void LoopContext::OnMetadataChanged() {
   if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
     shard_client_->OnClusterChanged();
   }
+  reference_visibility_->OnMetadataChanged();
   worker_prober_->SetWorkers(metadata_.probed_worker_ids(), ListDownWorkers(*snapshot()));
   table_locks_->AcknowledgeExclusiveLocks();
 }

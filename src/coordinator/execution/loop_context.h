@@ -27,6 +27,7 @@ namespace kintsugi::coordinator {
 
 class ClusterView;
 class LocalEngine;
+class ReferenceVisibility;
 class SchemaService;
 class SequenceCache;
 class SessionDirectory;
@@ -76,6 +77,7 @@ class LoopContext {
   TaskScope& background_tasks() { return background_tasks_; }
 
   ShardClient& shard_client() const { return *shard_client_; }
+  ReferenceVisibility& reference_visibility() const { return *reference_visibility_; }
   TableLocks& table_locks() const { return *table_locks_; }
   SequenceCache& sequence_cache() const { return *sequence_cache_; }
   LocalEngine& local_engine() const { return *local_engine_; }
@@ -96,6 +98,7 @@ class LoopContext {
   std::unique_ptr<ClusterView> cluster_view_;
   std::unique_ptr<ShardClient> shard_client_;
   std::unique_ptr<WorkerProber> worker_prober_;
+  std::unique_ptr<ReferenceVisibility> reference_visibility_;
   std::unique_ptr<TableLocks> table_locks_;
   std::unique_ptr<SequenceCache> sequence_cache_;
   std::unique_ptr<LocalEngine> local_engine_;

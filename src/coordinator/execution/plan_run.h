@@ -92,6 +92,11 @@ class PlanRun final : private SchemaGuard {
   // plan_run_snapshots.cc.
   bool IsPlanRestartable() const;
   Task<Status> RunWithRestarts(RowSink* sink);
+  bool ReadsReferenceTables() const;
+  // Whether the result may show a reference write that another coordinator does not show yet.
+  bool MayShowUnconfirmedWrite() const;
+  Task<Status> CatchUpWithWorkers();
+  Task<Status> ConfirmReferenceReads();
   bool CanRestart() const;
   Task<Status> PrepareRestart();
   Task<Status> UseTransactionSnapshot();

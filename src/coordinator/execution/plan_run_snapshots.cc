@@ -10,6 +10,7 @@
 
 #include "common/probe.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -47,6 +48,11 @@ bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog
 Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
   if (session_.UsesTransactionSnapshot()) CO_RETURN_IF_ERROR(co_await UseTransactionSnapshot());
   if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
+  // The session may have read shard rows that depend on a reference write.
+  if (session_.context.reference_visibility().IsBehindWorkers() && snapshot_ == nullptr &&
+      ReadsReferenceTables() && std::ranges::none_of(plan_.steps, &sql::Step::RunsOnShards)) {
+    CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
+  }
   while (true) {
     output_ = RestartableSink(sink);
     RowSink* const last_sink = sink == nullptr ? nullptr : &output_;
@@ -56,6 +62,14 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
       statement_snapshot_->ReleaseWorkers();
     }
     if (status.ok()) status = co_await RunStep(plan_.steps.back(), last_sink);
+    if (status.ok() && MayShowUnconfirmedWrite()) {
+      const Status confirmation = co_await ConfirmReferenceReads();
+      // An error would say that a write that has committed by itself was not applied.
+      const sql::Step& last_step = plan_.steps.back();
+      const bool has_committed =
+          last_step.RunsOnShards() && last_step.IsWrite() && IsWholeTransaction(last_step);
+      if (!has_committed) status = confirmation;
+    }
     if (status.ok()) co_return output_.FlushRows();
     if (!status.HasCode(kSnapshotLost)) co_return status;
     if (!CanRestart()) {
@@ -65,6 +79,41 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
     }
     CO_RETURN_IF_ERROR(co_await PrepareRestart());
   }
+}
+
+bool PlanRun::ReadsReferenceTables() const {
+  return std::ranges::any_of(plan_.steps, [](const sql::Step& step) {
+    return !step.reference_table_ids.empty() || step.route == sql::Route::kReferenceWrite;
+  });
+}
+
+bool PlanRun::MayShowUnconfirmedWrite() const {
+  if (!ReadsReferenceTables()) return false;
+  // The commit that follows waits for all coordinators itself.
+  if (!session_.is_in_transaction && changed_row_count_ != 0 &&
+      plan_.steps[*plan_.counted_step].route == sql::Route::kReferenceWrite) {
+    return false;
+  }
+  const ReferenceVisibility& visibility = session_.context.reference_visibility();
+  return (visibility.IsBehindWorkers() || visibility.FindUnconfirmedIndex(plan_.tables) != 0) &&
+         KINTSUGI_SAFETY_RULE("reference_reads_confirmed");
+}
+
+Task<Status> PlanRun::CatchUpWithWorkers() {
+  return session_.context.reference_visibility().CatchUpWithWorkers(
+      session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond,
+      &session_.statement.cancellation());
+}
+
+Task<Status> PlanRun::ConfirmReferenceReads() {
+  // Without a snapshot, a worker uses its latest reference rows.
+  if (snapshot_ == nullptr && std::ranges::any_of(plan_.steps, &sql::Step::RunsOnShards)) {
+    CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
+  }
+  ReferenceVisibility& visibility = session_.context.reference_visibility();
+  metadata::LogIndex index = visibility.FindUnconfirmedIndex(plan_.tables);
+  if (snapshot_ != nullptr) index = std::min(index, snapshot_->metadata().index);
+  co_return co_await visibility.ConfirmIndex(index, &session_.statement.cancellation());
 }
 
 bool PlanRun::IsPlanRestartable() const {

@@ -169,6 +169,7 @@ class ShardCall final : private Cancellation::Observer {
   NodeId node_id_ = 0;
   WorkerConnection* connection_ = nullptr;
   int64_t start_time_us_ = 0;
+  int64_t lock_timeout_ms_ = 0;  // For all attempts together.
   uint64_t first_sequence_ = 0;  // Each attempt has a sequence of its own.
   Epoch leader_epoch_ = 0;       // Under which the attempt in flight was sent.
   Proof proof_ = Proof::kByLeader;

@@ -58,7 +58,7 @@ ShardClient::~ShardClient() = default;
 
 void ShardClient::SetSession(uint32_t origin, uint64_t session_id) {
   origin_ = origin;
-  session_id_ = session_id;
+  if (std::exchange(session_id_, session_id) != session_id) worker_reference_version_ = 0;
   if (session_id == 0) return;
   next_sequence_ = std::max(next_sequence_, (session_id << kSessionIdShift) + 1);
 }
@@ -100,8 +100,9 @@ void ShardClient::OnClusterChanged() {
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
-  if (call.listener_ == nullptr) {
-    batch_interval_policy_.CountCall(call.batch_window_time_us_);
+  if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
+  call.lock_timeout_ms_ = call.request_.lock_timeout_ms();
+  if (call.listener_ == nullptr || call.lock_timeout_ms_ != 0) {
     call.start_time_us_ = loop_.GetMonotonicTimeUs();
   }
   call.state_ = ShardCall::State::kUnsent;
@@ -210,15 +211,27 @@ void ShardClient::DispatchCall(ShardCall& call) {
 Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location) {
   rpc::Request& request = call.request_;
   request.set_epoch(location.epoch);
+  if (call.HasStatement()) StampReferenceVersions(call);
   if (call.may_be_applied_ && call.IsExactlyOnce()) return {};
   if (call.options_.schema_guard != nullptr) {
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
   request.set_schema_version(location.schema_version);
-  const bool reads_reference_tables = call.HasStatement() && call.options_.reads_reference_tables;
-  request.set_reference_version(
-      reads_reference_tables ? cluster_.GetReferenceVersion(call.options_.reference_table_ids) : 0);
   return {};
+}
+
+void ShardClient::StampReferenceVersions(ShardCall& call) {
+  rpc::Request& request = call.request_;
+  const std::vector<TableId>* table_ids = call.options_.reference_table_ids;
+  const bool reads_tables = call.options_.reads_reference_tables;
+  request.set_sender_reference_version(cluster_.GetReferenceVersion(nullptr));
+  request.set_names_reference_tables(reads_tables && table_ids != nullptr && !table_ids->empty());
+  request.set_reference_version(reads_tables ? cluster_.GetReferenceVersion(table_ids) : 0);
+  // A session may have read shard rows that depend on the later version of another worker.
+  if (request.names_reference_tables() && !request.has_snapshot() &&
+      worker_reference_version_ > request.sender_reference_version()) {
+    request.set_reference_version(worker_reference_version_);
+  }
 }
 
 void ShardClient::ParkCall(ShardCall& call) {
@@ -270,6 +283,12 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
   if (!call.IsExactlyOnce() || KINTSUGI_SAFETY_RULE("final_write_answers")) {
     call.request_.set_sequence(next_sequence_++);
   }
+  if (call.lock_timeout_ms_ != 0) {
+    // A worker measures each attempt's wait by itself.
+    const int64_t elapsed_ms =
+        (loop_.GetMonotonicTimeUs() - call.start_time_us_) / kMicrosecondsPerMillisecond;
+    call.request_.set_lock_timeout_ms(std::max<int64_t>(call.lock_timeout_ms_ - elapsed_ms, 1));
+  }
   if (call.delivered_rows_ != nullptr) call.delivered_rows_->BeginAttempt();
   if (call.is_paused_) return;  // ContinueCall() dispatches it.
   if (is_delayed) {
@@ -287,8 +306,7 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
     case rpc::FAILED: {
       call.may_be_applied_ = false;
       if (response.error().sqlstate() == sqlstate::kLockNotAvailable &&
-          call.request_.lock_timeout_ms() * kMicrosecondsPerMillisecond ==
-              unavailable_timeout_us_) {
+          call.lock_timeout_ms_ * kMicrosecondsPerMillisecond == unavailable_timeout_us_) {
         response.mutable_error()->set_hint(
             "While lock_timeout is 0, request_timeout_ms limits lock waits.");
       }

@@ -65,6 +65,8 @@ class ShardClient {
   void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
   int64_t commit_time_us() const { return commit_time_us_; }
   void AdvanceCommitTime(int64_t time_us) { commit_time_us_ = std::max(commit_time_us_, time_us); }
+  // The highest that a worker has reported during this session.
+  uint64_t worker_reference_version() const { return worker_reference_version_; }
   void SendPing(NodeId node_id);
 
   // Returns null unless there is a channel to the worker.
@@ -82,6 +84,7 @@ class ShardClient {
   void AbandonCall(ShardCall& call);
   void DispatchCall(ShardCall& call);
   Status StampVersions(ShardCall& call, const ShardLocation& location);
+  void StampReferenceVersions(ShardCall& call);
   void ParkCall(ShardCall& call);
   // Fails the call and returns true if its shard has been unavailable for too long.
   bool ExpireCall(ShardCall& call);
@@ -133,6 +136,7 @@ class ShardClient {
   uint64_t next_sequence_ = 0;
   LogicalTime clock_;
   int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
+  uint64_t worker_reference_version_ = 0;
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;

@@ -156,6 +156,8 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
   if (KINTSUGI_SAFETY_RULE("coordinator_merges_commit_times")) {
     AdvanceCommitTime(response_batch_.clock().commit_time_us());
   }
+  worker_reference_version_ =
+      std::max(worker_reference_version_, response_batch_.reference_version());
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());
   for (const rpc::Response& response : response_batch_.responses()) {

@@ -1,0 +1,87 @@
+#include "coordinator/execution/reference_visibility.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/probe.h"
+#include "io/future.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
+
+}  // namespace
+
+void ReferenceVisibility::OnMetadataChanged() {
+  const metadata::Snapshot& snapshot = *metadata_.snapshot();
+  if (snapshot.references == references_) return;
+  absl::erase_if(unconfirmed_indexes_, [&](const auto& entry) {
+    return snapshot.catalog->FindTable(entry.first) == nullptr;
+  });
+  for (const catalog::Table& table : snapshot.catalog->data().tables()) {
+    if (table.kind() != catalog::TABLE_REFERENCE) continue;
+    // An empty table may have had rows in a version that this loop has skipped.
+    const storage::ReferenceTable* rows = snapshot.references->FindTable(table.id());
+    if (rows == nullptr || references_ == nullptr || rows != references_->FindTable(table.id())) {
+      unconfirmed_indexes_[table.id()] = snapshot.index;
+    }
+  }
+  references_ = snapshot.references;
+}
+
+bool ReferenceVisibility::IsBehindWorkers() const {
+  return metadata_.snapshot()->reference_version < shard_client_.worker_reference_version();
+}
+
+Task<Status> ReferenceVisibility::CatchUpWithWorkers(int64_t timeout_us,
+                                                     Cancellation* cancellation) {
+  const uint64_t version = shard_client_.worker_reference_version();
+  const int64_t deadline_us = metadata_.loop().GetMonotonicTimeUs() + timeout_us;
+  while (metadata_.snapshot()->reference_version < version) {
+    CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
+    if (metadata_.loop().GetMonotonicTimeUs() >= deadline_us) {
+      co_return MakeError(sqlstate::kSerializationFailure,
+                          "this coordinator has reference version {}, and a worker has {}",
+                          metadata_.snapshot()->reference_version, version);
+    }
+    co_await metadata_.WaitForChange(kCancellationPollIntervalUs);
+  }
+  co_return Status();
+}
+
+metadata::LogIndex ReferenceVisibility::FindUnconfirmedIndex(
+    std::span<const sql::TableAccess> tables) const {
+  metadata::LogIndex index = 0;
+  for (const sql::TableAccess& access : tables) {
+    const auto found = unconfirmed_indexes_.find(access.table_id);
+    if (found != unconfirmed_indexes_.end()) index = std::max(index, found->second);
+  }
+  return index;
+}
+
+Task<Status> ReferenceVisibility::ConfirmIndex(metadata::LogIndex index,
+                                               Cancellation* cancellation) {
+  Status status;
+  const Promise<> finished(metadata_.loop());
+  TaskScope scope;
+  scope.Spawn(WaitForCoordinators(index, status, finished));
+  if (!finished.is_set()) {
+    KINTSUGI_PROBE("coordinator.reference_read_awaits_coordinators");
+    CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, cancellation));
+  }
+  if (status.ok()) co_return status;
+  co_return MakeError(sqlstate::kSerializationFailure, "could not read a reference table: {}",
+                      status.error().message);
+}
+
+Task<> ReferenceVisibility::WaitForCoordinators(metadata::LogIndex index, Status& status,
+                                                Promise<> finished) {
+  status = co_await metadata_.WaitUntilAppliedEverywhere(index);
+  if (status.ok()) {
+    absl::erase_if(unconfirmed_indexes_, [&](const auto& entry) { return entry.second <= index; });
+  }
+  finished.Set();
+}
+
+}  // namespace kintsugi::coordinator
