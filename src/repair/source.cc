@@ -98,7 +98,8 @@ void Source::HandleReply(const rpc::CopyReply& reply) {
 
 void Source::ChooseMethod(shard::Leader& leader) {
   if (!store_.is_state_current()) return;
-  if (CanReplayFrom(target_position_.last_lsn(), target_position_.last_epoch())) {
+  if (!target_position_.needs_copy() &&
+      CanReplayFrom(target_position_.last_lsn(), target_position_.last_epoch())) {
     KINTSUGI_PROBE("repair.skips_copy");
     return StartCatchUp(target_position_.last_lsn());
   }

@@ -61,7 +61,13 @@ shard::Placement* Target::FindOrderedPlacement() {
 
 void Target::ReplaceFile(shard::Placement& placement) {
   replication::ShardStore& store = placement.store();
-  const bool had_entries = store.last_lsn() != 0 && store.fault().ok();
+  if (request_.kind() == rpc::CopyRequest::OPEN && (!store.fault().ok() || store.is_damaged())) {
+    // Until its replacement is durable, this may still become the shard's best copy.
+    rpc::CopyReply reply;
+    reply.set_needs_copy(true);
+    return Reply({}, std::move(reply));
+  }
+  const bool had_entries = store.last_lsn() != 0;
   auto finish = lifetime_.Guard([this, &placement, had_entries](const Status& status) {
     rpc::CopyReply reply;
     reply.set_had_entries(had_entries);
@@ -77,7 +83,7 @@ void Target::ReplaceFile(shard::Placement& placement) {
   });
   if (request_.kind() == rpc::CopyRequest::INSTALL && image_) {
     store.InstallImage(std::move(image_), std::move(finish));
-  } else if (request_.kind() == rpc::CopyRequest::INSTALL || !store.fault().ok()) {
+  } else if (request_.kind() == rpc::CopyRequest::INSTALL) {
     store.Erase(std::move(finish));
   } else {
     store.ResetToCommonPrefix(request_.history(), std::move(finish));

@@ -73,7 +73,8 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
     : host_(host),
       directory_(std::move(directory)),
       shard_id_(shard_id),
-      core_(std::make_shared<Core>(directory_, shard_id)) {
+      core_(std::make_shared<Core>(directory_, shard_id)),
+      is_damaged_(directory_->WasDamaged(shard_id)) {
   auto finish_load = [this](Status status) {
     AdoptFileState();
     checkpointed_lsn_ = file_lsn_;
@@ -95,6 +96,14 @@ void ShardStore::ReportFault(const Status& fault) {
     KINTSUGI_PROBE("placement.fault");
     LOG_ERROR("placement is faulty", "shard_id", shard_id_, "reason", fault.ToString());
     fault_ = fault;
+  }
+  if (fault.HasCode(sqlstate::kDataCorrupted) && !std::exchange(is_damaged_, true)) {
+    auto mark = [core = core_] {
+      if (const Status status = core->file.MarkDamaged(); !status.ok()) {
+        LOG_WARNING("cannot mark a shard file as damaged", "error", status.ToString());
+      }
+    };
+    host_.loop().RunInBackground(Lane::kBulk, std::move(mark), [] {});
   }
   needs_revert_ = true;
   host_.SchedulePoll(shard_id_);
@@ -412,9 +421,14 @@ Lsn ShardStore::FindCommonLsn(const EpochHistory& history) const {
 
 void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
                               Function<void(Status)> done) {
-  ReplaceFile([image = std::move(image)](
-                  storage::ShardFile& file) mutable { return file.Install(std::move(image)); },
-              std::move(done));
+  ReplaceFile(
+      [image = std::move(image), quarantines = is_damaged_](storage::ShardFile& file) mutable {
+        return file.Install(std::move(image), quarantines);
+      },
+      [this, done = std::move(done)](const Status& status) mutable {
+        if (status.ok()) is_damaged_ = false;
+        done(status);
+      });
 }
 
 // The log goes first: after a crash, a trimmed log without its file would count as damage.
@@ -427,13 +441,17 @@ void ShardStore::Erase(Function<void(Status)> done) {
 void ShardStore::ContinueErasure() {
   if (!erasure_ || host_.log().GetDurableSequence() < erasure_->reset_sequence) return;
   ReleaseConnection(ConnectionOwner::kStoreJob);
+  checkpointed_lsn_ = 0;
+  SetLogEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
   ReplaceFile(
-      [is_faulty = !fault_.ok()](storage::ShardFile& file) {
-        Status status = is_faulty ? file.Quarantine() : file.Delete();
-        if (is_faulty) KINTSUGI_PROBE("placement.file_quarantined");
-        return status;
+      [is_faulty = !fault_.ok() || is_damaged_](storage::ShardFile& file) {
+        return is_faulty ? file.Quarantine() : file.Delete();
       },
-      std::move(std::exchange(erasure_, std::nullopt)->done));
+      [this, done = std::move(erasure_->done)](const Status& status) mutable {
+        if (status.ok()) is_damaged_ = false;
+        done(status);
+      });
+  erasure_.reset();
 }
 
 void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
@@ -462,18 +480,25 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
   EndReclamation();
   pinned_commit_lsns_.clear();
   is_open_ = false;
-  checkpointed_lsn_ = file_lsn_;
+  // A failed change may drop the commits that are not durable. A revert then finds what is left.
+  applied_lsn_ = changed_rows_lsn_ = file_lsn_ = checkpointed_lsn_;
   checkpointing_lsn_ = 0;
   RunJob(
       [change = std::move(change)](Core& core) mutable { return core.Reload(std::move(change)); },
       [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
+        // A checkpoint may have started during the job.
+        file_lifetime_.Reset();
+        checkpointing_lsn_ = 0;
+        if (!status.ok()) {
+          ReportRecoveryFault(status, /*failed_lsn=*/0);
+          return done(status);
+        }
         AdoptFileState();
         checkpointed_lsn_ = file_lsn_;
         needs_revert_ = false;
         fault_ = recovery_fault_ = {};
         is_salvaging_ = false;
-        status.ok() && kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
-        if (!status.ok()) ReportFault(status);
+        kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
         done(status);
       });
 }
@@ -492,9 +517,7 @@ Status ShardStore::AdoptLogRange() {
     if (file_lsn_ != 0) host_.log().Reset(shard_id_, file_lsn_, last_epoch_);
     return {};
   }
-  const std::optional<Epoch> logged_epoch = host_.log().GetEpoch(shard_id_, file_lsn_);
-  if (range->last_lsn < file_lsn_ || logged_epoch.value_or(last_epoch_) != last_epoch_) {
-    // The process stopped between installing a copy and resetting the log.
+  if (IsLogBehindFile()) {
     KINTSUGI_PROBE("placement.log_behind_file");
     ResetLog();
     return {};
@@ -507,6 +530,12 @@ Status ShardStore::AdoptLogRange() {
   }
   host_.log().SetTrimLsn(shard_id_, file_lsn_);
   return {};
+}
+
+bool ShardStore::IsLogBehindFile() const {
+  const Epoch epoch = core_->state.applied_epoch();
+  return host_.log().GetRange(shard_id_).value_or(storage::LogRange()).last_lsn < file_lsn_ ||
+         host_.log().GetEpoch(shard_id_, file_lsn_).value_or(epoch) != epoch;
 }
 
 void ShardStore::ResetLog() {
@@ -544,8 +573,9 @@ void ShardStore::StartRevert() {
              checkpointed_lsn_ = file_lsn_;
              UpdateTrimLsn();
            }
-           // The file was unreadable when the placement was loaded.
-           if (file_lsn_ > last_lsn_) ResetLog();
+           // The file was unreadable when the placement was loaded, or a change of it has failed.
+           if (IsLogBehindFile()) ResetLog();
+           if (checkpointed_lsn_ < file_lsn_) host_.NoteCommit(shard_id_);
          });
 }
 

@@ -55,6 +55,13 @@ class ShardStore {
   const Status& fault() const { return fault_; }
   void ReportFault(const Status& fault);
   void ClearFault() { fault_ = {}; }
+  // Whether a fault was XX001. That lasts through ClearFault() and restarts, until the file is
+  // replaced.
+  bool is_damaged() const { return is_damaged_; }
+  // Whether the placement is known to hold no row, or to have an unreadable file.
+  bool HasNoCopy() const {
+    return is_loaded_ && file_lsn_ == 0 && (last_lsn_ == 0 || !recovery_fault_.ok());
+  }
   // Why the file cannot be loaded or the log cannot be replayed. Unlike fault(), it lasts through
   // the retries until one succeeds.
   const Status& recovery_fault() const { return recovery_fault_; }
@@ -174,11 +181,13 @@ class ShardStore {
   // commit is no longer deferred.
   bool TryClose();
 
-  // These discard the log, and what the file has not committed. They require !is_busy().
+  // These discard the log, and what the file has not committed. They require !is_busy(). All but
+  // Erase() keep the log if they fail.
 
   // Makes the last commit durable, and continues from there. It keeps the later log entries that
   // are part of `history`.
   void ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done);
+  // A damaged file is kept under another name.
   void InstallImage(std::unique_ptr<storage::ImageWriter> image, Function<void(Status)> done);
   // Empties the shard. The file of a faulty placement is kept under another name.
   void Erase(Function<void(Status)> done);
@@ -227,6 +236,8 @@ class ShardStore {
   void ReportRecoveryFault(const Status& fault, Lsn failed_lsn);
   void AdoptFileState();
   Status AdoptLogRange();
+  // Whether the file is a copy whose installation ended before it had reset the log.
+  bool IsLogBehindFile() const;
   void ResetLog();
   void TruncateLog(Lsn lsn);
   // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
@@ -256,6 +267,8 @@ class ShardStore {
   Lsn skipped_lsn_ = 0;  // The entry whose statements a salvage omits.
   Epoch salvaged_epoch_ = 0;
   bool is_salvaging_ = false;
+  int64_t salvage_retry_time_us_ = 0;
+  bool is_damaged_ = false;
   std::optional<Erasure> erasure_;
 
   bool is_loaded_ = false;

@@ -5,6 +5,8 @@
 namespace kintsugi::replication {
 namespace {
 
+constexpr int64_t kRetryIntervalUs = kMicrosecondsPerSecond;
+
 // Whether the failure is the machine's and not the entry's: a full disk, or an I/O error.
 bool IsTransient(const Status& fault) {
   return fault.error().sqlstate.starts_with("53") || fault.error().sqlstate.starts_with("58");
@@ -16,7 +18,9 @@ Status CheckpointFile(storage::ShardFile& file) { return file.Checkpoint(); }
 
 bool ShardStore::Salvage(Epoch epoch) {
   if (salvaged_epoch_ == epoch) return true;
-  if (is_busy() || is_checkpointing_) return false;
+  if (is_busy() || is_checkpointing_ || host_.GetRunningTimeUs() < salvage_retry_time_us_) {
+    return false;
+  }
   if (!std::exchange(is_salvaging_, true)) failed_lsn_ = skipped_lsn_ = 0;
   if (!fault_.ok()) {
     const bool is_caused_by_entry = failed_lsn_ != 0 && !IsTransient(fault_);
@@ -45,7 +49,11 @@ bool ShardStore::Salvage(Epoch epoch) {
     Commit();
   } else {
     ReplaceFile(CheckpointFile, [this, epoch](const Status& status) {
-      if (status.ok()) salvaged_epoch_ = epoch;
+      if (status.ok()) {
+        salvaged_epoch_ = epoch;
+      } else {
+        salvage_retry_time_us_ = host_.GetRunningTimeUs() + kRetryIntervalUs;
+      }
     });
   }
   return false;

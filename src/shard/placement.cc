@@ -84,6 +84,7 @@ NextPoll Placement::Poll() {
   if (!store_.is_loaded()) return early_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
   if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
+  if (store_.is_damaged()) ReportKnownDamage();
   UpdateRole();
   if (!early_requests_.empty()) DispatchEarlyRequests();
 
@@ -153,6 +154,17 @@ void Placement::RecoverFromFault() {
   fault_retry_time_us_ = now_us + kFaultRetryIntervalUs;
   last_cleared_fault_ = store_.fault();
   store_.ClearFault();
+}
+
+// A damaged placement serves only for lack of a better one, so it gives way to each new peer. It
+// reports once in an epoch, because the leader goes on if both placements are faulty.
+void Placement::ReportKnownDamage() {
+  if (protocol_.GetRole() == Role::kNone || GetPeerNodeId() == 0 || protocol_.has_proposed() ||
+      std::exchange(damage_report_epoch_, config().epoch()) == config().epoch()) {
+    return;
+  }
+  store_.ReportFault(MakeError(sqlstate::kDataCorrupted,
+                               "damage was found earlier, and the file has not been replaced"));
 }
 
 void Placement::DispatchEarlyRequests() {

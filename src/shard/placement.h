@@ -64,6 +64,7 @@ class Placement {
   bool ShouldFollow() const;
   void UpdateRole();
   void RecoverFromFault();
+  void ReportKnownDamage();
   void DispatchEarlyRequests();
   // These return whether they need a poll on every tick.
   bool StepProtocol();
@@ -82,6 +83,7 @@ class Placement {
   bool needs_epoch_mark_ = false;
   int64_t fault_retry_time_us_ = 0;
   Status last_cleared_fault_;
+  Epoch damage_report_epoch_ = 0;
 };
 
 }  // namespace kintsugi::shard

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "io/file_system.h"
@@ -52,6 +53,12 @@ Status FinishCheckpoint(PageStore& store) {
   return {};
 }
 
+Status QuarantineFile(FileSystem* file_system, const ShardPaths& paths) {
+  RETURN_IF_ERROR(PageFile::Remove(file_system, paths, paths.GetQuarantine()));
+  KINTSUGI_PROBE("placement.file_quarantined");
+  return {};
+}
+
 Status BeginNextCheckpoint(PageStore& store) {
   RETURN_IF_ERROR(FinishCheckpoint(store));
   return store.BeginCheckpoint();
@@ -81,6 +88,8 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
       RETURN_IF_ERROR(file_system->Remove(fmt::format("{}/{}", path, name)));
     } else if (shard_id != 0 && std::string_view(suffix) == ".db") {
       directory->initial_shard_ids_.push_back(shard_id);
+    } else if (shard_id != 0 && std::string_view(suffix) == ".damaged") {
+      directory->damaged_shard_ids_.insert(shard_id);
     }
   }
   std::sort(directory->initial_shard_ids_.begin(), directory->initial_shard_ids_.end());
@@ -358,6 +367,14 @@ EvictionSizes ShardFile::GetEvictionSizes() const {
   return store ? store->GetEvictionSizes() : EvictionSizes();
 }
 
+Status ShardFile::MarkDamaged() {
+  const std::lock_guard file_lock(file_mutex_);
+  const ShardPaths paths(GetPathPrefix());
+  FileSystem& file_system = *directory_->file_system_;
+  RETURN_IF_ERROR(file_system.Open(paths.GetDamageMark(), OpenMode::kCreate).status());
+  return file_system.SyncDirectory(paths.GetDirectory());
+}
+
 Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change) {
   const std::lock_guard file_lock(file_mutex_);
   const ShardPaths paths(GetPathPrefix());
@@ -366,6 +383,8 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
     std::ignore = directory_->file_system_->Remove(paths.GetTemporary());
   }
   Status status = change(directory_->file_system_, paths);
+  // A mark that reappears after a crash only costs another copy.
+  if (status.ok()) status = directory_->file_system_->Remove(paths.GetDamageMark());
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(!has_connection_);
   store_.reset();
@@ -374,9 +393,10 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   return status;
 }
 
-Status ShardFile::Install(std::unique_ptr<ImageWriter> image) {
+Status ShardFile::Install(std::unique_ptr<ImageWriter> image, bool quarantines) {
   RETURN_IF_ERROR(image->Finish());
   return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) {
+    if (quarantines) RETURN_IF_ERROR(QuarantineFile(file_system, paths));
     return PageFile::Replace(file_system, paths, image->path_);
   });
 }
@@ -396,10 +416,6 @@ Status ShardFile::Delete() {
   });
 }
 
-Status ShardFile::Quarantine() {
-  return ChangeFiles([](FileSystem* file_system, const ShardPaths& paths) {
-    return PageFile::Remove(file_system, paths, paths.GetQuarantine());
-  });
-}
+Status ShardFile::Quarantine() { return ChangeFiles(QuarantineFile); }
 
 }  // namespace kintsugi::storage

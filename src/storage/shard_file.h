@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,8 @@ class ShardDirectory {
 
   // The shards that had a file at Open, in increasing order.
   const std::vector<ShardId>& initial_shard_ids() const { return initial_shard_ids_; }
+  // Whether the shard had a damage mark at Open: see ShardFile::MarkDamaged.
+  bool WasDamaged(ShardId shard_id) const { return damaged_shard_ids_.contains(shard_id); }
 
   // Blocking.
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
@@ -59,6 +62,7 @@ class ShardDirectory {
   const std::shared_ptr<PagePool> pool_;
   const std::unique_ptr<CacheBudget> cache_budget_;
   std::vector<ShardId> initial_shard_ids_;
+  std::set<ShardId> damaged_shard_ids_;
   std::atomic<uint64_t> image_count_ = 0;
   std::atomic<int64_t> open_shard_count_ = 0;
 };
@@ -144,12 +148,15 @@ class ShardFile {
   // Blocking. See PageStore::EvictPages.
   uint64_t EvictPages();
   EvictionSizes GetEvictionSizes() const;
+  // Blocking. Durably notes that the shard is damaged, until its file is replaced or removed.
+  Status MarkDamaged();
 
   // Blocking. These require !is_open() until they return, abandon an unfinished checkpoint, drop
   // the commits that are not durable, and are atomic and durable.
 
-  // Replaces the shard's content and state.
-  Status Install(std::unique_ptr<ImageWriter> image);
+  // Replaces the shard's content and state. `quarantines` keeps the old file, as Quarantine does;
+  // a crash may then leave the shard without a file.
+  Status Install(std::unique_ptr<ImageWriter> image, bool quarantines = false);
   // Gives the checkpointed file away, for another shard's Install. No call may follow.
   Result<std::unique_ptr<ImageWriter>> ConvertToImage();
   // Makes the shard empty.

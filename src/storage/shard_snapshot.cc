@@ -1,9 +1,9 @@
 #include "storage/shard_snapshot.h"
 
-#include <absl/strings/str_replace.h>
-
 #include "io/file_system.h"
 #include "storage/execution/dropped_trees.h"
+#include "storage/execution/hidden_index.h"
+#include "storage/execution/internal_sql.h"
 #include "storage/execution/logged_write.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/sqlite_connection.h"
@@ -50,6 +50,47 @@ Result<uint64_t> HashSchema(Database& database, const ExecuteOptions& options) {
                        kPendingTriggerTable);
   }
   return HashRows(database, sql, seed, options);
+}
+
+// Reads the index's own B-tree. It omits rowids, and the encoding of a whole real number, which
+// depends on whether a write or an index build made the entry.
+Result<uint64_t> HashIndex(Database& database, const std::string& name,
+                           const ExecuteOptions& options) {
+  std::string table_name;
+  std::string columns;
+  {
+    SqliteConnection& connection = database.connection();
+    const SqliteConnection::Use use(connection);
+    RETURN_IF_ERROR(connection.RunInternally([&](sqlite3* handle) {
+      const int code = OpenImposterTable(handle, name, &table_name);
+      if (code != SQLITE_OK) return code;
+      return RunStatement(
+          handle,
+          "SELECT group_concat(replace('iif(typeof(e#) = ''real'' AND e# = round(e#) AND abs(e#) < "
+          "9e18, CAST(e# AS INTEGER), e#)', '#', seqno)) FROM pragma_index_xinfo(?) WHERE cid <> "
+          "-1",
+          {name}, &columns);
+    }));
+  }
+  return HashRows(database, fmt::format("SELECT {} FROM {}", columns, table_name),
+                  ComputeChecksum(name, 0), options);
+}
+
+// An index that is being built has no defined content.
+Result<uint64_t> HashIndexes(Database& database, const ExecuteOptions& options) {
+  rpc::Statement list_indexes;
+  list_indexes.set_sql(
+      "SELECT name FROM sqlite_schema WHERE type = 'index' AND name NOT GLOB 'hidden*'");
+  const ExecuteResult indexes = database.Execute(list_indexes, options);
+  RETURN_IF_ERROR(indexes.status);
+  uint64_t digest = 0;
+  types::RowReader reader(indexes.rows);
+  for (types::ValueView name; reader.ReadValue(&name);) {
+    ASSIGN_OR_RETURN(const uint64_t index_digest,
+                     HashIndex(database, std::string(name.bytes()), options));
+    digest += index_digest;
+  }
+  return digest;
 }
 
 }  // namespace
@@ -109,23 +150,25 @@ Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is
   ASSIGN_OR_RETURN(const auto database, OpenReader());
   const ExecuteOptions options{.is_cancelled = is_cancelled};
   ASSIGN_OR_RETURN(uint64_t digest, HashSchema(*database, options));
-  rpc::Statement list_tables;
-  list_tables.set_sql(
-      fmt::format("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN "
-                  "('kintsugi_state', '{}', '{}') AND name NOT GLOB '{}*'",
-                  kPendingTriggerTable, kDroppedTreeTable, kPreparedTablePrefix));
-  const ExecuteResult tables = database->Execute(list_tables, options);
-  RETURN_IF_ERROR(tables.status);
-  types::RowReader reader(tables.rows);
-  for (types::ValueView name; reader.ReadValue(&name);) {
-    const std::string sql = fmt::format(
-        "SELECT * FROM \"{}\"",
-        absl::StrReplaceAll({name.bytes().data(), name.bytes().size()}, {{"\"", "\"\""}}));
+  // A scan that is free to choose may read a covering index instead of the table.
+  rpc::Statement list_scans;
+  list_scans.set_sql(fmt::format(
+      "SELECT format('SELECT * FROM \"%w\" ', name) || ifnull((SELECT format('INDEXED BY \"%w\"', "
+      "name) FROM pragma_index_list(s.name) WHERE origin = 'pk'), 'NOT INDEXED') "
+      "FROM sqlite_schema s WHERE type = 'table' AND name NOT IN ('kintsugi_state', '{}', '{}') "
+      "AND name NOT GLOB '{}*'",
+      kPendingTriggerTable, kDroppedTreeTable, kPreparedTablePrefix));
+  const ExecuteResult scans = database->Execute(list_scans, options);
+  RETURN_IF_ERROR(scans.status);
+  types::RowReader reader(scans.rows);
+  for (types::ValueView scan; reader.ReadValue(&scan);) {
+    const std::string sql(scan.bytes());
     ASSIGN_OR_RETURN(const uint64_t table_digest,
                      HashRows(*database, sql, ComputeChecksum(sql, 0), options));
     digest += table_digest;
   }
-  return digest;
+  ASSIGN_OR_RETURN(const uint64_t index_digest, HashIndexes(*database, options));
+  return digest + index_digest;
 }
 
 Status ShardSnapshot::ScanDroppedTrees(std::unique_ptr<TreeScan>& scan,

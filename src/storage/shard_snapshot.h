@@ -49,7 +49,8 @@ class ShardSnapshot {
   // that `offset` is inside the image. A pass may take a new snapshot for each range.
   Status Scrub(uint64_t offset, uint64_t max_bytes) const;
 
-  // Blocking. Hashes the schema and the rows of all tables, but not the state, rowids or layout.
+  // Blocking. Hashes the schema, the rows of all tables and the entries of their indexes, but not
+  // the state, rowids or layout.
   Result<uint64_t> ComputeContentDigest(const std::atomic<bool>* is_cancelled = nullptr) const;
 
   // Blocking. Continues `scan` by `max_page_count` pages. If it is null, starts one of all the

@@ -258,3 +258,23 @@ def test_a_repair_is_abandoned_before_its_log_fills_the_disk(start_cluster, rest
     overwrite_row(cluster, "items", 48 * MIB)
     assert cluster.query("SELECT FROM kintsugi.repairs WHERE end_reason LIKE '%log grew too%'")
     assert count_intact_rows(cluster) == 2999
+
+
+def test_accepting_a_loss_keeps_the_log_if_its_checkpoint_fails(start_cluster, restart_on_volume):
+    cluster = start_pair(start_cluster)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 3000)
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")
+    cluster.pause(*WORKERS)
+    cluster.kill(*WORKERS)
+    node = cluster.get_node(WORKERS[0])
+    used_bytes = sum(path.stat().st_size for path in Path(node["data_directory"]).rglob("*"))
+    restart_on_volume(cluster, WORKERS[:1], used_bytes + 2 * MIB)
+    wait_until(lambda: cluster.query("SELECT node_name FROM kintsugi.nodes WHERE is_up AND "
+                                     "node_name LIKE 'worker%'") == [(WORKERS[0],)])
+    cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)",
+                  [shard_id, WORKERS[0]])
+    wait_until(lambda: "no disk space for a checkpoint" in Path(node["log_file"]).read_text())
+    cluster.terminate(WORKERS[0])
+    cluster.start_node(WORKERS[0])
+    assert count_intact_rows(cluster) == 3000

@@ -4,12 +4,15 @@ import os
 import shutil
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import wait_until
 
 ROW_COUNT = 6000  # Enough for a checkpoint after two quiet seconds.
 SUM_QUERY = "SELECT sum(amount) FROM items"
+PAGE_SIZE = 4096
+FAST_SCRUB = {"scrub_interval_ms": 200, "scrub_bytes_per_second": 64 << 20}
 
 
 def start_pair(start_cluster, **settings):
@@ -80,3 +83,80 @@ def test_an_old_file_is_not_served(start_cluster, tmp_path, is_open):
     shutil.copy(tmp_path / "old.db", path)
     cluster.start_node(leader)
     wait_for_unavailability(cluster, shard_id, "cannot recover its placement")
+
+
+def wait_for_file(cluster, name, shard_id):
+    path = get_shard_path(cluster, name, shard_id)
+    wait_until(lambda: path.exists() and path.stat().st_size > 4 << 20, description="a checkpoint")
+    return path
+
+
+def flip_bit(path, page_number=500):
+    with path.open("r+b") as file:
+        file.seek(page_number * PAGE_SIZE - 2000)
+        byte = file.read(1)[0]
+        file.seek(-1, os.SEEK_CUR)
+        file.write(bytes([byte ^ 1]))
+
+
+def accept_data_loss(cluster, shard_id, name):
+    """Returns the report, as soon as the shard counts as unavailable."""
+    def try_accepting():
+        try:
+            return cluster.query_value("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)",
+                                       [shard_id, name])
+        except psycopg.errors.ObjectNotInPrerequisiteState:
+            return None
+
+    return wait_until(try_accepting)
+
+
+def list_copy_targets(cluster, shard_id, phase):
+    return [name for name, in cluster.query(
+        "SELECT target_node_name FROM kintsugi.repairs WHERE shard_id = %s AND phase = %s "
+        "AND bytes_copied > 0", [shard_id, phase])]
+
+
+def test_a_damaged_placement_is_kept_until_its_replacement_is_durable(start_cluster):
+    cluster = start_pair(start_cluster, repair_bytes_per_second=100_000, **FAST_SCRUB)
+    shard_id, leader, follower = create_shard(cluster)
+    path = wait_for_file(cluster, follower, shard_id)
+    flip_bit(path)
+    wait_until(lambda: list_copy_targets(cluster, shard_id, "copy"), description="a running copy")
+    cluster.kill(leader)
+    flip_bit(path)
+    accept_data_loss(cluster, shard_id, follower)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT
+
+
+def test_known_damage_outlives_a_restart(start_cluster):
+    cluster = start_pair(start_cluster, **FAST_SCRUB)
+    shard_id, leader, follower = create_shard(cluster)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    path = wait_for_file(cluster, follower, shard_id)
+    flip_bit(path)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader])
+    cluster.terminate(follower)
+    cluster.start_node(follower, scrub_bytes_per_second=0)
+    cluster.query("SELECT kintsugi.resume_repairs()")
+    cluster.wait_for_redundancy()
+    cluster.kill(leader)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT
+    assert path.with_suffix(".quarantined").exists()
+    assert not path.with_suffix(".damaged").exists()
+
+
+def test_a_damaged_sole_leader_is_repaired_once_its_peer_returns(start_cluster):
+    cluster = start_pair(start_cluster, cache_size_bytes=1 << 20)
+    shard_id, leader, follower = create_shard(cluster)
+    path = wait_for_file(cluster, leader, shard_id)
+    cluster.terminate(follower)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader])
+    flip_bit(path)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.query(SUM_QUERY)
+    cluster.start_node(follower)
+    wait_until(lambda: leader in list_copy_targets(cluster, shard_id, "done"), timeout=20,
+               description="a copy to the damaged worker")
+    cluster.kill(follower)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT

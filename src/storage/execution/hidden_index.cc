@@ -25,22 +25,17 @@ int RedefineIndex(sqlite3* connection, const std::string& old_name, const std::s
                     {new_name, table_name, sql, old_name});
 }
 
-// Makes the B-tree of an index accessible as a table, until the connection reloads its schema.
-// Returns the statement that adds one entry in `insert_sql`.
-int OpenImposterTable(sqlite3* connection, const std::string& index_name, std::string* insert_sql) {
+}  // namespace
+
+int OpenImposterTable(sqlite3* connection, const std::string& index_name, std::string* table_name) {
   std::string root_page;
   std::string definition;
-  std::string parameters;
   int code = RunStatement(connection, "SELECT rootpage FROM sqlite_schema WHERE name = ?",
                           {index_name}, &root_page);
   if (code != SQLITE_OK) return code;
   if (root_page.empty()) return SQLITE_CORRUPT;
-  code = RunStatement(connection, "SELECT group_concat('?') FROM pragma_index_xinfo(?)",
-                      {index_name}, &parameters);
-  const std::string table_name = fmt::format("{}_page{}", index_name, root_page);
-  *insert_sql = fmt::format("INSERT OR IGNORE INTO {} VALUES ({})", table_name, parameters);
-  if (code != SQLITE_OK ||
-      sqlite3_table_column_metadata(connection, "main", table_name.c_str(), nullptr, nullptr,
+  *table_name = fmt::format("{}_page{}", index_name, root_page);
+  if (sqlite3_table_column_metadata(connection, "main", table_name->c_str(), nullptr, nullptr,
                                     nullptr, nullptr, nullptr, nullptr) == SQLITE_OK) {
     return code;
   }
@@ -56,12 +51,10 @@ int OpenImposterTable(sqlite3* connection, const std::string& index_name, std::s
   sqlite3_test_control(SQLITE_TESTCTRL_IMPOSTER, connection, "main", 1,
                        static_cast<int>(root_page_number));
   code = RunScript(connection,
-                   fmt::format("CREATE TABLE {} ({}) WITHOUT ROWID", table_name, definition));
+                   fmt::format("CREATE TABLE {} ({}) WITHOUT ROWID", *table_name, definition));
   sqlite3_test_control(SQLITE_TESTCTRL_IMPOSTER, connection, "main", 0, 0);
   return code;
 }
-
-}  // namespace
 
 Result<HiddenIndexState> ReadHiddenIndexState(Database& database, const std::string& name) {
   SqliteConnection& connection = database.connection();
@@ -105,8 +98,14 @@ int CreateHiddenIndex(sqlite3* connection, const rpc::HiddenIndex& index) {
 }
 
 int AddIndexEntries(sqlite3* connection, const std::string& name, std::string_view entries) {
-  std::string insert_sql;
-  int code = OpenImposterTable(connection, name, &insert_sql);
+  std::string table_name;
+  std::string parameters;
+  int code = OpenImposterTable(connection, name, &table_name);
+  if (code != SQLITE_OK) return code;
+  code = RunStatement(connection, "SELECT group_concat('?') FROM pragma_index_xinfo(?)", {name},
+                      &parameters);
+  const std::string insert_sql =
+      fmt::format("INSERT OR IGNORE INTO {} VALUES ({})", table_name, parameters);
   std::string_view sql = insert_sql;
   StatementCache::Lease insert;
   if (code == SQLITE_OK) code = StatementCache::AcquireUncached(connection, &sql, &insert);

@@ -26,6 +26,9 @@ Result<HiddenIndexState> ReadHiddenIndexState(Database& database, const std::str
 int InstallHideFunction(sqlite3* connection);
 // Loads the schema if needed.
 bool HasHiddenIndexes(sqlite3* connection);
+// Makes the B-tree of any index accessible as a table with the columns e0, e1 and so on, until the
+// connection reloads its schema.
+int OpenImposterTable(sqlite3* connection, const std::string& index_name, std::string* table_name);
 
 int CreateHiddenIndex(sqlite3* connection, const rpc::HiddenIndex& index);
 // Skips the `entries` that the index has.

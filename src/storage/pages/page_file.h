@@ -24,6 +24,7 @@ struct ShardPaths {
   std::string GetRedo() const { return prefix + ".redo"; }
   std::string GetTemporary() const { return prefix + ".tmp"; }
   std::string GetQuarantine() const { return prefix + ".quarantined"; }
+  std::string GetDamageMark() const { return prefix + ".damaged"; }
 
   std::string prefix;
 };

@@ -8,6 +8,7 @@
 
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
+#include "storage/execution/hidden_index.h"
 #include "storage/execution/schema_steps.h"
 #include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
@@ -606,6 +607,15 @@ TEST(ShardThreadTest, CommitsCheckpointsAndReadersRunConcurrently) {
   EXPECT_EQ(sqlite3_exec(stock, "SELECT max(v) FROM t", nullptr, nullptr, nullptr), SQLITE_OK);
   sqlite3_close(stock);
   std::filesystem::remove_all(path);
+}
+
+TEST_F(ShardFileTest, ContentDigestCoversIndexEntries) {
+  const uint64_t digest = Unwrap(shard_.CreateSnapshot()->ComputeContentDigest());
+  ASSERT_EQ(AddIndexEntries(shard_.database().connection().handle(), "i",
+                            EncodeRow({Value::Integer(7), Value::Integer(1), Value::Integer(1)})),
+            SQLITE_OK);
+  ASSERT_OK(shard_.Commit("0"));
+  EXPECT_NE(Unwrap(shard_.CreateSnapshot()->ComputeContentDigest()), digest);
 }
 
 }  // namespace
