@@ -88,6 +88,12 @@ Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> ti
   return point;
 }
 
+Result<metadata::ClusterContent> MetadataHistory::ReadContentAt(uint64_t index) const {
+  const auto next = FindPointAfter(index);
+  if (next == points_.begin()) return metadata::ClusterContent();
+  return FindContent(next[-1]);
+}
+
 std::string MetadataHistory::DescribeCoverage() const {
   std::string text;
   for (const auto& [first_index, last_index] : ListCoveredIndexes()) {

@@ -41,6 +41,8 @@ class MetadataHistory {
   int64_t GetTimeUs(uint64_t index) const;
   // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered.
   Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us) const;
+  // Of the latest point up to `index`. Empty if there is none.
+  Result<metadata::ClusterContent> ReadContentAt(uint64_t index) const;
   // Returns "from TIME to TIME" for each interval in which no shard's log has a gap.
   std::string DescribeCoverage() const;
 

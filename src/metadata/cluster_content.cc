@@ -20,6 +20,7 @@ ClusterContent ExportContent(const Snapshot& snapshot) {
     if (!group.is_dropped()) *content.mutable_catalog()->add_groups() = group;
   }
   *content.mutable_references() = snapshot.references->Export();
+  content.set_reference_version(snapshot.reference_version);
   snapshot.groups.Visit([&](const Group& group) {
     if (snapshot.catalog->FindGroup(group.id)->is_dropped()) return;
     ClusterContent::Group& output = *content.add_groups();

@@ -4,6 +4,7 @@ import datetime
 import re
 import shutil
 import threading
+import time
 
 import pytest
 from psycopg import errors
@@ -72,7 +73,7 @@ def test_time_whose_metadata_was_not_archived_is_refused(start_cluster, tmp_path
     with pytest.raises(errors.InvalidParameterValue, match="nearest times") as refusal:
         restore_cluster(target, directory, times[90])
     nearest_times = re.search(r"between (.+) and (.+), which", str(refusal.value)).groups()
-    assert [verify_time(directory, time).returncode for time in nearest_times] == [0, 0]
+    assert [verify_time(directory, nearest).returncode for nearest in nearest_times] == [0, 0]
     assert restore_cluster(target, directory, times[20]) == times[20]
     assert target.query("TABLE rates") == [(21,)]
 
@@ -98,8 +99,10 @@ def test_every_time_between_concurrent_metadata_changes_is_restorable(start_clus
     for thread in threads:
         thread.join()
     wait_for_backup(source)
-    for time in times:
-        assert f"restored to {time:%F %T}" in verify_time(tmp_path, time).stdout
+    for target_time in times:
+        result = verify_time(tmp_path, target_time)
+        restored = re.search(r"restored to (.+)\.$", result.stdout, re.MULTILINE)
+        assert restored and datetime.datetime.fromisoformat(restored[1]) == target_time, result
 
 
 def test_time_in_a_gap_of_the_log_is_refused_before_the_restore_begins(start_cluster, tmp_path):
@@ -215,8 +218,9 @@ def test_quick_changes_of_leader_leave_no_gap(start_cluster, tmp_path):
     writer = threading.Thread(target=write_notes)
     writer.start()
     try:
-        for number in [1, 2]:
+        for number in [1, 2, 3]:
             source.add_worker(f"rack-{number + 3}")
+            time.sleep(1.5)  # A new worker gets leaderships once all coordinators have heard it.
             source.query("SELECT kintsugi.drain_worker(%s)", [f"worker-{number}"])
             wait_for_backup(source)
     finally:
@@ -227,3 +231,57 @@ def test_quick_changes_of_leader_leave_no_gap(start_cluster, tmp_path):
     # A shard gets a second image only after a gap.
     shard_ids = [path.name.split("-")[0] for path in tmp_path.glob("*/images/*/*")]
     assert sorted(shard_ids) == sorted(set(shard_ids))
+
+
+def lose_shard_after_backup(cluster, directory, statements):
+    """Runs statements that the backup lacks, and destroys both disks of the shard of `parcels`."""
+    start_backup(cluster, directory)
+    cluster.query("SELECT kintsugi.stop_backup()")
+    time.sleep(1)  # The workers end their rounds.
+    for sql in statements:
+        cluster.query(sql)
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('parcels', 1)")
+    names = [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s", [shard_id])]
+    cluster.kill(*names)
+    wait_until(lambda: len(cluster.query("SELECT FROM kintsugi.nodes WHERE NOT is_up")) == 2)
+    return f"SELECT kintsugi.restore_shard({shard_id}, directory => '{directory}'"
+
+
+def create_group(cluster, definitions):
+    for name, columns in definitions.items():
+        cluster.query(f"CREATE TABLE {name} (id int, {columns}); SELECT create_distributed_table("
+                      f"'{name}', 'id', shard_count => 1); INSERT INTO {name} VALUES (1), (1)")
+
+
+def test_shard_restore_names_the_tables_that_depend_on_lost_writes(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    create_rates(cluster)
+    cluster.query("ALTER TABLE rates ADD UNIQUE (value)")
+    create_group(cluster, {"parcels": "note text", "weights": "weight int", "sizes": "size int",
+                           "prices": "rate int DEFAULT 0 REFERENCES rates (value)"})
+    cluster.query("CREATE TABLE labels (id int); INSERT INTO labels VALUES (1)")
+    call = lose_shard_after_backup(cluster, tmp_path, [
+        "SELECT create_distributed_table('labels', 'id', colocate_with => 'parcels')",
+        "DELETE FROM weights", "ALTER TABLE weights ALTER weight SET NOT NULL",
+        "DELETE FROM sizes", "ALTER TABLE sizes ADD CHECK (id > 1)",
+        "DELETE FROM prices", "DELETE FROM rates"])
+    tables = r'lack older rows too: "labels"\. .* violate it: "weights", "sizes", "prices"\.'
+    assert re.search(tables, cluster.query_value(f"{call})"))
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match=f"confirm_tables.*{tables}"):
+        cluster.query(f"{call}, confirm => true)")
+    assert re.match(f"Done.*{tables}",
+                    cluster.query_value(f"{call}, confirm => true, confirm_tables => true)"))
+    assert cluster.query_value("SELECT count(*) FROM parcels") == 2
+
+
+def test_shard_restore_reports_a_schema_change_that_fails_on_its_rows(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False,
+                            request_timeout_ms=8000)
+    create_group(cluster, {"parcels": "note text", "labels": "code text"})
+    call = lose_shard_after_backup(cluster, tmp_path, [
+        "DELETE FROM labels", "CREATE UNIQUE INDEX label_ids ON labels (id)"])
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match='does not serve.*"labels"'):
+        cluster.query(f"{call}, confirm => true)")
+    cluster.query("DROP INDEX label_ids")
+    assert cluster.query("SELECT count(*) FROM parcels, labels") == [(4,)]

@@ -8,7 +8,7 @@ from unittest import mock
 import psycopg
 import pytest
 
-from harness import run_command, wait_until
+from harness import POSTGRES_BINARIES, run_command, wait_until
 
 OLD = "now() - interval '3 days'"
 
@@ -150,3 +150,32 @@ def test_one_fast_clock_expires_nothing(start_cluster, tmp_path):
     cluster.query(f"INSERT INTO events VALUES (2, {OLD})", coordinator=correct_name)
     wait_until(lambda: not cluster.query("SELECT FROM events WHERE id = 2"))
     assert cluster.query("SELECT id FROM events") == [(1,)]
+
+
+def test_row_whose_action_fails_does_not_stop_the_expiry(module_cluster):
+    cluster = module_cluster
+    cluster.query(f"""
+        CREATE TABLE batches (id int PRIMARY KEY, at timestamptz);
+        CREATE TABLE shares (id int REFERENCES batches ON DELETE SET NULL
+                                    CHECK (1 / coalesce(id, 0) >= 0));
+        INSERT INTO batches SELECT i, {OLD} + i * interval '1 s' FROM generate_series(1, 50) i;
+        INSERT INTO shares VALUES (1)""")
+    cluster.query("ALTER TABLE batches SET (expire_column = at, expire_after = '1 minute')")
+    wait_for_rows(cluster, "SELECT id FROM batches", [(1,)])
+
+
+def test_restored_expiry_waits_for_the_keys_that_its_cascades_reach(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster.query("""
+        CREATE TABLE accounts (id int PRIMARY KEY, at timestamptz)
+            WITH (expire_column = at, expire_after = '1 minute');
+        CREATE TABLE invoices (id int PRIMARY KEY REFERENCES accounts ON DELETE CASCADE);
+        CREATE TABLE payments (id int PRIMARY KEY REFERENCES invoices)""")
+    dump = run_command(POSTGRES_BINARIES / "pg_dump", cluster.url).stdout
+    cluster.query("DROP TABLE payments, invoices, accounts")
+    last_key_index = dump.rindex("ALTER TABLE ONLY public.payments")
+    rules_sql = "SELECT table_name FROM kintsugi.tables WHERE expire_after IS NOT NULL"
+    for script, expected_rules in [(dump[:last_key_index], []),
+                                   (dump[last_key_index:].split(";")[0], [("accounts",)])]:
+        run_command(POSTGRES_BINARIES / "psql", "--set=ON_ERROR_STOP=1", cluster.url, input=script)
+        assert cluster.query(rules_sql) == expected_rules

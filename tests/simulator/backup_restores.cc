@@ -94,7 +94,8 @@ void BackupWorkload::RestoreShards() {
   ReplaceMachines(context_.cluster->workers());
   ScheduleCrash();
   RequireSuccess(
-      "SELECT kintsugi.restore_shard(shard_id, true) FROM kintsugi.shards WHERE is_distrusted",
+      "SELECT kintsugi.restore_shard(shard_id, true, confirm_tables => true) FROM kintsugi.shards "
+      "WHERE is_distrusted",
       /*expects_no_rows=*/true);
 }
 

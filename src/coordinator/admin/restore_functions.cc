@@ -1,11 +1,15 @@
 // The functions that restore a cluster or one shard from a backup.
+#include <absl/strings/str_join.h>
+
 #include <optional>
 
+#include "backup/dependent_tables.h"
 #include "backup/metadata_history.h"
 #include "backup/progress.h"
 #include "common/log.h"
 #include "common/shrinkable_limit.h"
 #include "coordinator/admin/archive_access.h"
+#include "coordinator/execution/shard_requests.h"
 #include "metadata/placement.h"
 #include "metadata/state_machine.h"
 #include "types/context.h"
@@ -34,23 +38,18 @@ Task<Status> WaitUntilRestored(AdminCall& call) {
 
 struct PreparedRestore {
   metadata::Command command;
-  int64_t time_us = 0;  // The result has every write that was acknowledged before.
-};
-
-struct PreparedClusterRestore : PreparedRestore {
-  std::string serialized_content;
-  metadata::ClusterContent content;  // Without the reference rows.
+  int64_t time_us = 0;               // The result has every write that was acknowledged before.
+  metadata::ClusterContent content;  // As of that time, without the reference rows.
+  std::string serialized_content;    // With them, for the restore of a cluster.
 };
 
 // Blocking.
-Result<PreparedClusterRestore> PrepareClusterRestore(FileSystem& file_system,
-                                                     const std::string& directory,
-                                                     std::optional<int64_t> time_us) {
+Result<PreparedRestore> PrepareClusterRestore(FileSystem& file_system, const std::string& directory,
+                                              std::optional<int64_t> time_us) {
   ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system, directory));
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
-  PreparedClusterRestore prepared;
-  prepared.time_us = point.time_us;
+  PreparedRestore prepared{.time_us = point.time_us};
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);
   prepared.content.clear_references();
@@ -98,8 +97,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   auto prepare = [&file_system = call.context.file_system(), directory, time_us] {
     return PrepareClusterRestore(file_system, directory, time_us);
   };
-  CO_ASSIGN_OR_RETURN(PreparedClusterRestore prepared,
-                      co_await AccessArchive(call, std::move(prepare)));
+  CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   CO_RETURN_IF_ERROR(CheckAdminName(*snapshot->catalog, prepared.content.catalog()));
@@ -134,6 +132,8 @@ Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
     RETURN_IF_ERROR(
         backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, &point.cut).status());
   }
+  ASSIGN_OR_RETURN(prepared.content, history.ReadContentAt(closed_index));
+  prepared.content.clear_references();
   rpc::RestoreOrder& order = *prepared.command.mutable_shard_restore()->mutable_order();
   order.set_directory(archive.directory());
   order.set_cluster_id(archive.cluster_id());
@@ -165,6 +165,38 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
   return MakeError(sqlstate::kInsufficientResources, "no worker can receive shard {}", shard.id);
 }
 
+std::string DescribeDependentTables(const backup::DependentTables& tables) {
+  std::string text;
+  const auto add_sentence = [&text](const std::vector<std::string>& names,
+                                    std::string_view effect) {
+    if (!names.empty()) text += fmt::format(" {}: \"{}\".", effect, absl::StrJoin(names, "\", \""));
+  };
+  add_sentence(tables.filled_names,
+               "These tables were created, distributed or copied since, and may lack older rows "
+               "too");
+  add_sentence(tables.constrained_names,
+               "These tables got a constraint or have a reference table that changed since, and "
+               "may have rows that violate it");
+  add_sentence(tables.rebuilt_names,
+               "These tables got an index or another column type since, and if that fails on the "
+               "restored rows, the shard serves only after the index or table is dropped");
+  return text;
+}
+
+// A restored shard applies the later schema changes before its first request.
+Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id) {
+  rpc::Request request;
+  request.set_operation(rpc::READ);
+  request.mutable_statement()->set_sql("SELECT 1");
+  FillMissingContext(call.context.loop(), request);
+  ResponseHandler on_response = [](ShardId /*id*/, rpc::Response& /*response*/) {
+    return Status();
+  };
+  std::vector<ShardId> shard_ids{shard_id};
+  co_return co_await CallShards(call.context, std::move(shard_ids), std::move(request),
+                                std::move(on_response), call.cancellation);
+}
+
 Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   CO_ASSIGN_OR_RETURN(metadata::Shard shard, FindShard(call, call.arguments[0]));
   CO_RETURN_IF_ERROR(ChooseRestoreTarget(call, shard).status());
@@ -181,13 +213,20 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   // A placement may have returned meanwhile.
   CO_ASSIGN_OR_RETURN(const NodeId node_id, ChooseRestoreTarget(call, shard));
+  const backup::DependentTables tables =
+      backup::FindDependentTables(prepared.content, *call.context.snapshot(), shard.colocation_id);
   const std::string loss = fmt::format(
       "{} rebuilds shard {} from the backup, which has every write acknowledged before {}. Later "
       "writes to this shard may be lost, also those of transactions that stay committed on other "
-      "shards.",
-      call.context.snapshot()->GetNodeName(node_id), shard.id,
-      backup::FormatTime(prepared.time_us));
+      "shards.{}",
+      call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
+      DescribeDependentTables(tables));
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
+  if (call.arguments[3].integer() == 0 &&
+      (!tables.filled_names.empty() || !tables.constrained_names.empty())) {
+    co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                        "the restore needs confirm_tables => true as well. {}", loss);
+  }
   LOG_WARNING("an operator is restoring a shard", "effect", loss);
   metadata::LossAcceptance& target = *prepared.command.mutable_shard_restore()->mutable_target();
   target.set_shard_id(shard.id);
@@ -195,6 +234,14 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   target.set_node_id(node_id);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
+  if (!tables.rebuilt_names.empty()) {
+    const Status status = co_await WaitUntilServing(call, shard.id);
+    if (!status.ok()) {
+      co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                          "shard {} is restored, but does not serve: {}. {}", shard.id,
+                          status.error().message, loss);
+    }
+  }
   co_return MakeTextResult("Done. " + loss);
 }
 
@@ -207,7 +254,8 @@ void AddRestoreFunctions(std::vector<AdminFunction>& functions) {
   functions.push_back(DeclareFunction("restore_shard",
                                       {{"shard_id", oid::kInt8},
                                        {"confirm", oid::kBool, "false"},
-                                       {"directory", oid::kText, "NULL"}},
+                                       {"directory", oid::kText, "NULL"},
+                                       {"confirm_tables", oid::kBool, "false"}},
                                       oid::kText, RestoreShard));
 }
 

@@ -51,6 +51,10 @@ Status ApplyExpiryFields(catalog::Table* table, const std::string& column_name, 
                    ParseExpiryAge(TakeText(fields, "expire_after")));
   ASSIGN_OR_RETURN(const uint32_t count, TakeNumber(fields, "foreign_key_count"));
   pending.set_foreign_key_count(count);
+  // The dumps of version 0.4 lack this field.
+  if (!fields->contains("reachable_key_count")) return {};
+  ASSIGN_OR_RETURN(const uint32_t reachable_count, TakeNumber(fields, "reachable_key_count"));
+  pending.set_reachable_key_count(reachable_count);
   return {};
 }
 
@@ -59,6 +63,29 @@ uint32_t CountReferencingKeys(const catalog::CatalogData& catalog, TableId table
   for (const catalog::Table& table : catalog.tables()) {
     for (const catalog::Constraint& constraint : table.constraints()) {
       if (constraint.referenced_table_id() == table_id) ++count;
+    }
+  }
+  return count;
+}
+
+bool ChangesRows(catalog::ReferentialAction action) {
+  return action != catalog::ACTION_NO_ACTION && action != catalog::ACTION_RESTRICT;
+}
+
+// Counts the keys that reference the table, or one whose rows their actions change, and so on.
+uint32_t CountReachableKeys(const catalog::CatalogData& catalog, TableId table_id) {
+  std::vector<TableId> reached_ids{table_id};
+  uint32_t count = 0;
+  for (size_t index = 0; index < reached_ids.size(); ++index) {
+    for (const catalog::Table& table : catalog.tables()) {
+      for (const catalog::Constraint& key : table.constraints()) {
+        if (key.referenced_table_id() != reached_ids[index]) continue;
+        ++count;
+        if ((ChangesRows(key.on_delete()) || ChangesRows(key.on_update())) &&
+            std::ranges::count(reached_ids, table.id()) == 0) {
+          reached_ids.push_back(table.id());
+        }
+      }
     }
   }
   return count;
@@ -82,11 +109,13 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
       table.has_expiry() ? table.expiry() : table.pending_expiry().expiry();
   if (column.id() == expiry.column_id()) {
     fields +=
-        fmt::format(" expire_after={} foreign_key_count={}",
+        fmt::format(" expire_after={} foreign_key_count={} reachable_key_count={}",
                     types::FormatText(types::oid::kInterval, types::ValueView::Text(expiry.age()),
                                       {.interval_style = types::IntervalStyle::kIso8601}),
                     table.has_expiry() ? catalog.GetReferencingConstraints(table.id()).size()
-                                       : table.pending_expiry().foreign_key_count());
+                                       : table.pending_expiry().foreign_key_count(),
+                    table.has_expiry() ? CountReachableKeys(catalog.data(), table.id())
+                                       : table.pending_expiry().reachable_key_count());
   }
   return fields.empty() ? "" : fmt::format("{}{} */", kPrefix, fields);
 }
@@ -125,7 +154,8 @@ void ActivatePendingExpiries(catalog::CatalogData* catalog) {
   for (catalog::Table& table : *catalog->mutable_tables()) {
     if (!table.has_pending_expiry()) continue;
     if (!table.has_expiry() &&
-        CountReferencingKeys(*catalog, table.id()) >= table.pending_expiry().foreign_key_count()) {
+        CountReferencingKeys(*catalog, table.id()) >= table.pending_expiry().foreign_key_count() &&
+        CountReachableKeys(*catalog, table.id()) >= table.pending_expiry().reachable_key_count()) {
       *table.mutable_expiry() = table.pending_expiry().expiry();
       if (!CheckExpiry(table).ok()) table.clear_expiry();
     }

@@ -1,0 +1,25 @@
+# D36, D37 and W20: `restore_shard` ignored metadata that depended on the lost writes
+
+**Found by:** A model that tested backups independently.
+
+**How it showed.** It said "Done" and returned a shard that never served, lacked rows that `create_distributed_table` had moved
+into it, or violated `NOT NULL` and a foreign key.
+
+**Cause.** The catalog and the reference rows stay current while the shard goes back. Their changes were validated against, or
+filled from, writes that the shard no longer has.
+
+**Fix.** `FindDependentTables` compares the archived metadata at the shard's position with the current one. The report names the
+tables, and those that could be silently wrong need `confirm_tables => true`. After a new index or type, the function waits until
+the shard serves, and otherwise returns an error with the way out.
+
+**Attempts and wrong guesses.** Comparing the reference rows would name fewer tables, but misses a key that was inserted and
+deleted after the archived point, so any reference write counts. The first version polled the placement's fault in the metadata;
+that fault clears after each attempt and never showed, so the function now waits for a request's timeout. `accept_data_loss` has
+the same exposure and no archived catalog to compare with.
+
+**Cost.** None measured.
+
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_shard_restore_names_the_tables_that_depend_on_lost_writes` and
+`test_shard_restore_reports_a_schema_change_that_fails_on_its_rows`. The finders' scripts for D37 and W20 demand the rows back or
+no violation, which cannot hold: the moved rows' source may have changed before the move, and deleting violating rows would lose
+more. These tests replace them.

@@ -1,0 +1,18 @@
+# D41 and H25: retention deleted foreign files, or stopped at one
+
+**Found by:** A model that tested backups independently.
+
+**How it showed.** `7/exports/daily/parcels.dump` in the backup directory was deleted. A `SHA256SUMS` file in a backup stopped all
+retention.
+
+**Cause.** Every numeric name counted as a backup, and the removal assumed exactly three levels of directories.
+
+**Fix.** A backup is a numeric directory with one of the archive's sections. Only files whose names are three numbers are listed
+or removed, and a directory is removed only once it is empty.
+
+**Attempts and wrong guesses.** Mapping `ENOTDIR` to "missing" for every file operation was reverted: a worker would have taken a
+misplaced shard directory for empty shards. Only listings do so.
+
+**Cost.** None measured.
+
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_retention_removes_only_its_own_files`.
