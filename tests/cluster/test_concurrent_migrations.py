@@ -223,3 +223,17 @@ def test_a_snapshot_does_not_read_a_copied_table_as_empty(sessions, rename):
     migration.connection.execute(
         f"ALTER TABLE items DROP CONSTRAINT items_pkey; UPDATE items SET size = 1; {rename}")
     assert reader.execute(f"SELECT * FROM {'things' if rename else 'items'}") == "40001"
+
+
+@pytest.mark.parametrize("change", ["TRUNCATE items",
+                                    "ALTER TABLE items ALTER size TYPE int USING size * 100"])
+def test_a_snapshot_does_not_read_rows_that_a_later_schema_change_replaced(sessions, change):
+    migration, reader, _ = sessions
+    set_up(migration, ITEMS + """
+        CREATE TABLE tags (id int);
+        DISTRIBUTE tags;
+        INSERT INTO tags VALUES (1);""")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    migration.connection.execute(change)
+    assert reader.execute("SELECT * FROM tags") == [(1,)]
+    assert reader.execute("SELECT * FROM items") == "40001"

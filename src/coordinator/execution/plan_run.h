@@ -158,6 +158,8 @@ class PlanRun final : private SchemaGuard {
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;
+  // The input of a reference table whose rows may reference later ones, so that it needs one write.
+  std::string reference_copy_rows_;
   uint64_t copy_row_count_ = 0;
   std::optional<FailedWrite> failed_write_;
 

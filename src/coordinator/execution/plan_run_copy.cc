@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/reference/rows.h"
 #include "sql/ddl/triggers.h"
 #include "storage/execution/execution.h"
 #include "types/row.h"
@@ -30,8 +31,12 @@ RowBatchView GetFirstRows(RowBatchView batch, uint64_t row_count) {
 Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
   copy_batch_ = batch;
   copy_row_count_ += batch.row_count;
-  CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
   const sql::Step& step = plan_.steps.back();
+  if (step.route == sql::Route::kReferenceWrite && !step.is_splittable) {
+    reference_copy_rows_.append(batch.rows);
+    co_return CheckReferenceChangeSize(reference_copy_rows_.size());
+  }
+  CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
   if (step.route == sql::Route::kReferenceWrite) co_return co_await RunStep(step, nullptr);
 
   if (copy_rows_ == nullptr) {
@@ -54,6 +59,11 @@ Task<Status> PlanRun::SpoolCopyRows(RowBatchView batch) {
 }
 
 Task<Status> PlanRun::WriteCopyRows() {
+  if (!reference_copy_rows_.empty()) {
+    copy_batch_ = {reference_copy_rows_, copy_row_count_, copy_batch_.column_count};
+    CO_RETURN_IF_ERROR(co_await RunLeadingSteps(plan_.steps.size() - 1));
+    co_return co_await RunStep(plan_.steps.back(), nullptr);
+  }
   if (copy_rows_ == nullptr) co_return Status();
   changed_row_count_ = 0;
   const sql::Step& step = plan_.steps.back();

@@ -37,6 +37,25 @@ bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
 }
 
+// Whether a schema step between the two states has truncated the table or converted its rows.
+// Shards apply such steps to snapshots too.
+bool WereRowsReplaced(const catalog::Table& table, const metadata::Snapshot& old_state,
+                      const metadata::Snapshot& new_state) {
+  const metadata::Group* old_group = old_state.FindGroup(table.colocation_id());
+  const metadata::Group* new_group = new_state.FindGroup(table.colocation_id());
+  if (old_group == nullptr || new_group == nullptr) return false;
+  const std::string name = catalog::GetPhysicalTableName(table.id());
+  for (uint64_t index = old_group->schema_version; index < new_group->schema_version; ++index) {
+    for (const rpc::SchemaStep& step : new_group->schema_history->at(index)->steps()) {
+      if (step.name() == name && (step.kind() == rpc::SchemaStep::DROP_TABLE ||
+                                  step.kind() == rpc::SchemaStep::COPY_ROWS)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog) {
   return std::ranges::any_of(old_catalog.data().tables(), [&](const catalog::Table& table) {
     return new_catalog.FindTable(table.id()) == nullptr;
@@ -167,7 +186,11 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
     const catalog::Catalog& new_catalog = *session_.statement.published_catalog();
     const catalog::Table* old_table = old_catalog.FindTable(access.table_id);
     const catalog::Table* new_table = new_catalog.FindTable(access.table_id);
-    if (HaveSameDefinition(old_table, new_table)) continue;
+    if (HaveSameDefinition(old_table, new_table) &&
+        (old_table == nullptr ||
+         !WereRowsReplaced(*old_table, snapshot_->metadata(), *session_.context.snapshot()))) {
+      continue;
+    }
     // A migration that copies a table replaces its id, so a new id may stand for older rows.
     if (old_table == nullptr && !HasDroppedTable(old_catalog, new_catalog)) continue;
     co_return MakeError(sqlstate::kSerializationFailure,
