@@ -13,6 +13,7 @@
 #include "cli/status.h"
 #include "common/function.h"
 #include "io/file_system.h"
+#include "io/tls.h"
 
 namespace kintsugi::cli {
 namespace {
@@ -34,6 +35,15 @@ CLI::Option* AddSettingsOption(CLI::App* command, std::vector<std::string>& sett
   return command->add_option("--set", settings, "Sets a configuration key; repeatable")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+}
+
+Status CheckConfig(NodeConfig& config) {
+  RETURN_IF_ERROR(ValidateConfig(config));
+  const bool serves_clients = config.role == NodeRole::kCoordinator;
+  if (!config.node_tls && (!serves_clients || config.tls_certificate_file.empty())) return {};
+  return TlsContext::Load(config.tls_certificate_file, config.tls_key_file,
+                          config.node_tls ? config.tls_ca_file : "")
+      .status();
 }
 
 void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& name, NodeRole role) {
@@ -64,7 +74,7 @@ void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& na
       RETURN_IF_ERROR(ApplyConfigToml(config, text, path));
     }
     RETURN_IF_ERROR(ApplySettings(config, options->settings));
-    return options->should_only_check ? ValidateConfig(config) : RunNode(config);
+    return options->should_only_check ? CheckConfig(config) : RunNode(config);
   });
 }
 

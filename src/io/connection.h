@@ -63,6 +63,9 @@ class Connection {
   // Output written so far is sent in plain text. Later output, and all input not consumed by the
   // time the current handler returns, is TLS. A failed handshake is reported to on_close.
   virtual void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) = 0;
+  // A secret that only the two ends of this TLS session share. Empty before its handshake has
+  // ended.
+  virtual std::string GetTlsBinding() const { return {}; }
 
   virtual void AddToWorkingSet(WorkingSet& /*set*/) const {}
 

@@ -74,6 +74,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   void PauseReading() { is_paused_ = true; }
   void ResumeReading();
   void StartTls(const TlsContext& context, TlsRole role);
+  std::string GetTlsBinding() const { return tls_ == nullptr ? "" : tls_->GetBinding(); }
   const std::string& peer_address() const { return peer_address_; }
   // Called when the Connection is destroyed.
   void Abandon();

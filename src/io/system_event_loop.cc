@@ -50,6 +50,7 @@ class SocketConnection final : public Connection {
   void StartTls(std::shared_ptr<const TlsContext> context, TlsRole role) override {
     socket_->StartTls(*context, role);
   }
+  std::string GetTlsBinding() const override { return socket_->GetTlsBinding(); }
   std::string GetPeerAddress() const override { return socket_->peer_address(); }
   void AddToWorkingSet(WorkingSet& set) const override {
     set.AddObject(*this);

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 
@@ -27,7 +28,8 @@ Status MakeLoadError(std::string_view key, const std::string& path) {
 std::string ComputeCertificateHash(X509* certificate) {
   int digest_id = NID_undef;
   X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr);
-  if (digest_id == NID_undef || digest_id == NID_md5 || digest_id == NID_sha1) {
+  if (digest_id == NID_undef) return {};
+  if (digest_id == NID_md5 || digest_id == NID_sha1) {
     digest_id = NID_sha256;
   }
   std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
@@ -36,11 +38,41 @@ std::string ComputeCertificateHash(X509* certificate) {
   return {hash.begin(), hash.begin() + size};
 }
 
+// Each node is both a client and a server, with one certificate.
+Status VerifyOwnCertificate(SSL_CTX* handle, const std::string& path) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> store(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(handle, &chain);
+  KINTSUGI_CHECK(X509_STORE_CTX_init(store.get(), SSL_CTX_get_cert_store(handle),
+                                     SSL_CTX_get0_certificate(handle), chain) == 1);
+  X509_VERIFY_PARAM_set1(X509_STORE_CTX_get0_param(store.get()), SSL_CTX_get0_param(handle));
+  if (X509_verify_cert(store.get()) == 1) return {};
+  return MakeError(sqlstate::kConfigFileError,
+                   "tls_certificate_file \"{}\" is no valid server certificate of tls_ca_file: {}",
+                   path, X509_verify_cert_error_string(X509_STORE_CTX_get_error(store.get())));
+}
+
+// As in libpq, an address may be an alternative name of either kind, or the common name.
+int VerifyChainAndHost(X509_STORE_CTX* store, void* peer_host) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const std::string& host = *static_cast<const std::string*>(peer_host);
+  X509* certificate = X509_STORE_CTX_get0_cert(store);
+  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+      X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS,
+                      nullptr) == 1) {
+    return 1;
+  }
+  X509_STORE_CTX_set_error(store, X509_V_ERR_HOSTNAME_MISMATCH);
+  return 0;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& certificate_file,
                                                            const std::string& key_file,
-                                                           const std::string& ca_file) {
+                                                           const std::string& ca_file,
+                                                           const std::string& peer_host) {
   std::shared_ptr<TlsContext> context(new TlsContext);
   SSL_CTX* handle = context->handle_ = SSL_CTX_new(TLS_method());
   KINTSUGI_CHECK(handle != nullptr);
@@ -63,6 +95,14 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& ce
       return MakeLoadError("tls_ca_file", ca_file);
     }
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    // The authority may be an intermediate one.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_PARTIAL_CHAIN);
+    SSL_CTX_set_purpose(handle, X509_PURPOSE_SSL_SERVER);
+    if (!certificate_file.empty()) RETURN_IF_ERROR(VerifyOwnCertificate(handle, certificate_file));
+  }
+  if (!peer_host.empty()) {
+    context->peer_host_ = peer_host;
+    SSL_CTX_set_cert_verify_callback(handle, VerifyChainAndHost, &context->peer_host_);
   }
   return context;
 }
@@ -87,7 +127,20 @@ Status TlsSession::CheckResult(int result) {
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
     return {};
   }
-  return MakeError(sqlstate::kConnectionFailure, "TLS failed: {}", TakeOpenSslError());
+  const auto verification = SSL_get_verify_result(handle_);
+  return MakeError(sqlstate::kConnectionFailure, "TLS failed: {}{}", TakeOpenSslError(),
+                   verification == X509_V_OK || SSL_get_verify_mode(handle_) == SSL_VERIFY_NONE
+                       ? ""
+                       : fmt::format(" ({})", X509_verify_cert_error_string(verification)));
+}
+
+std::string TlsSession::GetBinding() const {
+  if (!SSL_is_init_finished(handle_)) return {};
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  std::array<unsigned char, 32> binding{};
+  KINTSUGI_CHECK(SSL_export_keying_material(handle_, binding.data(), binding.size(), kLabel.data(),
+                                            kLabel.size(), nullptr, 0, /*use_context=*/0) == 1);
+  return {binding.begin(), binding.end()};
 }
 
 Status TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext) {

@@ -24,6 +24,8 @@ class TlsSession {
   // Appends pending handshake records to `ciphertext`. Once the handshake has finished, also moves
   // all of `plaintext` there.
   Status Encrypt(std::string& plaintext, std::string& ciphertext);
+  // The tls-exporter channel binding (RFC 9266), or "" during the handshake.
+  std::string GetBinding() const;
 
  private:
   Status CheckResult(int result);

@@ -158,8 +158,10 @@ class FramedChannel final : public Channel {
     return nonce;
   }
 
+  // With TLS, the binding keeps the holder of another certificate from relaying a proof.
   std::string ComputeProof(const char* side) const {
-    return ComputeHmacSha256(credentials_.cluster_secret, side + transcript_);
+    return ComputeHmacSha256(credentials_.cluster_secret,
+                             side + transcript_ + connection_->GetTlsBinding());
   }
 
   void StartConnection(TlsRole role) {

@@ -81,7 +81,7 @@ PostgresConnection::PostgresConnection(EventLoop& loop, DatabaseUrl url)
     : loop_(loop), url_(std::move(url)), connection_(loop.Connect(url_.address)) {
   connection_->Start({.on_data = [this](std::string_view input) { return ConsumeInput(input); },
                       .on_close = [this](Status reason) { Close(reason); }});
-  if (!url_.requires_tls) {
+  if (!url_.requests_tls) {
     SendStartup();
     return;
   }
@@ -191,9 +191,12 @@ size_t PostgresConnection::ConsumeInput(std::string_view input) {
 }
 
 Status PostgresConnection::HandleTlsReply(char reply) {
-  if (reply != 'S') return MakeProtocolError("a refusal to use TLS");
-  ASSIGN_OR_RETURN(auto context, TlsContext::Load("", "", url_.tls_ca_file));
-  connection_->StartTls(std::move(context), TlsRole::kClient);
+  if (reply == 'S') {
+    ASSIGN_OR_RETURN(tls_context_, TlsContext::Load("", "", url_.tls_ca_file, url_.tls_host));
+    connection_->StartTls(tls_context_, TlsRole::kClient);
+  } else if (reply != 'N' || url_.requires_tls) {
+    return MakeProtocolError("a refusal to use TLS");
+  }
   SendStartup();
   return {};
 }

@@ -68,6 +68,7 @@ class PostgresConnection {
 
   EventLoop& loop_;
   DatabaseUrl url_;
+  std::shared_ptr<const TlsContext> tls_context_;
   std::unique_ptr<Connection> connection_;
   std::optional<pgwire::ScramClient> scram_;
   bool is_awaiting_tls_reply_ = false;

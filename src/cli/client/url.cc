@@ -6,6 +6,7 @@
 #include <re2/re2.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 namespace kintsugi::cli {
 namespace {
@@ -24,26 +25,50 @@ std::string DecodeUrlComponent(const std::string& text) {
   return decoded;
 }
 
-Status ApplyUrlParameters(const std::string& query, DatabaseUrl& url) {
+std::string GetEnvironmentValue(const char* name, const std::string& default_value) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : default_value;
+}
+
+Status ApplyTlsMode(const std::string& mode, std::string ca_file, const std::string& host,
+                    DatabaseUrl& url) {
+  url.requests_tls = mode != "disable";
+  if (mode == "disable" || mode == "allow" || mode == "prefer") return {};
+  if (mode != "require" && mode != "verify-ca" && mode != "verify-full") {
+    return MakeError(sqlstate::kInvalidParameterValue, "invalid sslmode value: \"{}\"", mode);
+  }
+  const std::string default_file = GetEnvironmentValue("HOME", "") + "/.postgresql/root.crt";
+  if (std::error_code error; ca_file.empty() && std::filesystem::exists(default_file, error)) {
+    ca_file = default_file;
+  }
+  if (mode != "require" && ca_file.empty()) {
+    return MakeError(sqlstate::kInvalidParameterValue, "sslmode={} needs sslrootcert", mode);
+  }
+  url.requires_tls = true;
+  url.tls_ca_file = std::move(ca_file);
+  if (mode == "verify-full")
+    url.tls_host = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  return {};
+}
+
+Status ApplyUrlParameters(const std::string& query, const std::string& host, DatabaseUrl& url) {
   // connect_timeout is for libpq clients that share the URL. Each command has its own timeout.
-  static const RE2 ignored_pattern(R"(sslmode=disable|connect_timeout=\d+)");
-  bool must_verify = false;
+  static const RE2 ignored_pattern(R"(connect_timeout=\d+)");
+  std::string mode = GetEnvironmentValue("PGSSLMODE", "prefer");
+  std::string ca_file = GetEnvironmentValue("PGSSLROOTCERT", "");
   const std::vector<std::string> parameters = absl::StrSplit(query, '&', absl::SkipEmpty());
   for (const std::string& parameter : parameters) {
-    if (parameter == "sslmode=require" || parameter == "sslmode=verify-ca") {
-      url.requires_tls = true;
-      must_verify = parameter == "sslmode=verify-ca";
+    const std::string value = DecodeUrlComponent(parameter.substr(parameter.find('=') + 1));
+    if (parameter.starts_with("sslmode=")) {
+      mode = value;
     } else if (parameter.starts_with("sslrootcert=")) {
-      url.tls_ca_file = DecodeUrlComponent(parameter.substr(parameter.find('=') + 1));
+      ca_file = value;
     } else if (!RE2::FullMatch(parameter, ignored_pattern)) {
       return MakeError(sqlstate::kInvalidParameterValue, "unsupported URL parameter \"{}\"",
                        parameter);
     }
   }
-  if (must_verify && url.tls_ca_file.empty()) {
-    return MakeError(sqlstate::kInvalidParameterValue, "sslmode=verify-ca needs sslrootcert");
-  }
-  return {};
+  return ApplyTlsMode(mode, std::move(ca_file), host, url);
 }
 
 }  // namespace
@@ -60,9 +85,8 @@ Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text) {
                   .user = DecodeUrlComponent(user),
                   .password = DecodeUrlComponent(password),
                   .database = DecodeUrlComponent(database.empty() ? user : database)};
-  const char* environment_password = std::getenv("PGPASSWORD");
-  if (password.empty() && environment_password != nullptr) url.password = environment_password;
-  RETURN_IF_ERROR(ApplyUrlParameters(query, url));
+  if (password.empty()) url.password = GetEnvironmentValue("PGPASSWORD", "");
+  RETURN_IF_ERROR(ApplyUrlParameters(query, host, url));
   return url;
 }
 

@@ -12,12 +12,14 @@ struct DatabaseUrl {
   std::string user;
   std::string password;
   std::string database;
+  bool requests_tls = true;
   bool requires_tls = false;
-  std::string tls_ca_file;
+  std::string tls_ca_file;  // If empty, the server's certificate is not verified.
+  std::string tls_host;     // If not empty, the certificate must name it.
 };
 
 // Parses postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE][?sslmode=MODE&sslrootcert=FILE]. The
-// password defaults to $PGPASSWORD. MODE is disable (the default), require or verify-ca.
+// modes and defaults are libpq's, with $PGPASSWORD, $PGSSLMODE and $PGSSLROOTCERT.
 Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text);
 
 // Returns one URL for each host of postgresql://USER@HOST1:PORT,HOST2:PORT/DATABASE.

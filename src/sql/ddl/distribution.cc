@@ -2,6 +2,7 @@
 #include <charconv>
 #include <set>
 
+#include "sql/ddl/dump_annotations.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
 
@@ -74,8 +75,8 @@ Result<ColocationId> ChooseGroup(Editor& editor, const DistributionRequest& requ
                      shard_count, kMaxShardCount);
   }
   for (const catalog::ColocationGroup& group : editor.data().groups()) {
-    const bool was_dumped_group =
-        request.dumped_group_id == (group.dumped_id() != 0 ? group.dumped_id() : group.id());
+    const bool was_dumped_group = request.dumped_group_id != 0 &&
+                                  request.dumped_group_id == GetDumpedGroupId(editor.data(), group);
     if (is_default == group.is_default() && (is_default || was_dumped_group) &&
         group.shard_count() == shard_count && group.distribution_type_oid() == type) {
       return group.id();

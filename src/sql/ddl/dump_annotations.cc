@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <map>
 
 #include "sql/ddl/edits.h"
@@ -93,6 +94,18 @@ uint32_t CountReachableKeys(const catalog::CatalogData& catalog, TableId table_i
 
 }  // namespace
 
+uint32_t GetDumpedGroupId(const catalog::CatalogData& catalog,
+                          const catalog::ColocationGroup& group) {
+  if (group.dumped_id() != 0) return group.dumped_id();
+  uint32_t max_id = 0;
+  bool is_id_taken = false;
+  for (const catalog::ColocationGroup& other : catalog.groups()) {
+    max_id = std::max({max_id, other.id(), other.dumped_id()});
+    is_id_taken |= other.dumped_id() == group.id();
+  }
+  return is_id_taken ? max_id + group.id() : group.id();
+}
+
 std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog::Table& table,
                                  const catalog::Column& column) {
   std::string fields;
@@ -102,7 +115,7 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
     const catalog::ColocationGroup& group = *catalog.FindGroup(table.colocation_id());
     fields = fmt::format(" distribution=hash shard_count={}", group.shard_count());
     if (!group.is_default()) {
-      fields += fmt::format(" group={}", group.dumped_id() != 0 ? group.dumped_id() : group.id());
+      fields += fmt::format(" group={}", GetDumpedGroupId(catalog.data(), group));
     }
   }
   const catalog::Expiry& expiry =

@@ -23,4 +23,8 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement);
 // Rows must not expire while a restore has yet to add the foreign keys that reference them.
 void ActivatePendingExpiries(catalog::CatalogData* catalog);
 
+// The number that tells `group` from the others in a dump. A restored group keeps its number.
+uint32_t GetDumpedGroupId(const catalog::CatalogData& catalog,
+                          const catalog::ColocationGroup& group);
+
 }  // namespace kintsugi::sql::ddl

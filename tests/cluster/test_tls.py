@@ -1,0 +1,105 @@
+"""Certificates that nodes and the command-line tools accept, and those that they refuse."""
+
+import re
+import socket
+import ssl
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness import run_command, run_kintsugi, wait_until
+
+LEAF = ["-addext", "basicConstraints=CA:FALSE", "-addext", "subjectAltName=IP:127.0.0.1"]
+
+
+@pytest.fixture(scope="module")
+def certificates(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("certificates")
+    for name, issuer, key_type, options in [
+            ("root", None, "rsa:2048", []), ("intermediate", "root", "rsa:2048", []),
+            ("node", "intermediate", "rsa:2048", [*LEAF, "-addext", "extendedKeyUsage=serverAuth"]),
+            ("other", "intermediate", "rsa:2048", LEAF), ("ed25519", None, "ed25519", [])]:
+        signer = ["-CA", f"{issuer}.crt", "-CAkey", f"{issuer}.key"] if issuer else []
+        run_command("openssl", "req", "-x509", "-newkey", key_type, "-nodes", "-subj",
+                    f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt", *signer,
+                    *options, cwd=directory)
+    return directory
+
+
+def get_settings(directory, name, authority=None):
+    settings = {"tls_certificate_file": directory / f"{name}.crt",
+                "tls_key_file": directory / f"{name}.key"}
+    if authority:
+        settings |= {"node_tls": "true", "tls_ca_file": directory / f"{authority}.crt"}
+    return settings
+
+
+def test_server_certificates_of_an_intermediate_authority_work(start_cluster, certificates):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, sql_require_tls=True,
+                            **get_settings(certificates, "node", "intermediate"))
+    cluster.query("CREATE TABLE t (id int); INSERT INTO t VALUES (1)")
+    url = cluster.url.partition("?")[0]
+
+    def get_error(url):
+        return run_kintsugi("status", "--url", url, check=False).stderr
+
+    root = f"sslrootcert={certificates}/intermediate.crt"
+    other_name_url = url.replace("127.0.0.1", "localhost")
+    for accepted_url in (url, f"{url}?sslmode=verify-full&{root}",
+                         f"{other_name_url}?sslmode=verify-ca&{root}"):
+        assert get_error(accepted_url) == ""
+    assert "requires TLS" in get_error(f"{url}?sslmode=disable")
+    assert "mismatch" in get_error(f"{other_name_url}?sslmode=verify-full&{root}")
+    assert "verify failed" in get_error(
+        f"{url}?sslmode=verify-ca&sslrootcert={certificates}/ed25519.crt")
+
+
+def test_libpq_logs_in_with_an_ed25519_certificate(start_cluster, certificates):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2,
+                            **get_settings(certificates, "ed25519"))
+    cluster.connect(sslmode="require").close()
+
+
+@pytest.mark.parametrize("name, authority, message", [
+    ("missing", None, "could not load tls_certificate_file"),
+    ("node", "ed25519", "no valid server certificate")])
+def test_check_config_refuses_unusable_files(module_cluster, certificates, name, authority,
+                                             message):
+    settings = get_settings(certificates, name, authority)
+    result = run_kintsugi("coordinator", "--check-config", "--config",
+                          module_cluster.get_node("coordinator-1")["config_file"],
+                          *(f"--set={key}={value}" for key, value in settings.items()), check=False)
+    assert result.returncode != 0 and message in result.stderr
+
+
+def test_handshake_fails_through_a_proxy_that_terminates_tls(start_cluster, certificates):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2,
+                            **get_settings(certificates, "other", "intermediate"))
+    worker = cluster.get_node("worker-1")
+    host, port = re.search(r'^listen_address = "(.*):(\d+)"',
+                           Path(worker["config_file"]).read_text(), re.MULTILINE).groups()
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    client_context.check_hostname = False
+    client_context.verify_mode = ssl.CERT_NONE
+    for context in (server_context, client_context):
+        context.load_cert_chain(certificates / "other.crt", certificates / "other.key")
+
+    def relay_handshakes(listener):
+        while listener.fileno() >= 0:
+            try:
+                with (server_context.wrap_socket(listener.accept()[0], server_side=True) as client,
+                      client_context.wrap_socket(socket.create_connection((host, port))) as server):
+                    for sender, receiver in ((server, client), (client, server), (server, client)):
+                        sender.settimeout(5)
+                        receiver.sendall(sender.recv(4096))
+            except OSError:
+                pass
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(0.2)
+        threading.Thread(target=relay_handshakes, args=[listener], daemon=True).start()
+        cluster.kill("worker-1")
+        cluster.start_node("worker-1", advertise_address=f"127.0.0.1:{listener.getsockname()[1]}")
+        wait_until(lambda: "node connection refused" in Path(worker["log_file"]).read_text(), 20)
