@@ -31,8 +31,8 @@ class TimeZone {
   // Seconds east of UTC for a local time. Gaps and overlaps are resolved as in PostgreSQL.
   int GetOffsetAtLocalTime(int64_t local_timestamp) const;
   std::string GetAbbreviation(int64_t timestamp) const;
-  // The name of the zone's file, or "" for a fixed offset.
-  std::string GetFileName() const { return has_rules_ ? rules_.name() : ""; }
+  // The content of the zone's file, or "" for a fixed offset.
+  std::string GetRules() const { return has_rules_ ? rules_.name() : ""; }
 
  private:
   absl::TimeZone rules_;

@@ -31,6 +31,10 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
 void SessionContext::PrepareForStatement() {
   if (catalog->version() != executor.GetCatalogVersion()) catalog = executor.GetCatalog();
   if (applied_settings_version != settings.version()) ApplySettings();
+  // Workers look the name up for each statement, and the zone's file may have been replaced.
+  if (const std::string& name = executor.settings().time_zone; !name.empty()) {
+    evaluation.time_zone = *types::FindTimeZone(name);
+  }
   evaluation.statement_timestamp = types::ConvertUnixToTimestamp(context.loop().GetWallTimeUs());
   evaluation.transaction_timestamp = executor.is_in_transaction() ? executor.transaction_timestamp()
                                                                   : evaluation.statement_timestamp;

@@ -27,7 +27,7 @@ Value EncodePart(const Json* part, Oid result_type) {
 
 std::optional<int32_t> ParseIndex(string_view text) {
   while (!text.empty() && IsSpace(text[0])) text.remove_prefix(1);
-  if (text.starts_with('+')) text.remove_prefix(1);
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   int32_t index = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
   return error == std::errc() && end == text.end() ? std::optional(index) : std::nullopt;

@@ -1,15 +1,13 @@
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
 #include <cmath>
 #include <cstdlib>
-#include <filesystem>
 
 #include "types/context.h"
 #include "types/values/calendar.h"
 #include "types/values/zone_abbreviations.h"
-#include "types/values/zone_rules.h"
+#include "types/values/zone_files.h"
 
 namespace kintsugi::types {
 namespace {
@@ -23,30 +21,6 @@ constexpr int kMaxOffsetHours = 167;
 
 absl::Time ConvertToTime(int64_t timestamp) {
   return absl::FromUnixSeconds(DivideFloor(timestamp, kMicrosecondsPerSecond) + kEpochUnixSeconds);
-}
-
-// Maps lower-case zone names to file names. Only these reach Abseil, which would otherwise open any
-// path and cache every name that a client sends.
-absl::flat_hash_map<std::string, std::string> ListZones() {
-  const std::filesystem::path directory = GetZoneDirectory();
-  absl::flat_hash_map<std::string, std::string> zones;
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    std::string name = entry->path().lexically_relative(directory).string();
-    if (absl::ascii_isupper(name[0])) zones.emplace(absl::AsciiStrToLower(name), name);
-  }
-  return zones;
-}
-
-std::optional<TimeZone> FindNamedZone(const std::string& lower_case_name,
-                                      std::string* canonical_name) {
-  static const auto* const zones = new auto(ListZones());
-  const auto entry = zones->find(lower_case_name);
-  absl::TimeZone rules;
-  if (entry == zones->end() || !absl::LoadTimeZone(entry->second, &rules)) return std::nullopt;
-  if (canonical_name != nullptr) *canonical_name = entry->second;
-  return TimeZone(rules);
 }
 
 // In "UTC+3" and "<-03>+03:00" the offset counts westward.
@@ -104,12 +78,17 @@ Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name
     if (canonical_name != nullptr) *canonical_name = key == "etc/utc" ? "Etc/UTC" : "UTC";
     return TimeZone();
   }
-  if (std::optional<TimeZone> zone = FindNamedZone(key, canonical_name)) return *zone;
+  const Result<std::optional<NamedZone>> named = FindZoneFile(key);
+  if (named.ok() && *named) {
+    if (canonical_name != nullptr) *canonical_name = (*named)->name;
+    return (*named)->zone;
+  }
   const std::string posix_name = ConvertHoursToPosixName(key).value_or(absl::AsciiStrToUpper(key));
   if (std::optional<TimeZone> zone = FindPosixZone(posix_name)) {
     if (canonical_name != nullptr) *canonical_name = posix_name;
     return *zone;
   }
+  RETURN_IF_ERROR(named.status());
   static const auto* const daylight_saving_pattern =
       new RE2(R"((?:<[^>]*>|[a-z]+)[-+]?\d[\d:]*[a-z<].*)");
   if (RE2::FullMatch(key, *daylight_saving_pattern)) {
@@ -123,8 +102,11 @@ Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name
 std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name) {
   const std::string key = absl::AsciiStrToLower(std::string(name));
   if (const std::optional<int> offset = FindAbbreviationOffset(key)) return TimeZone(*offset);
-  if (std::optional<TimeZone> zone = FindNamedZone(key, nullptr)) return zone;
-  return FindPosixZone(key);
+  const Result<std::optional<NamedZone>> named = FindZoneFile(key);
+  if (named.ok() && *named) return (*named)->zone;
+  const std::optional<TimeZone> zone = FindPosixZone(key);
+  if (!zone) ThrowIfError(named.status());
+  return zone;
 }
 
 TimeZone GetZoneOrAbbreviation(std::string_view name) {

@@ -3,9 +3,7 @@
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <fstream>
-#include <iterator>
+#include <string>
 
 #include "types/values/failure.h"
 
@@ -15,8 +13,8 @@ namespace {
 using absl::time_internal::cctz::ZoneInfoSource;
 using ZoneOpener = std::function<std::unique_ptr<ZoneInfoSource>(const std::string&)>;
 
-// Abseil loads zones only by name, so the rules themselves serve as one. No file's name starts with
-// this, and clients' names reach Abseil only if they name a file.
+// Abseil loads zones only by name, so the rules themselves serve as one. Clients' names never reach
+// it.
 constexpr std::string_view kMagicNumber = "TZif";
 
 class MemoryZoneSource : public ZoneInfoSource {
@@ -45,16 +43,12 @@ std::unique_ptr<ZoneInfoSource> OpenZone(const std::string& name, const ZoneOpen
 
 }  // namespace
 
-std::string GetZoneDirectory() {
-  const char* configured = std::getenv("TZDIR");
-  return configured != nullptr ? configured : "/usr/share/zoneinfo";
-}
-
-std::string ReadZoneRules(const TimeZone& zone) {
-  const std::string name = zone.GetFileName();
-  if (name.empty()) return "";
-  std::ifstream file(fmt::format("{}/{}", GetZoneDirectory(), name), std::ios::binary);
-  return {std::istreambuf_iterator<char>(file), {}};
+std::optional<TimeZone> TryParseZoneRules(std::string_view rules) {
+  absl::TimeZone parsed;
+  if (!rules.starts_with(kMagicNumber) || !absl::LoadTimeZone(std::string(rules), &parsed)) {
+    return std::nullopt;
+  }
+  return TimeZone(parsed);
 }
 
 TimeZone ParseZoneRules(std::string_view rules) {
@@ -62,12 +56,12 @@ TimeZone ParseZoneRules(std::string_view rules) {
   thread_local std::string last_rules;
   thread_local TimeZone last_zone;
   if (rules == last_rules) return last_zone;
-  absl::TimeZone parsed;
-  if (!rules.starts_with(kMagicNumber) || !absl::LoadTimeZone(std::string(rules), &parsed)) {
+  const std::optional<TimeZone> parsed = TryParseZoneRules(rules);
+  if (!parsed) {
     ThrowFailure(sqlstate::kDataCorrupted, "the time zone rules of an index are malformed");
   }
   last_rules = rules;
-  return last_zone = TimeZone(parsed);
+  return last_zone = *parsed;
 }
 
 }  // namespace kintsugi::types

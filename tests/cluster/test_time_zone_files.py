@@ -1,0 +1,55 @@
+"""Nodes follow the time zone files that their machine has now."""
+
+import os
+import resource
+import shutil
+
+import pytest
+from psycopg import errors
+
+
+@pytest.fixture
+def install_zone(tmp_path, monkeypatch):
+    """install_zone(source) replaces the rules of Europe/Berlin, as a package upgrade does."""
+    def install(source):
+        shutil.copy(f"/usr/share/zoneinfo/{source}", tmp_path / "new")
+        os.replace(tmp_path / "new", tmp_path / "Europe" / "Berlin")
+
+    (tmp_path / "Europe").mkdir()
+    install("Europe/Berlin")
+    monkeypatch.setenv("TZDIR", str(tmp_path))
+    return install
+
+
+def test_running_nodes_follow_an_update_of_a_zone(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    with cluster.connect(options="-c TimeZone=Europe/Berlin") as connection:
+        def get_local_hours():
+            return connection.execute(
+                "SELECT extract(hour FROM at AT TIME ZONE 'Europe/Berlin')::int FROM scans UNION "
+                "SELECT extract(hour FROM max(at))::int FROM scans").fetchall()
+
+        connection.execute("CREATE TABLE scans (id int, at timestamptz)")
+        connection.execute("SELECT create_distributed_table('scans', 'id', shard_count => 4)")
+        connection.execute("INSERT INTO scans SELECT generate_series(1, 20), '2026-01-01 12:00Z'")
+        assert get_local_hours() == [(13,)]
+        install_zone("Asia/Tokyo")
+        connection.execute("SELECT pg_sleep(0.01)")
+        assert get_local_hours() == [(21,)]
+        result = connection.pgconn.exec_(b"SELECT max(at) FROM scans")
+        assert result.get_value(0, 0) == b"2026-01-01 21:00:00+09"
+
+
+def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    pid = cluster.get_node("coordinator-1")["pid"]
+    with cluster.connect() as connection:
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            with pytest.raises(errors.IoError):
+                connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+            connection.execute("SET TIME ZONE 'UTC+3'")
+        finally:
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
