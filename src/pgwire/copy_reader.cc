@@ -82,6 +82,11 @@ Result<bool> CopyReader::ReadRow() {
     return AddContext(has_row.status(), line_.data() == nullptr ? "" : QuoteForContext(line_));
   }
   if (!*has_row) {
+    // A row is copied when it is unescaped, converted and sent.
+    constexpr int64_t kCopyCount = 3;
+    if (!memory_.SetUsage(kCopyCount * static_cast<int64_t>(buffer_.capacity()))) {
+      return AddContext(memory_.failure(), "");
+    }
     if (has_seen_end_marker_ || GetUnreadInput().size() <= kMaxCopyRowBytes) return false;
     return AddContext(MakeError(sqlstate::kProgramLimitExceeded,
                                 "COPY row exceeds the limit of {} bytes", kMaxCopyRowBytes),
@@ -95,7 +100,11 @@ Result<bool> CopyReader::ReadRow() {
 Result<bool> CopyReader::ReadTextFields() {
   if (needs_header_) {
     ASSIGN_OR_RETURN(const bool has_header, ReadLineFields());
-    if (!has_header) return false;
+    if (!has_header) {
+      if (options_.header != CopyHeader::kMatch || !is_end_of_input_) return false;
+      fields_.clear();
+      AddCsvField("", /*is_quoted=*/false);
+    }
     RETURN_IF_ERROR(CheckHeader());
     needs_header_ = false;
     line_ = {};

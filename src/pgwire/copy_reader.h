@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "pgwire/copy_line_splitter.h"
 #include "pgwire/copy_options.h"
@@ -14,7 +15,8 @@
 
 namespace kintsugi::pgwire {
 
-inline constexpr size_t kMaxCopyRowBytes = size_t{16} << 20;
+// The largest value that a client can send takes twice kMaxMessageBytes in a dump.
+inline constexpr size_t kMaxCopyRowBytes = size_t{160} << 20;
 
 // Decodes the data of COPY FROM, which may arrive in pieces of any size, into typed rows. Errors
 // carry the line and column in their context. The reader is unusable after an error.
@@ -54,6 +56,7 @@ class CopyReader {
   const types::EvaluationContext& context_;
   CopyLineSplitter splitter_;
 
+  MemoryAccount memory_;  // For the buffers, which keep the size of the longest row.
   std::string buffer_;
   size_t offset_ = 0;
   bool is_end_of_input_ = false;

@@ -87,6 +87,22 @@ Result<ExpressionList> ArrangeIntervalFields(const pg_query::FuncCall& node,
   return fields;
 }
 
+// PostgreSQL prints json_extract_path(j, 'a', 'b') and its relatives with VARIADIC ARRAY['a', 'b'].
+std::optional<pg_query::FuncCall> ExpandVariadicPath(const pg_query::FuncCall& node) {
+  if (!node.func_variadic() || node.args_size() != 2) return std::nullopt;
+  const std::string& name = node.funcname().rbegin()->string().sval();
+  const NodeList& path = node.args(1).a_array_expr().elements();
+  if (path.empty() || std::ranges::any_of(path, &pg_query::Node::has_a_array_expr) ||
+      !(name.starts_with("json_extract_path") || name.starts_with("jsonb_extract_path"))) {
+    return std::nullopt;
+  }
+  pg_query::FuncCall call = node;
+  call.clear_func_variadic();
+  call.mutable_args()->RemoveLast();
+  call.mutable_args()->MergeFrom(path);
+  return call;
+}
+
 }  // namespace
 
 Result<ExpressionPtr> Binder::BindOrderedSetCall(const pg_query::FuncCall& node,
@@ -126,6 +142,9 @@ Result<ExpressionPtr> Binder::ApplyFunction(std::string_view name, ExpressionLis
 }
 
 Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const Clause& clause) {
+  if (const std::optional<pg_query::FuncCall> call = ExpandVariadicPath(node)) {
+    return BindFunction(*call, clause);
+  }
   RETURN_IF_ERROR(
       CheckHandledFields(node, {"funcname", "args", "agg_order", "agg_filter", "over", "agg_star",
                                 "agg_distinct", "agg_within_group", "funcformat"}));

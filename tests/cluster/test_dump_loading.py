@@ -1,0 +1,41 @@
+"""Dumps that must load, with the layout of their source."""
+
+import pytest
+
+from harness import POSTGRES_BINARIES, run_command
+
+
+def copy_database(source_url, target):
+    run_command("psql", "-v", "ON_ERROR_STOP=1", target.url,
+                input=run_command(POSTGRES_BINARIES / "pg_dump", source_url).stdout)
+    return target
+
+
+@pytest.fixture
+def start_small_cluster(start_cluster):
+    return lambda: start_cluster(coordinators=1, workers=2, racks=2)
+
+
+def test_groups_stay_apart_in_the_dump_of_a_restored_cluster(start_small_cluster):
+    def create_table(cluster, name):
+        cluster.query(f"CREATE TABLE {name} (id int); SELECT create_distributed_table("
+                      f"'{name}', 'id', shard_count => 2, colocate_with => 'none')")
+
+    first = start_small_cluster()
+    create_table(first, "obsolete")
+    create_table(first, "parcels")
+    first.query("DROP TABLE obsolete")
+    second = copy_database(first.url, start_small_cluster())
+    create_table(second, "invoices")
+    third = copy_database(second.url, start_small_cluster())
+    assert third.query_value("SELECT count(DISTINCT colocation_id) FROM kintsugi.tables") == 2
+
+
+def test_large_value_and_json_path_of_postgresql_load(start_small_cluster, postgres_url):
+    run_command("psql", "-v", "ON_ERROR_STOP=1", postgres_url, input="""
+        CREATE TABLE photos (content bytea, tags jsonb CHECK (jsonb_extract_path(tags, 'a') > '0'));
+        CREATE INDEX ON photos (jsonb_extract_path_text(tags, 'a', 'b'));
+        CREATE VIEW names AS SELECT json_extract_path_text(tags::json, 'a', 'b') FROM photos;
+        INSERT INTO photos VALUES (repeat('x', 9000000)::bytea, '{"a": {"b": "c"}}')""")
+    cluster = copy_database(postgres_url, start_small_cluster())
+    assert cluster.query("SELECT length(content), (TABLE names) FROM photos") == [(9000000, "c")]
