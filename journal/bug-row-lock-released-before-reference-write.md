@@ -17,4 +17,5 @@ wait for the transaction's own locks, and a lock that a failover had taken would
 locked table. The finder's script made 64 commits on an overloaded machine, where it had reported 2,220.
 
 **Test.** `test_a_row_lock_lasts_until_the_reference_write_is_published` in `tests/cluster/test_row_locks.py` counted 12
-of 24 increments with 0.4.0.
+of 24 increments with 0.4.0. The simulator's scenario `contend_for_row_lock` catches the removal of the rule
+`row_locks_outlast_publication`. At first it did not, because the rule covered only one of the two changed places.

@@ -36,13 +36,22 @@ std::vector<AdvisoryLockQueues::Owner> AdvisoryLockQueues::FindBlockers(const Lo
 bool AdvisoryLockQueues::CausesDeadlock(const Lock& request) const {
   const auto first_held = held_keys_.lower_bound({GetOwner(request), {INT64_MIN, false}});
   if (first_held == held_keys_.end() || first_held->first != GetOwner(request)) return false;
+  return IsBlockedBy(request, GetOwner(request));
+}
+
+bool AdvisoryLockQueues::WaitsFor(Owner waiter, Owner holder) const {
+  const auto request = waiting_requests_.find(waiter);
+  return request != waiting_requests_.end() && IsBlockedBy(**request->second, holder);
+}
+
+bool AdvisoryLockQueues::IsBlockedBy(const Lock& request, Owner holder) const {
   std::set<Owner> visited_owners;
   std::vector<const Lock*> pending_requests = {&request};
   while (!pending_requests.empty()) {
     const Lock& waiter = *pending_requests.back();
     pending_requests.pop_back();
     for (const Owner& owner : FindBlockers(waiter, SIZE_MAX)) {
-      if (owner == GetOwner(request)) return true;
+      if (owner == holder) return true;
       const auto next = waiting_requests_.find(owner);
       if (next != waiting_requests_.end() && visited_owners.insert(owner).second) {
         pending_requests.push_back(next->second->get());

@@ -15,6 +15,8 @@ namespace kintsugi::metadata {
 // key and, unless its owner is a holder, for earlier conflicting requests.
 class AdvisoryLockQueues {
  public:
+  using Owner = std::pair<SessionId, int32_t>;
+
   // `locks` is in request order and must outlive this object. Its elements may be replaced.
   explicit AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks);
 
@@ -22,14 +24,16 @@ class AdvisoryLockQueues {
   bool MustWait(const Lock& request) const { return !FindBlockers(request, 1).empty(); }
   // Whether `request` would wait, through other advisory locks, for its own owner.
   bool CausesDeadlock(const Lock& request) const;
+  // Whether `waiter` waits for `holder`, directly or through other advisory locks.
+  bool WaitsFor(Owner waiter, Owner holder) const;
 
  private:
   using Key = std::pair<int64_t, bool>;
-  using Owner = std::pair<SessionId, int32_t>;
   using Entry = const std::shared_ptr<const Lock>*;
 
   static Key GetKey(const Lock& lock) { return {lock.advisory.key(), lock.advisory.is_key_pair()}; }
   static Owner GetOwner(const Lock& lock) { return {lock.session_id, lock.advisory.process_id()}; }
+  bool IsBlockedBy(const Lock& request, Owner holder) const;
   std::vector<Owner> FindBlockers(const Lock& request, size_t max_count) const;
 
   std::map<Key, std::vector<Entry>> queues_;

@@ -196,11 +196,6 @@ NextPoll Leader::Poll() {
   // A large transaction has ended before all of its entry is written.
   replicator_.SetHasOpenTransactions(participant_.HasOpenTransactions() ||
                                      (replicator_.has_open_transactions() && writer_.is_busy()));
-  // No client waits for that commit's entry, so it shares a message and a sync with a later one.
-  if (participant_.last_unsynced_commit_time_us() == last_tick_time_us_ && !needs_tick &&
-      GetRequestCount() == 0) {
-    return NextPoll::kOnTick;
-  }
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
                 handover_.holds_transactions() || index_builder_.is_building() || IsFrozen();

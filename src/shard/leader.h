@@ -46,7 +46,9 @@ class Leader {
   void Submit(RequestPointer request);
   void Cancel(ConnectionId connection_id, uint64_t sequence);
   void Continue(ConnectionId connection_id, uint64_t sequence);
-  void KeepAlive(const rpc::TransactionId& id) { participant_.KeepAlive(id); }
+  void KeepAlive(const rpc::TransactionReference& reference) {
+    participant_.KeepAlive(reference.transaction(), reference.is_idle());
+  }
   void HandleProbe(const rpc::DeadlockProbe& probe) { participant_.HandleProbe(probe); }
   // Drops the connection's requests and aborts its unprepared transactions.
   void DropConnection(ConnectionId connection_id);

@@ -1,8 +1,7 @@
 #include "shard/lock_waits.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "common/probe.h"
@@ -11,9 +10,10 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr int64_t kIdleHolderTimeoutUs = 5 * kMicrosecondsPerSecond;
-// While a request waits for the whole shard, new transactions wait this long, so that it does not
-// starve. The wait is bounded because probes do not see it.
+// While a request waits for the whole shard, new transactions wait this long even without a
+// reservation.
 constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxReservationUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
 
@@ -43,30 +43,89 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
                         : transactions_.FindBlockers(transaction, request.key_hashes());
   const bool must_yield = has_shard_waiter_ && transaction != nullptr &&
                           transaction->key_hashes.empty() && !transaction->locks_shard;
-  if (blockers.empty() && !must_yield) return Verdict::kGranted;
+  const bool is_reserved = transaction != nullptr && IsReserved(request, *transaction);
+  if (blockers.empty() && !must_yield && !is_reserved) return Verdict::kGranted;
 
-  std::erase_if(blockers, [this](Transaction* blocker) {
-    const int64_t idle_us = host_.GetRunningTimeUs() - blocker->last_active_time_us;
-    if (blocker->is_prepared || idle_us < kIdleHolderTimeoutUs) return false;
-    KINTSUGI_PROBE("transaction.idle_holder_aborted");
-    transactions_.Abort(*blocker, "it was idle for 5 s while another request waited for its locks");
-    return true;
-  });
+  AbortIdleBlockers(request, blockers);
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   const int64_t waited_us = request.MeasureWaitUs(now_us);
+  if (blockers.empty() && is_reserved) {
+    if (!HasTimedOut(request, waited_us)) return Verdict::kWait;
+    // Only a lock that another transaction holds may fail a client's statement.
+    return request.request.is_lock_attempt() ? Verdict::kTimedOut : Verdict::kGranted;
+  }
   if (blockers.empty()) {
     return must_yield && waited_us < kYieldDurationUs ? Verdict::kWait : Verdict::kGranted;
   }
   if (HasTimedOut(request, waited_us)) return Verdict::kTimedOut;
 
   if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
-  if (transaction != nullptr && CanDeadlock(request) &&
+  if (request.key_hashes().size() != 1 && !request.IsFence()) {
+    UpdateReservation(request, blockers, now_us);
+  }
+  const bool may_be_awaited = transaction != nullptr || request.request.advisory_process_id() != 0;
+  if (may_be_awaited && CanDeadlock(request) &&
       now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
     request.last_probe_initiator = {};
-    SendProbes(transaction->id, blockers, 0);
+    rpc::DeadlockProbe probe;
+    if (transaction != nullptr) *probe.mutable_initiator() = transaction->id;
+    probe.set_waiter_origin(request.origin);
+    probe.set_waiter_process_id(request.request.advisory_process_id());
+    SendProbes(std::move(probe), blockers);
   }
   return Verdict::kWait;
+}
+
+void LockWaits::AbortIdleBlockers(const PendingRequest& request,
+                                  std::vector<Transaction*>& blockers) {
+  // NOWAIT and expiry have the shortest timeout.
+  const bool is_waiter =
+      request.request.lock_timeout_ms() != 1 && !request.request.is_lock_attempt();
+  std::erase_if(blockers, [this, is_waiter](Transaction* blocker) {
+    int64_t last_time_us = blocker->last_active_time_us;
+    if (!is_waiter) last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
+    if (blocker->is_prepared || host_.GetRunningTimeUs() - last_time_us < kIdleHolderTimeoutUs) {
+      return false;
+    }
+    KINTSUGI_PROBE("transaction.idle_holder_aborted");
+    transactions_.Abort(*blocker,
+                        is_waiter ? "it was idle for 5 s while another request waited for its locks"
+                                  : "its coordinator was silent for 5 s");
+    return true;
+  });
+}
+
+void LockWaits::UpdateReservation(PendingRequest& request,
+                                  const std::vector<Transaction*>& blockers, int64_t now_us) {
+  auto& round = request.earlier_transactions;
+  const auto has_ended = [](const auto& transaction) { return transaction->has_ended; };
+  if (!round || std::ranges::all_of(*round, has_ended)) {
+    if (round) {
+      const int64_t duration_us = kYieldDurationUs + 2 * (now_us - request.round_start_us);
+      request.reservation_end_us = now_us + std::min(duration_us, kMaxReservationUs);
+    }
+    request.round_start_us = now_us;
+    round.emplace();
+    for (const Transaction* blocker : blockers) round->push_back(transactions_.Find(blocker->id));
+  }
+  if (now_us >= request.reservation_end_us) return;
+  KINTSUGI_PROBE("transaction.locks_reserved");
+  Reservation& reservation = reservations_.emplace_back();
+  reservation.key_hashes.insert(request.key_hashes().begin(), request.key_hashes().end());
+  for (const Transaction* blocker : blockers) reservation.blocker_keys.push_back(blocker->key());
+}
+
+bool LockWaits::IsReserved(const PendingRequest& request, const Transaction& transaction) const {
+  return !request.is_awaited &&
+         std::ranges::any_of(reservations_, [&](const Reservation& reservation) {
+           const auto is_reserved = [&](uint64_t hash) {
+             return reservation.key_hashes.contains(hash);
+           };
+           return (reservation.key_hashes.empty() || request.key_hashes().empty() ||
+                   std::ranges::any_of(request.key_hashes(), is_reserved)) &&
+                  std::ranges::count(reservation.blocker_keys, transaction.key()) == 0;
+         });
 }
 
 bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
@@ -96,6 +155,7 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
 void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request) {
   const std::shared_ptr<Transaction> target = transactions_.Find(probe.target());
   if (!target || request.blocked_since_us == 0 || probe.hop_count() >= kMaxHopCount) return;
+  request.is_awaited = true;
   if (!CanDeadlock(request)) return;
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();
@@ -105,14 +165,21 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
   // end.
   const TransactionKey key = MakeTransactionKey(initiator);
   if (std::exchange(request.last_probe_initiator, key) == key && blockers.size() > 1) return;
-  SendProbes(initiator, blockers, probe.hop_count() + 1);
+  rpc::DeadlockProbe next_probe = probe;
+  *next_probe.mutable_initiator() = initiator;
+  next_probe.set_hop_count(probe.hop_count() + 1);
+  SendProbes(std::move(next_probe), blockers);
 }
 
 std::vector<Transaction*> LockWaits::FindFenceBlockers(PendingRequest& request) const {
   if (!request.earlier_transactions) {
     request.earlier_transactions.emplace();
+    const auto& table_ids = request.request.statement().transaction_state().fenced_table_ids();
     for (const auto& [key, open] : transactions_.transactions()) {
-      request.earlier_transactions->push_back(open);
+      if (table_ids.empty() ||
+          std::ranges::any_of(table_ids, std::bind_front(&Transaction::MayHaveWritten, open))) {
+        request.earlier_transactions->push_back(open);
+      }
     }
   }
   std::vector<Transaction*> blockers;
@@ -122,18 +189,14 @@ std::vector<Transaction*> LockWaits::FindFenceBlockers(PendingRequest& request) 
   return blockers;
 }
 
-void LockWaits::SendProbes(const rpc::TransactionId& initiator,
-                           const std::vector<Transaction*>& blockers, uint32_t hop_count) {
+void LockWaits::SendProbes(rpc::DeadlockProbe probe, const std::vector<Transaction*>& blockers) {
   for (const Transaction* blocker : blockers) {
     if (blocker->is_prepared) continue;
-    if (blocker->key() == MakeTransactionKey(initiator)) {
+    if (blocker->key() == MakeTransactionKey(probe.initiator())) {
       KINTSUGI_PROBE("transaction.deadlock");
-      return host_.clients().SendDeadlockVictim(initiator);
+      return host_.clients().SendDeadlockVictim(probe.initiator());
     }
-    rpc::DeadlockProbe probe;
-    *probe.mutable_initiator() = initiator;
     *probe.mutable_target() = blocker->id;
-    probe.set_hop_count(hop_count);
     host_.clients().SendDeadlockProbe(probe);
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <vector>
 
@@ -13,6 +15,12 @@ namespace kintsugi::shard {
 // A waiter sends a probe to each of its blockers. A blocker that waits too passes it on, under the
 // name of the younger of the two, so that only the youngest transaction of a cycle gets its own
 // probe back. That one is the victim, and so the oldest always makes progress.
+//
+// A request for several keys or the shard takes them all at once, so overlapping transactions could
+// pass it forever. It waits in rounds, each until its blockers of that time have ended. If others
+// block it by then, it reserves its locks against later transactions, for twice that round's
+// duration. Probes do not follow a wait for a reservation, so it is bounded, and ends as soon as
+// another request waits for the yielding transaction.
 class LockWaits {
  public:
   enum class Verdict { kGranted, kWait, kTimedOut };
@@ -21,7 +29,10 @@ class LockWaits {
       : host_(host), transactions_(transactions) {}
 
   // Call it before the waiting requests are checked again, in their order of arrival.
-  void StartPass() { has_shard_waiter_ = false; }
+  void StartPass() {
+    has_shard_waiter_ = false;
+    reservations_.clear();
+  }
   // `transaction` is null for a request outside one. It also aborts blockers that are idle too
   // long.
   Verdict Check(PendingRequest& request, const Transaction* transaction);
@@ -33,13 +44,24 @@ class LockWaits {
   void ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request);
 
  private:
+  struct Reservation {
+    absl::flat_hash_set<uint64_t> key_hashes;  // Empty for the whole shard.
+    std::vector<TransactionKey> blocker_keys;
+  };
+
+  void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
+  void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
+                         int64_t now_us);
+  bool IsReserved(const PendingRequest& request, const Transaction& transaction) const;
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
-  void SendProbes(const rpc::TransactionId& initiator, const std::vector<Transaction*>& blockers,
-                  uint32_t hop_count);
+  // Sets the target of `probe` to each blocker in turn.
+  void SendProbes(rpc::DeadlockProbe probe, const std::vector<Transaction*>& blockers);
 
   Host& host_;
   TransactionTable& transactions_;
+  // Of the requests that this pass has checked so far.
   bool has_shard_waiter_ = false;
+  std::vector<Reservation> reservations_;
 };
 
 }  // namespace kintsugi::shard

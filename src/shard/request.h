@@ -85,8 +85,13 @@ struct PendingRequest {
   int64_t blocked_since_us = 0;     // When it first waited for a lock, or zero.
   int64_t last_probe_time_us = 0;
   TransactionKey last_probe_initiator;
-  // For a fence: the transactions that were open when it first ran.
+  // For a fence: the transactions that were open when it first ran. For a request for several keys
+  // or the shard: its blockers at `round_start_us`.
   std::optional<std::vector<std::shared_ptr<Transaction>>> earlier_transactions;
+  // See LockWaits.
+  int64_t round_start_us = 0;
+  int64_t reservation_end_us = 0;
+  bool is_awaited = false;  // A probe has shown that another request waits for its transaction.
 };
 
 // Shared with the background job that runs it.

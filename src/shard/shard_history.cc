@@ -54,13 +54,6 @@ void ShardHistory::NoteSchemaChange() {
   AddEntry({}, /*key_mask=*/0);
 }
 
-void ShardHistory::NoteRecoveredCommit(LogicalTime timestamp, Epoch leader_epoch) {
-  inherited_timestamp_ = std::max(inherited_timestamp_, timestamp);
-  if (leader_epoch == predecessor_.leader_epoch) return;
-  // The predecessor's clock does not cover an answer of a still earlier leader.
-  min_snapshot_timestamp_ = std::max(min_snapshot_timestamp_, timestamp);
-}
-
 bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
                                       std::span<const uint64_t> key_hashes) const {
   if (max_timestamp_ <= timestamp) return false;
@@ -71,14 +64,12 @@ bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
   });
 }
 
-// Only an opening on the predecessor covers the writes that it has acknowledged: it may answer a
-// COMMIT_PREPARED even after it was deposed.
+// Only an opening on the predecessor covers the writes that it has acknowledged.
 bool ShardHistory::MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const {
   const LogicalTime timestamp = LogicalTime::FromMessage(snapshot.timestamp());
-  return timestamp >= min_snapshot_timestamp_ &&
-         (timestamp >= inherited_timestamp_ ||
-          (snapshot.leaders_metadata_index() >= predecessor_.metadata_index &&
-           snapshot.opened_leader_epoch() == predecessor_.leader_epoch));
+  return timestamp >= inherited_timestamp_ ||
+         (snapshot.leaders_metadata_index() >= predecessor_.metadata_index &&
+          snapshot.opened_leader_epoch() == predecessor_.leader_epoch);
 }
 
 Lsn ShardHistory::GetLastVisibleLsn(LogicalTime timestamp) const {

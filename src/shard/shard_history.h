@@ -41,8 +41,6 @@ class ShardHistory {
                   std::span<const uint64_t> key_hashes);
   // Every snapshot includes a schema change, because statements are compiled for the latest schema.
   void NoteSchemaChange();
-  // For the COMMIT_PREPARED of a transaction that the leader of `leader_epoch` prepared.
-  void NoteRecoveredCommit(LogicalTime timestamp, Epoch leader_epoch);
 
   // The timestamp of the last entry.
   LogicalTime last_timestamp() const { return last_timestamp_; }
@@ -72,8 +70,7 @@ class ShardHistory {
   LogicalTime clock_;
   LogicalTime max_timestamp_;  // Of all entries.
   LogicalTime last_timestamp_;
-  LogicalTime min_snapshot_timestamp_;  // Lower ones may lack an acknowledged write.
-  LogicalTime inherited_timestamp_;     // The highest that earlier leaders may have answered.
+  LogicalTime inherited_timestamp_;  // The highest that earlier leaders may have answered.
   Predecessor predecessor_;
   // They cover the end of the log, from the first write that an open snapshot may exclude.
   std::vector<EntryRange> ranges_;

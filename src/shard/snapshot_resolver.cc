@@ -78,16 +78,14 @@ SnapshotRegistry::State SnapshotResolver::UseSnapshot(const PendingRequest& requ
 }
 
 std::optional<Step> SnapshotResolver::AwaitDecidedCommits(PendingRequest& request) {
-  if (request.is_cancelled || context_.transactions.transactions().empty()) return {};
+  // A snapshot's timestamp decides whether it includes a transaction.
+  if (context_.transactions.transactions().empty() || request.is_cancelled ||
+      request.request.has_snapshot() || !KINTSUGI_SAFETY_RULE("reads_wait_for_decided")) {
+    return {};
+  }
   return AwaitOutcomes(request, [&request](const Transaction& holder) {
-    if (!holder.has_prepared_writes) return false;
-    if (holder.undecided_event_number > request.arrival_event_number) return false;
-    // An earlier leader may have answered a short commit before its sync.
-    if (holder.is_recovered && !holder.is_long) {
-      return KINTSUGI_SAFETY_RULE("reads_wait_for_recovered");
-    }
-    // A snapshot's timestamp decides whether it includes the transaction.
-    return !request.request.has_snapshot() && KINTSUGI_SAFETY_RULE("reads_wait_for_decided");
+    return holder.has_prepared_writes &&
+           holder.undecided_event_number < request.arrival_event_number;
   });
 }
 

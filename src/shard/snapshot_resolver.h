@@ -18,8 +18,8 @@ class SnapshotResolver {
       : context_(context), participant_(participant) {}
 
   // Returns a Step while the READ covers a prepared transaction that may have been decided before
-  // the READ arrived. Its sender may have seen that transaction on another shard, taken its lock
-  // there, or had its commit answered by an earlier leader of this shard.
+  // the READ arrived. Its sender may have seen that transaction on another shard, or taken its
+  // lock there.
   std::optional<Step> AwaitDecidedCommits(PendingRequest& request);
 
   // These require a request with a snapshot, and return a Step if it cannot go on.

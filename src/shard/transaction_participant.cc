@@ -50,9 +50,10 @@ void TransactionParticipant::LoadPreparedTransactions() {
     const rpc::PreparedTransaction& prepared = recovered.header;
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
-    transaction->is_prepared = transaction->is_recovered = true;
+    transaction->is_prepared = true;
     transaction->is_long = recovered.statements.is_long();
     transaction->deciding_shard_id = prepared.deciding_shard_id();
+    transaction->may_write_any_table = true;
     transaction->has_prepared_writes = recovered.statements.size() != 0;
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
@@ -91,7 +92,10 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
     return responder_.Fail(request, MakeLockTimeoutError());
   }
   if (verdict == LockWaits::Verdict::kGranted) {
-    if (transaction != nullptr) transactions_.Lock(*transaction, request.key_hashes());
+    if (transaction != nullptr) {
+      transactions_.Lock(*transaction, request.key_hashes());
+      transaction->NoteWrittenTable(request.request.statement());
+    }
     return std::nullopt;
   }
   // Ticks are precise enough for longer timeouts.
@@ -249,25 +253,14 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
     store_.ReportFault(replay_status);
     return Step::kStalled;
   }
-  // A later leader that lacks the entry holds reads instead: see AwaitDecidedCommits().
-  const bool skips_sync = request.request.skips_sync() && !transaction.is_long;
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id);
   const LogicalTime timestamp = KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
                                     ? LogicalTime::FromMessage(request.request.commit_timestamp())
                                     : history_.AssignTimestamp(request.sender_clock);
   history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
   entry.set_commit_time_us(request.request.commit_timestamp().commit_time_us());
-  // An earlier leader may have answered this commit before this worker's clock had reached it.
-  if (transaction.is_recovered && KINTSUGI_SAFETY_RULE("snapshot_includes_recovered")) {
-    history_.NoteRecoveredCommit(
-        timestamp, store_.state().prepared().at(transaction.key()).header.leader_epoch());
-  }
-  writer_.Write(std::move(entry), skips_sync ? nullptr : &request);
-  if (skips_sync) {
-    KINTSUGI_PROBE("transaction.answered_before_sync");
-    last_unsynced_commit_time_us_ = host_.GetRunningTimeUs();
-    host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
-  }
+  KINTSUGI_PROBE("transaction.prepared_commit_logged");
+  writer_.Write(std::move(entry), &request);
   writer_.NoteChangedKeys(GetLockedKeys(transaction));
   EndTransaction(transaction);
   return Step::kDone;
@@ -370,9 +363,10 @@ void TransactionParticipant::SetAdmission(Handover::Admission admission) {
   }
 }
 
-void TransactionParticipant::KeepAlive(const rpc::TransactionId& id) {
+void TransactionParticipant::KeepAlive(const rpc::TransactionId& id, bool is_idle) {
   if (auto transaction = transactions_.Find(id)) {
-    transaction->last_active_time_us = host_.GetRunningTimeUs();
+    (is_idle ? transaction->last_idle_notice_time_us : transaction->last_active_time_us) =
+        host_.GetRunningTimeUs();
   }
 }
 

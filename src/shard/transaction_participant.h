@@ -51,7 +51,7 @@ class TransactionParticipant {
 
   // Queues a request whose answer nobody receives.
   void SubmitOwnRequest(rpc::Request message);
-  void KeepAlive(const rpc::TransactionId& id);
+  void KeepAlive(const rpc::TransactionId& id, bool is_idle = false);
   void HandleProbe(const rpc::DeadlockProbe& probe);
   // Aborts the connection's unprepared transactions.
   void DropConnection(ConnectionId connection_id);
@@ -62,8 +62,6 @@ class TransactionParticipant {
   void StartLockPass() { lock_waits_.StartPass(); }
   // See TransactionResolver::Poll().
   bool PollResolver() { return resolver_.Poll(); }
-  // The tick in which a commit was last answered before its sync.
-  int64_t last_unsynced_commit_time_us() const { return last_unsynced_commit_time_us_; }
 
  private:
   void EndTransaction(Transaction& transaction);
@@ -84,7 +82,6 @@ class TransactionParticipant {
   LockWaits lock_waits_;
   TransactionResolver resolver_;
   // A transaction with a later start_time_us waits before it begins on this shard.
-  int64_t last_unsynced_commit_time_us_ = -1;
   int64_t max_start_time_us_ = INT64_MAX;
   Timer wake_timer_;
   Lifetime lifetime_;

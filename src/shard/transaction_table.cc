@@ -9,6 +9,18 @@ constexpr size_t kMaxAbortRecordCount = 256;
 
 }  // namespace
 
+void Transaction::NoteWrittenTable(const rpc::Statement& statement) {
+  if (statement.sql().empty()) return;
+  const rpc::TransactionState& state = statement.transaction_state();
+  may_write_any_table |= !state.has_written_table_id();
+  if (!MayHaveWritten(state.written_table_id()))
+    written_table_ids.push_back(state.written_table_id());
+}
+
+bool Transaction::MayHaveWritten(TableId table_id) const {
+  return may_write_any_table || std::ranges::count(written_table_ids, table_id) != 0;
+}
+
 std::shared_ptr<Transaction> TransactionTable::Find(const rpc::TransactionId& id) const {
   const auto found = transactions_.find(MakeTransactionKey(id));
   return found == transactions_.end() ? nullptr : found->second;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <map>
@@ -23,6 +24,9 @@ struct Transaction {
   };
 
   WriteEnd GetLastWriteEnd() const { return write_ends.empty() ? WriteEnd() : write_ends.back(); }
+  // Call it before `statement` runs.
+  void NoteWrittenTable(const rpc::Statement& statement);
+  bool MayHaveWritten(TableId table_id) const;
   TransactionKey key() const { return MakeTransactionKey(id); }
 
   rpc::TransactionId id;
@@ -35,13 +39,15 @@ struct Transaction {
   int cold_repeat_count = 0;       // How often repeating `writes` has needed the disk.
   bool has_own_migration = false;  // The next repetition of `writes` renews their digests.
   bool is_prepared = false;
-  bool is_recovered = false;  // Prepared under an earlier leadership.
-  bool is_marked = false;     // A Handover measures when it ends.
+  bool is_marked = false;  // A Handover measures when it ends.
   bool has_ended = false;
 
   std::vector<uint64_t> key_hashes;
   bool locks_shard = false;
+  absl::InlinedVector<TableId, 2> written_table_ids;  // Without those that only cascades reach.
+  bool may_write_any_table = false;
   int64_t last_active_time_us = 0;
+  int64_t last_idle_notice_time_us = 0;  // Its coordinator was alive then.
   // Until then, no other statement evicts it. Zero until its first long use of the connection.
   int64_t time_slice_end_us = 0;
   // The monotonic time at which one of its statements last started or ended.

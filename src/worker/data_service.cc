@@ -146,7 +146,7 @@ void DataService::HandleNotices(replication::ConnectionId connection_id) {
   }
   for (const rpc::TransactionReference& reference : received_batch_.keep_alives()) {
     if (shard::Leader* leader = FindLeader(reference.shard_id())) {
-      leader->KeepAlive(reference.transaction());
+      leader->KeepAlive(reference);
     }
   }
   for (const rpc::Confirmation& confirmation : received_batch_.confirmations()) {

@@ -1,6 +1,9 @@
 """What other sessions see of a transaction between its PREPARE and its end."""
 
+import contextlib
 import itertools
+import os
+import signal
 
 import pytest
 
@@ -24,10 +27,22 @@ def restart_with_pause(cluster, probe):
     return name, primary
 
 
-def commit_until_pause(cluster, name, session, locked_id, written_id):
+def find_accounts_on_disjoint_workers(cluster):
+    """Requires 12 shards."""
+    nodes = {key: set(get_placement_nodes(cluster, key))
+             for key in find_accounts_on_distinct_shards(cluster, 12)}
+    return next((first, second) for first, second in itertools.combinations(nodes, 2)
+                if nodes[first].isdisjoint(nodes[second]))
+
+
+def format_transaction(locked_id, written_id):
     """The shard of `locked_id` decides, because it has the smaller statement."""
-    session.execute(f"BEGIN; {LOCK_ACCOUNT(locked_id)}; "
-                    f"{ADD_ONE(written_id)} AND balance::text <> '{'x' * 1000}'")
+    return (f"BEGIN; {LOCK_ACCOUNT(locked_id)}; "
+            f"{ADD_ONE(written_id)} AND balance::text <> '{'x' * 1000}'")
+
+
+def commit_until_pause(cluster, name, session, locked_id, written_id):
+    session.execute(format_transaction(locked_id, written_id))
     session.start_statement("COMMIT")
     pid = cluster.get_node(name)["pid"]
     wait_until(lambda: is_stopped(pid), description="the pause")
@@ -57,20 +72,18 @@ def test_the_next_lock_holder_reads_the_previous_holder_s_write(start_cluster, h
 def test_a_read_fails_while_the_outcome_of_a_prepared_write_is_unavailable(start_cluster):
     cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False)
     create_accounts(cluster, account_count=100, shard_count=12)
-    nodes = {key: get_placement_nodes(cluster, key)
-             for key in find_accounts_on_distinct_shards(cluster, 12)}
-    locked_id, written_id = next((first, second) for first, second in itertools.permutations(
-        nodes, 2) if set(nodes[first]).isdisjoint(nodes[second]))
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    deciding_names = get_placement_nodes(cluster, locked_id)
     paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_decided")
     with open_sessions(cluster, 1, paused) as [writer], \
             open_sessions(cluster, 1, primary) as [reader]:
         try:
             commit_until_pause(cluster, paused, writer, locked_id, written_id)
-            cluster.pause(*nodes[locked_id])
+            cluster.pause(*deciding_names)
             # The decision may have been delivered before the workers paused.
             assert reader.execute(READ_BALANCE(written_id)) in ("40001", [(INITIAL_BALANCE + 1,)])
         finally:
-            cluster.resume(paused, *nodes[locked_id])
+            cluster.resume(paused, *deciding_names)
 
 
 def test_a_deadlock_with_a_statement_that_prepares_its_shards_is_detected(module_cluster):
@@ -100,3 +113,21 @@ def test_a_waiting_statement_holds_no_read_after_a_change_of_leader(start_cluste
         cluster.kill(leaders[second_id])
         assert reader.execute("SELECT DISTINCT balance FROM accounts") == [(INITIAL_BALANCE,)]
         assert not statement.done()
+
+
+def test_an_acknowledged_commit_does_not_depend_on_its_deciding_shard(start_cluster):
+    cluster = start_cluster(balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    primary = cluster.get_primary_name()
+    coordinator = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    victims = [get_placement_nodes(cluster, written_id)[0], coordinator,
+               *get_placement_nodes(cluster, locked_id)]
+    pids = [cluster.get_node(name)["pid"] for name in victims]
+    with contextlib.closing(cluster.connect(coordinator)) as connection:
+        connection.execute(format_transaction(locked_id, written_id))
+        connection.execute("COMMIT")
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+    with open_sessions(cluster, 1, primary) as [reader]:
+        assert reader.execute(READ_BALANCE(written_id)) == [(INITIAL_BALANCE + 1,)]

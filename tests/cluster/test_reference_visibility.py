@@ -4,6 +4,7 @@ import pytest
 
 from background_session import open_sessions
 from harness import wait_until
+from schema_scripts import drop_all_objects
 
 SCHEMA = """
     CREATE TABLE rates (id int PRIMARY KEY, value int);
@@ -37,3 +38,38 @@ def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, r
                 f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{paused}'") == [(False,)]
         finally:
             cluster.resume(paused)
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    create_tables(module_cluster)
+    yield module_cluster
+    drop_all_objects(module_cluster)
+
+
+def test_a_reference_write_reads_other_reference_tables_from_its_snapshot(cluster):
+    with open_sessions(cluster, 2) as (reader, writer):
+        writer.execute("SELECT pg_advisory_lock(1)")
+        update = reader.start_statement(
+            "WITH seen AS MATERIALIZED (SELECT sum(value) AS total FROM items), "
+            "gate AS MATERIALIZED (SELECT total, pg_advisory_xact_lock(least(total, 0) + 1)::text "
+            "AS result FROM seen) UPDATE rates SET value = (SELECT value FROM zones) - "
+            "(SELECT total + length(result) FROM gate) RETURNING value")
+        writer.execute("UPDATE items SET value = 1")
+        writer.execute("UPDATE zones SET value = 1")
+        writer.execute("SELECT pg_advisory_unlock(1)")
+        assert update.result(20) in ([(0,)], [(-1,)])
+
+
+def test_a_transaction_with_reference_writes_reads_the_others_from_its_snapshot(cluster):
+    with open_sessions(cluster, 2) as (reader, writer):
+        writer.execute("SELECT pg_advisory_lock(1)")
+        reader.execute("BEGIN; UPDATE rates SET value = 1")
+        query = reader.start_statement(
+            "WITH gate AS MATERIALIZED (SELECT length(pg_advisory_xact_lock(1)::text) AS zero) "
+            "SELECT value - (SELECT sum(value) FROM items WHERE id > (SELECT zero FROM gate)) "
+            "FROM zones")
+        writer.execute("UPDATE zones SET value = 1")
+        writer.execute("UPDATE items SET value = 1")
+        writer.execute("SELECT pg_advisory_unlock(1)")
+        assert query.result(20) == [(0,)]

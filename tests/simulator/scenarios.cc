@@ -47,6 +47,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
       {"hide_reference_write", &Simulation::HideReferenceWrite},
+      {"hide_reference_write_from_reader", &Simulation::HideReferenceWriteFromReader},
       {"overtake_reference_join", &Simulation::OvertakeReferenceJoin},
       {"hide_cascade_commit", &Simulation::HideCascadeCommit},
       {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
@@ -214,10 +215,10 @@ void Simulation::DelayProposalPastRestart(const Cast& cast) {
   ReadThrough(cast.primary, 2 * kSecondUs);
 }
 
-// A participant's commit is acknowledged, and then lost with its leader. No coordinator repeats it.
+// A participant applies a commit, which is then lost with its leader. No coordinator repeats it.
 void Simulation::LoseUnsyncedCommit(const Cast& cast) {
   workload_.set_suspended(false);
-  if (!WaitForProbe("transaction.answered_before_sync", cast.leader, 3 * kSecondUs)) return;
+  if (!WaitForProbe("transaction.prepared_commit_logged", cast.leader, 3 * kSecondUs)) return;
   Cut(cast.leader, cast.follower);
   RunFor(random_.DrawBetween(1, 20) * kMillisecondUs);
   Impose("power_loss", cast.leader);

@@ -118,6 +118,7 @@ class Simulation {
   void DelayMetadata(const Cast& cast);
   void FailOverDuringSnapshots(const Cast& cast);
   void HideReferenceWrite(const Cast& cast);
+  void HideReferenceWriteFromReader(const Cast& cast);
   void OvertakeReferenceJoin(const Cast& cast);
   void HideCascadeCommit(const Cast& cast);
   void ForgetDecisionDuringRead(const Cast& cast);

@@ -139,6 +139,23 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   RunUntil([&] { return client.is_finished(); }, 2 * kSecondUs);
 }
 
+// One coordinator shows a reference write, and another with a valid lease has not heard of it.
+void Simulation::HideReferenceWriteFromReader(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
+  BackgroundClient writer(&cluster_, &verdict_, cast.primary);
+  BackgroundClient late_reader(&cluster_, &verdict_, cast.secondary);
+  Session early_reader(&cluster_, &verdict_, "script");
+  early_reader.PinCoordinator(&cast.primary);
+  const int64_t tariff_id = scheduler_.now_us();
+  const std::string read = fmt::format("SELECT FROM tariffs WHERE tariff_id = {}", tariff_id);
+  Cut(cast.primary, cast.secondary);
+  writer.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
+  RunFor(100 * kMillisecondUs);
+  if (early_reader.QueryBlocking(read).rows.empty()) return;
+  late_reader.StartQuery(fmt::format("SELECT WHERE NOT EXISTS ({})", read), "stale read");
+  RunFor(100 * kMillisecondUs);
+}
+
 // A session writes a reference table and then a shard. The shard's leader gets only the second
 // write, and then a join that was sent before both.
 void Simulation::OvertakeReferenceJoin(const Cast& cast) {
@@ -252,7 +269,7 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
-// A deposed leader answers COMMIT_PREPARED. A later snapshot opens only its successor, whose clock
+// A deposed leader gets COMMIT_PREPARED. A later snapshot opens only its successor, whose clock
 // is below the commit's timestamp.
 void Simulation::CommitOnDeposedLeader(const Cast& cast) {
   const std::optional<TransferWorkers> workers = FindTransferWorkers(cast);

@@ -26,9 +26,9 @@ class ClientSink final : public RowSink {
   }
   bool IsFull() const override { return sink_.IsFull(); }
   Task<Status> WaitUntilWritable(Cancellation* cancellation) override {
-    if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(false);
+    session_.SetWaitingForClient(true);
     const Status status = co_await sink_.WaitUntilWritable(cancellation);
-    if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(true);
+    session_.SetWaitingForClient(false);
     co_return status;
   }
 
@@ -220,7 +220,7 @@ Task<Status> Executor::BeginCopy(const sql::Plan& plan, uint64_t catalog_version
   const Status status = co_await self.control.Admit(plan, catalog_version);
   if (!status.ok()) co_return self.control.FailStatement(status);
   self.control.RetainTables();
-  if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(false);
+  self.session.SetWaitingForClient(true);
   self.copy = std::move(copy);
   co_return Status();
 }
@@ -228,7 +228,7 @@ Task<Status> Executor::BeginCopy(const sql::Plan& plan, uint64_t catalog_version
 Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
   Implementation& self = *implementation_;
   // Every batch counts as activity of the transaction, but the wait for the next does not.
-  if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(false);
+  self.session.SetWaitingForClient(true);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.copy->run.SpoolCopyRows(batch);
   if (status.ok()) co_return status;
@@ -239,7 +239,7 @@ Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
 
 Task<Result<uint64_t>> Executor::FinishCopy() {
   Implementation& self = *implementation_;
-  if (self.session.shard_transaction != nullptr) self.session.shard_transaction->SetBusy(true);
+  self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
@@ -298,6 +298,19 @@ bool Executor::HoldsLocks() const {
          session.schema_transaction.is_active() || session.schema_transaction.operation_id() != 0;
 }
 
+std::shared_ptr<void> Executor::WatchLockWaiters(Function<void(NodeId, int32_t)> handler) {
+  SessionState& session = implementation_->session;
+  if (session.shard_transaction == nullptr) return nullptr;
+  ShardClient& client = session.context.shard_client();
+  const rpc::TransactionId& id = session.shard_transaction->id();
+  client.SetProbeHandler(id,
+                         [handler = std::move(handler)](const rpc::DeadlockProbe& probe) mutable {
+                           handler(probe.waiter_origin() >> kOriginNodeIdShift,
+                                   static_cast<int32_t>(probe.waiter_process_id()));
+                         });
+  return {&client, [id](ShardClient* owner) { owner->SetProbeHandler(id, nullptr); }};
+}
+
 bool Executor::is_in_transaction() const { return implementation_->session.is_in_transaction; }
 
 int64_t Executor::transaction_timestamp() const {
@@ -335,7 +348,8 @@ Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t v
   Task<Status> assignment =
       session.schema_transaction.HasSequenceCounter(sequence_id)
           ? session.schema_transaction.SetSequenceValue(sequence_id, value, is_called)
-          : session.context.metadata().SetSequenceValue(sequence_id, value, is_called);
+          : session.statement.RunMetadataCommit(
+                session.context.metadata().SetSequenceValue(sequence_id, value, is_called));
   CO_RETURN_IF_ERROR(co_await assignment);
   if (is_called) session.sequences.current_values[sequence_id] = value;
   co_return Status();

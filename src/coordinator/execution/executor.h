@@ -113,6 +113,10 @@ class Executor {
   bool is_in_transaction() const;
   // Whether another session may have to wait for the transaction or the running statement.
   bool HoldsLocks() const;
+  // Until the result is destroyed, `handler` gets the coordinator and process id of each session
+  // that holds advisory locks and waits, directly or not, for this transaction's row locks. It
+  // gets them repeatedly, and may only call Cancel().
+  std::shared_ptr<void> WatchLockWaiters(Function<void(NodeId, int32_t)> handler);
   // The value of now() in the open transaction or running statement, as a timestamptz.
   int64_t transaction_timestamp() const;
 

@@ -235,6 +235,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   }
   if (operation == rpc::WRITE) {
     request.set_lock_timeout_ms(lock_timeout_ms);
+    request.set_is_lock_attempt(lock_timeout_ms != statement_.lock_timeout_ms);
     if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));
     request.set_is_last_write(statement_.is_whole_transaction && !held_responses_.empty());
     request.set_deciding_shard_id(deciding_shard_id_);

@@ -20,7 +20,6 @@ namespace {
 
 // Waits on the metadata end this often, to notice a cancellation.
 constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
-constexpr int kOriginNodeIdShift = 8;
 
 class SnapshotClusterView final : public ClusterView {
  public:
@@ -135,6 +134,7 @@ TemporarySpacePtr LoopContext::MakeTemporarySpace(bool has_statement_limit) cons
 void LoopContext::OnMetadataChanged() {
   shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
                             metadata_.session_id());
+  shard_client_->set_lease_expiry_us(metadata_.lease_expiry_us());
   if (KINTSUGI_SAFETY_RULE("coordinator_clock_follows_metadata")) {
     shard_client_->AdvanceClock({.metadata_index = snapshot()->index});
   }

@@ -50,6 +50,13 @@ Result<std::vector<SequenceRow>> ReadSequenceRows(const sql::Step& step, const R
   return rows;
 }
 
+// `snapshot` is null for a statement that has none.
+std::shared_ptr<const storage::ReferenceSnapshot> GetPublishedReferences(
+    const SessionState& session, const ClusterSnapshot* snapshot) {
+  return snapshot != nullptr ? snapshot->metadata().references
+                             : session.context.snapshot()->references;
+}
+
 Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellation) {
   if (sink == nullptr || batch.row_count == 0) co_return Status();
   while (sink->IsFull()) CO_RETURN_IF_ERROR(co_await sink->WaitUntilWritable(cancellation));
@@ -153,11 +160,8 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
       *local.statement.add_inputs() = ConvertToRowSet(std::move(batch));
     }
   }
-  local.references = session_.schema_transaction.GetPrivateReferences();
-  if (local.references == nullptr) {
-    local.references = snapshot_ != nullptr ? snapshot_->metadata().references
-                                            : session_.context.snapshot()->references;
-  }
+  local.references =
+      session_.schema_transaction.AddPrivateReferences(GetPublishedReferences(session_, snapshot_));
   co_return co_await session_.context.local_engine().Run(std::move(local), sink,
                                                          &session_.statement.cancellation());
 }
@@ -170,7 +174,8 @@ Task<Status> PlanRun::RunReferenceWrite(const sql::Step& step, RowSink* sink) {
   has_written_ = true;
   CO_ASSIGN_OR_RETURN(const ReferenceWriteResult result,
                       co_await session_.schema_transaction.WriteReferenceTable(
-                          step.written_table_id, std::move(statement)));
+                          step.written_table_id, std::move(statement),
+                          GetPublishedReferences(session_, snapshot_)));
   CountChangedRows(step, result.changed_row_count);
   const RowBatchView rows{result.rows, result.row_count, step.column_count};
   co_return co_await SendRows(sink, rows, &session_.statement.cancellation());

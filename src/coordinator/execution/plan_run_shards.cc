@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/table_locks.h"
 #include "types/array.h"
@@ -67,7 +68,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     request.set_operation(rpc::WRITE);
     request.set_lock_timeout_ms(GetLockTimeoutMs(step));
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
-    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->AttachWrite(request));
+    if (transaction != nullptr) {
+      request.mutable_statement()->mutable_transaction_state()->set_written_table_id(
+          step.written_table_id);
+      CO_RETURN_IF_ERROR(transaction->AttachWrite(request));
+    }
   } else {
     request.set_operation(rpc::READ);
     request.set_lock_timeout_ms(0);
@@ -79,8 +84,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     request.add_key_hashes(types::HashValue(step.key_type.oid, GetValue(*step.row_key)));
   }
 
+  std::optional<AdvisoryLockGuard> guard;
+  if (step.IsWrite() && transaction == nullptr) guard.emplace(session_, request.shard_id());
   call.Start(MakeCallOptions(step));
   Status status = co_await call.Wait();
+  if (guard) guard->RecordOutcome(status);
   if (transaction != nullptr) transaction->RecordWrite(call);
   rpc::Response& response = call.response();
   while (status.ok()) {
@@ -150,9 +158,16 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   }
   statement.is_whole_transaction = IsWholeTransaction(step);
   ShardTransaction* transaction = ChooseTransaction(step, statement.IsSingleRequest());
-  if (transaction != nullptr) has_written_ = true;
+  std::optional<AdvisoryLockGuard> guard;
+  if (transaction != nullptr) {
+    has_written_ = true;
+    statement.statement.mutable_transaction_state()->set_written_table_id(step.written_table_id);
+  } else {
+    guard.emplace(session_, statement.targets[0].shard_id);
+  }
   FanOut fan_out(client, statement, transaction, sink);
   const Result<uint64_t> changed_row_count = co_await fan_out.Write();
+  if (guard) guard->RecordOutcome(changed_row_count.status());
   if (changed_row_count.ok()) CountChangedRows(step, *changed_row_count);
   failed_write_ = std::move(fan_out.failed_write());
   co_return changed_row_count.status();
@@ -215,7 +230,8 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
           .schema_guard = this,
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
           .reference_table_ids = &step.reference_table_ids,
-          .lock_timeout_ms = session_.settings.lock_timeout_ms};
+          .lock_timeout_ms = session_.settings.lock_timeout_ms,
+          .advisory_process_id = session_.host.GetAdvisoryProcessId()};
 }
 
 uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {

@@ -21,6 +21,11 @@ ShardTransaction& SessionState::GetShardTransaction() {
   return *shard_transaction;
 }
 
+void SessionState::SetWaitingForClient(bool is_waiting) {
+  statement.SetWaitingForClient(is_waiting);
+  if (shard_transaction != nullptr) shard_transaction->SetBusy(!is_waiting);
+}
+
 void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   statement_context.set_transaction_timestamp_us(
       types::ConvertUnixToTimestamp(transaction_start_time_us));

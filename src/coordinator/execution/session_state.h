@@ -23,6 +23,8 @@ struct SessionState {
   bool UsesTransactionSnapshot() const { return settings.is_repeatable_read && is_in_transaction; }
   // Begins the transaction on shards if necessary.
   ShardTransaction& GetShardTransaction();
+  // A transaction that waits for its client is idle, and loses its locks to waiters after a time.
+  void SetWaitingForClient(bool is_waiting);
   // Draws a new random seed.
   void FillContext(rpc::StatementContext& statement_context) const;
   // Records the last value for currval and lastval.

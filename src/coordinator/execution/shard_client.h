@@ -28,6 +28,9 @@
 
 namespace kintsugi::coordinator {
 
+// See rpc::RequestBatch::origin.
+inline constexpr int kOriginNodeIdShift = 8;
+
 // One event loop's side of data.proto. It routes each ShardCall to its shard's leader, sends one
 // batch per worker and loop iteration, moves calls when leaders change, reports silent workers to
 // their peers and relays deadlock probes. It outlives its calls.
@@ -55,8 +58,14 @@ class ShardClient {
 
   rpc::TransactionId MakeTransactionId(int64_t start_time_us);
   uint64_t MakeSnapshotId() { return next_sequence_++; }
+  // On the monotonic clock. No transaction can commit without a lease, so none is kept alive.
+  void set_lease_expiry_us(int64_t time_us) { lease_expiry_us_ = time_us; }
+  // `handler` gets the deadlock probes for `transaction` that a holder of advisory locks has sent.
+  // It may only cancel a statement. Null removes it.
+  using ProbeHandler = Function<void(const rpc::DeadlockProbe&)>;
+  void SetProbeHandler(const rpc::TransactionId& transaction, ProbeHandler handler);
   // Best effort.
-  void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction);
+  void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction, bool is_idle);
   void RenewSnapshot(NodeId node_id, uint64_t snapshot_id);
   void ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id);
 
@@ -133,6 +142,7 @@ class ShardClient {
   const int64_t unavailable_timeout_us_;
   uint32_t origin_ = 0;
   uint64_t session_id_ = 0;
+  int64_t lease_expiry_us_ = INT64_MAX;
   uint64_t next_sequence_ = 0;
   LogicalTime clock_;
   int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
@@ -155,6 +165,7 @@ class ShardClient {
   // relayed to many shards, and the tick at which it may be relayed again.
   using ProbeKey = std::tuple<uint32_t, uint64_t, uint64_t>;
   std::map<ProbeKey, uint64_t> suppressed_probes_;
+  std::map<uint64_t, ProbeHandler> probe_handlers_;  // By the transaction's sequence.
   uint64_t tick_count_ = 0;
   // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
   absl::btree_set<uint64_t> exactly_once_sequences_;

@@ -79,13 +79,21 @@ void ShardClient::SendCancellation(const ShardCall& call) {
   reference.set_sequence(call.request_.sequence());
 }
 
-void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction) {
+void ShardClient::SetProbeHandler(const rpc::TransactionId& transaction, ProbeHandler handler) {
+  probe_handlers_.erase(transaction.sequence());
+  if (handler) probe_handlers_.emplace(transaction.sequence(), std::move(handler));
+}
+
+void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,
+                                bool is_idle) {
+  if (loop_.GetMonotonicTimeUs() >= lease_expiry_us_) return;
   const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
   WorkerConnection* connection = location ? OpenConnection(location->leader_node_id) : nullptr;
   if (connection == nullptr) return;
   rpc::TransactionReference& reference = *GetControlFields(*connection).add_keep_alives();
   reference.set_shard_id(shard_id);
   *reference.mutable_transaction() = transaction;
+  reference.set_is_idle(is_idle);
 }
 
 void ShardClient::RenewSnapshot(NodeId node_id, uint64_t snapshot_id) {
@@ -192,6 +200,10 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     return calls;
   };
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
+    if (const auto handler = probe_handlers_.find(probe.target().sequence());
+        handler != probe_handlers_.end() && probe.waiter_process_id() != 0) {
+      handler->second(probe);
+    }
     const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
                        probe.target().sequence());
     if (suppressed_probes_.contains(key)) continue;

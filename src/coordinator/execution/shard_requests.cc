@@ -5,6 +5,7 @@
 
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
+#include "coordinator/execution/fan_out.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "io/future.h"
 #include "types/context.h"
@@ -41,12 +42,18 @@ class RunnerTransaction final : public ShardRunner::Transaction {
  public:
   explicit RunnerTransaction(LoopContext& context) : context_(context) {}
 
+  Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) override {
+    CO_RETURN_IF_ERROR(co_await Begin());
+    ShardStatement statement;
+    for (const ShardId shard_id : shard_ids) statement.targets.emplace_back().shard_id = shard_id;
+    statement.lock_timeout_ms = timeout_ms;
+    FanOut fan_out(context_.shard_client(), statement, transaction_.get(), nullptr);
+    const Result<bool> result = co_await fan_out.Lock();
+    co_return result.status();
+  }
+
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
-    if (!context_.is_serving()) CO_RETURN_IF_ERROR(co_await context_.WaitUntilServing());
-    if (transaction_ == nullptr) {
-      transaction_ = std::make_unique<ShardTransaction>(
-          context_.shard_client(), context_.background_tasks(), context_.loop().GetWallTimeUs());
-    }
+    CO_RETURN_IF_ERROR(co_await Begin());
     // No later statement could repair a violation.
     statement.mutable_transaction_state()->set_defers_all(false);
     rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
@@ -60,6 +67,16 @@ class RunnerTransaction final : public ShardRunner::Transaction {
   }
 
  private:
+  // Does nothing but wait for a lease if the transaction has begun.
+  Task<Status> Begin() {
+    if (!context_.is_serving()) CO_RETURN_IF_ERROR(co_await context_.WaitUntilServing());
+    if (transaction_ == nullptr) {
+      transaction_ = std::make_unique<ShardTransaction>(
+          context_.shard_client(), context_.background_tasks(), context_.loop().GetWallTimeUs());
+    }
+    co_return Status();
+  }
+
   LoopContext& context_;
   std::unique_ptr<ShardTransaction> transaction_;
 };

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/probe.h"
-#include "common/shrinkable_limit.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
 #include "io/future.h"
@@ -13,9 +12,6 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
-// Skipping the last sync costs a second request per participant, which pays only for a few.
-const ShrinkableLimit<size_t> kMaxUnsyncedParticipantCount(
-    "transaction.max_unsynced_participant_count", 16, 0);
 
 // Table locks end with the coordinator's session, after which a TRUNCATE may commit. Shards apply
 // it lazily, so a commit under a later schema version would survive on some shards and not on
@@ -123,11 +119,9 @@ void ShardTransaction::SetBusy(bool is_busy) {
 }
 
 void ShardTransaction::SendKeepAlives() {
-  if (std::exchange(was_busy_, is_busy_)) {
-    for (const auto& entry : participants_) client_.SendKeepAlive(entry.first, id_);
-  } else if (!participants_.empty()) {
-    KINTSUGI_PROBE("coordinator.idle_lock_holder");
-  }
+  const bool is_idle = !std::exchange(was_busy_, is_busy_);
+  for (const auto& entry : participants_) client_.SendKeepAlive(entry.first, id_, is_idle);
+  if (is_idle && !participants_.empty()) KINTSUGI_PROBE("coordinator.idle_lock_holder");
   keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
 }
 
@@ -196,6 +190,19 @@ uint32_t ShardTransaction::GetWriteCount(ShardId shard_id) const {
 void ShardTransaction::SetDecidingShard(ShardId shard_id) {
   KINTSUGI_CHECK(fixed_deciding_shard_id_ == 0 && GetWriteCount(shard_id) > 0);
   fixed_deciding_shard_id_ = shard_id;
+}
+
+// The decision is written after the others' prepare records, so the smallest participant decides.
+ShardId ShardTransaction::ChooseDecidingShard() const {
+  if (fixed_deciding_shard_id_ != 0) return fixed_deciding_shard_id_;
+  ShardId deciding_shard_id = 0;
+  uint64_t min_size_bytes = UINT64_MAX;
+  for (const auto& [shard_id, participant] : participants_) {
+    if (participant.write_count == 0 || participant.size_bytes >= min_size_bytes) continue;
+    deciding_shard_id = shard_id;
+    min_size_bytes = participant.size_bytes;
+  }
+  return deciding_shard_id;
 }
 
 Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
@@ -286,20 +293,10 @@ Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transact
 Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction,
                                    std::shared_ptr<CommitState> state) {
   transaction->SetBusy(true);
-  // The decision is written after the others' prepare records, so the smallest participant decides.
+  const ShardId deciding_shard_id = transaction->ChooseDecidingShard();
   // Participants without writes hold nothing that matters, and the destructor aborts them.
-  ShardId deciding_shard_id = 0;
-  Savepoint prepared;
-  for (const auto& entry : transaction->participants_) {
-    if (entry.second.write_count == 0) continue;
-    prepared.emplace(entry.first, entry.second.write_count);
-    if (deciding_shard_id == 0 ||
-        entry.second.size_bytes < transaction->participants_.at(deciding_shard_id).size_bytes) {
-      deciding_shard_id = entry.first;
-    }
-  }
-  if (transaction->fixed_deciding_shard_id_ != 0)
-    deciding_shard_id = transaction->fixed_deciding_shard_id_;
+  Savepoint prepared = transaction->CreateSavepoint();
+  std::erase_if(prepared, [](const auto& entry) { return entry.second == 0; });
   Status status;
   if (prepared.erase(deciding_shard_id) > 0) {
     status = co_await transaction->Decide(deciding_shard_id, prepared, &state->cancellation);
@@ -311,19 +308,11 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
   *request.mutable_commit_timestamp() = transaction->commit_timestamp_;
   const CallOptions options;
-  const bool skips_sync =
-      !transaction->requires_durable_commit_ && prepared.size() <= kMaxUnsyncedParticipantCount;
-  request.set_skips_sync(skips_sync);
   status = co_await SendToParticipants(client, request, prepared, options);
-  // Until every participant has committed, a later read could miss the writes.
+  // Until every participant has committed durably, a later read could miss the writes, and the loss
+  // of the deciding shard's disks could abort them.
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
-  if (skips_sync) {
-    co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
-    request.set_skips_sync(false);
-    status = co_await SendToParticipants(client, request, prepared, options);
-    if (!status.ok()) co_return;
-  }
   co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
   transaction->background_tasks_.Spawn(
       NotifyParticipants(client, transaction->MakeRequest(rpc::FORGET), {{deciding_shard_id, 0}}));

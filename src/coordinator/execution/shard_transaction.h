@@ -36,6 +36,8 @@ class ShardTransaction {
   ShardTransaction& operator=(const ShardTransaction&) = delete;
   ~ShardTransaction();
 
+  const rpc::TransactionId& id() const { return id_; }
+
   // Workers end a transaction that is not busy if it blocks others for long.
   void SetBusy(bool is_busy);
 
@@ -54,6 +56,8 @@ class ShardTransaction {
   // Fixes the deciding shard, which must have a write, so that other shards' last writes can
   // prepare.
   void SetDecidingShard(ShardId shard_id);
+  // Returns the shard that Commit() sends the decision to, or zero if none has a write.
+  ShardId ChooseDecidingShard() const;
 
   // The violations of deferred foreign keys that writes have reported, and that the caller must
   // check again before Commit().
@@ -74,11 +78,9 @@ class ShardTransaction {
   Savepoint CreateSavepoint() const;
   Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
 
-  // Makes Commit() wait until no participant's next leader can find the transaction prepared.
-  void RequireDurableCommit() { requires_durable_commit_ = true; }
-  // Returns once every participant has committed, or with 08007 if that is unknown. Any other error
-  // means that none ever will. The protocol continues in the background if the task is destroyed,
-  // or if `cancellation` ends the wait.
+  // Returns once every participant has committed durably, or with 08007 if that is unknown. Any
+  // other error means that none ever will. The protocol continues in the background if the task is
+  // destroyed, or if `cancellation` ends the wait.
   static Task<Status> Commit(std::unique_ptr<ShardTransaction> transaction,
                              Cancellation* cancellation);
 
@@ -112,7 +114,6 @@ class ShardTransaction {
   ShardId fixed_deciding_shard_id_ = 0;
   std::map<ShardId, Participant> participants_;
   std::vector<PendingCheck> pending_checks_;
-  bool requires_durable_commit_ = false;
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;  // Set by Decide().

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "catalog/catalog.h"
 #include "coordinator/execution/cancellation.h"
@@ -28,7 +29,16 @@ class StatementExecution {
 
   // Since the Unix epoch.
   int64_t start_time_us() const { return start_time_us_; }
-  int64_t GetElapsedUs() const { return loop_.GetWallTimeUs() - start_time_us_; }
+  int64_t GetElapsedUs() const { return loop_.GetMonotonicTimeUs() - monotonic_start_time_us_; }
+
+  // Each call with `is_waiting` starts a new wait.
+  void SetWaitingForClient(bool is_waiting);
+  // How long the statement has been waiting for its client, or nullopt if none is running.
+  std::optional<int64_t> GetIdleUs() const;
+
+  // Runs a metadata commit. Once the statement is cancelled, that has kCancellationGraceUs to end,
+  // and is then destroyed with 08007.
+  Task<Status> RunMetadataCommit(Task<Status> commit);
 
   // A published catalog under which the admitted plan is valid.
   const catalog::CatalogPtr& published_catalog() const { return published_catalog_; }
@@ -45,6 +55,8 @@ class StatementExecution {
   Function<void(Status)> on_cancelled_;
   bool is_running_ = false;
   int64_t start_time_us_ = 0;
+  int64_t monotonic_start_time_us_ = 0;
+  std::optional<int64_t> client_wait_start_us_;
   Timer timeout_timer_;
   Cancellation cancellation_;
   catalog::CatalogPtr published_catalog_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
 #include "io/future.h"
@@ -81,14 +82,22 @@ Task<Status> TransactionControl::CommitTransaction() {
     CO_RETURN_IF_ERROR(co_await checks);
   }
   if (session_.shard_transaction != nullptr && !is_joint_commit) {
+    AdvisoryLockGuard guard(session_, session_.shard_transaction->ChooseDecidingShard(),
+                            &session_.shard_transaction->id());
     Task<Status> commit = ShardTransaction::Commit(std::move(session_.shard_transaction),
                                                    &session_.statement.cancellation());
-    CO_RETURN_IF_ERROR(co_await commit);
+    const Status status = co_await commit;
+    guard.RecordOutcome(status);
+    CO_RETURN_IF_ERROR(status);
   }
   if (!session_.schema_transaction.is_active()) co_return Status();
   CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
   if (!is_joint_commit) ReleaseTables(0);
-  co_return co_await session_.schema_transaction.Commit();
+  AdvisoryLockGuard guard(session_);
+  Task<Status> commit = session_.statement.RunMetadataCommit(session_.schema_transaction.Commit());
+  const Status status = co_await commit;
+  guard.RecordOutcome(status);
+  co_return status;
 }
 
 Task<Status> TransactionControl::SetConstraints(std::vector<catalog::ObjectId> constraint_ids,

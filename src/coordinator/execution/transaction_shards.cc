@@ -68,6 +68,9 @@ Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id
   }
   rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
   if (key_hash) request.add_key_hashes(*key_hash);
+  const int64_t timeout_ms = session_.settings.lock_timeout_ms;
+  request.set_lock_timeout_ms(timeout_ms != 0 ? timeout_ms
+                                              : session_.context.config().request_timeout_ms);
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
                                 std::move(request));
 }
@@ -101,14 +104,15 @@ std::set<catalog::ObjectId> TransactionShards::ListDeferredConstraints() const {
   return ids;
 }
 
-bool TransactionShards::IsStatementRunning() const { return session_.statement.is_running(); }
+std::optional<int64_t> TransactionShards::GetStatementIdleUs() const {
+  return session_.statement.GetIdleUs();
+}
 
 void TransactionShards::SetBusy(bool is_busy) {
   if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(is_busy);
 }
 
 Task<Status> TransactionShards::CommitDurably() {
-  session_.shard_transaction->RequireDurableCommit();
   return ShardTransaction::Commit(std::move(session_.shard_transaction),
                                   &session_.statement.cancellation());
 }

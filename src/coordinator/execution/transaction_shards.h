@@ -28,7 +28,7 @@ class TransactionShards final : public SessionShards {
   Task<Status> MigrateParticipant(ShardId shard_id) override;
   void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
   std::set<catalog::ObjectId> ListDeferredConstraints() const override;
-  bool IsStatementRunning() const override;
+  std::optional<int64_t> GetStatementIdleUs() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;
   Status ReleaseTableLocks() override;

@@ -9,6 +9,7 @@
 
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
+#include "sql/ddl/staged_tables.h"
 #include "sql/ddl/triggers.h"
 
 namespace kintsugi::coordinator {
@@ -101,6 +102,7 @@ class ReferenceCommit {
     statements_.clear();
     std::set<catalog::ObjectId> cascading_ids;
     std::set<catalog::ObjectId> constraint_ids;
+    std::set<TableId> child_ids;
     RowMap retiring_rows;
     for (const ReferenceEffect& effect : effects_) {
       for (const KeyRemoval& removal : effect.removals) {
@@ -115,6 +117,7 @@ class ReferenceCommit {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
+        child_ids.insert(catalog.FindConstraint(removal.constraint_id).table->id());
         std::string visible_change = removal.is_deferred ? change_ : "";
         if (CascadesToOtherForeignKey(catalog, removal)) {
           visible_change = MergeEffects({effects_.data(), &effect + 1});
@@ -127,6 +130,7 @@ class ReferenceCommit {
     }
     operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
     is_cascading_ = !cascading_ids.empty();
+    fenced_table_ids_ = sql::ddl::FindCascadeSources(catalog, std::move(child_ids));
     operation.set_is_cascade_uncommitted(is_cascading_);
     for (const auto& [group_id, statements] : statements_) {
       operation.add_colocation_ids(group_id);
@@ -230,7 +234,7 @@ class ReferenceCommit {
   Task<Status> ApplyActions() {
     for (const auto& entry : statements_) {
       const ColocationId group_id = entry.first;
-      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_));
       Task<Status> search =
           service_.VisitShards(service_.ListShards(group_id),
                                [this, group_id](ShardId id) { return Search(group_id, id); });
@@ -242,6 +246,11 @@ class ReferenceCommit {
     transaction_ = service_.shard_runner().BeginTransaction();
     std::vector<ShardId> shard_ids;
     for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);
+    const int64_t timeout_ms = locks_.timeout_us() != 0
+                                   ? locks_.timeout_us() / kMicrosecondsPerMillisecond
+                                   : service_.config().request_timeout_ms;
+    Task<Status> locking = transaction_->Lock(shard_ids, timeout_ms);
+    CO_RETURN_IF_ERROR(co_await locking);
     Task<Status> cascade =
         service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Cascade(id); });
     co_return co_await cascade;
@@ -270,8 +279,8 @@ class ReferenceCommit {
     }
     writes.emplace_back().set_sql("UPDATE " + table_name + " SET is_running = 0");
     for (rpc::Statement& write : writes) {
-      // A resolver that searched the shard before the first write locked it drops `table_name`.
-      // That write then needed the resolver's schema version, so the takeover is visible here.
+      // A resolver that searched the shard before this transaction locked it drops `table_name`.
+      // The lock then needed the resolver's schema version, so the takeover is visible here.
       if (KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover"))
         CO_RETURN_IF_ERROR(CheckOwnership());
       const Result<std::string> rows = co_await transaction_->Write(shard_id, std::move(write));
@@ -290,6 +299,7 @@ class ReferenceCommit {
   bool is_cascading_ = false;
   bool writes_new_keys_ = false;
   std::map<ColocationId, std::vector<RemovalStatements>> statements_;  // In statement order.
+  std::set<TableId> fenced_table_ids_;  // Those whose writes can add or remove a reference.
   std::map<ShardId, ColocationId> referencing_shards_;
   std::unique_ptr<ShardRunner::Transaction> transaction_;
 };

@@ -127,8 +127,9 @@ Task<Status> SchemaLocks::WaitWhile(std::function<bool(const catalog::Catalog&)>
   co_return Status();
 }
 
-Task<Status> SchemaLocks::FenceGroup(ColocationId group_id) {
-  Task<Status> fence = AwaitShardWrites(group_id, service_.FenceGroup(shards_, group_id));
+Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids) {
+  Task<Status> fence =
+      AwaitShardWrites(group_id, service_.FenceGroup(shards_, group_id, table_ids));
   if (timeout_us_ == 0) co_return co_await fence;
   const Promise<Status> result(service_.loop());
   TaskScope scope;

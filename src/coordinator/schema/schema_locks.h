@@ -31,6 +31,8 @@ class SchemaLocks {
   // A longer wait fails with 55P03. 0 means no limit.
   void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
 
+  int64_t timeout_us() const { return timeout_us_; }
+
   const std::set<TableId>& table_ids() const { return table_ids_; }
   // Requires that a schema lock is held.
   metadata::LockId GetSchemaLockId() const { return handles_.at(0).id(); }
@@ -48,7 +50,7 @@ class SchemaLocks {
   // Waits while HasPendingCommit.
   Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
-  Task<Status> FenceGroup(ColocationId group_id);
+  Task<Status> FenceGroup(ColocationId group_id, std::set<TableId> table_ids = {});
   // Runs `writes`, which may wait for row locks on the shards of `group_id` outside this
   // transaction. Deadlock probes do not see such a wait, so a long one makes the transaction idle.
   Task<Status> AwaitShardWrites(ColocationId group_id, Task<Status> writes);

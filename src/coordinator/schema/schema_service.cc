@@ -39,8 +39,7 @@ Task<> VisitRemainingShards(ShardVisit* state) {
   }
 }
 
-Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id) {
-  rpc::Statement statement;
+Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement = {}) {
   const Result<std::string> rows = co_await runner->Write(shard_id, std::move(statement));
   co_return rows.status();
 }
@@ -188,9 +187,13 @@ std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
   return group != nullptr ? group->ListShardIds() : std::vector<ShardId>();
 }
 
-Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id) {
-  return VisitShards(ListShards(group_id),
-                     [&runner](ShardId shard_id) { return FenceShard(&runner, shard_id); });
+Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id,
+                                       const std::set<TableId>& table_ids) {
+  rpc::Statement fence;
+  for (const TableId id : table_ids) fence.mutable_transaction_state()->add_fenced_table_ids(id);
+  return VisitShards(ListShards(group_id), [&runner, fence](ShardId shard_id) {
+    return FenceShard(&runner, shard_id, fence);
+  });
 }
 
 Task<Status> SchemaService::EndOperation(uint64_t operation_id, bool commits) {

@@ -58,8 +58,10 @@ class SchemaService {
   // Empty if the group has been dropped.
   std::vector<ShardId> ListShards(ColocationId group_id) const;
   // Ends when every shard of the group has the current schema version, so that it refuses older
-  // requests, and has ended the transactions that were open before.
-  Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id);
+  // requests, and has ended the transactions that were open before. If there are
+  // `table_ids`, only the transactions that have written one of them count.
+  Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id,
+                          const std::set<TableId>& table_ids);
 
   // Removes a pending operation, if it still exists, and applies its commit or rollback changes.
   Task<Status> EndOperation(uint64_t operation_id, bool commits);

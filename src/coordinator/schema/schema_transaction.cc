@@ -106,12 +106,14 @@ void SchemaTransaction::Implementation::RollBackTo(Savepoint savepoint) {
   });
 }
 
+// Those of FOR UPDATE must protect the transaction's effects too, until these are published.
+bool SchemaTransaction::Implementation::HoldsRowLocks() const {
+  return stage_.HasParticipants() &&
+         (owner_.has_shard_writes_ || KINTSUGI_SAFETY_RULE("row_locks_outlast_publication"));
+}
+
 bool SchemaTransaction::Implementation::CommitsShards() const {
-  // The locks of FOR UPDATE must protect the transaction's effects until those are published.
-  const bool has_participants =
-      stage_.HasParticipants() &&
-      (owner_.has_shard_writes_ || KINTSUGI_SAFETY_RULE("row_locks_outlast_publication"));
-  return stage_.has_begun() || has_participants ||
+  return stage_.has_begun() || HoldsRowLocks() ||
          (GetState().edited_catalog != nullptr &&
           HasRemoval(0, std::bind_front(&Implementation::MayBeReferenced, this)));
 }
@@ -146,7 +148,10 @@ Task<Status> SchemaTransaction::Implementation::Commit() {
 void SchemaTransaction::Implementation::StartIdleTimer(int64_t delay_us) {
   if (locks_.table_ids().empty()) return;
   idle_timer_.Start(delay_us, [this] {
-    if (owner_.shards_->IsStatementRunning()) return StartIdleTimer(kIdleLockTimeoutUs);
+    if (const std::optional<int64_t> idle_us = owner_.shards_->GetStatementIdleUs();
+        idle_us.has_value() && *idle_us < kIdleLockTimeoutUs) {
+      return StartIdleTimer(kIdleLockTimeoutUs - *idle_us);
+    }
     if (!locks_.HasWaiter()) return StartIdleTimer(kMicrosecondsPerSecond);
     locks_.Release();
     has_lost_locks_ = true;
@@ -305,8 +310,10 @@ catalog::CatalogPtr SchemaTransaction::GetPrivateCatalog() const {
   return state_->edited_catalog->HasOnlyTruncations() ? nullptr : state_->edited_catalog->result;
 }
 
-std::shared_ptr<const storage::ReferenceSnapshot> SchemaTransaction::GetPrivateReferences() const {
-  return is_active() ? state_->references : nullptr;
+ReferenceSnapshotPtr SchemaTransaction::AddPrivateReferences(ReferenceSnapshotPtr base) const {
+  if (!is_active() || state_->references == nullptr) return base;
+  if (base == state_->base_references) return state_->references;
+  return base->Apply(MergeEffects(implementation_->GetEffects()));
 }
 
 bool SchemaTransaction::IsCatalogCurrent() const {
@@ -368,8 +375,8 @@ Task<Status> SchemaTransaction::CheckConstraints(
 }
 
 Task<Result<ReferenceWriteResult>> SchemaTransaction::WriteReferenceTable(
-    TableId table_id, rpc::Statement statement) {
-  return GetImplementation().WriteReferenceTable(table_id, std::move(statement));
+    TableId table_id, rpc::Statement statement, ReferenceSnapshotPtr base) {
+  return GetImplementation().WriteReferenceTable(table_id, std::move(statement), std::move(base));
 }
 
 void SchemaTransaction::RollBackTo(Savepoint savepoint) {

@@ -74,11 +74,14 @@ class SchemaTransaction {
 
   // Whether there is anything to commit or to roll back.
   bool is_active() const { return state_ != nullptr; }
-  // The catalog and the reference rows that this transaction's statements must use, or null for the
-  // published ones. A private catalog's version is unique on this loop and is never a published
+  // The catalog that this transaction's statements must use, or null for the
+  // published one. A private catalog's version is unique on this loop and is never a published
   // version, so plan caches may key on it.
   catalog::CatalogPtr GetPrivateCatalog() const;
-  std::shared_ptr<const storage::ReferenceSnapshot> GetPrivateReferences() const;
+  // Returns the published rows `base` with this transaction's writes. `base` must be at least as
+  // new as the transaction's locks.
+  std::shared_ptr<const storage::ReferenceSnapshot> AddPrivateReferences(
+      std::shared_ptr<const storage::ReferenceSnapshot> base) const;
   // Whether the private catalog, if any, includes all published changes.
   bool IsCatalogCurrent() const;
   // The pending operation whose locked tables this transaction may use, or zero.
@@ -113,9 +116,11 @@ class SchemaTransaction {
   // Runs the deferred checks of reference writes for these foreign keys.
   Task<Status> CheckConstraints(std::function<bool(catalog::ObjectId)> is_checked);
 
-  // Runs a step of Route::kReferenceWrite of an admitted plan. A failure changes nothing.
-  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
-                                                         rpc::Statement statement);
+  // Runs a step of Route::kReferenceWrite of an admitted plan, on the published rows `base`. A
+  // failure changes nothing.
+  Task<Result<ReferenceWriteResult>> WriteReferenceTable(
+      TableId table_id, rpc::Statement statement,
+      std::shared_ptr<const storage::ReferenceSnapshot> base);
 
   Savepoint CreateSavepoint() const { return state_; }
   void RollBackTo(Savepoint savepoint);

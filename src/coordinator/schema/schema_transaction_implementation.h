@@ -44,8 +44,8 @@ class SchemaTransaction::Implementation {
                                 bool uses_transaction_snapshot);
 
   // schema_transaction_references.cc.
-  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id,
-                                                         rpc::Statement statement);
+  Task<Result<ReferenceWriteResult>> WriteReferenceTable(TableId table_id, rpc::Statement statement,
+                                                         ReferenceSnapshotPtr base);
   bool ReadsPrivateReferences(const sql::Step& step) const;
   std::span<const ReferenceEffect> GetEffects() const;
   Task<Status> CheckConstraints(ConstraintFilter is_checked);
@@ -59,6 +59,7 @@ class SchemaTransaction::Implementation {
   using RemovalFilter = std::function<bool(const KeyRemoval&)>;
 
   // schema_transaction.cc.
+  bool HoldsRowLocks() const;
   void StartIdleTimer(int64_t delay_us);
   // Returns an empty state if the transaction is not active.
   const State& GetState() const;
@@ -128,7 +129,8 @@ class SchemaTransaction::Implementation {
   // `change` upserts all rows of the table, with a value for each column id.
   Status AddPaddedRows(const catalog::Table& table, std::string change);
   Task<Result<ReferenceWorkspace::Outcome>> RunInWorkspace(TableId table_id,
-                                                           rpc::Statement statement);
+                                                           rpc::Statement statement,
+                                                           ReferenceSnapshotPtr references);
   Status AddEffect(ReferenceEffect effect, State state);
   // Considers the effects from `first_index` on, and only foreign keys that still exist.
   bool HasRemoval(size_t first_index, const RemovalFilter& filter) const;

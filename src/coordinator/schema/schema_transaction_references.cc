@@ -35,18 +35,19 @@ Task<Status> RunRemovalOnShard(SessionShards* shards, const RemovalStatements* s
 }  // namespace
 
 Task<Result<ReferenceWriteResult>> SchemaTransaction::Implementation::WriteReferenceTable(
-    TableId table_id, rpc::Statement statement) {
+    TableId table_id, rpc::Statement statement, ReferenceSnapshotPtr base) {
   const Call call(*this);
   const catalog::CatalogPtr catalog = GetCatalog();
   const rpc::TransactionState modes = statement.transaction_state();
-  const ReferenceSnapshotPtr base = service_.metadata().snapshot()->references;
-  CO_ASSIGN_OR_RETURN(ReferenceWorkspace::Outcome outcome,
-                      co_await RunInWorkspace(table_id, std::move(statement)));
+  ReferenceSnapshotPtr references = owner_.AddPrivateReferences(base);
+  CO_ASSIGN_OR_RETURN(
+      ReferenceWorkspace::Outcome outcome,
+      co_await RunInWorkspace(table_id, std::move(statement), std::move(references)));
   for (KeyRemoval& removal : outcome.effect.removals) {
     removal.is_deferred = IsDeferred(*catalog, modes, removal);
   }
   State state = GetState();
-  state.base_references = base;
+  state.base_references = std::move(base);
   state.references = outcome.references;
   CO_RETURN_IF_ERROR(AddEffect(std::move(outcome.effect), std::move(state)));
   co_return ReferenceWriteResult{std::move(outcome.result.rows), outcome.result.row_count,
@@ -128,7 +129,7 @@ Task<Status> SchemaTransaction::Implementation::LockReferenceTables(std::set<Tab
     locks_.Release();
   }
   // The holder of the locks may be waiting for this transaction's, so the wait needs a timeout.
-  if (stage_.HasParticipants()) CO_RETURN_IF_ERROR(co_await BeginStage());
+  if (HoldsRowLocks()) CO_RETURN_IF_ERROR(co_await BeginStage());
   CO_RETURN_IF_ERROR(co_await interruption.Run(locks_.Acquire(std::move(table_ids))));
   co_return Rebase();
 }
@@ -162,11 +163,10 @@ Status SchemaTransaction::Implementation::AddPaddedRows(const catalog::Table& ta
 }
 
 Task<Result<ReferenceWorkspace::Outcome>> SchemaTransaction::Implementation::RunInWorkspace(
-    TableId table_id, rpc::Statement statement) {
+    TableId table_id, rpc::Statement statement, ReferenceSnapshotPtr references) {
   const catalog::CatalogPtr catalog = GetCatalog();
   KINTSUGI_CHECK(catalog->FindTable(table_id) != nullptr);
   const TableId workspace_id = *FindConnectedReferenceTables(*catalog, table_id).begin();
-  const ReferenceSnapshotPtr references = GetReferences();
   std::shared_ptr<ReferenceWorkspace> workspace = service_.TakeWorkspace(workspace_id);
   const auto outcome =
       std::make_shared<Result<ReferenceWorkspace::Outcome>>(ReferenceWorkspace::Outcome());
@@ -277,7 +277,7 @@ Task<Status> SchemaTransaction::Implementation::RunWorkspaceChecks(ConstraintFil
       const catalog::Table* table = GetCatalog()->FindConstraint(check.constraint_id()).table;
       if (table == nullptr || !is_checked(check.constraint_id())) continue;
       const Result<ReferenceWorkspace::Outcome> outcome =
-          co_await RunInWorkspace(table->id(), rpc::MakeCheckStatement(check));
+          co_await RunInWorkspace(table->id(), rpc::MakeCheckStatement(check), GetReferences());
       CO_RETURN_IF_ERROR(outcome.status());
     }
   }

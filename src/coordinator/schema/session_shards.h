@@ -30,7 +30,8 @@ class SessionShards : public ShardRunner {
   virtual void RenumberConstraintModes(const ObjectIdMap& new_ids) = 0;
   // The foreign keys whose violations writes on shards have deferred.
   virtual std::set<catalog::ObjectId> ListDeferredConstraints() const = 0;
-  virtual bool IsStatementRunning() const = 0;
+  // See StatementExecution::GetIdleUs.
+  virtual std::optional<int64_t> GetStatementIdleUs() const = 0;
   // See ShardTransaction::SetBusy.
   virtual void SetBusy(bool is_busy) = 0;
   // Returns once the commit is durable on every participant, or with 08007 if that is unknown.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/status.h"
@@ -21,6 +22,9 @@ class ShardRunner {
   class Transaction {
    public:
     virtual ~Transaction() = default;
+    // Locks the shards as a statement does, so that it deadlocks with none. `shard_ids` must be
+    // ascending. A wait for one of them fails with 55P03 after `timeout_ms`.
+    virtual Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) = 0;
     // Calls for different shards may be in flight together.
     virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
     // Fails with 08007 if the outcome is unknown.

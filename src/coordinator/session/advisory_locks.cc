@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/advisory_locks.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -17,6 +19,21 @@ Status AdvisoryLocks::CheckLease() const {
   return MakeError(sqlstate::kAdminShutdown,
                    "terminating connection because its advisory locks ended with the "
                    "coordinator's lease");
+}
+
+std::shared_ptr<void> AdvisoryLocks::ShareLocks() const {
+  if (locks_.empty()) return nullptr;
+  auto handles = std::make_shared<std::vector<std::shared_ptr<metadata::LockHandle>>>();
+  for (const auto& [key, lock] : locks_) handles->push_back(lock.handle);
+  return handles;
+}
+
+bool AdvisoryLocks::IsWaitingFor(NodeId node_id, int32_t process_id) const {
+  const metadata::Snapshot& snapshot = *metadata_.snapshot();
+  const auto session = std::ranges::find(snapshot.sessions, node_id, &metadata::Session::node_id);
+  return session != snapshot.sessions.end() &&
+         metadata::AdvisoryLockQueues(snapshot.locks)
+             .WaitsFor({metadata_.session_id(), process_id_}, {session->id, process_id});
 }
 
 void AdvisoryLocks::StartLeaseTimer() {
@@ -58,7 +75,7 @@ Task<Result<bool>> AdvisoryLocks::Acquire(Request request, Cancellation* cancell
       co_return MakeError(sqlstate::kSerializationFailure,
                           "this coordinator's lease ended while it waited for an advisory lock");
     }
-    locks_[request.key].handle = std::move(handle);
+    locks_[request.key].handle = std::make_shared<metadata::LockHandle>(std::move(handle));
     metadata_session_id_ = metadata_.session_id();
     is_in_use_ = true;
     StartLeaseTimer();
@@ -74,8 +91,9 @@ Task<Result<bool>> AdvisoryLocks::Acquire(Request request, Cancellation* cancell
 
 bool AdvisoryLocks::ReleaseIfUnused(HeldLock& lock) {
   if (lock.session_count > 0 || lock.savepoint_count != kNotInTransaction) return false;
-  last_released_id_ = lock.handle.id();
-  lock.handle.Release();
+  // The client does not wait for a lock that ShareLocks() keeps.
+  if (lock.handle.use_count() == 1) last_released_id_ = lock.handle->id();
+  lock.handle = nullptr;
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <tuple>
 #include <vector>
 
@@ -43,6 +44,11 @@ class AdvisoryLocks {
 
   // Whether a lock is held, or WaitForReleases() has work to do.
   bool is_in_use() const { return is_in_use_; }
+  bool has_locks() const { return !locks_.empty(); }
+  // The locks that are held now outlive the result, which is null if there are none.
+  std::shared_ptr<void> ShareLocks() const;
+  // Whether Acquire() waits for that session of the coordinator `node_id`.
+  bool IsWaitingFor(NodeId node_id, int32_t process_id) const;
   // Fails if the loss handler is due.
   Status CheckLease() const;
 
@@ -61,7 +67,7 @@ class AdvisoryLocks {
  private:
   static constexpr size_t kNotInTransaction = SIZE_MAX;
   struct HeldLock {
-    metadata::LockHandle handle;
+    std::shared_ptr<metadata::LockHandle> handle;
     uint64_t session_count = 0;
     // Of the earliest transaction-level acquisition.
     size_t savepoint_count = kNotInTransaction;

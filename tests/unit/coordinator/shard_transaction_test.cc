@@ -50,24 +50,15 @@ TEST_F(ShardTransactionTest, AcknowledgesOnlyAfterEveryParticipantHasCommitted) 
   EXPECT_TRUE(worker1_.requests.empty());
   worker2_.Respond(commit, {});
   EXPECT_EQ(WaitForResult(), "OK");
-
-  // The decision stays until the participant's commit is durable.
-  const rpc::Request durable_commit = TakeRequest(worker2_, rpc::COMMIT_PREPARED);
-  EXPECT_TRUE(commit.skips_sync());
-  EXPECT_FALSE(durable_commit.skips_sync());
-  RunForMs(10);
-  EXPECT_TRUE(worker1_.requests.empty());
-  worker2_.Respond(durable_commit, {});
   TakeRequest(worker1_, rpc::FORGET);
 }
 
-TEST_F(ShardTransactionTest, SendsTheTimestampOfTheDecisionInEachCommitPrepared) {
+TEST_F(ShardTransactionTest, SendsTheTimestampOfTheDecisionInCommitPrepared) {
   WriteTwoShardsAndStartCommit();
   AnswerRequest(worker2_, rpc::PREPARE);
   rpc::Response decision;
   decision.mutable_timestamp()->set_counter(42);
   AnswerRequest(worker1_, rpc::COMMIT, decision);
-  EXPECT_EQ(AnswerRequest(worker2_, rpc::COMMIT_PREPARED).commit_timestamp().counter(), 42);
   EXPECT_EQ(AnswerRequest(worker2_, rpc::COMMIT_PREPARED).commit_timestamp().counter(), 42);
 }
 
@@ -203,14 +194,25 @@ TEST_F(ShardTransactionTest, LimitsTheRateOfProbesToManyShards) {
   }
 }
 
-TEST_F(ShardTransactionTest, SendsKeepAlivesOnlyWhileBusy) {
+TEST_F(ShardTransactionTest, MarksKeepAlivesAsIdleUnlessBusy) {
   StartTask(Write({1}));
   AnswerRequest(worker1_, rpc::WRITE);
   RunForMs(3500);
   EXPECT_EQ(worker1_.control_fields.keep_alives_size(), 3);
   transaction_->SetBusy(false);
   RunForMs(10000);
-  EXPECT_EQ(worker1_.control_fields.keep_alives_size(), 4);
+  const auto& keep_alives = worker1_.control_fields.keep_alives();
+  EXPECT_EQ(std::ranges::count(keep_alives, false, &rpc::TransactionReference::is_idle), 4);
+  EXPECT_EQ(keep_alives.size(), 13);
+}
+
+TEST_F(ShardTransactionTest, SendsNoKeepAliveWithoutALease) {
+  StartTask(Write({1}));
+  AnswerRequest(worker1_, rpc::WRITE);
+  client_.set_lease_expiry_us(client_.loop().GetMonotonicTimeUs() +
+                              2500 * kMicrosecondsPerMillisecond);
+  RunForMs(10000);
+  EXPECT_EQ(worker1_.control_fields.keep_alives_size(), 2);
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+# H31: timeouts did not end metadata commits, or started again
+
+**Found by** two models, which tested concurrent transactions and audited a cluster's history independently.
+
+| symptom | cause | fix |
+|---|---|---|
+| `statement_timeout` did not end a reference write, a schema change or `setval` while another coordinator was silent. | The waits for Raft and for all coordinators took no cancellation. | After a cancellation such a commit has 0.9 s. It is then abandoned with `08007`, as if its session had ended. |
+| `lock_timeout` never ended a wait while a co-located table was truncated each second. | Each new schema version made the coordinator send the request again, with its whole timeout. | A repeated request carries the remaining time. |
+
+**What remains.** The steps of a migration before its `COMMIT` still wait for a silent coordinator, up to `session_lease_ms`.
+Abandoning one would leave the transaction's private state unknown. So does the release of an advisory lock without a majority.
+
+**Tests.** `test_statement_timeout_ends_a_metadata_commit_beside_a_silent_coordinator` in
+`tests/cluster/test_lock_progress.py`, and `test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout` in
+`tests/cluster/test_lock_waits.py`, time out with 0.4.0.
