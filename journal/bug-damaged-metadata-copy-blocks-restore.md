@@ -1,6 +1,6 @@
 # H23: one damaged metadata copy of three failed a restore
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** One flipped bit in one coordinator's file gave XX001.
 

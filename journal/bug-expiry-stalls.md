@@ -1,6 +1,6 @@
 # H21: expiry stalled on NULL keys and on a failing action
 
-**Found by:** A model that tested backups independently. A second model found the failing action.
+**Found by:** a model that tested backups independently. A second model found the failing action.
 
 **How it showed.** 256 expired rows with a NULL distribution key stopped a worker's expiry for all tables. One row whose `ON
 DELETE` action failed with 22012 stopped its shard's.

@@ -1,6 +1,6 @@
 # H24: a restore locked out the new administrator, and dropped its memberships
 
-**Found by:** A model that tested backups independently. A second model found the lost memberships.
+**Found by:** a model that tested backups independently. A second model found the lost memberships.
 
 **How it showed.** If the backup had a role with the name of the new `admin_user`, two roles had that name and no superuser could
 log in. `GRANT readers TO kintsugi` was lost in any restore.

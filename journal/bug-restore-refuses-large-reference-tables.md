@@ -1,6 +1,6 @@
 # D20: a backup with large reference tables could not be restored
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** With 70 MB of reference rows, `backup verify` passed and `restore_cluster` failed with 54000.
 

@@ -1,6 +1,6 @@
 # D36, D37 and W20: `restore_shard` ignored metadata that depended on the lost writes
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** It said "Done" and returned a shard that never served, lacked rows that `create_distributed_table` had moved
 into it, or violated `NOT NULL` and a foreign key.

@@ -1,6 +1,6 @@
 # H22: unrestorable times were reported as restorable
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** `backup list` covered a gap in the log, and a restore into it failed with XX001 after it had used up the new
 cluster. After the directory was replaced at the same path, the status showed a restorable time while no image existed.

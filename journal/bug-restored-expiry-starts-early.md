@@ -1,6 +1,6 @@
 # D23: expiry deleted rows during `pg_restore`
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** Expiry cascaded into a table whose own referencing key did not exist yet, and the restore then failed on that
 key.

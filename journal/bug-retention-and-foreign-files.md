@@ -1,6 +1,6 @@
 # D41 and H25: retention deleted foreign files, or stopped at one
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** `7/exports/daily/parcels.dump` in the backup directory was deleted. A `SHA256SUMS` file in a backup stopped all
 retention.

@@ -1,6 +1,6 @@
 # D22: a timed restore silently omitted acknowledged writes
 
-**Found by:** A model that tested backups independently.
+**Found by:** a model that tested backups independently.
 
 **How it showed.** A restore succeeded with up to 2.1 s of acknowledged rows missing, after the backup directory was missing for 3
 s, or with a large reference table and no fault.

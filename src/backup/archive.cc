@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "backup/archive.pb.h"
+#include "common/log.h"
 #include "storage/base/checksum.h"
 #include "types/io.h"
 
@@ -128,6 +129,40 @@ Status Archive::RemoveBackupsThrough(BackupId last_id) const {
   for (const BackupId backup_id : backup_ids) {
     if (backup_id > last_id) break;
     RETURN_IF_ERROR(RemoveBackup(backup_id));
+  }
+  return {};
+}
+
+void Archive::Pin(uint64_t pin_id, int64_t expiry_time_us) const {
+  RestorePin pin;
+  pin.set_expiry_time_us(expiry_time_us);
+  Result<RecordWriter> writer = CreateFile(GetPinPath(pin_id).append(kTemporarySuffix));
+  Status status = writer.ok() ? writer->Append(pin) : writer.status();
+  if (status.ok()) status = PublishFile(GetPinPath(pin_id));
+  if (!status.ok())
+    LOG_WARNING("cannot protect the backup from retention", "error", status.ToString());
+}
+
+void Archive::Unpin(uint64_t pin_id) const {
+  const Status status = file_system_->Remove(GetPinPath(pin_id));
+  if (!status.ok()) LOG_WARNING("cannot remove a restore's pin", "error", status.ToString());
+}
+
+Status Archive::CheckUnpinned(int64_t now_us) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> pin_ids, ListNumbers(GetPinDirectory()));
+  for (const uint64_t pin_id : pin_ids) {
+    Result<RecordReader> reader = RecordReader::Open(*file_system_, GetPinPath(pin_id));
+    if (reader.status().HasCode(sqlstate::kUndefinedFile)) continue;
+    RETURN_IF_ERROR(reader.status());
+    RestorePin pin;
+    const Status status = reader->ReadAt(0, pin);
+    if (status.HasCode(sqlstate::kDataCorrupted)) continue;
+    RETURN_IF_ERROR(status);
+    if (pin.expiry_time_us() > now_us) {
+      return MakeError(sqlstate::kObjectInUse, "a restore has pinned them until {}, by the file {}",
+                       FormatTime(pin.expiry_time_us()), GetPinPath(pin_id));
+    }
+    Unpin(pin_id);
   }
   return {};
 }

@@ -20,6 +20,7 @@ using BackupId = uint64_t;
 // The directory that all nodes of one cluster write their backups to. Each file has one writer.
 //   identity
 //   removed/<backup id>                         Marks that backup and all before it as removed
+//   restores/<pin id>                           A RestorePin
 //   <backup id>/metadata/<node id>/<segment>    MetadataPoints, from each coordinator
 //   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
 //   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
@@ -68,9 +69,20 @@ class Archive {
   // Removes every backup whose id is at most `last_id`.
   Status RemoveBackupsThrough(BackupId last_id) const;
 
+  // Creates or renews a restore's pin. These two only log a failure, since a restore also works
+  // from a read-only directory.
+  void Pin(uint64_t pin_id, int64_t expiry_time_us) const;
+  void Unpin(uint64_t pin_id) const;
+  // Fails with 55006 if a pin lasts beyond `now_us`. Removes the others.
+  Status CheckUnpinned(int64_t now_us) const;
+
  private:
   std::string GetIdentityPath() const { return directory_ + "/identity"; }
   std::string GetMarkerDirectory() const { return directory_ + "/removed"; }
+  std::string GetPinDirectory() const { return directory_ + "/restores"; }
+  std::string GetPinPath(uint64_t pin_id) const {
+    return fmt::format("{}/{}", GetPinDirectory(), pin_id);
+  }
   std::string GetSectionDirectory(BackupId backup_id, Section section) const;
   // A missing directory is empty.
   Result<std::vector<std::string>> ListNames(const std::string& directory) const;

@@ -134,6 +134,7 @@ void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
   pending.point.set_time_us(snapshot->wall_time_us);
   pending.point.set_commit_time_us(snapshot->commit_time_us);
   pending.point.set_session_lease_us(session_lease_us_);
+  pending.point.set_clock_lead_us(state_.clock_lead_us);
   pending.point.set_content_version(metadata::ComputeContentVersion(*snapshot));
   const uint64_t hash = pending.point.content_version() + metadata::HashSequenceValues(*snapshot);
   if (std::exchange(state_.last_content_hash, hash) == hash) return;
@@ -153,6 +154,7 @@ Task<> MetadataArchiver::RunTicks() {
 void MetadataArchiver::UpdateRestorableIndex() {
   const ShardProgress shards = CombineReports(*snapshot_);
   pending_shard_count_.Set(static_cast<int64_t>(shards.pending_shard_count));
+  state_.clock_lead_us = shards.clock_lead_us;
   if (shards.pending_shard_count == 0 && state_.imaged_backup_id != GetSettings().backup_id()) {
     state_.imaged_backup_id = GetSettings().backup_id();
     state_.imaged_index = snapshot_->index;
@@ -212,15 +214,19 @@ Task<> MetadataArchiver::RunPrimaryDuties() {
         state_.progress.complete_backup_id != settings.backup_id()) {
       continue;
     }
-    // After a failure, the next backup tries again.
-    if (std::exchange(cleaned_backup_id, settings.backup_id()) != settings.backup_id()) {
-      const auto removal = RunInBackground(
-          loop_, Lane::kArchive, [archive = GetArchive(), count = settings.retained_count()] {
-            return RemoveOldBackups(archive, count);
-          });
+    if (cleaned_backup_id != settings.backup_id()) {
+      auto remove = [archive = GetArchive(), count = settings.retained_count(),
+                     now_us = loop_.GetWallTimeUs()] {
+        return RemoveOldBackups(archive, count, now_us);
+      };
+      const auto removal = RunInBackground(loop_, Lane::kArchive, std::move(remove));
       const Status status = co_await removal;
-      if (!status.ok()) LOG_ERROR("cannot remove old backups", "error", status.ToString());
-    } else if (loop_.GetWallTimeUs() - settings.started_at_us() >= settings.interval_us()) {
+      // After another failure, the next backup tries again.
+      if (!status.HasCode(sqlstate::kObjectInUse)) cleaned_backup_id = settings.backup_id();
+      if (!status.ok()) LOG_WARNING("cannot remove old backups", "error", status.ToString());
+    }
+    // The start is in the future if an earlier primary's clock was ahead.
+    if (std::abs(loop_.GetWallTimeUs() - settings.started_at_us()) >= settings.interval_us()) {
       metadata::Command command;
       *command.mutable_backup_settings() = settings;
       std::ignore = co_await metadata_.Propose(std::move(command));

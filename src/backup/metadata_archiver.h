@@ -59,7 +59,8 @@ class MetadataArchiver {
     // The (index, time) of the points that are not known to be restorable in the archive.
     std::deque<std::pair<uint64_t, int64_t>> recent_points;
     uint64_t restorable_index = 0;
-    uint64_t base_index = 0;  // See MetadataPoint.
+    int64_t clock_lead_us = 0;  // See MetadataPoint.
+    uint64_t base_index = 0;    // See MetadataPoint.
     // The latest backup of which all shards had an image, and the index at which that was seen.
     BackupId imaged_backup_id = 0;
     uint64_t imaged_index = 0;

@@ -172,8 +172,8 @@ Status MetadataHistory::LoadSegment(const std::string& path) {
     if (!has_point) return {};
     if (reader.has_payload()) content_offset = reader.offset();
     points_.push_back({point.index(), point.time_us(), point.commit_time_us(),
-                       point.session_lease_us(), point.content_version(), shared_path,
-                       content_offset});
+                       point.session_lease_us(), point.clock_lead_us(), point.content_version(),
+                       shared_path, content_offset});
     NoteProgress(point);
   }
 }
@@ -239,8 +239,24 @@ Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
     point.cut.set_complete_index(last->index);
   }
   point.cut.set_max_commit_time_us(time_us);
-  point.time_us = time_us;
+  // A write that was acknowledged within the lead before `time_us` may have a later commit time.
+  point.time_us = time_us - GetClockLeadUs(after);
+  if (complete != points_.end()) point.time_us = std::max(point.time_us, complete->time_us);
+  if (last != after) point.time_us = std::min(point.time_us, last[1].time_us);
   return point;
+}
+
+int64_t MetadataHistory::GetClockLeadUs(PointIterator point) const {
+  const auto is_in_window = [&](const Point& other) {
+    return std::abs(other.time_us - point->time_us) <= point->session_lease_us + kMaxClockSkewUs;
+  };
+  auto other = point;
+  while (other != points_.begin() && is_in_window(other[-1])) --other;
+  int64_t lead_us = 0;
+  for (; other != points_.end() && is_in_window(*other); ++other) {
+    lead_us = std::max(lead_us, other->clock_lead_us);
+  }
+  return lead_us;
 }
 
 Result<metadata::ClusterContent> MetadataHistory::ReadContent(const Point& point) const {
@@ -287,14 +303,16 @@ Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const
   return result;
 }
 
-Status RemoveOldBackups(const Archive& archive, size_t retained_count) {
+Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us) {
   RETURN_IF_ERROR(archive.CheckIdentity());
+  RETURN_IF_ERROR(archive.CheckUnpinned(now_us));
   ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
   const auto is_complete = [](const auto& backup) { return backup.completed_at_us != 0; };
   size_t later_count = std::ranges::count_if(history.backups(), is_complete);
   for (const MetadataHistory::Backup& backup : history.backups()) {
     if (is_complete(backup)) --later_count;
     if (later_count < retained_count) break;
+    RETURN_IF_ERROR(archive.CheckUnpinned(now_us));
     KINTSUGI_PROBE("backup.removed");
     RETURN_IF_ERROR(archive.RemoveBackupsThrough(backup.id));
   }

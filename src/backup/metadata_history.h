@@ -39,7 +39,8 @@ class MetadataHistory {
   uint64_t restorable_index() const { return restorable_index_; }
   // Returns the time of the latest point up to `index`, or zero.
   int64_t GetTimeUs(uint64_t index) const;
-  // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered.
+  // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered. The
+  // result has an earlier time if a clock was ahead then.
   Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us) const;
   // Of the latest point up to `index`. Empty if there is none.
   Result<metadata::ClusterContent> ReadContentAt(uint64_t index) const;
@@ -52,6 +53,7 @@ class MetadataHistory {
     int64_t time_us = 0;
     int64_t commit_time_us = 0;
     int64_t session_lease_us = 0;
+    int64_t clock_lead_us = 0;
     uint64_t content_version = 0;
     std::shared_ptr<const std::string> path;
     uint64_t content_offset = 0;
@@ -74,6 +76,8 @@ class MetadataHistory {
   // Returns the latest point up to `last` that every coordinator had applied when it started a
   // statement after `time_us`, or end().
   PointIterator FindCompletePoint(PointIterator last, int64_t time_us) const;
+  // Returns the highest lead of commit times that was reported within a few seconds of `point`.
+  int64_t GetClockLeadUs(PointIterator point) const;
   // With all writes up to the index of `point`.
   Result<RestorePoint> ReadRestorePoint(const Point& point) const;
   // If the record of `point` is damaged, it reads another one of the same content version.
@@ -90,7 +94,8 @@ class MetadataHistory {
   uint64_t restorable_index_ = 0;
 };
 
-// Blocking. Removes the backups before the latest `retained_count` complete ones.
-Status RemoveOldBackups(const Archive& archive, size_t retained_count);
+// Blocking. Removes the backups before the latest `retained_count` complete ones. Fails with 55006
+// while a restore has pinned them.
+Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us);
 
 }  // namespace kintsugi::backup

@@ -37,6 +37,7 @@ ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
     const rpc::BackupReport& report = found ? *found : rpc::BackupReport::default_instance();
     const std::string_view name = snapshot.GetNodeName(node_id);
     if (!report.error().empty()) progress.error = fmt::format("{}: {}", name, report.error());
+    progress.clock_lead_us = std::max(progress.clock_lead_us, report.clock_lead_us());
     progress.restoring_shard_count += worker.restoring_count;
     if (worker.restoring_count != 0 && !report.restore_error().empty()) {
       progress.restore_error = fmt::format("{}: {}", name, report.restore_error());

@@ -16,6 +16,7 @@ struct ShardProgress {
   uint64_t pending_shard_count = 0;
   uint64_t pending_bytes = 0;
   uint64_t restoring_shard_count = 0;
+  int64_t clock_lead_us = 0;  // The highest.
   // Each names one of the workers that have such an error.
   std::string error;
   std::string restore_error;

@@ -55,6 +55,7 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
 void ShardArchiver::FillReport(rpc::BackupReport& report) const {
   if (!is_enabled()) return;
   report.set_backup_id(settings_.backup_id());
+  report.set_commit_time_us(host_.snapshots().commit_time_us());
   // A shard that has left may need its last entries.
   uint64_t closed_index = metadata_index_;
   for (const auto& [shard_id, increment] : final_increments_) {

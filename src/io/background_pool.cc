@@ -17,6 +17,8 @@ constexpr std::array<const char*, 6> kThreadNames = {"log-sync", "statements", "
                                                      "bulk",     "archive",    "page-reads"};
 constexpr int kBulkNiceIncrement = 10;
 constexpr size_t kPageReadThreadFactor = 4;
+// A job that hangs in an abandoned backup directory keeps its thread. The callers bound the others.
+constexpr size_t kMaxArchiveThreadCount = 64;
 
 size_t CountUsableCores() {
   cpu_set_t cores;
@@ -53,7 +55,9 @@ BackgroundPool::~BackgroundPool() {
 void BackgroundPool::Submit(Lane lane, Callback job) {
   if (lane == Lane::kLong) return SubmitLongJob(++last_group_id_, std::move(job));
   const size_t max_thread_count =
-      max_thread_count_ * (lane == Lane::kPageReads ? kPageReadThreadFactor : 1);
+      lane == Lane::kArchive
+          ? kMaxArchiveThreadCount
+          : max_thread_count_ * (lane == Lane::kPageReads ? kPageReadThreadFactor : 1);
   Queue& queue = queues_[static_cast<size_t>(lane)];
   {
     std::lock_guard lock(queue.mutex);

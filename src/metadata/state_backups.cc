@@ -113,6 +113,12 @@ void StateMachine::RestoreGroup(const ClusterContent::Group& group,
 }
 
 Status StateMachine::RestoreShard(const ShardRestore& restore) {
+  if (restore.is_redirection()) {
+    // The end of an order raises the epoch, so this fails then.
+    RETURN_IF_ERROR(AcceptLoss(restore.target()));
+    OrderRestore(restore.target().shard_id(), restore.target().node_id());
+    return {};
+  }
   rpc::RestoreOrder order = restore.order();
   bool has_other_restore = false;
   state_.shards.Visit([&](const Shard& shard) { has_other_restore |= shard.is_restoring; });

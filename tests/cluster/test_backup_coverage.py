@@ -1,6 +1,8 @@
 """A restore has all that the backup's status and commands report, or is refused."""
 
+import concurrent.futures
 import datetime
+import os
 import re
 import shutil
 import threading
@@ -9,6 +11,7 @@ import time
 import pytest
 from psycopg import errors
 
+from clock_faults import restart_with_fast_clock
 from harness import run_kintsugi, wait_until
 from test_backup import (add_notes, create_notes, dump_tables, get_status,
                          restore_cluster, start_backup, wait_for_backup)
@@ -285,3 +288,70 @@ def test_shard_restore_reports_a_schema_change_that_fails_on_its_rows(start_clus
         cluster.query(f"{call}, confirm => true)")
     cluster.query("DROP INDEX label_ids")
     assert cluster.query("SELECT count(*) FROM parcels, labels") == [(4,)]
+
+
+def test_time_at_which_a_clock_was_ahead_needs_confirmation(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory)
+    restart_with_fast_clock(source, "rack-1", tmp_path)
+    source.wait_for_redundancy()
+    restart_with_fast_clock(source, "rack-2", tmp_path)
+    add_notes(source, 1)
+    target_time = get_current_time()
+    wait_for_backup(source)
+    target = start_cluster(**SMALL)
+    with pytest.raises(errors.InvalidParameterValue, match="a node's clock was ahead"):
+        restore_cluster(target, directory, target_time)
+    restored_time = target.query_value("SELECT kintsugi.restore_cluster(%s, %s, confirm => true)",
+                                       [str(directory), target_time])
+    assert restored_time < target_time
+    assert target.query_value("SELECT count(*) FROM notes") >= 2000
+
+
+def test_restore_outlives_a_worker_and_the_retention_of_its_backup(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source, shard_count=6)
+    start_backup(source, tmp_path, ", retained_count => 1")
+    [first_backup] = tmp_path.glob("[0-9]*")
+    target = start_cluster(coordinators=1, workers=3)
+    target.terminate("worker-1")
+    target.start_node("worker-1", fault="pause:restore.shard_built")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restore = executor.submit(restore_cluster, target, tmp_path)
+        wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
+        for _ in range(2):
+            start_backup(source, tmp_path, ", retained_count => 1")
+        restore.result()
+    assert dump_tables(target) == dump_tables(source)
+    # The paused worker's pin remains.
+    assert first_backup.exists()
+    for path in tmp_path.glob("restores/*"):
+        path.unlink(missing_ok=True)
+    wait_until(lambda: not first_backup.exists())
+
+
+def test_hung_directory_does_not_block_a_backup_to_another(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL, background_thread_count=1)
+    create_notes(cluster)
+    start_backup(cluster, tmp_path / "hung")
+    (tmp_path / "hung").rename(tmp_path / "replaced")
+    (tmp_path / "hung").mkdir()
+    os.mkfifo(tmp_path / "hung" / "identity")
+    wait_until(lambda: "has not answered" in (get_status(cluster)["error"] or ""))
+    with cluster.connect(options="-c statement_timeout=30s") as connection:
+        connection.execute("SELECT kintsugi.start_backup(%s)", [str(tmp_path / "healthy")])
+    wait_for_recovered_backup(cluster)
+    run_kintsugi("backup", "verify", tmp_path / "healthy")
+
+
+@pytest.mark.xfail(raises=errors.QueryCanceled, reason="journal/bug-restore-and-lost-workers.md")
+def test_restore_point_advances_past_an_unavailable_shard(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4)
+    create_notes(cluster, shard_count=4)
+    start_backup(cluster, tmp_path)
+    cluster.kill(*[name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 2")])
+    with cluster.connect(options="-c statement_timeout=8s") as connection:
+        restorable_time = connection.execute("SELECT kintsugi.wait_for_backup()").fetchone()[0]
+    assert verify_time(tmp_path, restorable_time).returncode == 0

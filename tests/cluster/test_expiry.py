@@ -1,13 +1,11 @@
 """Expiry of old rows by the table options expire_column and expire_after."""
 
-import os
 import time
-from pathlib import Path
-from unittest import mock
 
 import psycopg
 import pytest
 
+from clock_faults import restart_with_fast_clock
 from harness import POSTGRES_BINARIES, run_command, wait_until
 
 OLD = "now() - interval '3 days'"
@@ -124,17 +122,13 @@ def test_rows_with_a_null_distribution_key_expire(module_cluster):
 
 
 def test_one_fast_clock_expires_nothing(start_cluster, tmp_path):
-    library = tmp_path / "fast_clock.so"
-    run_command("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("fast_clock.c"))
     cluster = start_cluster(coordinators=2, workers=2, racks=2)
     correct_name = cluster.get_primary_name()
     [fast_name] = set(cluster.get_node_names("coordinator")) - {correct_name}
     cluster.query("CREATE TABLE events (id int PRIMARY KEY, at timestamptz) "
                   "WITH (expire_column = at, expire_after = '10 minutes')")
     cluster.query("INSERT INTO events VALUES (1, now())")
-    cluster.terminate(fast_name)
-    with mock.patch.dict(os.environ, LD_PRELOAD=str(library)):
-        cluster.start_node(fast_name)
+    restart_with_fast_clock(cluster, fast_name, tmp_path)
 
     def make_fast_coordinator_primary():
         time.sleep(1)  # A primary that stops hands over only to a voter that has caught up.

@@ -104,7 +104,8 @@ void BackupWorkload::RestoreCluster(const std::string& target_time) {
   ReplaceMachines(context_.cluster->machines());
   ScheduleCrash();
   RequireSuccess(
-      fmt::format("SELECT kintsugi.restore_cluster('{}', {}) FROM (SELECT count(*) AS n "
+      fmt::format("SELECT kintsugi.restore_cluster('{}', {}, confirm => true) "
+                  "FROM (SELECT count(*) AS n "
                   "FROM pg_class WHERE relname = 'lists') t WHERE n = 0",
                   kSharedDirectory, target_time));
   RequireSuccess("SELECT 1 FROM kintsugi.shards WHERE NOT is_available", /*expects_no_rows=*/true);

@@ -1,4 +1,5 @@
 // The functions that restore a cluster or one shard from a backup.
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include <optional>
@@ -20,6 +21,8 @@ namespace {
 namespace oid = types::oid;
 
 constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+// The pin of a coordinator that dies. By then the workers have their own.
+constexpr int64_t kPinDurationUs = 3600 * kMicrosecondsPerSecond;
 const ShrinkableLimit<size_t> kRestorePartSizeBytes("backup.restore_part_size_bytes", 4 << 20,
                                                     4096);
 
@@ -44,9 +47,8 @@ struct PreparedRestore {
 };
 
 // Blocking.
-Result<PreparedRestore> PrepareClusterRestore(FileSystem& file_system, const std::string& directory,
+Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
                                               std::optional<int64_t> time_us) {
-  ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system, directory));
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
   PreparedRestore prepared{.time_us = point.time_us};
@@ -54,7 +56,7 @@ Result<PreparedRestore> PrepareClusterRestore(FileSystem& file_system, const std
   prepared.content = std::move(point.content);
   prepared.content.clear_references();
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
-  restore.mutable_order()->set_directory(directory);
+  restore.mutable_order()->set_directory(archive.directory());
   restore.mutable_order()->set_cluster_id(archive.cluster_id());
   *restore.mutable_order()->mutable_cut() = std::move(point.cut);
   return prepared;
@@ -94,10 +96,28 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   std::optional<int64_t> time_us;
   if (!call.arguments[1].is_null())
     time_us = backup::ConvertToUnixTime(call.arguments[1].integer());
-  auto prepare = [&file_system = call.context.file_system(), directory, time_us] {
-    return PrepareClusterRestore(file_system, directory, time_us);
+  auto open = [&file_system = call.context.file_system(), directory] {
+    return backup::Archive::Open(file_system, directory);
+  };
+  CO_ASSIGN_OR_RETURN(const backup::Archive archive, co_await AccessArchive(call, std::move(open)));
+  EventLoop& loop = call.context.loop();
+  const uint64_t restore_id = loop.GetRandom() | 1U;
+  auto prepare = [archive, time_us, restore_id, now_us = loop.GetWallTimeUs()] {
+    archive.Pin(restore_id, now_us + kPinDurationUs);
+    return PrepareClusterRestore(archive, time_us);
+  };
+  const absl::Cleanup unpin = [&loop, archive, restore_id] {
+    loop.RunInBackground(
+        Lane::kArchive, [archive, restore_id] { archive.Unpin(restore_id); }, [] {});
   };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  if (time_us && prepared.time_us < *time_us && call.arguments[2].integer() == 0) {
+    co_return MakeError(sqlstate::kInvalidParameterValue,
+                        "cannot restore exactly to {}: a node's clock was ahead then. With confirm "
+                        "=> true, the restore has every write that was acknowledged before {}, and "
+                        "only some of the later ones",
+                        backup::FormatTime(*time_us), backup::FormatTime(prepared.time_us));
+  }
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   CO_RETURN_IF_ERROR(CheckAdminName(*snapshot->catalog, prepared.content.catalog()));
@@ -108,7 +128,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   }
   LOG_INFO("restoring the cluster", "directory", directory, "time",
            backup::FormatTime(prepared.time_us));
-  restore.set_upload_id(call.context.loop().GetRandom() | 1U);
+  restore.set_upload_id(restore_id);
   CO_RETURN_IF_ERROR(
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
@@ -248,9 +268,11 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
 }  // namespace
 
 void AddRestoreFunctions(std::vector<AdminFunction>& functions) {
-  functions.push_back(DeclareFunction(
-      "restore_cluster", {{"directory", oid::kText}, {"target_time", oid::kTimestamptz, "NULL"}},
-      oid::kTimestamptz, RestoreCluster));
+  functions.push_back(DeclareFunction("restore_cluster",
+                                      {{"directory", oid::kText},
+                                       {"target_time", oid::kTimestamptz, "NULL"},
+                                       {"confirm", oid::kBool, "false"}},
+                                      oid::kTimestamptz, RestoreCluster));
   functions.push_back(DeclareFunction("restore_shard",
                                       {{"shard_id", oid::kInt8},
                                        {"confirm", oid::kBool, "false"},

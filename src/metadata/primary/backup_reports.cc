@@ -1,6 +1,14 @@
 #include "metadata/primary/backup_reports.h"
 
 namespace kintsugi::metadata {
+namespace {
+
+// A worker that restarts sooner keeps its orders.
+constexpr int64_t kRestoreRedirectionDelayUs = 10 * kMicrosecondsPerSecond;
+// A smaller lead is within the delay of a report. Rounding to it also keeps reports from changing.
+constexpr int64_t kClockLeadStepUs = 100 * kMicrosecondsPerMillisecond;
+
+}  // namespace
 
 void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::WorkerMessage& message,
                          ObservationUpdate& observations) {
@@ -19,9 +27,42 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
   rpc::BackupReport report = message.backup_report();
   if (!message.has_backup_report() || (known == nullptr && report.ByteSizeLong() == 0)) return;
   report.set_node_id(node_id);
+  const int64_t lead_steps =
+      (report.commit_time_us() - context.loop.GetWallTimeUs()) / kClockLeadStepUs;
+  report.clear_commit_time_us();
+  report.set_clock_lead_us(lead_steps > 0 ? (lead_steps + 1) * kClockLeadStepUs : 0);
   if (known == nullptr || known->SerializeAsString() != report.SerializeAsString()) {
     *observations.add_backups() = std::move(report);
   }
+}
+
+void RedirectRestores(PrimaryContext& context) {
+  const State& state = context.state();
+  if (state.restore_order.directory().empty()) return;
+  size_t target_index = 0;
+  state.nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || node.is_up ||
+        context.GetTimeUs() - context.GetHeardTimeUs(node.id) < kRestoreRedirectionDelayUs) {
+      return;
+    }
+    for (const ShardId shard_id : context.index.GetShardIds(node.id)) {
+      const Shard& shard = *state.FindShard(shard_id);
+      if (!shard.is_restoring || shard.leader.node_id != node.id) continue;
+      const PlacementPolicy& policy = context.GetPolicy();
+      for (size_t count = 0; count < policy.worker_ids().size(); ++count) {
+        const NodeId target_id = policy.worker_ids()[target_index++ % policy.worker_ids().size()];
+        if (!policy.CanReceive(state, target_id, state.GetShardSize(shard_id))) continue;
+        Command command;
+        command.mutable_shard_restore()->set_is_redirection(true);
+        LossAcceptance& target = *command.mutable_shard_restore()->mutable_target();
+        target.set_shard_id(shard_id);
+        target.set_expected_epoch(shard.epoch);
+        target.set_node_id(target_id);
+        context.Propose(std::move(command));
+        break;
+      }
+    }
+  });
 }
 
 }  // namespace kintsugi::metadata

@@ -9,4 +9,8 @@ namespace kintsugi::metadata {
 void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::WorkerMessage& message,
                          ObservationUpdate& observations);
 
+// Gives the restore orders of workers that have been down for 10 s to other workers. A repeated
+// command fails on its epoch.
+void RedirectRestores(PrimaryContext& context);
+
 }  // namespace kintsugi::metadata

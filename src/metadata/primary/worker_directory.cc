@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "io/working_set.h"
+#include "metadata/primary/backup_reports.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -203,6 +204,7 @@ void WorkerDirectory::Tick() {
       Flush(worker);
     }
   }
+  if (stores_positions) RedirectRestores(context_);
   gate_.Tick();
   registrar_.Tick();
 }

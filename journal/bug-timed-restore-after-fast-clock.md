@@ -1,0 +1,22 @@
+# D50: a timed restore silently lacked up to 5 s after a clock ran ahead
+
+**Found by:** the project's own documents listed it as a limit; a model that checked histories measured up to 5.8 s.
+
+**How it showed.** While a worker's clock was ahead, and until real time caught up, a timed restore succeeded without its last
+seconds.
+
+**Cause.** Commit times only rise, so one fast clock stamps every dependent write with a future time, and the cut by time drops
+them.
+
+**Fix.** No cut can then have all writes before the time and none after it, because their real times are recorded nowhere. So the
+restore says so. Workers report their highest commit time, the primary measures its lead over its own clock, and each point
+records it. A restore near a lead of over 0.1 s fails with 22023 and names the time that it can guarantee; `confirm => true`
+accepts that.
+
+**Attempts and wrong guesses.** A plain refusal would make an hour unrestorable after a clock was an hour ahead. Cutting by Raft
+index alone would include the mistake that the operator wants to undo. A lead that lasts less than one report interval (0.4 s) can
+go unseen, and backups of 0.4 have no record of leads.
+
+**Cost.** None measured.
+
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_time_at_which_a_clock_was_ahead_needs_confirmation`.
