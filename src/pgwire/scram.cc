@@ -5,10 +5,12 @@
 #include <absl/strings/str_split.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 #include <unicode/usprep.h>
-#include <unicode/ustring.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "common/crypto.h"
@@ -23,26 +25,63 @@ constexpr std::string_view kBoundMechanism = "SCRAM-SHA-256-PLUS";
 
 std::string EncodeBase64(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
-// SASLprep (RFC 4013). Like PostgreSQL and its clients, it keeps a password that it rejects.
+// The mapping step of SASLprep for one character. Returns false if it is prohibited or unassigned.
+bool AppendMappedCharacter(UChar32 character, icu::UnicodeString& output) {
+  constexpr UChar32 kZeroWidthSpace = 0x200B;
+  if (u_charType(character) == U_SPACE_SEPARATOR || character == kZeroWidthSpace) {
+    output.append(u' ');
+    return true;
+  }
+  // ICU normalizes first, which would hide these two prohibited tone marks.
+  if (character == 0x340 || character == 0x341) return false;
+  UErrorCode error = U_ZERO_ERROR;
+  const icu::LocalUStringPrepProfilePointer profile(
+      usprep_openByType(USPREP_RFC4013_SASLPREP, &error));
+  const icu::UnicodeString input(character);
+  std::array<char16_t, 32> prepared{};
+  const int32_t length =
+      usprep_prepare(profile.getAlias(), input.getBuffer(), input.length(), prepared.data(),
+                     prepared.size(), USPREP_DEFAULT, nullptr, &error);
+  if (U_FAILURE(error) && error != U_STRINGPREP_CHECK_BIDI_ERROR) return false;
+  if (U_FAILURE(error) || length > 0) output.append(character);
+  return true;
+}
+
+// RFC 3454, section 6. Requires that `text` is not empty.
+bool HasValidDirections(const icu::UnicodeString& text) {
+  const auto is_right_to_left = [&](int32_t index) {
+    const UCharDirection direction = u_charDirection(text.char32At(index));
+    return direction == U_RIGHT_TO_LEFT || direction == U_RIGHT_TO_LEFT_ARABIC;
+  };
+  bool has_left_to_right = false;
+  bool has_right_to_left = false;
+  for (int32_t i = 0; i < text.length(); ++i) {
+    has_left_to_right |= u_charDirection(text.char32At(i)) == U_LEFT_TO_RIGHT;
+    has_right_to_left |= is_right_to_left(i);
+  }
+  return !has_right_to_left ||
+         (!has_left_to_right && is_right_to_left(0) && is_right_to_left(text.length() - 1));
+}
+
+// SASLprep (RFC 4013) as libpq does it: the checks precede the normalization, and a password that
+// they reject is used as it is.
 std::string NormalizePassword(std::string_view password) {
   std::string original(password);
   const auto is_ascii = [](char byte) { return static_cast<signed char>(byte) >= 0; };
   if (std::all_of(password.begin(), password.end(), is_ascii)) return original;
-  constexpr size_t kMaxNormalizationGrowth = 18;
-  std::u16string input(password.size(), u'\0');
-  std::u16string prepared(password.size() * kMaxNormalizationGrowth, u'\0');
-  std::string output(prepared.size() * 3, '\0');
+  // Invalid UTF-8 becomes U+FFFD, which is prohibited.
+  const icu::UnicodeString input = icu::UnicodeString::fromUTF8(original);
+  icu::UnicodeString mapped;
+  for (int32_t i = 0; i < input.length(); i = input.moveIndex32(i, 1)) {
+    if (!AppendMappedCharacter(input.char32At(i), mapped)) return original;
+  }
+  if (mapped.length() == 0 || !HasValidDirections(mapped)) return original;
   UErrorCode error = U_ZERO_ERROR;
-  int32_t length = 0;
-  u_strFromUTF8(input.data(), input.size(), &length, password.data(), password.size(), &error);
-  const icu::LocalUStringPrepProfilePointer profile(
-      usprep_openByType(USPREP_RFC4013_SASLPREP, &error));
-  length = usprep_prepare(profile.getAlias(), input.data(), length, prepared.data(),
-                          prepared.size(), USPREP_DEFAULT, nullptr, &error);
-  u_strToUTF8(output.data(), output.size(), &length, prepared.data(), length, &error);
-  if (U_FAILURE(error) || length == 0) return original;
-  output.resize(length);
-  return output;
+  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCInstance(error);
+  KINTSUGI_CHECK(normalizer != nullptr);
+  std::string output;
+  normalizer->normalize(mapped, error).toUTF8String(output);
+  return U_FAILURE(error) ? original : output;
 }
 
 Status MakeMalformedError(std::string detail) {

@@ -182,6 +182,39 @@ def test_copy_names_the_line_of_a_violation(module_cluster, is_distributed, bad_
         assert connection.execute("SELECT count(*) FROM staff").fetchone() == (0,)
 
 
+def test_pg_settings_has_base_units(module_cluster):
+    with module_cluster.connect() as connection:
+        assert get_last_outcome(
+            connection, "SET statement_timeout = '30s'; SET work_mem = 2048",
+            "SELECT setting, current_setting(name) FROM pg_settings "
+            "WHERE name IN ('statement_timeout', 'work_mem')"
+        ) == [[b"2048", b"2MB"], [b"30000", b"30s"]]
+
+
+def test_void_parameter_is_no_argument(module_cluster):
+    void_oid, text_oid = 2278, 25
+    with module_cluster.connect() as connection:
+        result = connection.pgconn.exec_params(b"SELECT * FROM upper($1, $2)", [None, b"a"],
+                                               [void_oid, text_oid])
+        assert result.get_value(0, 0) == b"A"
+
+
+def test_copy_of_an_empty_file_has_no_matching_header(module_cluster):
+    with module_cluster.connect() as connection, pytest.raises(errors.BadCopyFileFormat):
+        connection.execute("CREATE TABLE headers (id int)")
+        with connection.cursor().copy("COPY headers FROM STDIN (FORMAT csv, HEADER match)"):
+            pass
+
+
+def test_libpq_logs_in_with_every_kind_of_password(module_cluster):
+    module_cluster.query("CREATE ROLE traveler LOGIN")
+    for password in ("\u05d0\u2122\u05d0", "\u05d0\ufb1d", "\u05d0a\u00aa", "\u0627\u00a01",
+                     "a\u0340\u00aa", "a\u200b\u00ad\u2168", "\u00ad", "\u2168\U0001f600",
+                     "\U0001d400\u3000", "\U0002f868", "a\u2135", "\ufdfa", "\u00aa\u0007"):
+        module_cluster.query(f"ALTER ROLE traveler PASSWORD '{password}'")
+        module_cluster.connect(user="traveler", password=password).close()
+
+
 def test_discard_all_works_after_the_default_role_is_revoked(module_cluster):
     module_cluster.query("CREATE ROLE team; CREATE ROLE pooled LOGIN PASSWORD 'p' IN ROLE team;"
                          "ALTER ROLE pooled SET role = team")

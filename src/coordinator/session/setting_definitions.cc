@@ -27,6 +27,13 @@ struct TimeUnit {
 constexpr TimeUnit kTimeUnits[] = {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000},
                                    {"s", 1000},       {"ms", 1},        {"us", 0.001}};
 
+struct MemoryUnit {
+  std::string_view name;
+  double kilobytes;
+};
+constexpr MemoryUnit kMemoryUnits[] = {
+    {"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"B", 1.0 / 1024}};
+
 std::string ConvertToLowerCase(std::string_view text) {
   return absl::AsciiStrToLower(std::string(text));
 }
@@ -85,6 +92,28 @@ Result<std::string> NormalizeDuration(const Definition& definition, std::string_
   const TimeUnit* unit = kTimeUnits;
   while (duration_ms % static_cast<int64_t>(unit->milliseconds) != 0) ++unit;
   return fmt::format("{}{}", duration_ms / static_cast<int64_t>(unit->milliseconds), unit->name);
+}
+
+Result<int64_t> ParseKilobytes(std::string_view name, std::string_view value) {
+  const size_t unit_offset = std::min(value.find_first_of("BkMGT"), value.size());
+  std::string unit_name(value.substr(unit_offset));
+  absl::StripAsciiWhitespace(&unit_name);
+  const auto unit =
+      std::ranges::find(kMemoryUnits, unit_name.empty() ? "kB" : unit_name, &MemoryUnit::name);
+  double number = 0;
+  if (unit != std::end(kMemoryUnits) &&
+      absl::SimpleAtod(std::string(value.substr(0, unit_offset)), &number)) {
+    const double size = std::rint(number * unit->kilobytes);
+    if (size >= 1 && size <= std::numeric_limits<int32_t>::max()) return static_cast<int64_t>(size);
+  }
+  return MakeInvalidValueError(name, value);
+}
+
+Result<std::string> NormalizeMemorySize(const Definition& definition, std::string_view value) {
+  ASSIGN_OR_RETURN(const int64_t kilobytes, ParseKilobytes(definition.name, value));
+  const MemoryUnit* unit = kMemoryUnits;
+  while (kilobytes % static_cast<int64_t>(unit->kilobytes) != 0) ++unit;
+  return fmt::format("{}{}", kilobytes / static_cast<int64_t>(unit->kilobytes), unit->name);
 }
 
 // -1 disables the feature.
@@ -203,7 +232,7 @@ constexpr Definition kDefinitions[] = {
     {"lc_messages", "C", NormalizeText},
     {"lock_timeout", "0", NormalizeDuration},
     {"log_min_duration_statement", "1s", NormalizeOptionalDuration, false, true},
-    {"maintenance_work_mem", "64MB", NormalizeText},
+    {"maintenance_work_mem", "64MB", NormalizeMemorySize},
     {"max_connections", "0", nullptr},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
@@ -226,7 +255,7 @@ constexpr Definition kDefinitions[] = {
     {"transaction_isolation", "read committed", NormalizeIsolation},
     {"transaction_read_only", "off", NormalizeBoolean},
     {"transform_null_equals", "off", NormalizeFixed},
-    {"work_mem", "4MB", NormalizeText},
+    {"work_mem", "4MB", NormalizeMemorySize},
     {"xmloption", "content", NormalizeFixed},
 };
 
@@ -262,6 +291,15 @@ Result<types::IntervalStyle> ParseIntervalStyle(std::string_view value) {
   if (name == "sql_standard") return types::IntervalStyle::kSqlStandard;
   if (name == "iso_8601") return types::IntervalStyle::kIso8601;
   return MakeInvalidValueError("IntervalStyle", value);
+}
+
+std::string ConvertToBaseUnit(std::string_view name, std::string_view value) {
+  const auto normalize = FindSettingDefinition(name)->normalize;
+  if (normalize == NormalizeMemorySize) return std::to_string(*ParseKilobytes(name, value));
+  if (normalize == NormalizeDuration || (normalize == NormalizeOptionalDuration && value != "-1")) {
+    return std::to_string(*ParseDurationMs(name, value));
+  }
+  return std::string(value);
 }
 
 Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value) {

@@ -31,4 +31,7 @@ Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value);
 Result<types::IntervalStyle> ParseIntervalStyle(std::string_view value);
 Result<int64_t> ParseDurationMs(std::string_view name, std::string_view value);
 
+// Converts a normalized value to that of pg_settings: milliseconds and kilobytes without a unit.
+std::string ConvertToBaseUnit(std::string_view name, std::string_view value);
+
 }  // namespace kintsugi::coordinator

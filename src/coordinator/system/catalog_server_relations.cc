@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
@@ -99,7 +100,7 @@ void ReadMemberships(const SystemContext& context, RowBuilder& rows) {
 
 void ReadSettings(const SystemContext& context, RowBuilder& rows) {
   for (const std::string_view name : context.settings.ListSettingNames()) {
-    rows.Add({name, *context.settings.GetSetting(name)});
+    rows.Add({name, ConvertToBaseUnit(name, *context.settings.GetSetting(name))});
   }
 }
 

@@ -59,6 +59,8 @@ Result<ExpressionList> Binder::BindArguments(const pg_query::FuncCall& node, con
     ASSIGN_OR_RETURN(
         arguments.emplace_back(),
         BindExpression(has_named_argument ? argument.named_arg_expr().arg() : argument, clause));
+    // JDBC passes the result of {? = call f(?)} as a parameter of type void.
+    if (argument.has_param_ref() && arguments.back()->type.oid == oid::kVoid) arguments.pop_back();
   }
   return arguments;
 }
