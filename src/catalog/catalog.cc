@@ -79,6 +79,7 @@ const Constraint* FindConstraint(const Table& table, std::string_view name) {
 CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view password_verifier) {
   CatalogData data;
   data.set_version(1);
+  data.set_trigger_revision(kTriggerRevision);
   data.set_last_object_id(kFirstObjectId - 1);
   data.set_last_colocation_id(kPlainColocationId);
   ColocationGroup& group = *data.add_groups();

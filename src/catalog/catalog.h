@@ -24,6 +24,8 @@ inline constexpr RoleId kBootstrapRoleId = 10;
 inline constexpr ObjectId kFirstObjectId = 16384;
 inline constexpr ColumnId kMaxColumnId = 1600;
 inline constexpr std::string_view kSchemaName = "public";
+// Rises when the triggers that an earlier version has created must be generated again.
+inline constexpr uint32_t kTriggerRevision = 1;
 
 // Names in SQLite. They depend on ids alone, so a rename moves no data.
 std::string GetPhysicalTableName(TableId id);
