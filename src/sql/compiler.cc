@@ -4,6 +4,7 @@
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
 #include "sql/planner/normalize.h"
+#include "sql/planner/routine_calls.h"
 #include "sql/planner/step_builder.h"
 #include "sql/statement_compiler.h"
 #include "types/io.h"
@@ -105,6 +106,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
                           statement.write != nullptr || !statement.modifying_tables.empty());
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
+  for (Relation* root : roots) RETURN_IF_ERROR(RestrictRoutineCalls(root, context));
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));

@@ -73,7 +73,8 @@ enum class Route {
   kNextSequenceValue,
   // No SQL. Calls `routine_id` once per row of inputs[0], in order. The arguments are the row's
   // last `argument_count` columns. For each row that the call returns, the
-  // step returns the input row followed by that row.
+  // step returns the input row followed by that row. It stops when parameters[0] calls, if that
+  // exists and is not NULL, have returned true.
   kRoutine,
 };
 

@@ -217,11 +217,15 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
   RowSpool buffer(session_.context);
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
   uint64_t call_count = 0;
+  int64_t true_count = 0;
+  const types::ValueView max_true_count =
+      step.parameters.empty() ? types::ValueView() : GetValue(step.parameters[0]);
   for (size_t index = 0; index < input->GetBatchCount(); ++index) {
     CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await input->ReadBatch(index));
     types::RowReader reader(batch.rows);
     std::vector<types::ValueView> values(batch.column_count);
     for (uint64_t i = 0; i < batch.row_count; ++i) {
+      if (!max_true_count.is_null() && true_count >= max_true_count.integer()) co_return Status();
       if (++call_count % kRoutineCallsPerYield == 0) co_await Sleep(session_.context.loop(), 0);
       CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
       const std::optional<std::string_view> input_row = ReadRow(reader, values);
@@ -238,6 +242,7 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
       for (uint64_t j = 0; j < result.row_count; ++j) {
         const std::optional<std::string_view> result_row = ReadRow(result_reader, result_values);
         if (!result_row) co_return MakeMalformedRowsError(result);
+        if (!max_true_count.is_null() && result_values[0].integer() != 0) ++true_count;
         output.rows.append(*input_row).append(*result_row);
       }
       CO_RETURN_IF_ERROR(

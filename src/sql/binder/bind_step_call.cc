@@ -193,6 +193,7 @@ RelationPtr Binder::ApplyStepCalls(RelationPtr relation, const std::vector<StepC
     if (call->routine != nullptr) {
       relation =
           MakeRoutine(std::move(relation), *call->routine, call->arguments, {call->variable});
+      relation->is_select_item = true;
       continue;
     }
     pending_draws[call->sequence_id].push_back(call->variable);

@@ -29,13 +29,13 @@ ExpressionPtr ConvertInfinities(const ExpressionPtr& key) {
        MakeInteger(type, INT64_MIN), MakeConstant(type, types::Value::Real(-kInfinity)), key});
 }
 
-// SQLite rounds a RANGE bound just below the smallest bigint up to that value. This matters if the
-// frame excludes the current row because it lies wholly at lower values.
+// SQLite rounds a key minus an offset just below the smallest bigint up to that value. This matters
+// if the frame excludes the current row.
 ExpressionPtr RefuseSmallestInteger(const ExpressionPtr& key) {
   return MakeExpression(Kind::kSimpleCase, oid::kInt8,
                         {key, MakeInteger(oid::kInt8, INT64_MIN),
                          MakeRaise(oid::kInt8, sqlstate::kFeatureNotSupported,
-                                   "a RANGE frame below the smallest bigint is not supported"),
+                                   "this RANGE frame at the smallest bigint is not supported"),
                          key});
 }
 
@@ -45,13 +45,12 @@ void AdaptRangeKey(Expression* call) {
   if (key->type.oid == oid::kDate) {
     key = MakeCast(key, oid::kTimestamp, types::CoercionContext::kImplicit);
   }
-  const int lower_frame_option = call->clauses.sort_orders[0].is_descending
-                                     ? frame_option::kStartOffsetFollowing
-                                     : frame_option::kEndOffsetPreceding;
+  const int affected_options =
+      frame_option::kEndOffsetPreceding |
+      (call->clauses.sort_orders[0].is_descending ? frame_option::kStartOffsetFollowing : 0);
   if (!IsIntegerType(key->type.oid)) {
     key = ConvertInfinities(key);
-  } else if (key->type.oid == oid::kInt8 &&
-             (call->clauses.frame_options & lower_frame_option) != 0) {
+  } else if (key->type.oid == oid::kInt8 && (call->clauses.frame_options & affected_options) != 0) {
     key = RefuseSmallestInteger(key);
   }
 }

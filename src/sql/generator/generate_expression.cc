@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/work_meter.h"
+#include "sql/generator/added_columns.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
 #include "types/index_functions.h"
@@ -152,13 +153,25 @@ std::string SqlGenerator::RenderCollated(const ExpressionPtr& expression) {
   return AddCollation(Render(expression), expression->type.oid);
 }
 
+std::string SqlGenerator::HideAddedColumn(const Expression& key, const std::string& sql) {
+  const VariableSet variables = GetFreeVariables(key);
+  if (root_ == nullptr || variables.size() != 1 || sql.find('(') != std::string::npos) return sql;
+  // Without a scan it is a subquery's column, which SQLite may merge with any table's.
+  const Relation* scan = bindings_[*variables.begin()].scan;
+  if (scan != nullptr && !MayFollowShortRecord(*scan, *variables.begin())) return sql;
+  if (!may_search_key_list_) may_search_key_list_ = MaySearchKeyList(*root_);
+  return *may_search_key_list_ || restricted_key_ != 0 ? fmt::format("(+{})", sql) : sql;
+}
+
 std::string SqlGenerator::RenderSortTerm(const ExpressionPtr& expression, SortOrder order) {
-  std::string sql = AddCollation(AvoidColumnPosition(Render(expression)), expression->type.oid);
-  if (order.is_descending) sql += " DESC";
+  std::string sql = AvoidColumnPosition(Render(expression));
   // SQLite sorts NULL lowest, and uses an index best in that order.
   const bool is_not_null =
       expression->kind == Kind::kVariable && bindings_[expression->id].is_not_null;
-  if (is_not_null || order.are_nulls_first != order.is_descending) return sql;
+  const bool moves_nulls = !is_not_null && order.are_nulls_first == order.is_descending;
+  sql = AddCollation(moves_nulls ? HideAddedColumn(*expression, sql) : sql, expression->type.oid);
+  if (order.is_descending) sql += " DESC";
+  if (!moves_nulls) return sql;
   return sql + (order.are_nulls_first ? " NULLS FIRST" : " NULLS LAST");
 }
 
@@ -340,7 +353,8 @@ std::string SqlGenerator::RenderAggregate(const Expression& call) {
   const CallClauses& layout = call.clauses;
   const ExpressionList arguments(call.arguments.begin(),
                                  call.arguments.begin() + layout.argument_count);
-  const std::vector<std::string> texts = RenderList(arguments);
+  std::vector<std::string> texts = RenderList(arguments);
+  if (call.call.function->name == "min") texts[0] = HideAddedColumn(*arguments[0], texts[0]);
   types::AggregateClauses clauses{.is_distinct = layout.is_distinct};
   if (layout.has_filter)
     clauses.filter = Render(call.arguments[layout.argument_count], Usage::kFilter);

@@ -490,6 +490,7 @@ SqlGenerator::Block SqlGenerator::BuildOperator(const Relation& relation) {
 
 Result<std::string> SqlGenerator::GenerateQuery(const Relation& relation,
                                                 const std::vector<VariableId>& columns) {
+  root_ = &relation;
   const std::string select = RenderSelect(relation, columns);
   return Finish(RenderWithClause() + select);
 }

@@ -114,6 +114,7 @@ std::string SqlGenerator::RenderUpdateOrDelete(const Relation& write) {
 
 Result<std::string> SqlGenerator::GenerateWrite(const Relation& write,
                                                 const std::vector<VariableId>& columns) {
+  root_ = &write;
   write_ = &*write.write;
   std::string sql =
       write_->command == Command::kInsert ? RenderInsert(write) : RenderUpdateOrDelete(write);

@@ -165,6 +165,8 @@ class SqlGenerator {
   // With the collation that comparisons of the type need.
   std::string RenderCollated(const ExpressionPtr& expression);
   std::string RenderSortTerm(const ExpressionPtr& expression, SortOrder order);
+  // Returns `sql`, the text of `key`, in a form that is safe to sort by: see added_columns.h.
+  std::string HideAddedColumn(const Expression& key, const std::string& sql);
   std::string RenderParameter(const ExpressionPtr& expression);
   std::string RenderCall(const ExpressionPtr& expression);
   std::string RenderCast(const Expression& cast);
@@ -192,6 +194,8 @@ class SqlGenerator {
   StatementContext* const context_;
   SqlEnvironment* const environment_;
   Status status_;
+  const Relation* root_ = nullptr;           // Null for an expression.
+  std::optional<bool> may_search_key_list_;  // MaySearchKeyList(*root_), once it is needed.
   const WriteAction* write_ = nullptr;
   std::map<VariableId, Binding> bindings_;
   // The WITH entries of the statement, then those of each subquery that is being generated.

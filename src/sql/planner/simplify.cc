@@ -13,6 +13,12 @@ namespace oid = types::oid;
 
 bool IsConstant(const ExpressionPtr& expression) { return expression->kind == Kind::kConstant; }
 
+// An infinite timestamp has no time of day.
+bool MayReturnNull(const Expression& cast) {
+  const types::Oid source = cast.arguments[0]->type.oid;
+  return cast.type.oid == oid::kTime && (source == oid::kTimestamp || source == oid::kTimestamptz);
+}
+
 // A window, and the shards' part of a DISTINCT aggregate, evaluate the arguments before FILTER.
 ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
   const CallClauses& clauses = call->clauses;
@@ -34,6 +40,11 @@ ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
 // Like PostgreSQL, EXISTS evaluates no select list, DISTINCT or ORDER BY.
 ExpressionPtr SimplifyExists(const ExpressionPtr& exists) {
   const auto keeps_emptiness = [](const Relation& rows) {
+    if (rows.is_select_item) {
+      return !ContainsRelation(*rows.children[0], [](const Relation& node) {
+        return node.kind == Relation::Kind::kAggregate || node.kind == Relation::Kind::kWindow;
+      });
+    }
     return rows.kind == Relation::Kind::kCompute ||
            (rows.kind == Relation::Kind::kOrder && !rows.limit && !rows.offset) ||
            (rows.kind == Relation::Kind::kAggregate && !rows.keys.empty());
@@ -116,9 +127,10 @@ class Simplifier {
 
   bool IsNullConstant(const ExpressionPtr& expression) {
     if (!IsConstant(expression)) return false;
-    // A literal is not NULL in any instance of a template, and neither is a cast of one.
+    // A literal is not NULL in any instance of a template, and neither are most casts of one.
     const Expression* source = expression.get();
-    while (source->origin != nullptr && source->origin->kind == Kind::kCast) {
+    while (source->origin != nullptr && source->origin->kind == Kind::kCast &&
+           !MayReturnNull(*source->origin)) {
       source = source->origin->arguments[0].get();
     }
     return source->literal_index < 0 && context_->ReadConstant(*source).is_null();
@@ -219,6 +231,7 @@ class Simplifier {
   void InlineCommonTable(Relation* reference) {
     const std::shared_ptr<CommonTable> table = reference->common_table;
     if (table->reference_count > 1 || IsMaterialized(*table)) return;
+    for (Relation* relation : ListRelations(table->body.get())) relation->is_in_common_table = true;
     std::vector<Definition> renamings;
     for (size_t i = 0; i < table->outputs.size(); ++i) {
       renamings.push_back({reference->variables[i], context_->MakeReference(table->outputs[i])});

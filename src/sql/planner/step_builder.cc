@@ -318,6 +318,9 @@ Result<StepBuilder::Rows> StepBuilder::AddCall(const Relation& call) {
             .sequence_id = call.object_id,
             .sequence_value_count = call.variables.size()};
   }
+  if (call.limit != nullptr) {
+    ASSIGN_OR_RETURN(step.parameters.emplace_back(), GetValueSource(call.limit));
+  }
   Result<Rows> input = Rows();
   if (call.child_outputs.empty()) {
     input = GetRows(child);

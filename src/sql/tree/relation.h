@@ -148,7 +148,7 @@ struct Relation {
     // `child_outputs`, only a row in which that variable is true draws them.
     kSequence,
     // The child's variables and `variables`, the result of the routine `object_id` on the child's
-    // variables child_outputs[0].
+    // variables child_outputs[0]. With `limit`, the rows end after that many true results.
     kRoutine,
     // Applies `write` to `table` for each row of the child. `variables` are as for kTable, and hold
     // the written rows.
@@ -162,8 +162,10 @@ struct Relation {
   const catalog::Table* table = nullptr;
   bool is_locked = false;
   bool fails_if_locked = false;
-  bool is_read_first = false;  // Another part of the statement writes the table.
-  bool is_inner_loop = false;  // A join must return its rows in order for each preceding row.
+  bool is_read_first = false;       // Another part of the statement writes the table.
+  bool is_inner_loop = false;       // A join must return its rows in order for each preceding row.
+  bool is_select_item = false;      // A routine that a select list calls, and not FROM.
+  bool is_in_common_table = false;  // A routine into whose WITH query no condition may move.
   RowSource source;
   std::vector<ExpressionList> rows;
   ExpressionPtr function;

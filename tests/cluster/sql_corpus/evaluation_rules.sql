@@ -153,6 +153,8 @@ SELECT minute, sum(minute) OVER (ORDER BY value GROUPS BETWEEN 0 FOLLOWING AND 2
   count(*) OVER (ORDER BY value GROUPS BETWEEN 1000000000000 PRECEDING AND 1000000000000 FOLLOWING) FROM readings;
 SELECT count(*) OVER (ROWS BETWEEN 2 FOLLOWING AND 1000000000000 FOLLOWING) FROM readings;
 SELECT count(*) OVER (ORDER BY value ROWS BETWEEN 1 FOLLOWING AND 1000000000000 FOLLOWING EXCLUDE TIES) FROM readings; -- refused
+SELECT count(*) OVER (ORDER BY key DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+  FROM (VALUES (-9223372036854775808), (0)) v (key); -- refused
 
 -- calls over one window see its peers in one order
 CREATE TABLE invoices (customer_id int, invoice_id int, day date, amount int);
@@ -276,3 +278,61 @@ DELETE FROM marks WHERE value > 30 OR value < 0;
 CREATE UNIQUE INDEX ON marks (group_id, code);
 INSERT INTO marks SELECT n % 5, 'c' || n, n FROM generate_series(30, 1, -1) n
   ON CONFLICT (group_id, code) DO UPDATE SET value = 0 WHERE excluded.value % 2 = 0 RETURNING *; -- ordered
+
+-- a function with side effects runs only for the rows that are read
+CREATE TABLE jobs (job_id int PRIMARY KEY);
+INSERT INTO jobs SELECT generate_series(1, 10);
+SELECT job_id FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE is_locked LIMIT 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT job_id FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE is_locked = true AND job_id > 3 LIMIT 2 OFFSET 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE job_id = 3;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j LIMIT 2;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE is_locked ORDER BY job_id + 0 DESC LIMIT 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) SELECT * FROM j WHERE job_id = 3;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) SELECT * FROM j WHERE is_locked LIMIT (SELECT count(*) / 5 FROM jobs);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT EXISTS (SELECT FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE is_locked);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT EXISTS (SELECT pg_try_advisory_lock(job_id) FROM jobs);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM (SELECT pg_try_advisory_lock(n), pg_try_advisory_lock(-n) AS other FROM generate_series(1, 9) n) j LIMIT 2;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT job_id FROM (SELECT job_id, pg_advisory_unlock(job_id) AS is_unlocked FROM jobs) j WHERE is_unlocked LIMIT 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT (SELECT pg_try_advisory_lock(5)) WHERE false;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT (SELECT pg_try_advisory_lock(5)) FROM jobs WHERE job_id > 10;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT job_id, (SELECT pg_try_advisory_lock(5)) FROM jobs WHERE job_id > 8;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM pg_try_advisory_lock(5) WHERE EXISTS (SELECT FROM jobs WHERE job_id > 10);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM jobs, pg_try_advisory_lock(5) WHERE false;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM pg_try_advisory_lock(5) LIMIT 0;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM pg_try_advisory_lock(5) LIMIT 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+SELECT * FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE NOT is_locked LIMIT 1; -- refused
+SELECT true UNION ALL SELECT pg_try_advisory_lock(5) LIMIT 1; -- refused
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+
+-- sorting by a column that was added to a table of only key columns
+CREATE TABLE members (team_id int, user_id int, PRIMARY KEY (team_id, user_id));
+INSERT INTO members VALUES (1, 1), (1, 2), (1, 3), (2, 1);
+ALTER TABLE members ADD COLUMN rank int DEFAULT 5;
+INSERT INTO members VALUES (1, 4, NULL), (1, 5, 2);
+SELECT * FROM members WHERE team_id = 1 AND user_id IN (1, 4, 5) ORDER BY rank; -- ordered
+SELECT * FROM members WHERE team_id = 1 AND (user_id = 1 OR user_id = 4) ORDER BY rank DESC; -- ordered
+SELECT min(rank) FROM members WHERE team_id = 1 AND user_id = ANY ('{1,2,4}');
+SELECT max(rank) FROM members WHERE team_id = 1 AND user_id IN (1, 2, 4);
+SELECT user_id, rank() OVER (ORDER BY rank) FROM members WHERE team_id = 1 AND user_id IN (SELECT generate_series(1, 4));
+SELECT rank FROM (SELECT rank, (SELECT 1) FROM members WHERE team_id = 1 AND user_id IN (1, 4)) s ORDER BY rank LIMIT 1;
+SELECT m.rank FROM members a JOIN members m ON m.team_id = a.team_id AND m.user_id IN (a.user_id, 4)
+  WHERE a.team_id = 1 AND a.user_id = 2 ORDER BY m.rank LIMIT 1;
+UPDATE members SET rank = (SELECT min(rank) FROM members WHERE team_id = 1 AND user_id IN (1, 2)) WHERE team_id = 1 RETURNING *;

@@ -1,0 +1,23 @@
+# W34: a function with side effects ran for rows that the query never reads
+
+**Found.** By a model that tested transactions, and one that tested the operator's tools, independently. `SELECT n FROM
+(SELECT n, pg_try_advisory_lock(n) AS is_locked FROM jobs) j WHERE is_locked LIMIT 1` took every lock. `SELECT * FROM
+kintsugi.drain_worker(...) WHERE false` drained the worker.
+
+**Cause.** Such a call is a step, which runs for all its input rows before the operators above it. PostgreSQL makes a
+call when a row is pulled.
+
+**Fix.** A pass (`planner/routine_calls.cc`) limits the step's input. Conditions on the other columns move below the
+call, unless it is in a `WITH` query. Conditions without columns, `LIMIT 0` and, for a subquery of a select list, the
+existence of a row guard it. An outer `LIMIT` or `EXISTS` moves below it, or stops the step after that many true results
+if the query keeps the rows for which the call was true. `EXISTS` drops the calls of its own select list. Where a
+`LIMIT` reads only a part through a join, a later branch of `UNION ALL` or another condition, the statement is refused
+with `0A000`.
+
+**Not fixed:** a cursor makes all its calls at the first fetch, and a `WITH` query with several references makes all of
+them. W34's `NOWAIT` case has another cause.
+
+**Cost.** None for statements without such a call.
+
+**Test.** The script "a function with side effects runs only for the rows that are read" of
+`tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.

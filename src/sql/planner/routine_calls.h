@@ -1,0 +1,13 @@
+#pragma once
+
+#include "common/status.h"
+#include "sql/tree/statement_context.h"
+
+namespace kintsugi::sql {
+
+// A routine has side effects, and its step calls it for every input row before the operators above
+// it run. This limits those rows to the ones for which PostgreSQL would make the call, or fails
+// with 0A000. Call it after PushDownConditions.
+Status RestrictRoutineCalls(Relation* root, StatementContext* context);
+
+}  // namespace kintsugi::sql
