@@ -2,6 +2,7 @@
 #include <array>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/regex_pattern.h"
 #include "sql/tree/collation.h"
 #include "types/io.h"
 #include "types/postgres_names.h"
@@ -131,6 +132,7 @@ Result<ExpressionPtr> Binder::ApplyOverload(OverloadResolver resolve, std::strin
   ASSIGN_OR_RETURN(types::ResolvedCall call, resolve(name, oids));
   if (!call.function->comparison.empty()) ConvertComparedTimes(call, &arguments);
   RETURN_IF_ERROR(CoerceArguments(call, &arguments));
+  if (arguments.size() > 1) arguments[1] = NormalizeRegexArgument(*call.function, arguments[1]);
   if (call.function->c_collation_variant != nullptr && HasCCollation(arguments, *context_)) {
     call.function = call.function->c_collation_variant;
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/regex_pattern.h"
 #include "types/array.h"
 
 namespace kintsugi::sql {
@@ -331,7 +332,7 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
   const bool is_any = node.kind() == pg_query::AEXPR_OP_ANY;
   return MakeExpression({.kind = is_any ? Kind::kAnyElement : Kind::kAllElements,
                          .type = oid::kBool,
-                         .arguments = {left, array},
+                         .arguments = {left, NormalizeRegexArgument(*call.function, array)},
                          .call = call});
 }
 

@@ -111,7 +111,9 @@ RelationPtr Binder::KeepTies(RelationPtr relation, SelectClauses* clauses) {
   if (clauses->offset != nullptr) {
     const ExpressionPtr offset =
         MakeExpression(Expression::Kind::kCoalesce, oid::kInt8, {clauses->offset, zero});
-    last_rank = MakeOperatorCall("+", limit, offset);
+    const ExpressionPtr max_offset =
+        MakeOperatorCall("-", MakeInteger(oid::kInt8, INT64_MAX), limit);
+    last_rank = MakeOperatorCall("+", limit, MakeFunctionCall("least", {offset, max_offset}));
   }
   last_rank = MakeExpression(
       Expression::Kind::kCase, oid::kInt8,

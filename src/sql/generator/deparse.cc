@@ -110,7 +110,7 @@ class Deparser {
       return texts.size() == 1 ? fmt::format("({} {})", name, texts[0])
                                : fmt::format("({} {} {})", texts[0], name, texts[1]);
     }
-    if (name.starts_with("comparable ")) return texts[0];
+    if (name.starts_with("comparable ") || name == "normalized pattern") return texts[0];
     if (name == "extract" && call.arguments[0]->kind == Kind::kConstant &&
         !call.arguments[0]->value.is_null()) {
       return fmt::format("EXTRACT({} FROM {})",

@@ -73,7 +73,10 @@ class TemplateWriter {
     const int64_t seconds = fields_.time / kMicrosecondsPerSecond;
     const int64_t hours = seconds / 3600;
     if (pattern == "HH24") return WriteNumber(hours, 2);
-    if (pattern.starts_with("HH")) return WriteNumber(hours % 12 == 0 ? 12 : hours % 12, 2);
+    if (pattern.starts_with("HH")) {
+      // A negative multiple of 12 keeps the width of its sign.
+      return hours % 12 == 0 ? WriteNumber(12, hours < 0 ? 3 : 2) : WriteNumber(hours % 12, 2);
+    }
     if (pattern == "MI") return WriteNumber(seconds / 60 % 60, 2);
     if (pattern == "SS") return WriteNumber(seconds % 60, 2);
     if (pattern.starts_with("SSSS")) return WriteNumber(seconds, 1);

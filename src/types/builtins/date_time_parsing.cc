@@ -134,7 +134,9 @@ class TemplateReader {
     if (error == std::errc::result_out_of_range) FailRange();
     if (error != std::errc() || (is_fixed && digit_count_ < width)) FailValue(item);
     rest_.remove_prefix(digit_count_);
-    for (size_t i = 0; i < item.ordinal.size() && !rest_.empty(); ++i) TakeCharacter(&rest_);
+    // PostgreSQL skips no ordinal suffix after the fields of a time zone.
+    const size_t suffix_length = item.pattern.starts_with("TZ") ? 0 : item.ordinal.size();
+    for (size_t i = 0; i < suffix_length && !rest_.empty(); ++i) TakeCharacter(&rest_);
     return value;
   }
 
@@ -173,11 +175,11 @@ class TemplateReader {
     if (pattern == "YYYY") return SetField(pattern, ReadNumber(item, 4, is_fixed));
     if (pattern == "YY") {
       const int64_t year = ReadNumber(item, 2, is_fixed);
-      if (digit_count_ >= 4 || year >= 1000) return SetField("YYYY", year);
-      return SetField("YYYY", year + (year < 70    ? 2000
-                                      : year < 100 ? 1900
-                                      : year < 520 ? 2000
-                                                   : 1000));
+      // An earlier year must equal the digits, and not the year that they stand for.
+      SetField("YYYY", year);
+      if (digit_count_ >= 4 || year >= 1000) return;
+      fields_["YYYY"] += year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+      return;
     }
     if (pattern == "MS" || pattern == "US") {
       int64_t fraction = ReadNumber(item, pattern == "MS" ? 3 : 6, is_fixed);
@@ -218,8 +220,9 @@ int64_t ReadDate(string_view input, string_view text) {
   reader.Read(text);
   // The unused fields must be valid too.
   reader.GetTime();
+  const int64_t date = reader.GetDate();
   reader.GetZone(TimeZone());
-  return CheckDateRange(reader.GetDate());
+  return CheckDateRange(date);
 }
 
 int64_t ReadTimestamp(const Call& call, string_view input, string_view text) {

@@ -35,6 +35,8 @@ NumberTemplate ParseNumberTemplate(std::string_view text) {
     if (IsAsciiLetter(item) || item == '"' || item == '\\') {
       FailUnsupported(fmt::format("number template pattern \"{}\"", text));
     }
+    if (item == ',' && format.has_point)
+      FailUnsupported("a group separator after the decimal point");
     if (item == '.' && std::exchange(format.has_point, true)) {
       ThrowFailure(sqlstate::kSyntaxError, "multiple decimal points");
     }
@@ -77,16 +79,20 @@ std::string FillTemplate(const NumberTemplate& format, std::string_view number) 
   const std::string_view blank = format.is_compact ? "" : " ";
   int position = 0;
   bool has_started = false;
+  // The zero of "0." under FM does not count.
+  bool has_digit = false;
   for (char item : format.items) {
     const bool is_digit = item == '9' || item == '0';
     if (!has_started && (item == '.' || (is_digit && position >= first_position))) {
       output += is_negative ? "-" : blank;
       has_started = true;
     }
-    if ((is_digit || item == ',') && !has_started) {
+    if ((is_digit && !has_started) || (item == ',' && !has_digit)) {
       output += blank;
     } else if (!is_digit || position <= last_position) {
       output += is_digit ? digits[position] : item;
+      has_digit |= is_digit &&
+                   !(omits_zero && position < std::min(format.first_zero, format.integer_digits));
     }
     if (is_digit) ++position;
   }

@@ -221,6 +221,40 @@ void DeclareUnsupportedOverloads(Registry& registry) {
   registry.Declare("@@", {kText, kText}, kBool);
 }
 
+// Writes \w within brackets as [:word:]. Regex takes the former for one character if it ignores
+// case or precedes a hyphen, and must go on doing so for the indexes that version 0.4 stored.
+std::string NormalizePattern(std::string_view pattern) {
+  std::string normalized;
+  bool is_in_brackets = false;
+  while (!pattern.empty()) {
+    size_t size = 1;
+    if (pattern[0] == '\\') {
+      size = 2;
+    } else if (!is_in_brackets && pattern[0] == '[') {
+      is_in_brackets = true;
+      if (pattern.starts_with("[^")) ++size;
+      if (pattern.substr(size).starts_with(']')) ++size;
+    } else if (pattern.starts_with("[:")) {
+      size = std::min(pattern.find(":]", 2), pattern.size()) + 2;
+    } else if (pattern[0] == ']') {
+      is_in_brackets = false;
+    }
+    const std::string_view token = pattern.substr(0, size);
+    normalized += is_in_brackets && token == "\\w" ? "[:word:]" : token;
+    pattern.remove_prefix(token.size());
+  }
+  return normalized;
+}
+
+Value NormalizePatterns(const ArrayView& patterns) {
+  std::vector<Value> normalized;
+  for (const ValueView pattern : patterns.elements) {
+    normalized.push_back(pattern.is_null() ? Value()
+                                           : Value::Text(NormalizePattern(pattern.bytes())));
+  }
+  return MakeArray(kText, normalized);
+}
+
 }  // namespace
 
 void RegisterPatternFunctions(Registry& registry) {
@@ -228,6 +262,8 @@ void RegisterPatternFunctions(Registry& registry) {
     AddMatchOperators(registry, type, false);
     AddMatchOperators(registry, type, true);
   }
+  registry.Add("normalized pattern", {kText}, kText, NormalizePattern);
+  registry.Add("normalized pattern", {kTextArray}, kTextArray, NormalizePatterns);
   registry.Add("like_escape", {kText, kText}, kText, ConvertLikeEscape);
   registry.Add("similar_to_escape", {kText}, kText,
                [](string_view pattern) { return TranslateSimilarPattern(pattern, "\\"); });

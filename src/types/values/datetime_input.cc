@@ -216,7 +216,7 @@ class DateTimeParser {
   }
 
   void ParseDateFields(std::string_view text) {
-    if (time_) errors_.FailSyntax();
+    if (time_ || weekday_ || is_afternoon_ || is_bc_) errors_.FailSyntax();
     std::vector<std::string_view> numbers;
     while (!text.empty()) {
       while (!text.empty() && !absl::ascii_isalnum(text[0])) text.remove_prefix(1);

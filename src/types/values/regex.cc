@@ -1,8 +1,11 @@
 #include "types/values/regex.h"
 
+#include <absl/strings/str_replace.h>
 #include <unicode/uchar.h>
 
+#include <algorithm>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "common/memory_account.h"
@@ -15,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxCachedExpressions = 32;
 constexpr int kMaxRepetitions = 255;
+constexpr char32_t kMaxEscapedCodePoint = 0x7ffffffe;
+constexpr size_t kMaxExpandedPatternBytes = 1 << 20;
 // RE2's syntax tree takes about this much for a pattern of Unicode classes.
 constexpr size_t kMemoryPerPatternByte = 256;
 
@@ -82,6 +87,12 @@ class Translator {
  private:
   enum class Operand : uint8_t { kNone, kAtom, kGroup };
 
+  struct Group {
+    size_t offset = 0;  // In output_.
+    // The largest product of nested bounds within it.
+    int repetition_product = 1;
+  };
+
   bool Accept(std::string_view token) {
     if (!rest_.starts_with(token)) return false;
     rest_.remove_prefix(token.size());
@@ -120,20 +131,48 @@ class Translator {
     return count;
   }
 
+  // Where RE2 would refuse the product of nested bounds, the group is written several times with
+  // smaller bounds. Only the last copy captures.
+  void AppendBound(int min_count, std::optional<int> max_count) {
+    const int inner_product = operand_ == Operand::kGroup ? closed_group_.repetition_product : 1;
+    const int max_part = static_cast<int>(kMaxRepetitionProduct) / inner_product;
+    if (max_count.value_or(min_count) < min_count) FailInvalid("invalid repetition count(s)");
+    const int largest_part = std::clamp(max_count.value_or(min_count), 1, max_part);
+    int& product = open_groups_.back().repetition_product;
+    product = std::max(product, inner_product * largest_part);
+    if (max_count.value_or(min_count) > max_part) {
+      if (rest_.starts_with('?')) FailConstruct("this much non-greedy repetition");
+      const std::string group = output_.substr(closed_group_.offset);
+      const std::string copy = absl::StrReplaceAll(group, {{"(?:", "(?:"}, {"(", "(?:"}});
+      output_.resize(closed_group_.offset);
+      while (max_count.value_or(min_count) > max_part) {
+        const int min_part = std::min(min_count, max_part);
+        output_ += fmt::format("{}{{{},{}}}", copy, min_part, max_part);
+        if (output_.size() > kMaxExpandedPatternBytes) FailConstruct("this much repetition");
+        min_count -= min_part;
+        if (max_count) *max_count -= max_part;
+      }
+      output_ += group;
+    }
+    output_ += fmt::format("{{{},{}}}", min_count, max_count ? std::to_string(*max_count) : "");
+  }
+
   bool TranslateQuantifier() {
     const char first = rest_[0];
     const bool is_bound = first == '{' && rest_.size() > 1 && IsDigit(rest_[1]);
     if (!is_bound && first != '*' && first != '+' && first != '?') return false;
     if (operand_ == Operand::kNone) FailInvalid("quantifier operand invalid");
     rest_.remove_prefix(1);
-    output_ += first;
     bool is_exact = false;
     if (is_bound) {
-      AppendInteger(TakeCount(), &output_);
+      const int min_count = TakeCount();
       is_exact = !Accept(",");
-      if (!is_exact) output_ += rest_.starts_with('}') ? "," : fmt::format(",{}", TakeCount());
+      std::optional<int> max_count = min_count;
+      if (!is_exact) max_count = rest_.starts_with('}') ? std::nullopt : std::optional(TakeCount());
       if (!Accept("}")) FailInvalid("braces {} not balanced");
-      output_ += '}';
+      AppendBound(min_count, max_count);
+    } else {
+      output_ += first;
     }
     const bool is_lazy = Accept("?");
     if (is_lazy) output_ += '?';
@@ -155,12 +194,18 @@ class Translator {
         return TranslateBracketExpression();
       case '(':
         operand_ = Operand::kNone;
+        open_groups_.push_back({output_.size()});
         output_ += Accept("?:") ? "(?:" : "(";
         if (output_.back() == '(' && rest_.starts_with('?'))
           FailConstruct("lookaround or an option");
         return;
       case ')':
+        if (open_groups_.size() == 1) FailInvalid("parentheses () not balanced");
         operand_ = Operand::kGroup;
+        closed_group_ = open_groups_.back();
+        open_groups_.pop_back();
+        open_groups_.back().repetition_product =
+            std::max(open_groups_.back().repetition_product, closed_group_.repetition_product);
         break;
       case '|':
         features_.has_alternation = true;
@@ -207,8 +252,14 @@ class Translator {
     for (; count < max_digits && !rest_.empty() && GetHexValue(rest_[0]) >= 0; ++count) {
       code_point = code_point << 4 | GetHexValue(TakeCharacter(&rest_)[0]);
     }
-    if (count < min_digits) FailInvalid("invalid escape \\ sequence");
-    AppendLiteral(code_point);
+    if (count < min_digits || code_point > kMaxEscapedCodePoint) {
+      FailInvalid("invalid escape \\ sequence");
+    }
+    // A literal hyphen is escaped, so this one separates a range.
+    if (code_point > UCHAR_MAX_VALUE && !output_.ends_with('-')) {
+      FailConstruct("a character beyond Unicode");
+    }
+    AppendLiteral(std::min<char32_t>(code_point, UCHAR_MAX_VALUE));
   }
 
   void TranslateEscape(bool is_in_brackets) {
@@ -224,7 +275,7 @@ class Translator {
       return AppendLiteral(kCharacters[find(kLetters, c)]);
     }
     if (find("dswDSW", c) != std::string_view::npos) return TranslateClassEscape(c, is_in_brackets);
-    if (c == 'x') return TranslateHexEscape(1, 6);
+    if (c == 'x') return TranslateHexEscape(1, 255);
     if (c == 'u' || c == 'U') return TranslateHexEscape(c == 'u' ? 4 : 8, c == 'u' ? 4 : 8);
     if (IsDigit(c) || c == 'm' || c == 'M' || c == 'c') FailConstruct(fmt::format("\\{}", c));
     const size_t constraint = find("AZyY", c);
@@ -283,7 +334,9 @@ class Translator {
   const bool ignores_case_;
   const CharacterRules rules_;
   Regex::Features& features_;
-  Operand operand_ = Operand::kNone;  // What a quantifier at this position would apply to.
+  Operand operand_ = Operand::kNone;   // What a quantifier at this position would apply to.
+  std::vector<Group> open_groups_{1};  // The first is the whole pattern.
+  Group closed_group_;
   char32_t last_literal_ = 0;
   int64_t folded_character_count_ = 0;
   uint64_t unicode_class_count_ = 0;

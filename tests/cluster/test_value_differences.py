@@ -1,0 +1,45 @@
+"""Edge cases of input, formatting and regular expressions give PostgreSQL's outcomes."""
+
+import psycopg
+
+from sql_outcomes import get_outcome
+
+HOST_NAME_PATTERN = r"'^([a-z0-9]{1,63}\.){1,125}[a-z]{2,63}$'"
+EXPRESSIONS = [
+    "'2027-01-01'::timestamp::time IS NULL",
+    "'infinity'::timestamp::time IS NULL",
+    "coalesce('infinity'::timestamp::time, '01:00')",
+    "to_char(0, 'FM9,.9'), to_char(0, 'FM0,.9'), to_char(0.5, '9,9.9'), to_char(1234, 'FM9,999.9')",
+    "to_char(interval '-12 hours', 'HH'), to_char(interval '-12 hours', 'FMHH')",
+    "'Sun 2021-03-14'::date",
+    "'2021-03-14 Sun'::date, 'Sun Mar 14 2021'::date",
+    "to_date('2024 24', 'YYYY YY')",
+    "to_date('00/29/2', 'TZMth/DD/MM')",
+    "to_date('24/24', 'TZH/MM')",
+    "1 FROM generate_series(1, 2) n ORDER BY n "
+    "OFFSET 1 FETCH FIRST 9223372036854775807 ROWS WITH TIES",
+    f"repeat('a.', n) || 'com' ~ {HOST_NAME_PATTERN} FROM unnest(ARRAY[0, 1, 15, 16, 125, 126]) n",
+    "regexp_match(repeat(repeat('a', 40) || 'b', 39) || repeat('a', 40) || 'c', '(a{40}(.)){40}')",
+    r"'A' ~ '\x0000041', 'b' ~ '[a-\xffffff]'",
+    r"'a' ~ '[\w-a]'",
+    r"'a' ~* '[\w]', 'a' ~* '[^\w]', 'B.c' ~* '^[.\w]+$', 'w' ~* '^[]\w]$', '\w' ~* '^[\\w]+$'",
+    r"regexp_replace('a-B c', '[^\w]', '', 'gi'), 'a' ~* ANY (ARRAY['[\w]', NULL])",
+    r"'a' ~ pattern FROM (VALUES ('(?i)[\w]'), ('(?i)[[:digit:]\w]'), ('\[\w')) v (pattern)",
+]
+
+
+def test_expressions_give_the_outcomes_of_postgres(module_cluster, postgres_url):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        actual, expected = ({text: get_outcome(side, f"SELECT {text}", is_ordered=True)[0]
+                             for text in EXPRESSIONS} for side in (kintsugi, postgres))
+    assert actual == expected
+
+
+def test_check_with_a_class_in_brackets_ignores_case(module_cluster):
+    module_cluster.query(r"CREATE TABLE users (email text CHECK (email ~* '^[\w.]+@[\w.]+$'))")
+    module_cluster.query("INSERT INTO users VALUES ('Ann.Lee@example.com')")
+    assert module_cluster.query_value("SELECT count(*) FROM users") == 1
+    definition = module_cluster.query_value(
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'users_email_check'")
+    assert "normalized" not in definition and ":word:" not in definition
