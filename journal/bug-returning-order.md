@@ -13,7 +13,10 @@ the conflict clause can skip rows, the columns that it leaves unchanged are matc
 distribution keys may still be interleaved in another order. SQLite's `RETURNING` cannot name the source row. A client
 cannot match such a result by position anyway, because rows are missing.
 
-**Cost.** Two sorts on the coordinator replace one grouping. Not measured.
+**Failed attempt.** The first fix joined the numbered rows, which SQLite ran as a nested loop: a tester's 10,000 rows
+took over 8 s. A window over the union of both sides now pairs them, which needs only sorts.
+
+**Cost.** Four sorts on the coordinator replace a grouping, a join and a sort. Not measured.
 
 **Test.** The script "RETURNING gives inserted rows in the order of the input" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.

@@ -61,12 +61,23 @@ std::vector<uint32_t> GetMatchingColumns(const catalog::Table& table, const Writ
   return column_ids;
 }
 
-// Numbers the rows that agree in `keys`, in their order.
-RelationPtr NumberDuplicates(RelationPtr rows, const ExpressionList& keys,
-                             StatementContext* context, VariableId* position, VariableId* number) {
-  rows = MakeRanking("row_number", std::move(rows), {}, {}, context, position);
-  return MakeRanking("row_number", std::move(rows), keys, {{context->MakeReference(*position)}},
-                     context, number);
+// Adds `rows` to the UNION ALL `all`, whose last two variables are a number and a position. The
+// number counts the rows that agree in `keys`, in their order. Only proposed rows have a position.
+void AddNumberedRows(RelationPtr rows, ExpressionList values, const ExpressionList& keys,
+                     bool is_proposed, StatementContext* context, Relation* all) {
+  VariableId position = 0;
+  VariableId number = 0;
+  rows = MakeRanking("row_number", std::move(rows), {}, {}, context, &position);
+  rows = MakeRanking("row_number", std::move(rows), keys, {{context->MakeReference(position)}},
+                     context, &number);
+  values.push_back(context->MakeReference(number));
+  values.push_back(is_proposed ? context->MakeReference(position) : MakeNull(types::oid::kInt8));
+  std::vector<Definition> definitions;
+  std::vector<VariableId>& outputs = all->child_outputs.emplace_back();
+  for (const ExpressionPtr& value : values) {
+    outputs.push_back(context->AddDefinition(value, &definitions));
+  }
+  all->children.push_back(MakeCompute(std::move(rows), std::move(definitions)));
 }
 
 }  // namespace
@@ -158,33 +169,49 @@ void Distributor::RouteInsert(Relation* write) {
   action.partition_variable = key;
 }
 
-// Clients match the rows of RETURNING with the inserted rows by position.
+// Clients match the rows of RETURNING with the inserted rows by position. A window pairs each
+// written row with its proposed row, because SQLite would not index a join of the numbered rows.
 Status Distributor::RestoreInputOrder(Relation* write) {
-  const catalog::Table& table = *write->table;
-  const WriteAction& action = *write->write;
-  ExpressionList proposed_keys;
-  ExpressionList written_keys;
-  for (const uint32_t column_id : GetMatchingColumns(table, action)) {
-    proposed_keys.push_back(context_->MakeReference(action.values.at(column_id)));
-    written_keys.push_back(
-        context_->MakeReference(write->variables[GetColumnIndex(table, column_id)]));
-  }
-  VariableId position = 0;
-  VariableId proposed_number = 0;
-  const RelationPtr proposed = NumberDuplicates(action.partitioned_rows, proposed_keys, context_,
-                                                &position, &proposed_number);
   InsertParent(Kind::kOrder, write);
-  VariableId written_position = 0;
-  VariableId written_number = 0;
-  const RelationPtr written = NumberDuplicates(write->children[0], written_keys, context_,
-                                               &written_position, &written_number);
-  ExpressionList conditions = {MakeOperatorCall("=", context_->MakeReference(proposed_number),
-                                                context_->MakeReference(written_number))};
-  for (size_t i = 0; i < proposed_keys.size(); ++i) {
-    conditions.push_back(MakeNotDistinct(proposed_keys[i], written_keys[i]));
+  const RelationPtr written = write->children[0];
+  const WriteAction& action = *written->write;
+  Relation all{.kind = Kind::kUnion, .variables = written->variables, .keeps_duplicates = true};
+  ExpressionList written_values;
+  ExpressionList proposed_values;
+  for (VariableId& variable : written->variables) {
+    variable = context_->AddVariable(context_->GetVariable(variable));
+    written_values.push_back(context_->MakeReference(variable));
+    proposed_values.push_back(MakeNull(written_values.back()->type));
   }
-  write->children = {MakeJoin(Kind::kLeftJoin, written, proposed, std::move(conditions))};
-  write->order_keys = {{context_->MakeReference(position)}};
+  ExpressionList written_keys;
+  ExpressionList proposed_keys;
+  ExpressionList pair_keys;
+  for (const uint32_t column_id : GetMatchingColumns(*written->table, action)) {
+    const size_t index = GetColumnIndex(*written->table, column_id);
+    proposed_values[index] = context_->MakeReference(action.values.at(column_id));
+    written_keys.push_back(written_values[index]);
+    proposed_keys.push_back(proposed_values[index]);
+    pair_keys.push_back(context_->MakeReference(all.variables[index]));
+  }
+  AddNumberedRows(written, written_values, written_keys, /*is_proposed=*/false, context_, &all);
+  AddNumberedRows(action.partitioned_rows, proposed_values, proposed_keys, /*is_proposed=*/true,
+                  context_, &all);
+  const auto add_column = [&] {
+    return context_->MakeReference(
+        all.variables.emplace_back(context_->AddVariable(types::oid::kInt8)));
+  };
+  pair_keys.push_back(add_column());
+  const ExpressionPtr position = add_column();
+
+  Expression call = *MakeAggregateCall("max", {position});
+  call.kind = Expression::Kind::kWindow;
+  call.arguments.insert(call.arguments.end(), pair_keys.begin(), pair_keys.end());
+  call.clauses.partition_key_count = pair_keys.size();
+  Relation pairs{.kind = Kind::kWindow, .children = {MakeRelation(std::move(all))}};
+  const VariableId pair_position =
+      context_->AddDefinition(MakeExpression(std::move(call)), &pairs.definitions);
+  write->children = {MakeFilter(MakeRelation(std::move(pairs)), {MakeIsNull(position)})};
+  write->order_keys = {{context_->MakeReference(pair_position)}};
   return Distribute(write);
 }
 

@@ -279,6 +279,11 @@ CREATE UNIQUE INDEX ON marks (group_id, code);
 INSERT INTO marks SELECT n % 5, 'c' || n, n FROM generate_series(30, 1, -1) n
   ON CONFLICT (group_id, code) DO UPDATE SET value = 0 WHERE excluded.value % 2 = 0 RETURNING *; -- ordered
 
+-- RETURNING of many inserted rows takes no quadratic time
+CREATE TABLE items (item_id int PRIMARY KEY, size int);
+WITH added AS (INSERT INTO items SELECT n, n FROM generate_series(1, 2) n RETURNING *) TABLE added;
+INSERT INTO items SELECT n, n FROM generate_series(40000, 3, -1) n RETURNING item_id; -- ordered
+
 -- a function with side effects runs only for the rows that are read
 CREATE TABLE jobs (job_id int PRIMARY KEY);
 INSERT INTO jobs SELECT generate_series(1, 10);
