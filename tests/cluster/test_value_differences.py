@@ -1,4 +1,4 @@
-"""Edge cases of input, formatting and regular expressions give PostgreSQL's outcomes."""
+"""Edge cases of input, formatting, patterns and catalog functions give PostgreSQL's outcomes."""
 
 import psycopg
 
@@ -43,3 +43,34 @@ def test_check_with_a_class_in_brackets_ignores_case(module_cluster):
     definition = module_cluster.query_value(
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'users_email_check'")
     assert "normalized" not in definition and ":word:" not in definition
+
+
+CATALOG_SCHEMA = r"""
+CREATE TABLE items (id int PRIMARY KEY, amount int CHECK (amount > 0 AND (amount < 5 OR id = 1)),
+                    path text DEFAULT 'C:\data''s', period interval DEFAULT 'P1D',
+                    CONSTRAINT either CHECK (id > 0 AND amount > 1 OR amount IS NULL));
+CREATE INDEX items_next ON items ((amount + 1), abs(id)) WHERE id > 0 AND amount > 0;
+COMMENT ON TABLE items IS 'comment';
+CREATE SEQUENCE counter;
+GRANT SELECT ON items TO PUBLIC;
+SET IntervalStyle = iso_8601"""
+CATALOG_QUERIES = [
+    "SELECT has_table_privilege('counter', 'SELECT'), col_description('items'::regclass, 0)",
+    "SELECT has_table_privilege('public', 'items', name) "
+    "FROM unnest('{SELECT,INSERT,select with grant option}'::text[]) name",
+    "SELECT has_table_privilege('items', 'SELECT WITH GRANT OPTION')",
+    "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'items'::regclass",
+    "SELECT pg_get_indexdef('items_next'::regclass, n, true) FROM generate_series(0, 2) n",
+    "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conrelid = 'items'::regclass",
+]
+
+
+def test_catalog_functions_give_the_outcomes_of_postgres(module_cluster, postgres_url):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for side in (kintsugi, postgres):
+            side.execute(CATALOG_SCHEMA)
+        for query in CATALOG_QUERIES:
+            assert get_outcome(kintsugi, query) == get_outcome(postgres, query), query
+        outcome, _ = get_outcome(kintsugi, "SELECT information_schema._pg_expandarray(ARRAY[1])")
+        assert outcome == b"0A000"

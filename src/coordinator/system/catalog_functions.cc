@@ -128,7 +128,7 @@ Result<Value> FormatTypeName(Arguments arguments, Context) {
 // A pg_node_tree holds the expression's text.
 Result<Value> GetExpression(Arguments arguments, Context context) {
   return Value::Text(QualifySequenceDefault(
-      context, FormatExpression(arguments[0].bytes(), GetFlag(arguments, 2))));
+      context, FormatExpression(context, arguments[0].bytes(), GetFlag(arguments, 2))));
 }
 
 Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
@@ -140,7 +140,8 @@ Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
   const int64_t included_number = number - entry.index->keys_size();
   if (number < 0 || included_number > entry.index->included_column_ids_size()) return MakeText("");
   if (included_number <= 0) {
-    return Value::Text(FormatIndexKey(*entry.table, entry.index->keys(number - 1)));
+    return Value::Text(FormatIndexKey(context, *entry.table, entry.index->keys(number - 1),
+                                      GetFlag(arguments, 2)));
   }
   const catalog::ColumnId id = entry.index->included_column_ids(included_number - 1);
   return Value::Text(types::QuoteIdentifier(catalog::FindColumn(*entry.table, id)->name()));
@@ -203,6 +204,10 @@ Result<Value> GetObjectDescription(Arguments arguments, Context context) {
 }
 
 Result<Value> GetColumnDescription(Arguments arguments, Context context) {
+  if (arguments[1].integer() == 0 && GetOid(arguments[0]) != kPublicSchema.oid &&
+      context.catalog.FindConstraint(GetOid(arguments[0])).constraint == nullptr) {
+    return GetObjectDescription(arguments, context);
+  }
   const catalog::Table* table = context.catalog.FindTableOrView(GetOid(arguments[0]));
   if (table == nullptr) return Value::Null();
   const catalog::Column* column = catalog::FindColumn(*table, GetOid(arguments[1]));
@@ -228,8 +233,7 @@ Result<Value> GetDefaultAccessList(Arguments arguments, Context context) {
   return FormatDefaultAccessList(context.catalog, arguments[0].bytes(), GetOid(arguments[1]));
 }
 
-Result<uint32_t> ParsePrivilege(std::string name) {
-  absl::StripAsciiWhitespace(&name);
+Result<uint32_t> ParsePrivilege(const std::string& name) {
   catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
   if (catalog::Privilege_Parse("PRIVILEGE_" + absl::AsciiStrToUpper(name), &privilege) &&
       privilege != catalog::PRIVILEGE_NONE) {
@@ -242,20 +246,35 @@ Result<uint32_t> ParsePrivilege(std::string name) {
 Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
   catalog::RoleId role_id = context.role_id;
   if (arguments.size() == 3) {
-    ASSIGN_OR_RETURN(
-        role_id, ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
+    role_id = catalog::kPublicRoleId;
+    if (arguments[0].bytes() != "public") {
+      ASSIGN_OR_RETURN(
+          role_id, ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
+    }
     arguments = arguments.subspan(1);
   }
   ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
-  const catalog::Table* table = context.catalog.FindTableOrView(id);
-  if (table == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
+  const catalog::AccessControl* access = nullptr;
+  if (const auto* table = context.catalog.FindTableOrView(id)) access = &table->access();
+  if (const auto* sequence = context.catalog.FindSequence(id)) access = &sequence->access();
+  if (access == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
   bool has_any = false;
   const std::vector<std::string> names = absl::StrSplit(std::string(arguments[1].bytes()), ',');
-  for (const std::string& name : names) {
+  for (std::string name : names) {
+    constexpr std::string_view kGrantOption = " WITH GRANT OPTION";
+    absl::StripAsciiWhitespace(&name);
+    const bool needs_grant_option = absl::AsciiStrToUpper(name).ends_with(kGrantOption);
+    if (needs_grant_option) name.resize(name.size() - kGrantOption.size());
     ASSIGN_OR_RETURN(const uint32_t privilege, ParsePrivilege(name));
-    has_any |= table == nullptr
-                   ? privilege == catalog::PRIVILEGE_SELECT
-                   : context.catalog.HasPrivileges(role_id, table->access(), privilege);
+    if (needs_grant_option) {
+      // GRANT refuses the option, so only an owner has it.
+      has_any |= access == nullptr
+                     ? context.catalog.IsSuperuser(role_id)
+                     : context.catalog.HasPrivilegesOfRole(role_id, access->owner_role_id());
+    } else {
+      has_any |= access == nullptr ? privilege == catalog::PRIVILEGE_SELECT
+                                   : context.catalog.HasPrivileges(role_id, *access, privilege);
+    }
   }
   return Value::Boolean(has_any);
 }

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "sql/lexer.h"
 #include "sql/view_query.h"
@@ -50,6 +51,83 @@ std::string FormatForeignKey(const SystemContext& context, const catalog::Table&
   return text;
 }
 
+// Returns the text of a string constant that QuoteLiteral wrote.
+std::string DecodeString(const sql::Token& token) {
+  if (token.kind == sql::Token::Kind::kString) {
+    return absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)),
+                               {{"''", "'"}});
+  }
+  return absl::StrReplaceAll(std::string(token.text.substr(2, token.text.size() - 3)),
+                             {{"''", "'"}, {"\\\\", "\\"}});
+}
+
+// Writes string constants without escapes, and interval constants in `style`.
+std::string FormatConstants(std::string_view source, types::IntervalStyle style) {
+  std::string text;
+  size_t copied_size = 0;
+  sql::Lexer lexer(source);
+  for (sql::Token token = lexer.ReadToken(); token.kind != sql::Token::Kind::kEnd;
+       token = lexer.ReadToken()) {
+    if (token.kind != sql::Token::Kind::kString && !token.text.starts_with("E'")) continue;
+    text.append(source.substr(copied_size, token.offset - copied_size));
+    copied_size = token.offset + token.text.size();
+    std::string value = DecodeString(token);
+    const std::string_view rest = source.substr(copied_size);
+    if (style != types::IntervalStyle::kPostgres && rest.starts_with("::interval") &&
+        !rest.starts_with("::interval[")) {
+      if (const auto interval = types::ParseText(types::oid::kInterval, value, {}); interval.ok()) {
+        types::EvaluationContext output_context;
+        output_context.interval_style = style;
+        value = types::FormatText(types::oid::kInterval, *interval, output_context);
+      }
+    }
+    text += fmt::format("'{}'", absl::StrReplaceAll(value, {{"'", "''"}}));
+  }
+  return text.append(source.substr(copied_size));
+}
+
+// The parts of an expression between AND or OR, outside parentheses and CASE.
+struct Operands {
+  std::vector<std::string_view> texts;
+  std::string_view separator;     // Empty if there is one part.
+  bool is_parenthesized = false;  // One pair of parentheses encloses all of the expression.
+};
+
+Operands SplitOperands(std::string_view source) {
+  Operands operands{.is_parenthesized = source.starts_with('(') && source.ends_with(')')};
+  size_t start = 0;
+  int depth = 0;
+  sql::Lexer lexer(source);
+  for (sql::Token token = lexer.ReadToken(); token.kind != sql::Token::Kind::kEnd;
+       token = lexer.ReadToken()) {
+    depth += int{token.IsSymbol('(') || token.text == "CASE"} -
+             int{token.IsSymbol(')') || token.text == "END"};
+    if (depth > 0) continue;
+    if (token.offset + 1 < source.size()) operands.is_parenthesized = false;
+    if (token.text != "AND" && token.text != "OR") continue;
+    operands.texts.push_back(source.substr(start, token.offset - 1 - start));
+    operands.separator = token.text;
+    start = token.offset + token.text.size() + 1;
+  }
+  operands.texts.push_back(source.substr(start));
+  return operands;
+}
+
+// `outer_separator` is AND or OR if `source` is an operand of that.
+std::string RemoveParentheses(std::string_view source, std::string_view outer_separator) {
+  if (!SplitOperands(source).is_parenthesized) return std::string(source);
+  const Operands operands = SplitOperands(source.substr(1, source.size() - 2));
+  if (operands.separator.empty()) return std::string(operands.texts[0]);
+  std::vector<std::string> texts;
+  texts.reserve(operands.texts.size());
+  for (const std::string_view text : operands.texts) {
+    texts.push_back(RemoveParentheses(text, operands.separator));
+  }
+  const std::string text =
+      fmt::format("{}", fmt::join(texts, fmt::format(" {} ", operands.separator)));
+  return operands.separator == "OR" && outer_separator == "AND" ? "(" + text + ")" : text;
+}
+
 }  // namespace
 
 types::Oid GetCollationOid(types::Oid type) {
@@ -66,7 +144,8 @@ std::string_view GetStorageCode(types::Oid type) {
 
 std::string GetDefaultSource(const catalog::Column& column) {
   if (column.identity() != catalog::IDENTITY_NONE) return {};
-  const std::string& source = column.default_value().source();
+  std::string source =
+      FormatConstants(column.default_value().source(), types::IntervalStyle::kPostgres);
   if (!source.starts_with('\'')) return source;
   const std::string remainder = absl::StrReplaceAll(source.substr(1), {{"''", ""}});
   if (remainder.find('\'') != remainder.size() - 1) return source;
@@ -88,21 +167,18 @@ std::string QualifySequenceDefault(const SystemContext& context, std::string_vie
   return text;
 }
 
-std::string_view FormatExpression(std::string_view source, bool is_pretty) {
-  if (!is_pretty || !source.starts_with('(')) return source;
-  sql::Lexer lexer(source);
-  sql::Token token = lexer.ReadToken();
-  for (int depth = 1; depth > 0 && token.kind != sql::Token::Kind::kEnd;) {
-    token = lexer.ReadToken();
-    depth += token.IsSymbol('(') - token.IsSymbol(')');
-  }
-  return token.offset + 1 == source.size() ? source.substr(1, source.size() - 2) : source;
+std::string FormatExpression(const SystemContext& context, std::string_view source,
+                             bool is_pretty) {
+  const std::string text =
+      FormatConstants(source, *ParseIntervalStyle(*context.settings.GetSetting("IntervalStyle")));
+  return is_pretty ? RemoveParentheses(text, "") : text;
 }
 
-std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key) {
+std::string FormatIndexKey(const SystemContext& context, const catalog::Table& table,
+                           const catalog::IndexKey& key, bool is_pretty) {
   if (key.column_id() != 0) return FormatColumn(table, key.column_id());
   // Only a function call needs no parentheses of its own in CREATE INDEX.
-  const std::string& source = key.expression().source();
+  const std::string source = FormatExpression(context, key.expression().source(), is_pretty);
   const size_t name_end = source.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_");
   const bool is_call = name_end > 0 && name_end != std::string::npos && source[name_end] == '(' &&
                        source.find(')') == source.size() - 1;
@@ -113,7 +189,7 @@ std::string FormatIndex(const SystemContext& context, const catalog::Table& tabl
                         const catalog::Index& index, bool is_pretty) {
   std::vector<std::string> keys;
   for (const catalog::IndexKey& key : index.keys()) {
-    std::string& text = keys.emplace_back(FormatIndexKey(table, key));
+    std::string& text = keys.emplace_back(FormatIndexKey(context, table, key, is_pretty));
     if (key.is_descending()) text.append(" DESC");
     if (key.is_nulls_first() != key.is_descending()) {
       text.append(key.is_nulls_first() ? " NULLS FIRST" : " NULLS LAST");
@@ -127,14 +203,15 @@ std::string FormatIndex(const SystemContext& context, const catalog::Table& tabl
                   FormatIncludedColumns(table, &index));
   const std::string& predicate = index.predicate().source();
   if (predicate.empty()) return text;
-  return fmt::format("{} WHERE {}", text, FormatExpression(predicate, is_pretty));
+  return fmt::format("{} WHERE {}", text, FormatExpression(context, predicate, is_pretty));
 }
 
 std::string FormatConstraint(const SystemContext& context, const catalog::Table& table,
                              const catalog::Constraint& constraint, bool is_pretty) {
   std::string text;
   if (constraint.kind() == catalog::CONSTRAINT_CHECK) {
-    text = fmt::format("CHECK ({})", FormatExpression(constraint.check().source(), is_pretty));
+    text = fmt::format("CHECK ({})",
+                       FormatExpression(context, constraint.check().source(), is_pretty));
   } else if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
     text = FormatForeignKey(context, table, constraint);
   } else {

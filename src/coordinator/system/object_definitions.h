@@ -23,10 +23,12 @@ std::string GetDefaultSource(const catalog::Column& column);
 
 // Adds the schema to the sequence of a nextval default, unless the search path finds it.
 std::string QualifySequenceDefault(const SystemContext& context, std::string_view source);
-// pg_get_expr. The pretty form omits parentheses around the whole expression.
-std::string_view FormatExpression(std::string_view source, bool is_pretty);
+// pg_get_expr. The pretty form omits parentheses around the whole expression, and those that AND
+// and OR do not need around their operands.
+std::string FormatExpression(const SystemContext& context, std::string_view source, bool is_pretty);
 // The column name, or the expression.
-std::string FormatIndexKey(const catalog::Table& table, const catalog::IndexKey& key);
+std::string FormatIndexKey(const SystemContext& context, const catalog::Table& table,
+                           const catalog::IndexKey& key, bool is_pretty);
 // pg_get_indexdef. The pretty form omits a schema of the search path.
 std::string FormatIndex(const SystemContext& context, const catalog::Table& table,
                         const catalog::Index& index, bool is_pretty);

@@ -184,6 +184,9 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
     RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
     return ApplySystemFunction(*function, name, std::move(arguments), clause);
   }
+  if (names[0] == "information_schema" && names.size() == 2 && name.starts_with("_pg_")) {
+    return MakeUnsupportedError("the function information_schema." + name);
+  }
   if (!is_builtin) {
     return MakeError(sqlstate::kUndefinedFunction, "function {}.{} does not exist", names[0], name);
   }
