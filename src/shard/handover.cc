@@ -12,7 +12,10 @@ namespace {
 constexpr int64_t kMaxTransactionDurationUs = kMicrosecondsPerSecond;
 constexpr int64_t kMinHoldTimeoutUs = 40 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxHoldTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
-constexpr int64_t kUrgentTimeoutUs = kMicrosecondsPerSecond;  // For each of steps 2 and 3.
+constexpr int64_t kUrgentTimeoutUs =
+    kMicrosecondsPerSecond;  // For step 3, and at least for step 2.
+// For step 3 and the change of epoch.
+constexpr int64_t kShutdownMarginUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kFirstRetryDelayUs = kMicrosecondsPerSecond;
 constexpr int kMaxRetryDoublings = 3;
 // Replaying this many takes about a millisecond.
@@ -62,8 +65,10 @@ void Handover::AwaitReplay(const Input& input, Output& output) {
   const bool has_replayed = input.follower_applied_lsn >= awaited_lsn_;
   const bool is_backlog_minimal = input.last_lsn <= awaited_lsn_ + kMaxBacklogEntryCount ||
                                   replay_round_count_ == kMaxReplayRoundCount;
-  const bool is_overdue =
-      input.is_urgent && input.now_us - stage_start_time_us_ >= kUrgentTimeoutUs;
+  // The follower serves nothing until it has replayed, whereas this leader still does.
+  const int64_t timeout_us =
+      std::max(kUrgentTimeoutUs, input.shutdown_timeout_us - kShutdownMarginUs);
+  const bool is_overdue = input.is_urgent && input.now_us - stage_start_time_us_ >= timeout_us;
   const bool awaits_reads = input.has_long_reads && !input.is_urgent;
   if (is_overdue || (has_replayed && is_backlog_minimal && !awaits_reads)) {
     SetStage(Stage::kHolding, input.now_us);

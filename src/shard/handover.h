@@ -28,6 +28,7 @@ class Handover {
   struct Input {
     int64_t now_us = 0;
     bool is_urgent = false;
+    int64_t shutdown_timeout_us = 0;  // The time that an urgent handover has in all.
     Lsn last_lsn = 0;
     Lsn follower_applied_lsn = 0;
     bool has_open_transactions = false;

@@ -69,16 +69,17 @@ void Leader::Drain(bool is_urgent) {
   KINTSUGI_CHECK(follower != replicator_.replicas().end());
   // The follower can serve a snapshot only if it was this leader's follower when that was opened.
   const bool has_older_snapshot = host_.snapshots().HasSnapshotUpTo(last_snapshot_before_epoch_);
-  const Handover::Output output =
-      handover_.Step({.now_us = host_.GetRunningTimeUs(),
-                      .is_urgent = is_urgent,
-                      .last_lsn = store_.last_lsn(),
-                      .follower_applied_lsn = follower->applied_lsn,
-                      .has_open_transactions = participant_.HasOpenTransactions(),
-                      .has_marked_transactions = participant_.HasMarkedTransactions(),
-                      .has_long_reads = reader_.GetSnapshotReadCount() != 0 || verifier_ ||
-                                        (has_older_snapshot && !is_urgent),
-                      .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+  const Handover::Output output = handover_.Step(
+      {.now_us = host_.GetRunningTimeUs(),
+       .is_urgent = is_urgent,
+       .shutdown_timeout_us = host_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond,
+       .last_lsn = store_.last_lsn(),
+       .follower_applied_lsn = follower->applied_lsn,
+       .has_open_transactions = participant_.HasOpenTransactions(),
+       .has_marked_transactions = participant_.HasMarkedTransactions(),
+       .has_long_reads =
+           reader_.GetSnapshotReadCount() != 0 || verifier_ || (has_older_snapshot && !is_urgent),
+       .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
   if (output.marks_transactions) participant_.MarkTransactions();
   if (output.requests_replay) replicator_.AwaitReplay();
   participant_.SetAdmission(output.admission);

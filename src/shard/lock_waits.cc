@@ -155,7 +155,6 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
 void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request) {
   const std::shared_ptr<Transaction> target = transactions_.Find(probe.target());
   if (!target || request.blocked_since_us == 0 || probe.hop_count() >= kMaxHopCount) return;
-  request.is_awaited = true;
   if (!CanDeadlock(request)) return;
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();

@@ -70,8 +70,11 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   if (transaction ? transaction->is_prepared : !message.begins_transaction()) {
     return responder_.FailLostTransaction(request);
   }
-  if (!transaction && message.transaction().start_time_us() > max_start_time_us_)
+  // Holding a transaction that another waits for could close a cycle that probes do not follow.
+  if (!transaction && message.transaction().start_time_us() > max_start_time_us_ &&
+      !request.is_awaited) {
     return Step::kBlocked;
+  }
   if (!transaction) {
     transaction = transactions_.Begin(message.transaction(), request.connection_id);
     // Only messages count as activity later, so a paused coordinator's waiters expire together.
@@ -373,6 +376,7 @@ void TransactionParticipant::KeepAlive(const rpc::TransactionId& id, bool is_idl
 void TransactionParticipant::HandleProbe(const rpc::DeadlockProbe& probe) {
   for (const RequestPointer& request : queues_.blocked()) {
     if (MakeTransactionKey(request->request.transaction()) == MakeTransactionKey(probe.target())) {
+      request->is_awaited = true;
       return lock_waits_.ForwardProbe(probe, *request);
     }
   }

@@ -1,6 +1,8 @@
 """Waits for locks and commits end in time, and abort only transactions that are in their way."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -166,3 +168,28 @@ def test_an_advisory_lock_outlasts_a_commit_of_unknown_outcome(start_cluster, pr
         finally:
             cluster.resume(*names)
         assert second.execute("SELECT pg_advisory_lock(1)") == [("",)]
+
+
+def run_transactions_beside_stopping_leader(cluster):
+    """Returns whether both commit. Their locks have no cycle, unless the leader holds `newer`."""
+    leaders = {key: get_placement_nodes(cluster, key)[0] for key in range(1, 21)}
+    first_id, second_id, *_ = (key for key in leaders if leaders[key] == leaders[1])
+    other_id = next(key for key in leaders if leaders[key] != leaders[1])
+    with cluster.connect() as older, cluster.connect() as newer, ThreadPoolExecutor() as pool:
+        older.execute(f"BEGIN; {UPDATE(first_id)}")
+        cluster.send_signal(signal.SIGTERM, leaders[1])
+        time.sleep(0.1)
+        newer.execute(f"BEGIN; {UPDATE(other_id)}")
+        commits = [pool.submit(newer.execute, f"{UPDATE(second_id)}; COMMIT"),
+                   pool.submit(older.execute, f"{UPDATE(other_id)}; COMMIT")]
+        return [commit.exception(20) for commit in commits] == [None, None]
+
+
+def test_a_stopping_leader_admits_a_transaction_that_another_waits_for(start_cluster):
+    # A stopping leader waits only 1 s for open transactions, which a busy machine may exceed.
+    for _ in range(4):
+        cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False)
+        create_accounts(cluster, account_count=20, shard_count=2)
+        if run_transactions_beside_stopping_leader(cluster):
+            return
+    pytest.fail("a transaction was aborted in each attempt")

@@ -77,5 +77,12 @@ TEST_F(HandoverTest, UrgentHandoverEndsAfterItsTimeoutsOnceTheConnectionIsIdle) 
   EXPECT_TRUE(StepAt(2010).finalizes_log);
 }
 
+TEST_F(HandoverTest, UrgentHandoverAwaitsTheReplayForMostOfTheShutdownTimeout) {
+  input_ = {.is_urgent = true, .shutdown_timeout_us = 10'000'000, .last_lsn = 1};
+  EXPECT_FALSE(StepAt(0).finalizes_log);
+  EXPECT_FALSE(StepAt(6900).finalizes_log);
+  EXPECT_TRUE(StepAt(7000).finalizes_log);
+}
+
 }  // namespace
 }  // namespace kintsugi::shard
