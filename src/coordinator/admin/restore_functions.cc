@@ -231,6 +231,7 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
                                 call.context.snapshot()->cluster_id);
   auto prepare = [archive, shard] { return PrepareShardRestore(archive, shard); };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  const std::string undecided_text = co_await DescribeUndecidedTransactions(call, shard.id);
   // A placement may have returned meanwhile.
   CO_ASSIGN_OR_RETURN(const NodeId node_id, ChooseRestoreTarget(call, shard));
   const backup::DependentTables tables =
@@ -238,9 +239,9 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   const std::string loss = fmt::format(
       "{} rebuilds shard {} from the backup, which has every write acknowledged before {}. Later "
       "writes to this shard may be lost, also those of transactions that stay committed on other "
-      "shards.{}",
+      "shards.{}{}",
       call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
-      DescribeDependentTables(tables));
+      DescribeDependentTables(tables), undecided_text);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   if (call.arguments[3].integer() == 0 &&
       (!tables.filled_names.empty() || !tables.constrained_names.empty())) {

@@ -1,5 +1,10 @@
 #include "coordinator/admin/support.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "coordinator/execution/shard_requests.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator::admin {
@@ -41,6 +46,34 @@ Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name,
   if (node != nullptr && node->role == role) return *node;
   return MakeError(sqlstate::kUndefinedObject, "{} \"{}\" does not exist",
                    role == NodeRole::kWorker ? "worker" : "coordinator", name.bytes());
+}
+
+Task<std::string> DescribeUndecidedTransactions(AdminCall& call, ShardId shard_id) {
+  // A silent shard must not delay the recovery of another.
+  constexpr int64_t kTimeoutUs = 2 * kMicrosecondsPerSecond;
+  const metadata::SnapshotPtr snapshot = call.context.snapshot();
+  std::vector<ShardId> shard_ids;
+  snapshot->shards.Visit([&](const metadata::Shard& shard) {
+    if (shard.id != shard_id && snapshot->DescribeUnavailability(shard).empty()) {
+      shard_ids.push_back(shard.id);
+    }
+  });
+  Cancellation timeout;
+  Timer timer(call.context.loop());
+  timer.Start(kTimeoutUs, [&timeout] { timeout.Cancel(MakeLockTimeoutError()); });
+  UnresolvedFilter is_participant = [shard_id](const rpc::Response& response) {
+    return std::ranges::any_of(response.deciding_shard_ids(),
+                               [shard_id](ShardId id) { return id == shard_id; });
+  };
+  const Result<std::vector<ShardId>> participant_ids = co_await FindUnresolvedShards(
+      call.context, std::move(shard_ids), std::move(is_participant), &timeout);
+  if (participant_ids.ok() && participant_ids->empty()) co_return "";
+  const std::string subject = participant_ids.ok() ? fmt::format("Shards {} have", *participant_ids)
+                                                   : "Shards that did not answer may have";
+  co_return fmt::format(
+      " {} prepared transactions whose outcome only shard {} knew. None was acknowledged. If "
+      "their commit is lost, they are aborted there, although other shards may have applied them.",
+      subject, shard_id);
 }
 
 Task<Status> CommitCommand(AdminCall& call, metadata::Command command) {

@@ -34,6 +34,10 @@ RowBatch MakeUnconfirmedResult(std::string_view effect);
 Result<metadata::Shard> FindShard(const AdminCall& call, const types::Value& shard_id);
 Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name, NodeRole role);
 
+// For the report of a loss on `shard_id`: a sentence about the transactions that other shards have
+// prepared and that it decides, with a leading space, or "" if there are none.
+Task<std::string> DescribeUndecidedTransactions(AdminCall& call, ShardId shard_id);
+
 // Ends when every coordinator with a live session shows the command's effect.
 Task<Status> CommitCommand(AdminCall& call, metadata::Command command);
 // Ends when every such coordinator shows what this loop's snapshot does.

@@ -32,21 +32,6 @@ bool AreShardsAvailable(const metadata::Snapshot& snapshot, const std::vector<Sh
   });
 }
 
-// Returns whether `predicate` holds for the GET_UNRESOLVED response of any of `shard_ids`.
-Task<Result<bool>> FindUnresolved(LoopContext& context, std::vector<ShardId> shard_ids,
-                                  Function<bool(const rpc::Response&)> predicate) {
-  bool is_found = false;
-  ResponseHandler on_response = [&](ShardId /*shard_id*/, rpc::Response& response) {
-    is_found |= predicate(response);
-    return Status();
-  };
-  rpc::Request request;
-  request.set_operation(rpc::GET_UNRESOLVED);
-  CO_RETURN_IF_ERROR(co_await CallShards(context, std::move(shard_ids), std::move(request),
-                                         std::move(on_response)));
-  co_return is_found;
-}
-
 }  // namespace
 
 bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
@@ -112,10 +97,10 @@ Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group
   if (!AreShardsAvailable(*context_.snapshot(), shard_ids)) {
     co_return co_await HasPreparedParticipants(std::move(group));
   }
-  Function<bool(const rpc::Response&)> may_decide = [](const rpc::Response& response) {
-    return response.may_decide();
-  };
-  co_return co_await FindUnresolved(context_, std::move(shard_ids), std::move(may_decide));
+  UnresolvedFilter may_decide = [](const rpc::Response& response) { return response.may_decide(); };
+  CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
+                                                               std::move(may_decide)));
+  co_return !shard_ids.empty();
 }
 
 Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Group group) {
@@ -130,12 +115,14 @@ Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Grou
                         "an unavailable shard of the group may hold a commit decision for another "
                         "unavailable shard");
   }
-  Function<bool(const rpc::Response&)> depends_on_group = [&group](const rpc::Response& response) {
+  UnresolvedFilter depends_on_group = [&group](const rpc::Response& response) {
     return std::ranges::any_of(response.deciding_shard_ids(), [&group](ShardId id) {
       return id >= group.first_shard_id && id < group.first_shard_id + group.shard_count;
     });
   };
-  co_return co_await FindUnresolved(context_, std::move(shard_ids), std::move(depends_on_group));
+  CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
+                                                               std::move(depends_on_group)));
+  co_return !shard_ids.empty();
 }
 
 Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group) {

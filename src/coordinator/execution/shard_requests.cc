@@ -1,5 +1,6 @@
 #include "coordinator/execution/shard_requests.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -219,6 +220,23 @@ Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rp
   }
   const Future<Status> result = state.result.GetFuture();
   co_return co_await result;
+}
+
+Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
+                                                        std::vector<ShardId> shard_ids,
+                                                        UnresolvedFilter filter,
+                                                        Cancellation* cancellation) {
+  std::vector<ShardId> found_ids;
+  ResponseHandler on_response = [&](ShardId shard_id, rpc::Response& response) {
+    if (filter(response)) found_ids.push_back(shard_id);
+    return Status();
+  };
+  rpc::Request request;
+  request.set_operation(rpc::GET_UNRESOLVED);
+  CO_RETURN_IF_ERROR(co_await CallShards(context, std::move(shard_ids), std::move(request),
+                                         std::move(on_response), cancellation));
+  std::ranges::sort(found_ids);
+  co_return found_ids;
 }
 
 std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context) {

@@ -48,6 +48,14 @@ Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request
 Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
                         ResponseHandler on_response, Cancellation* cancellation = nullptr);
 
+// Returns those of `shard_ids` whose response to GET_UNRESOLVED passes `filter`, in ascending
+// order.
+using UnresolvedFilter = Function<bool(const rpc::Response&)>;
+Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
+                                                        std::vector<ShardId> shard_ids,
+                                                        UnresolvedFilter filter,
+                                                        Cancellation* cancellation = nullptr);
+
 // The same requests for schema changes and reference writes.
 std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context);
 
