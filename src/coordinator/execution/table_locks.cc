@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "coordinator/schema/schema_locks.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
@@ -20,7 +22,7 @@ bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Hold
 }  // namespace
 
 bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
-                            uint64_t own_operation_id) {
+                            uint64_t own_operation_id, bool uses_snapshot) {
   if (IsReserved(tables, holder, own_operation_id)) return false;
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (!snapshot.draining_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
@@ -29,9 +31,14 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
     }
   }
   for (const sql::TableAccess& access : tables) {
-    if (std::ranges::find(holder, access.table_id, &HeldTable::table_id) != holder.end()) continue;
-    holder.push_back({access.table_id, generation_});
-    ++counts_[access.table_id];
+    const auto is_same = [&](HeldTable held) {
+      return held.table_id == access.table_id && held.uses_snapshot == uses_snapshot;
+    };
+    if (std::ranges::any_of(holder, is_same)) continue;
+    holder.push_back({access.table_id, generation_, uses_snapshot});
+    Counts& counts = counts_[access.table_id];
+    ++counts.total;
+    if (uses_snapshot) ++counts.with_snapshot;
   }
   return true;
 }
@@ -75,8 +82,11 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
   if (holder.size() <= retained_count) return;
   const auto& locks = metadata_.snapshot()->draining_locks;
   for (const HeldTable held : std::span(holder).subspan(retained_count)) {
-    --counts_[held.table_id];
+    Counts& counts = counts_[held.table_id];
+    --counts.total;
+    if (held.uses_snapshot) --counts.with_snapshot;
     for (const auto& lock : locks) {
+      if (held.uses_snapshot && GetLockPurpose(*lock) == LockPurpose::kRows) continue;
       const auto drain = drains_.find(lock->id);
       if (drain != drains_.end() && held.generation < drain->second.generation &&
           Includes(*lock, held.table_id)) {
@@ -93,12 +103,13 @@ void TableLocks::AcknowledgeExclusiveLocks() {
   absl::erase_if(drains_, [&](const auto& entry) { return !snapshot.FindLock(entry.first); });
   if (snapshot.draining_locks.empty()) return;
   // Dropping a table takes an exclusive lock, so this bounds the map.
-  absl::erase_if(counts_, [](const auto& entry) { return entry.second == 0; });
+  absl::erase_if(counts_, [](const auto& entry) { return entry.second.total == 0; });
   for (const auto& lock : snapshot.draining_locks) {
     uint32_t held_count = 0;
     for (const TableId table_id : lock->table_ids) {
       if (const auto count = counts_.find(table_id); count != counts_.end()) {
-        held_count += count->second;
+        held_count += count->second.total;
+        if (GetLockPurpose(*lock) == LockPurpose::kRows) held_count -= count->second.with_snapshot;
       }
     }
     if (lock->mode == metadata::LOCK_DRAIN) {

@@ -20,6 +20,7 @@ class TableLocks {
   struct HeldTable {
     TableId table_id;
     uint32_t generation;  // The number of metadata locks that the loop had seen.
+    bool uses_snapshot;   // Its transaction is REPEATABLE READ. See LockPurpose.
   };
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;
@@ -28,7 +29,7 @@ class TableLocks {
 
   // Takes all of `tables` or none. After a failure, try again when the metadata has changed.
   bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
-                  uint64_t own_operation_id);
+                  uint64_t own_operation_id, bool uses_snapshot);
   // Whether the pending operation of another transaction keeps `holder` off one of `tables`.
   bool IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
                   uint64_t own_operation_id) const;
@@ -41,6 +42,10 @@ class TableLocks {
   void AcknowledgeExclusiveLocks();
 
  private:
+  struct Counts {
+    uint32_t total = 0;
+    uint32_t with_snapshot = 0;
+  };
   struct Drain {
     uint32_t generation;  // It waits for the HeldTables of lower generations.
     uint32_t remaining_count;
@@ -49,7 +54,7 @@ class TableLocks {
   bool IsBlocked(const sql::TableAccess& access, const Holder& holder) const;
 
   metadata::Client& metadata_;
-  absl::flat_hash_map<TableId, uint32_t> counts_;
+  absl::flat_hash_map<TableId, Counts> counts_;
   absl::flat_hash_map<metadata::LockId, Drain> drains_;
   uint32_t generation_ = 0;
 };

@@ -220,7 +220,8 @@ Status TransactionControl::CheckTableLocks() const {
 bool TransactionControl::TryLockTables(const sql::Plan& plan) {
   if (!CheckTableLocks().ok() ||
       !session_.context.table_locks().TryAcquire(plan.tables, tables_,
-                                                 session_.schema_transaction.operation_id())) {
+                                                 session_.schema_transaction.operation_id(),
+                                                 session_.UsesTransactionSnapshot())) {
     return false;
   }
   session_.lock_session_id = session_.context.metadata().session_id();

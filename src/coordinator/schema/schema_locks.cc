@@ -37,6 +37,13 @@ Task<> MarkIdleAfterTimeout(SchemaService* service, SessionShards* shards, Coloc
 
 }  // namespace
 
+// A lock for rows has a pseudo table id, which sorts last.
+LockPurpose GetLockPurpose(const metadata::Lock& lock) {
+  return !lock.table_ids.empty() && (lock.table_ids.back() & kPseudoTableIdBit) != 0
+             ? LockPurpose::kRows
+             : LockPurpose::kDefinitions;
+}
+
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
   for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
     const auto& ids = operation.blocked_table_ids();
@@ -62,6 +69,10 @@ bool SchemaLocks::HasWaiter() const {
     }
   }
   return false;
+}
+
+TableId SchemaLocks::DrawPseudoTableId() const {
+  return static_cast<TableId>(service_.loop().GetRandom()) | kPseudoTableIdBit;
 }
 
 Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
@@ -91,9 +102,10 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
   co_return co_await service_.ResolveOperations(std::move(table_ids), own_operation_id_);
 }
 
-Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids) {
+Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurpose purpose) {
   ReleaseExclusive();
-  const std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
+  std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
+  if (purpose == LockPurpose::kRows) ordered_ids.push_back(DrawPseudoTableId());
   Result<metadata::LockHandle> handle =
       co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, timeout_us_);
   if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();

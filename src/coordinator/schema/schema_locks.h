@@ -12,6 +12,16 @@
 
 namespace kintsugi::coordinator {
 
+// No table has an id with this bit.
+inline constexpr TableId kPseudoTableIdBit = TableId{1} << 31;
+
+// What the holder of an exclusive lock changes. A transaction snapshot includes a change of rows
+// wholly or not at all, so that lock does not wait for REPEATABLE READ transactions.
+enum class LockPurpose { kDefinitions, kRows };
+
+// For an exclusive or a drain lock.
+LockPurpose GetLockPurpose(const metadata::Lock& lock);
+
 // Whether a pending operation blocks writes to the table.
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id);
 
@@ -41,10 +51,13 @@ class SchemaLocks {
   // Whether another transaction waits for one of the schema locks.
   bool HasWaiter() const;
 
+  TableId DrawPseudoTableId() const;
+
   // Takes the missing schema locks, and resolves abandoned operations on their tables.
   Task<Status> Acquire(std::set<TableId> table_ids);
   // Replaces the exclusive lock.
-  Task<Status> AcquireExclusive(std::set<TableId> table_ids);
+  Task<Status> AcquireExclusive(std::set<TableId> table_ids,
+                                LockPurpose purpose = LockPurpose::kDefinitions);
   // Waits while AreWritesBlocked.
   Task<Status> WaitUntilWritable(TableId table_id);
   // Waits while HasPendingCommit.

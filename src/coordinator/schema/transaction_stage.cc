@@ -17,8 +17,6 @@ namespace ddl = sql::ddl;
 
 // An exclusive lock that takes longer may be waiting for statements that wait for this transaction.
 constexpr int64_t kDrainDelayUs = 50 * kMicrosecondsPerMillisecond;
-// No table has an id with this bit.
-constexpr TableId kPseudoTableIdBit = TableId{1} << 31;
 
 void AddGroupId(ColocationId group_id, catalog::PendingOperation& operation) {
   if (group_id != 0 && !ddl::Contains(operation.colocation_ids(), group_id)) {
@@ -92,7 +90,7 @@ catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
 Task<Status> TransactionStage::Begin(std::set<TableId> table_ids) {
   if (HasParticipants() || !shards_.ListLockedTables().empty()) table_ids.clear();
   // This lock shows that the operation has a driver, even if all its tables are new.
-  table_ids.insert(static_cast<TableId>(service_.loop().GetRandom()) | kPseudoTableIdBit);
+  table_ids.insert(locks_.DrawPseudoTableId());
   CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(std::move(table_ids))));
   has_begun_ = true;
   co_return Status();
@@ -111,14 +109,14 @@ bool TransactionStage::HasLocked(const std::set<TableId>& table_ids) const {
   return std::ranges::includes(locked_table_ids_, table_ids);
 }
 
-Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids) {
+Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpose purpose) {
   const catalog::CatalogPtr old_catalog = service_.metadata().snapshot()->catalog;
   std::erase_if(table_ids, [&](TableId id) {
     return locked_table_ids_.contains(id) || old_catalog->FindTable(id) == nullptr;
   });
   if (table_ids.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await AcquireSchemaLocks(table_ids));
-  const Status drain_status = co_await DrainTables(table_ids);
+  const Status drain_status = co_await DrainTables(table_ids, purpose);
   const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
   Task<Status> update = UpdateOperation([&](catalog::PendingOperation& operation) {
     operation.clear_draining_table_ids();
@@ -140,10 +138,10 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids) {
   co_return Status();
 }
 
-Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids) {
+Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurpose purpose) {
   const Promise<Status> result(service_.loop());
   TaskScope scope;
-  scope.Spawn(ForwardResult(locks_.AcquireExclusive(table_ids), result));
+  scope.Spawn(ForwardResult(locks_.AcquireExclusive(table_ids, purpose), result));
   const Future<Status> future = result.GetFuture();
   const std::optional<Status> early_status = co_await future.WaitFor(kDrainDelayUs);
   if (early_status) co_return *early_status;

@@ -64,8 +64,10 @@ class TransactionStage {
   // exclusive lock would wait, with schema locks.
   Task<Status> AcquireSchemaLocks(std::set<TableId> table_ids);
   bool HasLocked(const std::set<TableId>& table_ids) const;
-  // Keeps all other transactions off these published tables until the operation ends.
-  Task<Status> LockTables(std::set<TableId> table_ids);
+  // Keeps all other transactions off these published tables until the operation ends. After
+  // LockPurpose::kRows, their definitions must not change.
+  Task<Status> LockTables(std::set<TableId> table_ids,
+                          LockPurpose purpose = LockPurpose::kDefinitions);
 
   // Makes one step toward publishing `tables`, and reserving the ids of the edits, which must be
   // based on the current catalog. The caller then plans again.
@@ -89,7 +91,7 @@ class TransactionStage {
   // Replaces `catalog` with `data`. Returns false if `catalog` is no longer current.
   Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data);
   Task<Status> UpdateOperation(std::function<void(catalog::PendingOperation&)> update);
-  Task<Status> DrainTables(std::set<TableId> table_ids);
+  Task<Status> DrainTables(std::set<TableId> table_ids, LockPurpose purpose);
   Task<Status> MigrateParticipants();
   Status Fail(const Status& status);
 
