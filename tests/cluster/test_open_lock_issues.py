@@ -1,0 +1,67 @@
+"""Known issues of lock waits. Each test states the right behavior, and is expected to fail."""
+
+from concurrent.futures import wait
+
+import pytest
+
+from accounts import create_accounts
+from background_session import open_sessions
+
+UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id IN ({})".format
+
+
+def expect_timeout(journal_name):
+    return pytest.mark.xfail(raises=TimeoutError, reason=f"journal/bug-{journal_name}.md")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=20000)
+    create_accounts(cluster, account_count=2, shard_count=1)
+    return cluster
+
+
+@expect_timeout("wide-locks-starve")
+def test_long_overlapping_transactions_do_not_starve_a_wider_lock(cluster):
+    with open_sessions(cluster, 3) as (waiter, *holders):
+        holders[0].execute(f"BEGIN; {UPDATE(1)}")
+        statement = waiter.start_statement(UPDATE("1, 2"))
+        for step in range(1, 5):
+            # A holder stays until the next one has its lock, or has waited for long.
+            holders[1 - step % 2].start_statement("SELECT pg_sleep(0.1)")
+            wait([holders[step % 2].start_statement(f"BEGIN; {UPDATE(1 + step % 2)}")], timeout=4)
+            holders[1 - step % 2].execute("COMMIT")
+        statement.result(0)
+
+
+@expect_timeout("timeouts-ignored-or-restarted")
+def test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator(cluster):
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 1, primary) as [session]:
+        session.execute("BEGIN; CREATE TABLE notes (id int); SET statement_timeout = 200")
+        cluster.pause(paused)
+        try:
+            session.execute("INSERT INTO notes VALUES (1)", timeout=3)
+        finally:
+            cluster.resume(paused)
+
+
+@expect_timeout("advisory-lock-deadlock-undetected")
+def test_a_deadlock_of_an_advisory_lock_and_a_table_lock_is_detected(cluster):
+    with open_sessions(cluster, 2) as (first, second):
+        first.execute("SELECT pg_advisory_lock(1)")
+        second.execute(f"BEGIN; {UPDATE(1)}")
+        second.start_statement("SELECT pg_advisory_xact_lock(1)")
+        first.execute("TRUNCATE accounts", timeout=3)
+
+
+@expect_timeout("reference-writes-wait-for-others")
+def test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query(cluster):
+    cluster.query("CREATE TABLE branches (id int PRIMARY KEY); "
+                  "SELECT create_reference_table('branches'); INSERT INTO branches VALUES (1)")
+    cluster.query(
+        "ALTER TABLE accounts ADD branch_id int DEFAULT 1 REFERENCES branches ON UPDATE CASCADE")
+    with open_sessions(cluster, 2) as (reader, writer):
+        reader.start_statement("SELECT pg_sleep(60) FROM branches")
+        writer.execute("UPDATE branches SET id = 2", timeout=3)
