@@ -29,6 +29,7 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   log_.Reset(image_);
   for (Entry& entry : state.entries) log_.Append(std::move(entry));
   durable_index_ = written_index_ = last_index();
+  was_log_empty_ = last_index() == 0;
   FinishRecoveryIfComplete();
 }
 

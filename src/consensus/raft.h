@@ -23,7 +23,8 @@ struct RaftOptions {
   PeerId id;
   // The voters of a log without a configuration. Recovery also asks them for the current one.
   std::vector<Member> initial_voters;
-  uint64_t random_seed = 0;  // Must differ between starts of one member.
+  bool may_create_group = true;  // See Raft::SetMayCreateGroup.
+  uint64_t random_seed = 0;      // Must differ between starts of one member.
   Time heartbeat_interval = std::chrono::milliseconds(50);
   Time election_timeout = std::chrono::milliseconds(600);  // Plus a random 0 to 50%.
   Time fast_election_interval = std::chrono::milliseconds(10);
@@ -57,6 +58,9 @@ class Raft {
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
   // held can then be lost.
   void SetLostPeers(std::set<PeerId> peer_ids, Time now);
+  // While false, a member that started with an empty log recovers only from a peer that has a log,
+  // and takes no part in an election among empty logs.
+  void SetMayCreateGroup(bool may_create_group, Time now);
 
   bool CanPropose() const;
   // Requires CanPropose(). The entry may still be lost in an election.
@@ -97,6 +101,11 @@ class Raft {
   Index last_index() const { return log_.last().index; }
   // True on a leader that has applied every entry of earlier terms.
   bool IsReadyLeader() const { return role_ == Role::kLeader && applied_index_ >= term_start_; }
+  // Whether recovery waits for any member that has a log.
+  bool IsAwaitingLog() const {
+    return role_ == Role::kRecovering && was_log_empty_ && !may_create_group_ &&
+           reported_configuration_position_.index == 0;
+  }
   // The members that recovery still waits for.
   std::vector<PeerId> ListAwaitedPeers() const;
   // The members that this one must be able to reach, apart from its learners.
@@ -187,6 +196,8 @@ class Raft {
   Index applied_index_;
   bool must_restore_image_;
 
+  bool may_create_group_ = options_.may_create_group;
+  bool was_log_empty_ = false;  // At the start.
   uint64_t recovery_nonce_;
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};

@@ -71,7 +71,7 @@ void Raft::Campaign(bool is_pre_vote, bool is_transfer) {
   ResetElectionDeadline();
   if (role_ == Role::kRecovering) return;
   if (!IsLogIntact()) return RepeatRecovery();
-  if (!IsVoter(configuration(), options_.id)) return;
+  if (!IsVoter(configuration(), options_.id) || (last_index() == 0 && !may_create_group_)) return;
   role_ = is_pre_vote ? Role::kPreCandidate : Role::kCandidate;
   if (!is_pre_vote) {
     ++term_;
@@ -114,7 +114,8 @@ void Raft::HandleVoteRequest(const Message& message) {
       request.is_pre_vote()
           ? message.term() > term_
           : message.term() == term_ && (voted_for_.empty() || voted_for_ == message.from());
-  bool is_granted = is_up_to_date && is_vote_free;
+  bool is_granted =
+      is_up_to_date && is_vote_free && (request.last_index() != 0 || may_create_group_);
   Message reply = MakeMessage(message.from());
   reply.mutable_vote_response()->set_is_pre_vote(request.is_pre_vote());
   reply.mutable_vote_response()->set_is_granted(is_granted);

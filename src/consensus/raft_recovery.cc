@@ -61,6 +61,13 @@ void Raft::SetLostPeers(std::set<PeerId> peer_ids, Time now) {
   FinishRecoveryIfComplete();
 }
 
+void Raft::SetMayCreateGroup(bool may_create_group, Time now) {
+  if (may_create_group == may_create_group_) return;
+  now_ = now;
+  may_create_group_ = may_create_group;
+  if (role_ == Role::kRecovering) FinishRecoveryIfComplete();
+}
+
 void Raft::SendRecoveryRequest(const PeerId& to) {
   outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
 }
@@ -141,7 +148,7 @@ void Raft::FinishRecoveryIfComplete() {
   };
   const bool has_heard_all =
       HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
-  if (!has_heard_all && !IsConfirmedNonMember()) return;
+  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog()) return;
   if (role_ != Role::kRecovering) {
     recovered_position_ = std::min(recovered_position_, reported_position_);
     return;

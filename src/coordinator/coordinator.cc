@@ -73,7 +73,7 @@ class Coordinator::Implementation {
                                                            config_.session_lease_ms);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
-    RETURN_IF_ERROR(metadata_.Start());
+    RETURN_IF_ERROR(metadata_.Start(resources_.credentials));
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
                                               metadata_.GetChannelServer());
     resources_.session_directory = &sql_server_->session_directory();

@@ -352,4 +352,8 @@ void Client::WaiveCoordinator(NodeId node_id) {
   service_.PostToReplica([node_id](Replica& replica) { replica.WaiveCoordinator(node_id); });
 }
 
+void Client::WithdrawWaiver(NodeId node_id) {
+  service_.PostToReplica([node_id](Replica& replica) { replica.WithdrawWaiver(node_id); });
+}
+
 }  // namespace kintsugi::metadata

@@ -137,6 +137,8 @@ class Client {
 
   // Lets this coordinator, if it is restarting, go on without hearing from `node_id`.
   void WaiveCoordinator(NodeId node_id);
+  // Undoes one call of WaiveCoordinator.
+  void WithdrawWaiver(NodeId node_id);
 
  private:
   friend class LockHandle;

@@ -1,6 +1,9 @@
 #include "metadata/member_network.h"
 
+#include <absl/base/internal/endian.h>
+
 #include <algorithm>
+#include <array>
 
 #include "common/log.h"
 
@@ -22,7 +25,11 @@ void LogUnreachable(std::string_view name, std::string_view address, std::string
 rpc::Channel::Handlers MemberNetwork::MakeHandlers(const std::string& peer_name, Link& link) {
   link.created_at_us = loop_.GetMonotonicTimeUs();
   rpc::Channel::Handlers handlers;
-  handlers.on_message = [this, peer_name](std::string_view bytes, std::string_view /*payload*/) {
+  handlers.on_message = [this, peer_name, &link](std::string_view bytes, std::string_view payload) {
+    if (payload.size() != sizeof(uint64_t) ||
+        !cluster().Adopt(absl::little_endian::Load64(payload.data()))) {
+      return link.channel.reset();
+    }
     CoordinatorMessage message;
     if (rpc::ParseMessage(bytes, message)) handlers_.on_message(peer_name, message);
   };
@@ -37,16 +44,17 @@ rpc::Channel::Handlers MemberNetwork::MakeHandlers(const std::string& peer_name,
   return handlers;
 }
 
-void MemberNetwork::KeepConnected(const std::string& peer_name, const std::string& address) {
+void MemberNetwork::KeepConnected(const std::string& peer_name,
+                                  const std::vector<std::string>& addresses) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   Peer& peer = peers_[peer_name];
   peer.needed_until_us = now_us + kIdleTimeoutUs;
   if (peer.outgoing.channel != nullptr || now_us < peer.next_connect_at_us) return;
   peer.next_connect_at_us = now_us + kReconnectIntervalUs;
-  peer.address = address;
+  peer.address = addresses[peer.attempt_count++ % addresses.size()];
   rpc::Channel::Handlers handlers = MakeHandlers(peer_name, peer.outgoing);
   handlers.on_open = [this, peer_name] { handlers_.on_connected(peer_name); };
-  peer.outgoing.channel = rpc::Channel::Connect(loop_, credentials_, address, peer_name,
+  peer.outgoing.channel = rpc::Channel::Connect(loop_, credentials_, peer.address, peer_name,
                                                 rpc::Service::kRaft, std::move(handlers));
 }
 
@@ -88,9 +96,10 @@ void MemberNetwork::Send(const std::string& to, const CoordinatorMessage& messag
   if (peer == peers_.end()) return;
   for (Link* link : {&peer->second.outgoing, &peer->second.incoming}) {
     if (link->channel == nullptr || !link->channel->was_opened()) continue;
-    if (link->channel->GetPendingOutputSize() < kMaxPendingOutputBytes)
-      link->channel->Send(message);
-    return;
+    if (link->channel->GetPendingOutputSize() >= kMaxPendingOutputBytes) return;
+    std::array<char, sizeof(uint64_t)> cluster_id;
+    absl::little_endian::Store64(cluster_id.data(), cluster().id());
+    return link->channel->Send(message, {cluster_id.data(), cluster_id.size()});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "metadata/coordinator_message.pb.h"
 #include "rpc/channel.h"
@@ -11,6 +12,8 @@ namespace kintsugi::metadata {
 
 // Best-effort messages to other Raft members, by node name. A pair has at most one channel in each
 // direction and can use either, so it is enough that one of the two knows the other's address.
+// A channel may open before either end has a cluster id, so each payload is the sender's current
+// id.
 class MemberNetwork {
  public:
   struct Handlers {
@@ -24,10 +27,12 @@ class MemberNetwork {
   MemberNetwork(EventLoop& loop, rpc::Credentials credentials, Handlers handlers)
       : loop_(loop), credentials_(std::move(credentials)), handlers_(std::move(handlers)) {}
 
+  rpc::ClusterIdentity& cluster() const { return *credentials_.cluster; }
+
   void Accept(std::unique_ptr<rpc::Channel> channel);
   // Connects to the peer unless it is connected. The channel closes a few seconds after the last
-  // call.
-  void KeepConnected(const std::string& peer_name, const std::string& address);
+  // call. Successive attempts use each of `addresses`, which is not empty, in turn.
+  void KeepConnected(const std::string& peer_name, const std::vector<std::string>& addresses);
   // Closes unused and silent channels. Peers must send something several times a second.
   void Tick();
 
@@ -44,6 +49,7 @@ class MemberNetwork {
     Link outgoing;
     Link incoming;
     std::string address;
+    size_t attempt_count = 0;
     int64_t needed_until_us = 0;
     int64_t next_connect_at_us = 0;
   };

@@ -1,5 +1,7 @@
 #include "metadata/raft_member.h"
 
+#include "common/log.h"
+
 namespace kintsugi::metadata {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr int64_t kHeartbeatIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHeartbeatTimeoutUs = 2 * kMicrosecondsPerSecond;
 // A member that was declared lost but is running gets this long to answer.
 constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
+// The nodes of an existing cluster get this long to reach an empty coordinator.
+constexpr int64_t kBootstrapDelayUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -24,7 +28,6 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
                   HandleMessage(from, message);
                 },
                 [this](const std::string& peer_name) {
-                  waived_names_.erase(peer_name);
                   if (handlers_.on_connected) handlers_.on_connected(peer_name);
                 },
                 [this](const std::string& peer_name) {
@@ -38,21 +41,43 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
 
 Status RaftMember::Start(FileSystem& file_system) {
   ASSIGN_OR_RETURN(ReplicatedLog::StoredLog stored, ReplicatedLog::LoadFile(config_, file_system));
-  Start(std::move(stored));
+  return Start(std::move(stored));
+}
+
+Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
+  if (!network_.cluster().Adopt(stored.cluster_id)) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} belongs to cluster {:016x}, expected {:016x}",
+                     ReplicatedLog::GetPath(config_), stored.cluster_id, network_.cluster().id());
+  }
+  log_ = ReplicatedLog::Open(
+      loop_, config_, std::move(stored), network_,
+      [this](const Changes& changes, bool was_restored) { OnProgress(changes, was_restored); });
+  started_at_us_ = loop_.GetMonotonicTimeUs();
+  tick_timer_.Start(0, [this] { Tick(); });
   return {};
 }
 
-void RaftMember::Start(ReplicatedLog::StoredLog stored) {
-  log_ = ReplicatedLog::Open(loop_, config_, std::move(stored), network_,
-                             std::move(handlers_.on_progress));
-  started_at_us_ = loop_.GetMonotonicTimeUs();
-  tick_timer_.Start(0, [this] { Tick(); });
+void RaftMember::WithdrawWaiver(const std::string& name) {
+  if (const auto found = waived_names_.find(name); found != waived_names_.end()) {
+    waived_names_.erase(found);
+  }
+}
+
+void RaftMember::OnProgress(const Changes& changes, bool was_restored) {
+  // A coordinator must speak for the state that it serves, even if it adopted another id meanwhile.
+  const uint64_t cluster_id = log_->state().cluster_id;
+  if (cluster_id != 0 && config_.role == NodeRole::kCoordinator)
+    network_.cluster().set_id(cluster_id);
+  if (handlers_.on_progress) handlers_.on_progress(changes, was_restored);
 }
 
 void RaftMember::Tick() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   ConnectToPeers();
   network_.Tick();
+  log_->SetMayCreateGroup(network_.cluster().id() == 0 &&
+                          now_us - started_at_us_ >= kBootstrapDelayUs);
   log_->Tick();
   const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
   if (is_heartbeat_due) {
@@ -61,6 +86,11 @@ void RaftMember::Tick() {
       return now_us - entry.second.received_at_us > kHeartbeatTimeoutUs;
     });
     SendHeartbeat();
+    if (log_->raft().IsAwaitingLog() && network_.cluster().id() != 0 &&
+        now_us - started_at_us_ >= kBootstrapDelayUs) {
+      LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
+                  fmt::format("{:016x}", network_.cluster().id()));
+    }
     UpdateLostPeers();
     UpdateVoters();
     UpdateLearners();
@@ -72,21 +102,22 @@ void RaftMember::Tick() {
 
 void RaftMember::ConnectToPeers() {
   const consensus::Raft& raft = log_->raft();
-  std::map<std::string, std::string> addresses;
+  std::map<std::string, std::vector<std::string>> peers;
   for (const consensus::Member& member : raft.ListContacts()) {
-    addresses[member.id()] = member.address();
+    peers[member.id()] = {member.address()};
   }
-  // Without a leader, the applied state may be older than the configuration.
-  if (!raft.leader_id().empty()) {
-    log_->state().nodes.Visit([&](const Node& node) {
-      const bool is_learner = raft.role() == Role::kLeader && learner_names_.contains(node.name);
-      if (is_learner || addresses.contains(node.name)) addresses[node.name] = node.address;
-    });
-  }
-  for (const auto& [name, address] : addresses) {
+  log_->state().nodes.Visit([&](const Node& node) {
+    const bool is_learner = raft.role() == Role::kLeader && learner_names_.contains(node.name);
+    if (!is_learner && !peers.contains(node.name)) return;
+    // Without a leader, the applied state may be older than the configuration.
+    if (!raft.leader_id().empty()) peers[node.name].clear();
+    peers[node.name].push_back(node.address);
+  });
+  // A coordinator that has left its configured address connects to this member itself.
+  for (auto& [name, addresses] : peers) {
     const auto configured = configured_addresses_.find(name);
-    network_.KeepConnected(
-        name, configured != configured_addresses_.end() ? configured->second : address);
+    if (configured != configured_addresses_.end()) addresses = {configured->second};
+    network_.KeepConnected(name, addresses);
   }
 }
 
@@ -108,11 +139,8 @@ void RaftMember::SendHeartbeat() {
 }
 
 void RaftMember::UpdateLostPeers() {
-  if (log_->raft().role() != Role::kRecovering ||
-      loop_.GetMonotonicTimeUs() - started_at_us_ < kLostPeerWaitUs) {
-    return;
-  }
-  std::set<std::string> lost_names = waived_names_;
+  if (loop_.GetMonotonicTimeUs() - started_at_us_ < kLostPeerWaitUs) return;
+  std::set<std::string> lost_names(waived_names_.begin(), waived_names_.end());
   for (const auto& [name, peer] : heartbeats_) {
     lost_names.insert(peer.heartbeat.lost_node_names().begin(),
                       peer.heartbeat.lost_node_names().end());
@@ -141,6 +169,7 @@ void RaftMember::UpdateLearners() {
 }
 
 void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& message) {
+  waived_names_.erase(from);
   if (message.has_raft()) {
     if (message.raft().from() == from) log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {

@@ -30,9 +30,12 @@ class RaftMember {
              Handlers handlers);
 
   Status Start(FileSystem& file_system);
-  void Start(ReplicatedLog::StoredLog stored);
-  // Recovery, here and on the peers, does not wait for that node until it connects.
+  // Fails if `stored` is the log of another cluster than this node's.
+  Status Start(ReplicatedLog::StoredLog stored);
+  // Recovery, here and on the peers, does not wait for that node until it sends a message.
   void WaiveMember(const std::string& name) { waived_names_.insert(name); }
+  // Undoes one call of WaiveMember.
+  void WithdrawWaiver(const std::string& name);
 
   // Requires Start().
   ReplicatedLog& log() { return *log_; }
@@ -45,6 +48,7 @@ class RaftMember {
   };
 
   void Tick();
+  void OnProgress(const Changes& changes, bool was_restored);
   void ConnectToPeers();
   void SendHeartbeat();
   void UpdateLostPeers();
@@ -60,7 +64,7 @@ class RaftMember {
   std::optional<VoterManager> voter_manager_;
   std::map<std::string, std::string> configured_addresses_;
   std::set<std::string> learner_names_;
-  std::set<std::string> waived_names_;
+  std::multiset<std::string> waived_names_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
   int64_t started_at_us_ = 0;

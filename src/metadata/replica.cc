@@ -37,8 +37,7 @@ Replica::Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& confi
           "kintsugi_raft_is_recovering", "1 from a start until the coordinator may vote.")),
       snapshot_(shared_state.publication.snapshot) {}
 
-Status Replica::Start() {
-  ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
+Status Replica::Start(const rpc::Credentials& credentials) {
   member_ = std::make_unique<RaftMember>(
       loop_, config_, credentials,
       RaftMember::Handlers{
@@ -87,6 +86,10 @@ void Replica::WaiveCoordinator(NodeId node_id) {
   const std::string name(log_->state().GetNodeName(node_id));
   LOG_WARNING("an operator declared a coordinator lost", "peer", name);
   member_->WaiveMember(name);
+}
+
+void Replica::WithdrawWaiver(NodeId node_id) {
+  member_->WithdrawWaiver(std::string(log_->state().GetNodeName(node_id)));
 }
 
 void Replica::Shutdown(Callback done) {
@@ -292,6 +295,18 @@ std::string Replica::DescribeUnavailability() const {
     return fmt::format("its name \"{}\" belongs to a worker", config_.name);
   }
   const consensus::Raft& raft = log_->raft();
+  const uint64_t cluster_id = member_->network().cluster().id();
+  if (raft.IsAwaitingLog() && cluster_id != 0) {
+    return fmt::format(
+        "its data_directory is empty, and it waits for a node that has the metadata of cluster "
+        "{:016x}; to create a new cluster instead, stop all nodes and empty their data_directory",
+        cluster_id);
+  }
+  const Node* node = snapshot_->FindNode(session_->node_id());
+  if (node != nullptr && node->is_up && session_->session_id() == 0 && !raft.leader_id().empty()) {
+    return fmt::format("the session of another process named \"{}\", at {}, has not ended",
+                       config_.name, node->address);
+  }
   if (raft.role() != consensus::Raft::Role::kRecovering || raft.ListAwaitedPeers().empty()) {
     return "it has no session lease from a majority of the coordinators";
   }

@@ -21,7 +21,7 @@ class Replica {
   Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& config, FileSystem& file_system,
           SharedState& shared_state, AdminPassword admin_password, Callback on_published);
 
-  Status Start();
+  Status Start(const rpc::Credentials& credentials);
   void Shutdown(Callback done);
 
   // `on_result` runs after the state that includes the command has been published.
@@ -29,6 +29,7 @@ class Replica {
   // Call it when a SQL loop has changed its SharedState::LoopState.
   void ReportApplied(bool is_forced = false);
   void WaiveCoordinator(NodeId node_id);
+  void WithdrawWaiver(NodeId node_id);
   rpc::ChannelServer& channel_server() { return *server_; }
 
  private:

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "metadata/image.pb.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -13,6 +14,23 @@ const ShrinkableLimit<size_t> kMinCompactionBytes("metadata.min_compaction_bytes
                                                   1 << 10);
 constexpr int kMaxEntriesPerRound = 512;
 constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
+
+// An uncommitted Bootstrap may be replaced. A coordinator opens a session only after applying one.
+uint64_t FindClusterId(const consensus::PersistentState& state) {
+  if (image::State image; state.image.data != nullptr && image.ParseFromString(*state.image.data)) {
+    if (image.cluster_id() != 0) return image.cluster_id();
+  }
+  uint64_t cluster_id = 0;
+  for (const consensus::Entry& entry : state.entries) {
+    CommandBatch batch;
+    if (!batch.ParseFromString(entry.data())) break;
+    for (const Command& command : batch.commands()) {
+      if (cluster_id == 0) cluster_id = command.bootstrap().cluster_id();
+      if (command.has_session_renewal()) return cluster_id;
+    }
+  }
+  return 0;
+}
 
 }  // namespace
 
@@ -27,13 +45,15 @@ Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& confi
   if (content.was_damaged) {
     LOG_ERROR("metadata.log was damaged; the other coordinators will restore it");
   }
-  return StoredLog{std::move(file), std::move(content.state)};
+  const uint64_t cluster_id = FindClusterId(content.state);
+  return StoredLog{std::move(file), std::move(content.state), cluster_id};
 }
 
 std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeConfig& config,
                                                    StoredLog stored, MemberNetwork& network,
                                                    ProgressHandler on_progress) {
-  consensus::RaftOptions options{.id = config.name, .random_seed = loop.GetRandom()};
+  consensus::RaftOptions options{
+      .id = config.name, .may_create_group = false, .random_seed = loop.GetRandom()};
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     consensus::Member& voter = options.initial_voters.emplace_back();
     voter.set_id(coordinator.name);
@@ -88,6 +108,11 @@ void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
 
 void ReplicatedLog::SetLostPeers(std::set<std::string> peer_names) {
   raft_.SetLostPeers(std::move(peer_names), GetTime());
+  ScheduleWork();
+}
+
+void ReplicatedLog::SetMayCreateGroup(bool may_create_group) {
+  raft_.SetMayCreateGroup(may_create_group, GetTime());
   ScheduleWork();
 }
 

@@ -24,6 +24,7 @@ class ReplicatedLog {
   struct StoredLog {
     std::shared_ptr<consensus::LogFile> file;
     consensus::PersistentState state;
+    uint64_t cluster_id = 0;  // 0 unless `state` shows that a Bootstrap has committed.
   };
 
   // Blocking, and for any thread.
@@ -50,6 +51,7 @@ class ReplicatedLog {
   void Receive(const consensus::Message& message);
   void ReportDisconnected(const std::string& peer_name);
   void SetLostPeers(std::set<std::string> peer_names);
+  void SetMayCreateGroup(bool may_create_group);
   void SetLearners(std::set<std::string> learner_names);
   bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();

@@ -22,7 +22,7 @@ Service::Service(const NodeConfig& config, EventLoop& control_loop,
 
 Service::~Service() = default;
 
-Status Service::Start() { return replica_->Start(); }
+Status Service::Start(const rpc::Credentials& credentials) { return replica_->Start(credentials); }
 
 void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
 

@@ -26,7 +26,7 @@ class Service {
   ~Service();
 
   // Reads the log and listens. Call it before any loop runs.
-  Status Start();
+  Status Start(const rpc::Credentials& credentials);
   // Hands over the primary's role and ends the session, so that the other coordinators wait for
   // nothing. Call it on the control loop once SQL has stopped; `done` runs there within 2 s.
   void Shutdown(Callback done);

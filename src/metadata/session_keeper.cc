@@ -84,6 +84,9 @@ void SessionKeeper::SendRenewal() {
     batch.add_commands()->mutable_session_expiry()->set_session_id(session_id_);
     return forward_(std::move(batch));
   }
+  // The holder of this name's session may be a running process, whose lease has to end first.
+  const Node* node = state_.FindNode(node_id_);
+  if (session_id_ == 0 && node != nullptr && node->is_up) return;
   SessionRenewal& renewal = *batch.add_commands()->mutable_session_renewal();
   renewal.set_node_id(node_id_);
   renewal.set_session_id(session_id_);
@@ -95,7 +98,7 @@ void SessionKeeper::SendRenewal() {
     renewal.set_address(
         std::ranges::find(config_.coordinators, config_.name, &CoordinatorAddress::name)->address);
   }
-  if (const Node* node = state_.FindNode(node_id_); session_id_ == 0 && node != nullptr) {
+  if (session_id_ == 0 && node != nullptr) {
     replaced_session_id_ = node->incarnation;
     renewal.set_previous_session_id(static_cast<SessionId>(node->incarnation));
     AddAdminPassword(*node, renewal);

@@ -41,12 +41,12 @@ void StandbyVoter::StartMember() {
   };
   loop_.RunInBackground(Lane::kGeneral, std::move(load), lifetime_.Guard([this, stored] {
     is_loading_ = false;
-    if (!stored->ok()) {
-      LOG_ERROR("cannot open the metadata log", "error", stored->status().ToString());
-      return;
-    }
     member_ = std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
-    member_->Start(*std::move(*stored));
+    const Status status = stored->ok() ? member_->Start(*std::move(*stored)) : stored->status();
+    if (!status.ok()) {
+      LOG_ERROR("cannot open the metadata log", "error", status.ToString());
+      return member_.reset();
+    }
     LOG_INFO("standby voter started");
     used_at_us_ = loop_.GetMonotonicTimeUs();
     StopMemberIfUnused();

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "consensus/raft.h"
+#include "metadata/placement.h"
 
 namespace kintsugi::metadata {
 
@@ -15,8 +16,10 @@ std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates) {
   std::vector<const Node*> voters;
   auto compute_rank = [&](const VoterCandidate& candidate) {
     const Node& node = *candidate.node;
+    const auto machine_voter_count = std::ranges::count_if(
+        voters, [&](const Node* voter) { return GetHost(*voter) == GetHost(node); });
     return std::tuple(!candidate.is_available, node.role != NodeRole::kCoordinator,
-                      candidate.is_voter ? 0 : candidate.failed_catch_up_count,
+                      candidate.is_voter ? 0 : candidate.failed_catch_up_count, machine_voter_count,
                       std::ranges::count(voters, node.rack, &Node::rack), !candidate.is_leader,
                       !candidate.is_voter, node.id);
   };

@@ -16,8 +16,8 @@ struct VoterCandidate {
 
 // Returns the three nodes that should vote, best first, or none if there are not three. An
 // unavailable node is chosen only if it votes already and nothing can replace it. After that the
-// criteria are, in order: a coordinator, fewer failed attempts, a rack without another voter, a
-// current voter.
+// criteria are, in order: a coordinator, fewer failed attempts, a machine and then a rack without
+// another voter, a current voter.
 std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates);
 
 }  // namespace kintsugi::metadata

@@ -68,8 +68,11 @@ class FramedChannel final : public Channel {
   }
 
   void SendWelcome() {
-    AppendFrame(connection_->GetOutputBuffer(), handshake::Welcome().SerializeAsString(),
-                ComputeProof("server"));
+    handshake::Welcome welcome;
+    welcome.set_cluster_id(credentials_.cluster->id());
+    const std::string serialized = welcome.SerializeAsString();
+    transcript_ += serialized;
+    AppendFrame(connection_->GetOutputBuffer(), serialized, ComputeProof("server"));
     Open();
   }
 
@@ -80,11 +83,13 @@ class FramedChannel final : public Channel {
     loop_.TransferConnection(
         std::move(connection_), target,
         [&target, &on_accept, credentials = credentials_, transcript = transcript_,
-         peer_name = peer_name_, service = service_](std::unique_ptr<Connection> connection) {
+         peer_cluster_id = peer_cluster_id_, peer_name = peer_name_,
+         service = service_](std::unique_ptr<Connection> connection) {
           auto channel =
               std::make_unique<FramedChannel>(target, credentials, std::move(connection));
           channel->transcript_ = transcript;
           channel->peer_name_ = peer_name;
+          channel->peer_cluster_id_ = peer_cluster_id;
           channel->service_ = service;
           channel->StartReading();
           channel->SendWelcome();
@@ -189,7 +194,18 @@ class FramedChannel final : public Channel {
                      connection_->GetPeerAddress(), reason);
   }
 
+  Status MakeForeignPeerError() const {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} belongs to cluster {:016x}, and {} to cluster {:016x}", peer_name_,
+                     peer_cluster_id_, credentials_.node_name, credentials_.cluster->id());
+  }
+
   size_t ConsumeFrames(Shared& shared, std::string_view input) {
+    // This node's cluster id may be newer than the handshake.
+    if (state_ == State::kOpen && credentials_.cluster->IsForeign(peer_cluster_id_)) {
+      Close(MakeForeignPeerError());
+      return 0;
+    }
     last_receive_time_us_ = loop_.GetMonotonicTimeUs();
     size_t offset = 0;
     while (input.size() - offset >= kHeaderSizeBytes) {
@@ -241,6 +257,7 @@ class FramedChannel final : public Channel {
     hello.set_client_name(credentials_.node_name);
     hello.set_server_name(peer_name_);
     hello.set_service(static_cast<uint32_t>(service_));
+    hello.set_cluster_id(credentials_.cluster->id());
     hello.set_nonce(GenerateNonce());
     const std::string serialized = hello.SerializeAsString();
     transcript_ = std::string(message) + serialized;
@@ -258,6 +275,11 @@ class FramedChannel final : public Channel {
     } else if (hello.server_name() != credentials_.node_name) {
       welcome.set_refusal(fmt::format("the node is \"{}\", expected \"{}\"", credentials_.node_name,
                                       hello.server_name()));
+    } else {
+      peer_name_ = hello.client_name();
+      peer_cluster_id_ = hello.cluster_id();
+      welcome.set_refusal(AdmitClientCluster());
+      welcome.set_cluster_id(credentials_.cluster->id());
     }
     if (!welcome.refusal().empty()) {
       AppendFrame(connection_->GetOutputBuffer(), welcome.SerializeAsString(), {});
@@ -266,23 +288,34 @@ class FramedChannel final : public Channel {
                   "reason", welcome.refusal());
       return MakeFailure(welcome.refusal());
     }
-    peer_name_ = hello.client_name();
     service_ = static_cast<Service>(hello.service());
     state_ = State::kAuthenticated;
     return {};
   }
 
+  // Returns the refusal, or "" if the client's cluster id is acceptable.
+  std::string AdmitClientCluster() {
+    ClusterIdentity& cluster = *credentials_.cluster;
+    if (!credentials_.adopts_cluster_of_clients && cluster.id() == 0) {
+      return fmt::format("{} has not joined a cluster yet", credentials_.node_name);
+    }
+    return cluster.Adopt(peer_cluster_id_) ? "" : MakeForeignPeerError().error().message;
+  }
+
   Status HandleWelcome(std::string_view message, std::string_view proof) {
     handshake::Welcome welcome;
     if (!ParseMessage(message, welcome)) return MakeFailure("malformed welcome");
+    peer_cluster_id_ = welcome.cluster_id();
+    if (credentials_.cluster->IsForeign(peer_cluster_id_)) return MakeForeignPeerError();
     if (!welcome.refusal().empty()) {
       LOG_WARNING("node refused the connection", "peer", peer_name_, "reason", welcome.refusal());
       return MakeFailure(welcome.refusal());
     }
+    transcript_.append(message);
     if (!AreSecretsEqual(proof, ComputeProof("server"))) {
       return MakeFailure("the peer does not know cluster_secret");
     }
-    return {};
+    return credentials_.cluster->Adopt(peer_cluster_id_) ? Status() : MakeForeignPeerError();
   }
 
   void Open() {
@@ -314,6 +347,7 @@ class FramedChannel final : public Channel {
   std::string transcript_;
   std::string queued_output_;
   std::string peer_name_;
+  uint64_t peer_cluster_id_ = 0;  // As of the handshake.
   Service service_ = Service::kData;
   int64_t last_receive_time_us_ = 0;
   bool was_opened_ = false;

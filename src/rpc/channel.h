@@ -11,6 +11,7 @@
 #include "common/config.h"
 #include "common/function.h"
 #include "io/event_loop.h"
+#include "rpc/cluster_identity.h"
 
 namespace kintsugi::rpc {
 
@@ -20,7 +21,7 @@ enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kSessio
 // Limit on a message plus its payload. A peer that exceeds it is disconnected.
 constexpr size_t kMaxFrameSizeBytes = size_t{1} << 30;
 
-// How this node identifies itself. Cheap to copy.
+// How this node identifies itself. Cheap to copy; all copies share `cluster`.
 struct Credentials {
   // Loads the TLS files if config.node_tls is set.
   static Result<Credentials> FromConfig(const NodeConfig& config);
@@ -28,17 +29,23 @@ struct Credentials {
   std::string node_name;
   std::string cluster_secret;
   std::shared_ptr<const TlsContext> tls;  // Null for plain text.
+  // A node without a cluster id adopts that of a node to which it connects.
+  std::shared_ptr<ClusterIdentity> cluster = std::make_shared<ClusterIdentity>();
+  // Whether it also adopts that of a node that connects to it. Otherwise it refuses that node.
+  bool adopts_cluster_of_clients = true;
 };
 
 // Ordered protobuf messages between two nodes that have proved to each other that they know the
-// cluster secret. A channel never reconnects. It is used on one event loop, and may be destroyed at
-// any time, in its own handlers too; no handler runs after that.
+// cluster secret, and whose cluster ids do not differ. A channel never reconnects. It is used on
+// one event loop, and may be destroyed at any time, in its own handlers too; no handler runs after
+// that.
 class Channel {
  public:
   struct Handlers {
     // `message` is the serialized protobuf. Both views are valid until the handler returns.
     Function<void(std::string_view message, std::string_view payload)> on_message;
     // Connecting, the handshake (5 s timeout) or the stream failed. Runs at most once, and last.
+    // `reason` has the code 55000 if the peer belongs to another cluster.
     Function<void(Status reason)> on_close;
     // Optional. Runs after a flush that leaves no pending output.
     Callback on_drained;

@@ -36,7 +36,12 @@ void ControlClient::Connect() {
   channel_ = rpc::Channel::Connect(
       host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
       {.on_message = [this](auto message, auto payload) { HandleMessage(message, payload); },
-       .on_close = [this](const Status& reason) { HandleFailure(reason.ToString()); }});
+       .on_close = [this](const Status& reason) { HandleClose(reason); },
+       .on_open =
+           [this, coordinator] {
+             unreachable_addresses_.erase(coordinator.address);
+             foreign_names_.erase(coordinator.name);
+           }});
   connect_time_us_ = host_.loop().GetMonotonicTimeUs();
   reference_parts_ = std::string();
   WatchSilence();
@@ -66,7 +71,9 @@ void ControlClient::FollowPrimary(uint64_t term, CoordinatorAddress coordinator)
     return;
   }
   announced_primary_.reset();
-  const auto known = std::ranges::find(coordinators_, coordinator.name, &CoordinatorAddress::name);
+  const auto known = std::ranges::find_if(coordinators_, [&](const CoordinatorAddress& other) {
+    return other.name == coordinator.name && !unreachable_addresses_.contains(other.address);
+  });
   if (channel_ != nullptr && channel_->peer_name() != coordinator.name) {
     failed_primary_address_ = GetCoordinator().address;
   }
@@ -123,11 +130,8 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
   if (update.is_reference_part()) return;
   if (!update.MergeFromString(std::exchange(reference_parts_, {}))) return Reconnect();
   if (!update.refusal().empty()) {
-    timer_.Cancel();
-    channel_ = nullptr;
-    is_synchronized_ = false;
-    return handlers_.on_refusal(MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                                          "the primary refused this worker: {}", update.refusal()));
+    return Refuse(MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                            "the primary refused this worker: {}", update.refusal()));
   }
   if (update.is_complete()) {
     if (update.metadata_index() < metadata_index_) return Reconnect();
@@ -165,23 +169,51 @@ void ControlClient::HandleNotPrimary(const rpc::PrimaryMessage& reply) {
     redirect_ = {primary.node_name(), primary.address()};
 }
 
-// The configured entries stay, at their indexes, and their addresses take precedence.
+// The configured entries stay, at their indexes. A coordinator that has registered another address
+// gets a second entry, since either may be the one that works.
 void ControlClient::UpdateCoordinators(const rpc::PrimaryMessage& update) {
+  const std::string primary_address = GetCoordinator().address;
   coordinators_ = host_.config().coordinators;
   for (const rpc::NodeState& node : update.coordinators()) {
-    if (std::ranges::count(coordinators_, node.node_name(), &CoordinatorAddress::name) == 0) {
-      coordinators_.push_back({node.node_name(), node.address()});
-    }
+    const bool is_listed = std::ranges::any_of(coordinators_, [&](const auto& coordinator) {
+      return coordinator.name == node.node_name() && coordinator.address == node.address();
+    });
+    if (!is_listed) coordinators_.push_back({node.node_name(), node.address()});
   }
   const auto primary =
-      std::ranges::find(coordinators_, channel_->peer_name(), &CoordinatorAddress::name);
+      std::ranges::find(coordinators_, primary_address, &CoordinatorAddress::address);
   coordinator_index_ = (primary - coordinators_.begin()) % coordinators_.size();
+}
+
+// One foreign coordinator must not stop a member, so only a starting worker gives up, and only if
+// all are foreign.
+void ControlClient::HandleClose(const Status& reason) {
+  if (reason.HasCode(sqlstate::kObjectNotInPrerequisiteState)) {
+    foreign_names_.insert(channel_->peer_name());
+  }
+  const bool are_all_foreign = std::ranges::all_of(coordinators_, [this](const auto& coordinator) {
+    return foreign_names_.contains(coordinator.name);
+  });
+  if (!are_all_foreign || host_.cluster().own_incarnation != 0) {
+    return HandleFailure(reason.ToString());
+  }
+  Refuse(MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "data_directory belongs to another cluster than all coordinators: {}",
+                   reason.error().message));
+}
+
+void ControlClient::Refuse(Status reason) {
+  timer_.Cancel();
+  channel_ = nullptr;
+  is_synchronized_ = false;
+  handlers_.on_refusal(std::move(reason));
 }
 
 void ControlClient::HandleFailure(std::string_view reason) {
   if (is_synchronized_ || redirect_) failed_primary_address_ = GetCoordinator().address;
   if (!channel_->was_opened()) {
     const CoordinatorAddress& peer = GetCoordinator();
+    unreachable_addresses_.insert(peer.address);
     LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
                 reason);
   }

@@ -47,6 +47,8 @@ class ControlClient {
   const CoordinatorAddress& GetCoordinator() const;
   void HandleNotPrimary(const rpc::PrimaryMessage& reply);
   void UpdateCoordinators(const rpc::PrimaryMessage& update);
+  void HandleClose(const Status& reason);
+  void Refuse(Status reason);
   void HandleFailure(std::string_view reason);
   void Reconnect();
   void WatchSilence();
@@ -65,6 +67,8 @@ class ControlClient {
   // A candidate that announced itself during the current attempt to reach it.
   std::optional<CoordinatorAddress> announced_primary_;
   std::string failed_primary_address_;
+  std::set<std::string> unreachable_addresses_;  // Those whose last handshake failed.
+  std::set<std::string> foreign_names_;          // Coordinators of another cluster.
   int failed_attempt_count_ = 0;
   bool is_synchronized_ = false;
   bool is_stopping_ = false;

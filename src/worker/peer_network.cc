@@ -79,6 +79,7 @@ void PeerNetwork::Flush() {
     if (found == incoming_.end()) continue;
     Incoming& incoming = found->second;
     incoming.reply.set_available_disk_bytes(disk_budget_.GetAvailableBytes());
+    incoming.reply.set_honors_lease(host_.config().read_proof == ReadProof::kLease);
     incoming.channel->Send(incoming.reply);
     incoming.reply.Clear();
     incoming.has_output = false;
@@ -228,7 +229,8 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
   }
   if (link.lease_round != 0 && link.lease_round <= link.confirmed_round) {
     link.lease_round = 0;
-    link.lease_expiry_us = link.lease_request_time_us + kUsableLeaseUs;
+    if (received_reply_.honors_lease())
+      link.lease_expiry_us = link.lease_request_time_us + kUsableLeaseUs;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include "common/shrinkable_limit.h"
+#include "worker/disk_identity.h"
 #include "worker/worker_node.h"
 
 namespace kintsugi::worker {
@@ -36,6 +37,10 @@ Worker::~Worker() = default;
 
 Status Worker::Start() {
   ASSIGN_OR_RETURN(rpc::Credentials credentials, rpc::Credentials::FromConfig(config_));
+  ASSIGN_OR_RETURN(const uint64_t cluster_id, LoadClusterId(file_system_, config_));
+  credentials.cluster->set_id(cluster_id);
+  // A former cluster may still connect to this address. Only the configured coordinators count.
+  credentials.adopts_cluster_of_clients = false;
   storage::ShardDirectory::Options options = DivideCache(config_.cache_size_bytes);
   options.disk_limits = storage::DiskLimits::FromConfig(config_);
   ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(

@@ -144,12 +144,12 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     const Status status = ClaimDataDirectory(file_system_, config_, update.cluster_id());
     if (!status.ok()) return Fail(status);
     log_->SetIncarnation(update.incarnation());
-    cluster_id_ = update.cluster_id();
+    credentials_.cluster->set_id(update.cluster_id());
   }
-  if (update.is_complete() && update.cluster_id() != cluster_id_) {
+  if (update.is_complete() && credentials_.cluster->IsForeign(update.cluster_id())) {
     Fail(MakeError(sqlstate::kObjectNotInPrerequisiteState,
                    "the primary belongs to cluster {:016x}, expected {:016x}", update.cluster_id(),
-                   cluster_id_));
+                   credentials_.cluster->id()));
   }
   if (has_failed_) return;
 

@@ -84,7 +84,6 @@ class WorkerNode : public replication::Host {
   const std::shared_ptr<storage::ShardDirectory> directory_;
   Function<void(Status)> fatal_handler_;
   bool has_failed_ = false;
-  uint64_t cluster_id_ = 0;
   int64_t next_migration_time_us_ = 0;
   OffloadPolicy offload_policy_{config_.loop_utilization_percent};
 

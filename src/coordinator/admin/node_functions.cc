@@ -1,4 +1,6 @@
 // The functions that drain, remove and rebalance workers, and that remove coordinators.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/log.h"
@@ -132,12 +134,15 @@ Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   // The waiver restores the majority, if it is missing, and the command then outlives this process.
   client.WaiveCoordinator(node.id);
+  absl::Cleanup withdraw_waiver = [&client, id = node.id] { client.WithdrawWaiver(id); };
   CO_RETURN_IF_ERROR(co_await call.context.WaitUntilServing(call.cancellation));
-  if (node.role == NodeRole::kWorker) co_return MakeTextResult("Done. " + loss);
-  CO_RETURN_IF_ERROR(
-      co_await WaitForSessionEnd(call, node.id, call.context.config().request_timeout_ms));
-  metadata::Command command = MakeMembershipChange(node.id, metadata::REMOVED);
-  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  if (node.role == NodeRole::kCoordinator) {
+    CO_RETURN_IF_ERROR(
+        co_await WaitForSessionEnd(call, node.id, call.context.config().request_timeout_ms));
+    metadata::Command command = MakeMembershipChange(node.id, metadata::REMOVED);
+    CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  }
+  std::move(withdraw_waiver).Cancel();
   co_return MakeTextResult("Done. " + loss);
 }
 

@@ -49,6 +49,15 @@ TEST_F(VoterChoiceTest, PrefersCoordinatorThenWorkerInRackWithoutVoter) {
   EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 6));
 }
 
+TEST_F(VoterChoiceTest, PrefersWorkerOnMachineWithoutVoter) {
+  candidates_[2].is_available = false;
+  AddNode(NodeRole::kWorker, "d").is_voter = true;
+  AddNode(NodeRole::kWorker, "a");
+  for (Node& node : nodes_) node.address = "db" + std::to_string(node.id) + ":7440";
+  nodes_[3].address = "db1:7441";
+  EXPECT_THAT(ChooseIds(), UnorderedElementsAre(1, 2, 5));
+}
+
 TEST_F(VoterChoiceTest, TriesAnotherWorkerAfterFailedCatchUp) {
   candidates_[2].is_available = false;
   AddNode(NodeRole::kWorker, "d").failed_catch_up_count = 1;

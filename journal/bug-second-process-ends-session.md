@@ -1,0 +1,13 @@
+# W17: a second process of a coordinator's name ended the first one's session
+
+Found by a model that tested the control plane and the runbook independently.
+
+**How it showed.** A replaced coordinator's old machine booted. For 3 s the replacement answered stale reads, and its advisory lock had a second holder.
+
+**Cause.** Opening a session ended the name's previous one, on the assumption that its process was dead.
+
+**Fix.** `SessionKeeper` opens no session while its name has one. The command is unchanged, so old logs replay as before. An equal address or disk is no proof of death, since machines are cloned and paused, so there is no shortcut.
+
+**Cost.** A crashed coordinator serves again only `session_lease_ms` (3 s) after its last renewal.
+
+**Test.** `test_cluster_identity.py::test_a_second_process_waits_for_the_session_of_its_name`.
