@@ -10,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "io/address_cache.h"
 #include "io/background_pool.h"
 #include "io/busy_poll_policy.h"
 #include "io/epoll_driver.h"
@@ -155,14 +156,13 @@ class LinuxEventLoop final : public SystemEventLoop {
 
   std::unique_ptr<Connection> Connect(const std::string& address) override {
     std::shared_ptr<StreamSocket> socket = driver_->CreateSocket(address);
-    auto resolved =
-        std::make_shared<Result<SocketAddress>>(ResolveAddress(address, /*allow_lookup=*/false));
-    if (resolved->ok()) {
-      socket->Connect(*resolved);
+    if (const auto numeric = ResolveAddress(address, /*allow_lookup=*/false); numeric.ok()) {
+      socket->Connect(numeric);
+    } else if (const std::optional<SocketAddress> cached = GetCachedAddress(*this, address)) {
+      socket->Connect(*cached);
     } else {
-      RunInBackground(
-          Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
-          [=] { socket->Connect(*resolved); });
+      LookUpAddress(*this, address,
+                    [socket](const Result<SocketAddress>& result) { socket->Connect(result); });
     }
     return std::make_unique<SocketConnection>(std::move(socket), connection_token_);
   }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "io/address_cache.h"
 #include "io/datagram_priority.h"
 #include "io/socket_address.h"
 
@@ -148,19 +149,17 @@ class UdpSocket final : public DatagramSocket, private Poller::Handler {
 
   void ResolveDestination(const std::string& address, Destination& destination) {
     destination.next_lookup_time_us = INT64_MAX;
-    auto resolved =
-        std::make_shared<Result<SocketAddress>>(ResolveAddress(address, /*allow_lookup=*/false));
-    if (resolved->ok()) {
-      destination.address = **resolved;
+    if (const auto numeric = ResolveAddress(address, /*allow_lookup=*/false); numeric.ok()) {
+      destination.address = *numeric;
       return;
     }
-    loop_.RunInBackground(
-        Lane::kGeneral, [=] { *resolved = ResolveAddress(address, /*allow_lookup=*/true); },
-        lifetime_.Guard([this, resolved, &destination] {
-          const std::string unsent_bytes = std::exchange(destination.unsent_bytes, {});
-          if (resolved->ok()) SendTo(destination.address.emplace(**resolved), unsent_bytes);
-          destination.next_lookup_time_us = loop_.GetMonotonicTimeUs() + kLookupIntervalUs;
-        }));
+    LookUpAddress(loop_, address,
+                  lifetime_.Guard([this, &destination](const Result<SocketAddress>& resolved) {
+                    const std::string unsent_bytes = std::exchange(destination.unsent_bytes, {});
+                    if (resolved.ok()) SendTo(destination.address.emplace(*resolved), unsent_bytes);
+                    destination.next_lookup_time_us =
+                        loop_.GetMonotonicTimeUs() + kLookupIntervalUs;
+                  }));
   }
 
   EventLoop& loop_;

@@ -1,10 +1,24 @@
 #include "metadata/advisory_locks.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
 namespace kintsugi::metadata {
 
-AdvisoryLockQueues::AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks) {
+AdvisoryLockQueues::AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks,
+                                       const Lock* request) {
+  absl::flat_hash_set<Key> keys;
+  if (request != nullptr) keys.insert(GetKey(*request));
+  for (const auto& lock : locks) {
+    if (lock->mode == LOCK_ADVISORY && lock->grant_index == 0) keys.insert(GetKey(*lock));
+  }
   for (const auto& lock : locks) {
     if (lock->mode != LOCK_ADVISORY) continue;
+    if (!keys.contains(GetKey(*lock)) &&
+        (request == nullptr || GetOwner(*lock) != GetOwner(*request))) {
+      continue;
+    }
     queues_[GetKey(*lock)].push_back(&lock);
     if (lock->grant_index != 0) {
       held_keys_.emplace(GetOwner(*lock), GetKey(*lock));
@@ -12,6 +26,13 @@ AdvisoryLockQueues::AdvisoryLockQueues(std::span<const std::shared_ptr<const Loc
       waiting_requests_[GetOwner(*lock)] = &lock;
     }
   }
+}
+
+bool AdvisoryLockQueues::IsKeyInUse(std::span<const std::shared_ptr<const Lock>> locks,
+                                    const Lock& request) {
+  return std::ranges::any_of(locks, [key = GetKey(request)](const auto& lock) {
+    return lock->mode == LOCK_ADVISORY && GetKey(*lock) == key;
+  });
 }
 
 std::vector<AdvisoryLockQueues::Owner> AdvisoryLockQueues::FindBlockers(const Lock& request,

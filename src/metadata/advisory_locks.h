@@ -18,9 +18,14 @@ class AdvisoryLockQueues {
   using Owner = std::pair<SessionId, int32_t>;
 
   // `locks` is in request order and must outlive this object. Its elements may be replaced.
-  explicit AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks);
+  // It indexes only the keys that have a waiting request, and the key and the owner of `request`.
+  explicit AdvisoryLockQueues(std::span<const std::shared_ptr<const Lock>> locks,
+                              const Lock* request = nullptr);
 
-  // `request` is an advisory lock of the table, or else is taken to follow all of them.
+  // Whether any lock of the table has the key of `request`. It allocates nothing.
+  static bool IsKeyInUse(std::span<const std::shared_ptr<const Lock>> locks, const Lock& request);
+
+  // `request` waits in the table, or else is the constructor's, and follows all of them.
   bool MustWait(const Lock& request) const { return !FindBlockers(request, 1).empty(); }
   // Whether `request` would wait, through other advisory locks, for its own owner.
   bool CausesDeadlock(const Lock& request) const;

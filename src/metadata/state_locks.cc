@@ -20,7 +20,8 @@ Status CheckAdvisoryRequest(const State& state, const Lock& request, bool is_now
     return MakeError(sqlstate::kOutOfMemory, "a cluster can have at most {} advisory locks",
                      kMaxAdvisoryLockCount);
   }
-  const AdvisoryLockQueues queues(state.locks);
+  if (!AdvisoryLockQueues::IsKeyInUse(state.locks, request)) return {};
+  const AdvisoryLockQueues queues(state.locks, &request);
   if (!queues.MustWait(request)) return {};
   if (is_nowait) return MakeError(sqlstate::kLockNotAvailable, "could not obtain advisory lock");
   if (!queues.CausesDeadlock(request)) return {};

@@ -13,6 +13,7 @@ from psycopg import errors
 
 from clock_faults import restart_with_fast_clock
 from harness import run_kintsugi, wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from test_backup import (add_notes, create_notes, dump_tables, get_status,
                          restore_cluster, start_backup, wait_for_backup)
 
@@ -345,13 +346,13 @@ def test_hung_directory_does_not_block_a_backup_to_another(start_cluster, tmp_pa
     run_kintsugi("backup", "verify", tmp_path / "healthy")
 
 
-@pytest.mark.xfail(raises=errors.QueryCanceled, reason="journal/bug-restore-and-lost-workers.md")
+@mark_open_bug("restore-and-lost-workers")
 def test_restore_point_advances_past_an_unavailable_shard(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1, workers=4, racks=4)
     create_notes(cluster, shard_count=4)
     start_backup(cluster, tmp_path)
     cluster.kill(*[name for name, in cluster.query(
         "SELECT node_name FROM kintsugi.placements WHERE shard_id = 2")])
-    with cluster.connect(options="-c statement_timeout=8s") as connection:
-        restorable_time = connection.execute("SELECT kintsugi.wait_for_backup()").fetchone()[0]
-    assert verify_time(tmp_path, restorable_time).returncode == 0
+    failure_time = get_current_time()
+    time.sleep(6)
+    expect_fixed(get_status(cluster)["restorable_until"] > failure_time, "the point stands still")

@@ -1,0 +1,226 @@
+"""Open bugs in which a node makes no progress and keeps its role, or a move does not happen."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import psycopg
+
+from harness import POSTGRES_BINARIES, run_command, wait_until
+from node_proxy import NodeProxy
+from open_bugs import expect_fixed, mark_open_bug
+from slow_calls import get_listen_address, restart_with_slow_calls
+from test_shard_files import create_shard, flip_bit, list_active_nodes, wait_for_file
+
+# A fix may take up to five failure timeouts, and the primary's 3 s.
+RECOVERY_TIMEOUT_SECONDS = 10
+UPDATE = "UPDATE items SET amount = 2 WHERE id = 1"
+
+
+def does_succeed(cluster, sql, coordinator=0):
+    options = f"-c statement_timeout={RECOVERY_TIMEOUT_SECONDS}s"
+    with cluster.connect(coordinator, options=options) as connection:
+        with contextlib.suppress(psycopg.OperationalError):
+            return connection.execute(sql) is not None
+    return False
+
+
+def does_hold_soon(condition):
+    with contextlib.suppress(TimeoutError):
+        return wait_until(condition, RECOVERY_TIMEOUT_SECONDS)
+    return False
+
+
+def is_available(cluster, shard_id):
+    return cluster.query_value("SELECT is_available FROM kintsugi.shards WHERE shard_id = %s",
+                               [shard_id])
+
+
+def start_with_slow_calls(start_cluster, **settings):
+    cluster = start_cluster(workers=2, racks=2, balance_leaders=False, **settings)
+    directories = {name: restart_with_slow_calls(cluster, name)
+                   for name in cluster.get_node_names("worker")}
+    cluster.wait_for_redundancy()
+    return cluster, directories
+
+
+@mark_open_bug("full-coordinator-disk-blocks-metadata")
+def test_coordinator_that_cannot_write_its_log_loses_its_session(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
+    name = min(set(cluster.get_node_names("coordinator")) - {cluster.get_primary_name()})
+    directory = restart_with_slow_calls(cluster, name)
+    other = min(set(cluster.get_node_names("coordinator")) - {name})
+    cluster.query("CREATE TABLE notes (body text); SELECT create_reference_table('notes')")
+    (directory / "fdatasync").touch()
+    for _ in range(50):
+        expect_fixed(does_succeed(cluster, "INSERT INTO notes VALUES (repeat('x', 100000))", other),
+                     "a reference write waits for the coordinator")
+
+
+@mark_open_bug("leader-without-coordinators")
+def test_leader_that_loses_the_primary_is_replaced(start_cluster):
+    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1)
+    _, leader, _ = create_shard(cluster, row_count=1)
+    primary_host = get_listen_address(cluster, "coordinator-1").split(":")[0]
+    (directories[leader] / f"recv-{primary_host}").touch()
+    cluster.query("ALTER TABLE items ADD note text")
+    expect_fixed(does_succeed(cluster, UPDATE), "the write waits for the leader's schema")
+
+
+@mark_open_bug("leader-without-coordinators")
+def test_leader_that_no_coordinator_reaches_is_replaced(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False)
+    proxies = {name: NodeProxy(cluster, name) for name in cluster.get_node_names("worker")}
+    cluster.wait_for_redundancy()
+    _, leader, _ = create_shard(cluster, row_count=1)
+    proxies[leader].blocked_names.add("coordinator-1")
+    expect_fixed(does_succeed(cluster, UPDATE), "the write waits for the leader")
+
+
+@mark_open_bug("hung-disk-blocks-shard")
+def test_leader_with_a_hung_log_is_replaced(start_cluster):
+    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1)
+    _, leader, _ = create_shard(cluster, row_count=1)
+    (directories[leader] / "fdatasync").touch()
+    does_succeed(cluster, UPDATE)
+    expect_fixed(list_active_nodes(cluster, 2)[0] != leader, "the leader keeps its role")
+
+
+@mark_open_bug("hung-disk-blocks-shard")
+def test_follower_with_a_hung_replay_is_removed(start_cluster):
+    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1,
+                                                 cache_size_bytes=1 << 20)
+    shard_id, _, follower = create_shard(cluster)
+    wait_for_file(cluster, follower, shard_id)
+    (directories[follower] / "pread").touch()
+    with cluster.connect(options=f"-c statement_timeout={RECOVERY_TIMEOUT_SECONDS}s") as connection:
+        for index in range(5000):
+            try:
+                connection.execute("UPDATE items SET amount = 2 WHERE id = %s",
+                                   [index * 997 % 6000 + 1])
+            except psycopg.OperationalError as error:
+                expect_fixed(False, f"write {index} fails with {error.sqlstate}")
+
+
+@mark_open_bug("unserved-shard-shows-as-available")
+def test_unreachable_sole_placement_shows_as_unavailable(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    proxy = NodeProxy(cluster, "worker-1")
+    shard_id, _ = create_shard(cluster, row_count=1)
+    proxy.blocked_names.add("coordinator-1")
+    assert not does_succeed(cluster, UPDATE)
+    expect_fixed(not is_available(cluster, shard_id), "the shard shows as available")
+
+
+@mark_open_bug("unserved-shard-shows-as-available")
+def test_faulty_leader_of_a_dead_follower_serves_or_shows_as_unavailable(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False,
+                            cache_size_bytes=1 << 20, scrub_bytes_per_second=0)
+    shard_id, leader, follower = create_shard(cluster)
+    path = wait_for_file(cluster, leader, shard_id)
+    scan = "SELECT count(*) FROM items WHERE content = ''"
+    flip_bit(path)
+    with cluster.connect(options="-c statement_timeout=1s") as connection:
+        cluster.pause(follower)
+        with contextlib.suppress(psycopg.Error):
+            connection.execute(scan)
+    flip_bit(path)
+    cluster.kill(follower)
+    expect_fixed(does_succeed(cluster, scan) or not is_available(cluster, shard_id),
+                 "the shard neither serves nor shows as unavailable")
+
+
+@mark_open_bug("copy-into-many-shards-fails-over")
+def test_copy_into_many_shards_deactivates_no_placement(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=6, cache_size_bytes=128 << 20)
+    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY); "
+                  "SELECT create_distributed_table('parcels', 'id', shard_count => 8000)")
+    for node in cluster.nodes:
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), [max(os.sched_getaffinity(0))])
+    does_succeed(cluster, "INSERT INTO parcels SELECT generate_series(1, 30000)")
+    count = cluster.get_metrics("coordinator-1")["kintsugi_placements_deactivated_total"]
+    expect_fixed(count == 0, f"{count} placements were deactivated")
+
+
+@mark_open_bug("placement-stays-in-peer-rack")
+def test_placement_that_is_rebuilt_in_the_rack_of_its_peer_moves_on(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3, racks=2)
+    shard_id, *_ = create_shard(cluster, row_count=1)
+    time.sleep(3)  # The primary checks the racks after the workers have joined.
+    cluster.query("SELECT kintsugi.deactivate_placement(%s, 'worker-2')", [shard_id])
+    cluster.wait_for_redundancy()
+    expect_fixed(does_hold_soon(lambda: "worker-2" in list_active_nodes(cluster, shard_id)),
+                 "both placements stay in rack-1")
+
+
+@mark_open_bug("drains-and-rebalance")
+def test_concurrent_drains_leave_two_workers(start_cluster):
+    cluster = start_cluster(workers=3)
+    create_shard(cluster, row_count=1)
+    connections = [cluster.connect(index) for index in range(2)]
+    for number, connection in enumerate(connections, 1):
+        connection.pgconn.send_query(
+            b"SELECT kintsugi.drain_worker('worker-%d', wait => false)" % number)
+    for connection in connections:
+        connection.pgconn.get_result()
+        connection.close()
+    count = cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE membership = 'draining'")
+    expect_fixed(count == 1, f"{count} of 3 workers are draining")
+
+
+@mark_open_bug("drains-and-rebalance")
+def test_drain_ends_although_one_coordinator_cannot_reach_a_target(start_cluster):
+    cluster = start_cluster(workers=3)
+    proxy = NodeProxy(cluster, "worker-3")
+    cluster.query("SELECT kintsugi.drain_worker('worker-3')")
+    create_shard(cluster, row_count=1)
+    primary = cluster.get_primary_name()
+    proxy.blocked_names.add(min(set(cluster.get_node_names("coordinator")) - {primary}))
+    proxy.close_open_connections()
+    cluster.query("SELECT kintsugi.undrain_worker('worker-3')", coordinator=primary)
+    expect_fixed(does_succeed(cluster, "SELECT kintsugi.drain_worker('worker-1')", primary),
+                 "the drain does not end")
+
+
+@mark_open_bug("drains-and-rebalance")
+def test_rebalance_fills_a_new_worker_of_the_larger_rack(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    for _ in range(2):
+        cluster.add_worker("rack-2")
+    cluster.query("CREATE TABLE items (id int); "
+                  "SELECT create_distributed_table('items', 'id', shard_count => 48)")
+    name = cluster.add_worker("rack-2")
+    cluster.query("SELECT kintsugi.rebalance()")
+    count = cluster.query_value("SELECT count(*) FROM kintsugi.placements WHERE node_name = %s",
+                                [name])
+    expect_fixed(count >= 6, f"the new worker has {count} placements")
+
+
+@mark_open_bug("expiry-off-after-partial-restore")
+def test_partial_restore_keeps_its_expiry_or_warns(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster.query("CREATE TABLE scans (at timestamptz) "
+                  "WITH (expire_column = at, expire_after = '1 second')")
+    run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
+    cluster.query("DROP TABLE scans")
+    restore = run_command(POSTGRES_BINARIES / "pg_restore", "--table=scans", "--dbname",
+                          cluster.url, tmp_path / "dump")
+    expect_fixed(restore.stderr or cluster.query_value("SELECT expire_after FROM kintsugi.tables"),
+                 "the table has no expiry, and nothing says so")
+
+
+@mark_open_bug("dump-of-large-shard-does-not-load")
+def test_dump_of_a_large_shard_loads(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=0)
+    cluster.query("CREATE TABLE events (body text)")
+    try:
+        with cluster.connect() as connection, connection.cursor() as cursor:
+            with cursor.copy("COPY events FROM STDIN") as copy:
+                for _ in range(540):
+                    copy.write(b"x" * (1 << 20) + b"\n")
+    except psycopg.errors.ProgramLimitExceeded as error:
+        expect_fixed(False, error)
+    assert cluster.query_value("SELECT count(*) FROM events") == 540
