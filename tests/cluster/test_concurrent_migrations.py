@@ -154,6 +154,7 @@ SWAP = "ALTER TABLE items RENAME TO previous_items; ALTER TABLE next_items RENAM
     ("ALTER TABLE items ALTER size TYPE int USING 0", SWAP),
     ("DROP TABLE IF EXISTS imports", "CREATE TABLE imports (id int)"),
     ("DROP TABLE IF EXISTS items", "DROP TABLE items; CREATE TABLE items (id int)"),
+    ("DROP TABLE IF EXISTS items", "DROP TABLE items"),
     ("ALTER TABLE items DROP IF EXISTS weight", "ALTER TABLE items RENAME size TO weight"),
     ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC", "CREATE TABLE salaries (id int)"),
     ("DROP TABLE items CASCADE", "CREATE VIEW all_items AS TABLE items"),
@@ -176,7 +177,6 @@ def test_a_replay_with_another_effect_fails(sessions, statement, concurrent_chan
 
 @pytest.mark.parametrize("statement, concurrent_change", [
     ("DROP TABLE items", "ALTER TABLE items ADD weight int"),
-    ("DROP TABLE IF EXISTS items", "DROP TABLE items"),
     ("ALTER TABLE items ADD a int CHECK (a > 0)", "ALTER TABLE items ADD b int CHECK (b > 0)"),
     ("ALTER TABLE items RENAME TO things", "CREATE INDEX ON items (size)"),
     ("CREATE TABLE a (id text); SELECT create_distributed_table('a', 'id')",

@@ -71,17 +71,17 @@ def test_a_savepoint_survives_a_timeout_at_any_point(connection, statement):
     assert connection.execute("SELECT sum(zone_id) FROM items").fetchall() == [(4000,)]
 
 
-def test_a_savepoint_survives_a_copy_that_fails_on_one_shard(connection):
+def test_a_savepoint_survives_a_copy_that_fails_on_one_shard(module_cluster, connection):
     run_script(connection, """
         CREATE TABLE items (id int, size text);
         DISTRIBUTE items;
-        INSERT INTO items VALUES (0, 'large');
         INSERT INTO items SELECT n, n FROM generate_series(1, 40000) n;
         BEGIN;
         INSERT INTO items SELECT n, n FROM generate_series(1, 20) n;
         SAVEPOINT attempt;
         ALTER TABLE items ALTER size TYPE int USING size::int;
     """)
+    module_cluster.query("INSERT INTO items VALUES (0, 'large')")
     assert get_sqlstate(connection, "SELECT count(*) FROM items") == "22P02"
     connection.execute("ROLLBACK TO attempt; COMMIT")
     assert connection.execute("SELECT count(*) FROM items").fetchall() == [(40021,)]

@@ -137,13 +137,47 @@ def test_a_conversion_that_rounds_floating_point_output_is_refused(connection, t
     assert get_sqlstate(connection, f"ALTER TABLE parcels ALTER weight TYPE {target}") == "0A000"
 
 
-def test_a_conversion_is_validated_in_the_time_zone_of_its_migration(connection):
+def test_a_conversion_is_validated_in_the_time_zone_of_its_migration(empty_cluster, connection):
     run_script(connection, """
         CREATE TABLE visits (id int, seen timestamptz, PRIMARY KEY (id, seen));
-        INSERT INTO visits VALUES (1, '2020-06-01 02:00+00'), (1, '2020-06-01 22:00+00');
+        INSERT INTO visits VALUES (1, '2020-06-01 02:00+00');
         BEGIN;
         ALTER TABLE visits ALTER seen TYPE date;
         SET LOCAL timezone = 'America/New_York';
         COMMENT ON TABLE visits IS 'by day';
     """)
+    empty_cluster.query("INSERT INTO visits VALUES (1, '2020-06-01 22:00+00')")
     assert get_sqlstate(connection, "COMMIT") == "23505"
+
+
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_the_statement_reports_a_violation(empty_cluster, postgres_url, kind):
+    attempts = "".join(f"{statement};\n ROLLBACK TO attempt;\n" for statement in [
+        "ALTER TABLE parcels ADD CHECK (size < 3)",
+        "ALTER TABLE parcels ALTER size SET NOT NULL",
+        "ALTER TABLE parcels ADD weight int NOT NULL",
+        "ALTER TABLE parcels ADD FOREIGN KEY (id) REFERENCES depots",
+        "ALTER TABLE parcels ADD PRIMARY KEY (id)",
+        "ALTER TABLE parcels ALTER size TYPE smallint",
+        "CREATE UNIQUE INDEX ON parcels (id, size)",
+        "CREATE INDEX ON parcels ((1 / (size - 2)))"])
+    compare_script(empty_cluster, postgres_url, DEPOTS + f"""
+        BEGIN;
+        INSERT INTO parcels VALUES (3, 100000), (4, NULL);
+        SAVEPOINT attempt;
+        {attempts}
+        COMMIT;
+        SELECT * FROM parcels;
+    """, kind)
+
+
+@pytest.mark.parametrize("type_name", ["bigint", "smallint"])
+def test_a_type_change_resets_the_mode_of_a_foreign_key(empty_cluster, postgres_url, type_name):
+    compare_script(empty_cluster, postgres_url, DEPOTS + f"""
+        ALTER TABLE parcels ADD CONSTRAINT depot FOREIGN KEY (size) REFERENCES depots DEFERRABLE;
+        BEGIN;
+        SET CONSTRAINTS depot DEFERRED;
+        ALTER TABLE parcels ALTER size TYPE {type_name};
+        INSERT INTO parcels VALUES (3, 3);
+        ROLLBACK;
+    """)

@@ -2,17 +2,26 @@
 
 import os
 import random
+import re
 
 import psycopg
 import pytest
 
-from schema_scripts import (POSTGRES_DISTRIBUTION_FUNCTIONS, drop_all_objects, get_outcome,
-                            get_sqlstate)
+from schema_scripts import drop_all_objects, get_outcome, get_sqlstate
 
 SEED_COUNT = int(os.environ.get("KINTSUGI_SCHEMA_SEED_COUNT", 6))
 TABLES = ["t", "u", "v"]
 ACTIONS = ["NO ACTION", "RESTRICT", "CASCADE", "SET NULL"]
 UNORDERED_ERRORS = [{"23505", "22012"}, {"23502", "23503"}]
+# They fail, as Kintsugi's functions do, for a table that is absent or already distributed.
+POSTGRES_DISTRIBUTION_FUNCTIONS = """
+    CREATE TABLE distributed_tables (table_oid oid);
+    CREATE FUNCTION create_reference_table(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        IF name::regclass IN (TABLE distributed_tables) THEN RAISE SQLSTATE '42P16'; END IF;
+        INSERT INTO distributed_tables VALUES (name::regclass);
+    END $$;
+    CREATE FUNCTION create_distributed_table(text, text) RETURNS void LANGUAGE sql
+        AS 'SELECT create_reference_table($1)'"""
 # Each template has a weight.
 SCHEMA_CHANGES = {
     "CREATE TABLE {table} (id int PRIMARY KEY, a int, b int)": 6,
@@ -71,14 +80,49 @@ def generate_mixed_transaction(generator):
     return statements
 
 
-def remove_failing_statements(postgres, statements):
-    """A long transaction would rarely succeed otherwise. It keeps the last statement."""
+class FailingStatement(str):
+    """A statement that fails on PostgreSQL. It runs under a savepoint that is then rolled back."""
+
+
+def is_specific_to_postgres(statements, sqlstate):
+    """PostgreSQL alters no table that has deferred checks, and it also indexes the rows that the
+    transaction has removed."""
+    has_dead_rows = any(text.startswith(("UPDATE", "DELETE")) for text in statements)
+    return sqlstate == "55006" or (sqlstate == "22012" and has_dead_rows
+                                   and statements[-1].startswith("CREATE INDEX"))
+
+
+def guard_failing_statements(postgres, statements):
+    """A long transaction would rarely succeed otherwise. The last statement stays unguarded."""
     while True:
         ran, sqlstate = run_until_failure(postgres, statements[:-1])
         postgres.execute("ROLLBACK")
         if sqlstate is None:
             return statements
-        statements = ran[:-1] + statements[len(ran):]
+        guarded = [] if is_specific_to_postgres(ran, sqlstate) else [FailingStatement(ran[-1])]
+        statements = ran[:-1] + guarded + statements[len(ran):]
+
+
+def may_fail_only_at_commit(statements, sqlstate):
+    """See "Differences from PostgreSQL" in docs/migrations.md."""
+    removes_key = statements[-1].startswith(("UPDATE", "DELETE"))
+    moves_rows = statements[-1].startswith(("ALTER", "CREATE")) and any(
+        "_table(" in text or " USING " in text for text in statements)
+    return sqlstate[:2] in ("22", "23") and (removes_key or moves_rows)
+
+
+def adds_unsupported_key(kintsugi, statement):
+    """Whether COMMIT would refuse the statement's foreign key, by the table in docs/schema.md."""
+    match = re.match(r"ALTER TABLE (\w+) .* FOREIGN KEY \((\w+).* REFERENCES (\w+)", statement)
+    if match is None:
+        return False
+    kinds = dict(kintsugi.execute("SELECT table_name, kind FROM kintsugi.tables").fetchall())
+    child_kind, has_id, parent_kind = kinds[match[1]], match[2] == "id", kinds[match[3]]
+    if child_kind != "distributed":
+        return parent_kind not in (child_kind, "reference")
+    changes_id = has_id and ("SET NULL" in statement or (
+        parent_kind == "reference" and "UPDATE CASCADE" in statement))
+    return parent_kind == "plain" or (parent_kind == "distributed" and not has_id) or changes_id
 
 
 def generate_transaction(generator):
@@ -89,10 +133,18 @@ def generate_transaction(generator):
             for _ in range(generator.choice([1, 1, 2, 4]))]
 
 
-def run_until_failure(connection, statements):
-    """Returns the statements that ran, and the SQLSTATE of the last."""
+def run_until_failure(connection, statements, guarded_sqlstates=None):
+    """Returns the statements that ran, and the SQLSTATE of the last. Adds the SQLSTATE of each
+    FailingStatement to `guarded_sqlstates`, under its index."""
     for index, statement in enumerate(statements):
-        if sqlstate := get_sqlstate(connection, statement):
+        if isinstance(statement, FailingStatement):
+            if guarded_sqlstates is None:
+                continue
+            connection.execute("SAVEPOINT guard")
+            guarded_sqlstates[index] = get_sqlstate(connection, statement) or (
+                "0A000" if adds_unsupported_key(connection, statement) else None)
+            connection.execute("ROLLBACK TO guard; RELEASE guard")
+        elif sqlstate := get_sqlstate(connection, statement):
             return statements[:index + 1], sqlstate
     return statements, None
 
@@ -109,28 +161,28 @@ def test_random_transactions_match_postgresql(module_cluster, postgres_url, seed
         for _ in range(900):
             statements = ["BEGIN", *generate_transaction(generator)]
             if "SAVEPOINT s" in statements:
-                statements = remove_failing_statements(postgres, statements)
-            statements, expected = run_until_failure(postgres, statements)
-            # PostgreSQL alters no table that has deferred checks, and it also indexes the rows
-            # that the transaction has removed. The preceding statements are still compared.
-            has_dead_rows = any(text.startswith(("UPDATE", "DELETE")) for text in statements)
-            if expected == "55006" or (expected == "22012" and has_dead_rows
-                                       and statements[-1].startswith("CREATE INDEX")):
+                statements = guard_failing_statements(postgres, statements)
+            expected_failures, actual_failures = {}, {}
+            statements, expected = run_until_failure(postgres, statements, expected_failures)
+            # The preceding statements are still compared.
+            if is_specific_to_postgres(statements, expected):
                 postgres.execute("ROLLBACK")
                 statements, expected = run_until_failure(postgres, statements[:-1])
             expected = expected or get_sqlstate(postgres, "SET CONSTRAINTS ALL IMMEDIATE")
-            ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"])
+            ran, actual = run_until_failure(kintsugi, [*statements, "COMMIT"], actual_failures)
             if actual is not None:
                 kintsugi.execute("ROLLBACK")
             postgres.execute("ROLLBACK" if actual else "COMMIT")
             context = ";\n".join(history + statements)
-            # PostgreSQL's stand-ins for the distribution functions never fail.
-            if actual == "0A000" or (actual and "_table(" in ran[-1]):
+            for index, sqlstate in actual_failures.items():
+                assert sqlstate or may_fail_only_at_commit(
+                    statements[:index + 1], expected_failures[index]), f"{context}\n{index}"
+            if actual == "0A000":
                 continue
             # Of two errors, either may come first within a transaction, between two indexes, and
             # between a referential action on shards and one among reference tables.
             if len(statements) > 2 or {actual, expected} in UNORDERED_ERRORS:
-                assert bool(actual) == bool(expected), f"{context}\n{expected} {actual}"
+                assert bool(actual) == bool(expected), f"{context}\n{ran[-1]}: {expected} {actual}"
             else:
                 assert actual == expected, f"{context}\n{expected} {actual}"
             if actual is None:

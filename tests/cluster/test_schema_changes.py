@@ -409,11 +409,12 @@ def test_a_violation_at_commit_rolls_back_the_whole_transaction(cluster):
         run_script(connection, """
             CREATE TABLE t (id int, a int);
             DISTRIBUTE t;
-            INSERT INTO t SELECT g, g FROM generate_series(1, 100) g;
+            INSERT INTO t SELECT g, g FROM generate_series(1, 100) g WHERE g <> 77;
             BEGIN;
             CREATE TABLE u (id int);
             ALTER TABLE t ADD b int, ADD CHECK (a <> 77);
         """)
+        cluster.query("INSERT INTO t VALUES (77, 77)")
         assert get_sqlstate(connection, "COMMIT") == "23514"
         assert get_sqlstate(connection, "SELECT * FROM u") == "42P01"
         assert get_sqlstate(connection, "SELECT b FROM t") == "42703"

@@ -2,14 +2,103 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/sqlite_text.h"
+#include "types/row.h"
 
 namespace kintsugi::coordinator {
+namespace {
 
 namespace ddl = sql::ddl;
+
+// The SQL for a removal whose keys are a statement's input number `input_index`.
+class RemovalSql {
+ public:
+  RemovalSql(const catalog::Catalog& catalog, const KeyRemoval& removal, int input_index)
+      : catalog_(catalog),
+        removal_(removal),
+        keys_(sql::RenderRowSet(-1 - input_index, 2 * foreign_key_.column_count())) {
+    std::vector<catalog::ColumnId> positions(foreign_key_.column_count());
+    std::iota(positions.begin(), positions.end(), 1);
+    old_key_ = ddl::RenderColumns(positions, "k.");
+    std::iota(positions.begin(), positions.end(), positions.size() + 1);
+    new_key_ = ddl::RenderColumns(positions, "k.");
+  }
+
+  std::string RenderSearch() const {
+    if (!IsCascading(catalog_, removal_)) return RenderCheck();
+    return fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", child_, RenderIsReferencing());
+  }
+
+  std::string RenderAction() const {
+    if (!IsCascading(catalog_, removal_)) return RenderCheck();
+    if (WritesNewKeys(catalog_, removal_)) {
+      return fmt::format("UPDATE {} SET {} FROM {} AS k WHERE {}", child_,
+                         foreign_key_.RenderAssignments(new_key_), keys_,
+                         ddl::RenderKeyEquality(foreign_key_.child, foreign_key_.child_column_ids(),
+                                                child_key_, old_key_));
+    }
+    if (GetAction(catalog_, removal_) == catalog::ACTION_SET_NULL) {
+      return fmt::format("UPDATE {} SET {} WHERE {}", child_, foreign_key_.RenderAssignments({}),
+                         RenderIsReferencing());
+    }
+    return fmt::format("DELETE FROM {} WHERE {}", child_, RenderIsReferencing());
+  }
+
+ private:
+  // A comparison in IN takes its collation from the left operand, which is the column.
+  std::string RenderIsReferencing() const {
+    return fmt::format("({}) IN (SELECT {} FROM {} AS k)", ddl::Join(child_key_),
+                       ddl::Join(old_key_), keys_);
+  }
+
+  std::string RenderCheck() const {
+    std::string violation = RenderIsReferencing();
+    if (removal_.is_deferred) {
+      const catalog::Table& parent = foreign_key_.parent;
+      violation +=
+          " AND NOT " + foreign_key_.RenderParentExists(
+                            sql::RenderRowSet(parent.id(), parent.last_column_id()), child_key_);
+    }
+    return fmt::format("SELECT {} FROM {} WHERE {}",
+                       foreign_key_.RenderStillReferencedError(child_key_), child_, violation);
+  }
+
+  const catalog::Catalog& catalog_;
+  const KeyRemoval& removal_;
+  const catalog::TableConstraint entry_ = catalog_.FindConstraint(removal_.constraint_id);
+  const ddl::ForeignKey foreign_key_{catalog_, *entry_.table, *entry_.constraint};
+  const std::string child_ = catalog::GetPhysicalTableName(foreign_key_.child.id());
+  const ddl::Key child_key_ = ddl::RenderColumns(foreign_key_.child_column_ids(), child_ + ".");
+  const std::string keys_;
+  ddl::Key old_key_;
+  ddl::Key new_key_;
+};
+
+// Returns a write that changes no row by itself, but queues the actions as a trigger does.
+rpc::Statement QueueActions(const catalog::Catalog& catalog,
+                            std::span<const KeyRemoval* const> removals) {
+  rpc::Statement statement;
+  const catalog::Table& table = *catalog.FindConstraint(removals.front()->constraint_id).table;
+  statement.set_sql(
+      fmt::format("INSERT INTO {} ({}) SELECT NULL FROM kintsugi_rows(-1) WHERE kintsugi_defer(c1)",
+                  catalog::GetPhysicalTableName(table.id()),
+                  catalog::GetPhysicalColumnName(table.columns(0).id())));
+  rpc::RowSet& actions = *statement.add_inputs();
+  actions.set_column_count(1);
+  actions.set_row_count(removals.size());
+  for (const KeyRemoval* removal : removals) {
+    const std::string sql = RemovalSql(catalog, *removal, statement.inputs_size()).RenderAction();
+    types::AppendValue(types::ValueView::Text(sql), actions.mutable_rows());
+    *statement.add_inputs() = removal->keys;
+  }
+  return statement;
+}
+
+}  // namespace
 
 catalog::ReferentialAction GetAction(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   const catalog::Constraint& constraint = *catalog.FindConstraint(removal.constraint_id).constraint;
@@ -21,59 +110,40 @@ bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
 }
 
-RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemoval& removal,
-                                 const std::string& reference_change) {
-  const catalog::TableConstraint entry = catalog.FindConstraint(removal.constraint_id);
-  const ddl::ForeignKey foreign_key(catalog, *entry.table, *entry.constraint);
-  const size_t column_count = foreign_key.column_count();
-  std::vector<catalog::ColumnId> positions(2 * column_count);
-  std::iota(positions.begin(), positions.end(), 1);
-  const ddl::ColumnIdSpan old_positions = ddl::ColumnIdSpan(positions).first(column_count);
-  const ddl::ColumnIdSpan new_positions = ddl::ColumnIdSpan(positions).last(column_count);
+bool WritesNewKeys(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  return removal.is_update && GetAction(catalog, removal) == catalog::ACTION_CASCADE;
+}
 
-  const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
-  const std::string keys = sql::RenderRowSet(-1, positions.size());
-  const ddl::Key child_key = ddl::RenderColumns(foreign_key.child_column_ids(), child + ".");
-  // A comparison in IN takes its collation from the left operand, which is the column.
-  const std::string is_referencing =
-      fmt::format("({}) IN (SELECT {} FROM {} AS k)", ddl::Join(child_key),
-                  ddl::Join(ddl::RenderColumns(old_positions, "k.")), keys);
-  const catalog::ReferentialAction action = GetAction(catalog, removal);
-
-  RemovalStatements statements;
-  statements.colocation_id = foreign_key.child.colocation_id();
-  statements.is_cascading = IsCascading(catalog, removal);
-  statements.writes_new_keys = action == catalog::ACTION_CASCADE && removal.is_update;
-  *statements.probe.add_inputs() = removal.keys;
-  statements.action = statements.probe;
-  if (!reference_change.empty() && (removal.is_deferred || statements.is_cascading)) {
-    statements.action.mutable_transaction_state()->set_reference_change(reference_change);
+std::map<ColocationId, RemovalStatements> CompileRemovals(const catalog::Catalog& catalog,
+                                                          std::span<const KeyRemoval> removals,
+                                                          const std::string& reference_change,
+                                                          const rpc::StatementContext& context) {
+  std::map<ColocationId, std::vector<const KeyRemoval*>> removals_by_group;
+  for (const KeyRemoval& removal : removals) {
+    const catalog::Table& child = *catalog.FindConstraint(removal.constraint_id).table;
+    removals_by_group[child.colocation_id()].push_back(&removal);
   }
-  statements.probe.set_sql(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", child, is_referencing));
-  if (statements.writes_new_keys) {
-    statements.action.set_sql(
-        fmt::format("UPDATE {} SET {} FROM {} AS k WHERE {}", child,
-                    foreign_key.RenderAssignments(ddl::RenderColumns(new_positions, "k.")), keys,
-                    ddl::RenderKeyEquality(foreign_key.child, foreign_key.child_column_ids(),
-                                           child_key, ddl::RenderColumns(old_positions, "k."))));
-  } else if (action == catalog::ACTION_SET_NULL) {
-    statements.action.set_sql(fmt::format("UPDATE {} SET {} WHERE {}", child,
-                                          foreign_key.RenderAssignments({}), is_referencing));
-  } else if (action == catalog::ACTION_CASCADE) {
-    statements.action.set_sql(fmt::format("DELETE FROM {} WHERE {}", child, is_referencing));
-  } else {
-    std::string violation = is_referencing;
-    if (removal.is_deferred) {
-      const catalog::Table& parent = foreign_key.parent;
-      violation +=
-          " AND NOT " + foreign_key.RenderParentExists(
-                            sql::RenderRowSet(parent.id(), parent.last_column_id()), child_key);
+  const auto attach_state = [&](bool reads_references, rpc::Statement& statement) {
+    *statement.mutable_context() = context;
+    if (!reads_references || reference_change.empty()) return;
+    statement.mutable_transaction_state()->set_reference_change(reference_change);
+  };
+  std::map<ColocationId, RemovalStatements> result;
+  for (const auto& [group_id, group_removals] : removals_by_group) {
+    RemovalStatements& statements = result[group_id];
+    bool reads_references = false;
+    for (const KeyRemoval* removal : group_removals) {
+      rpc::Statement& search = statements.searches.emplace_back();
+      search.set_sql(RemovalSql(catalog, *removal, 0).RenderSearch());
+      *search.add_inputs() = removal->keys;
+      attach_state(removal->is_deferred, search);
+      statements.is_cascading |= IsCascading(catalog, *removal);
+      reads_references |= removal->is_deferred || WritesNewKeys(catalog, *removal);
     }
-    statements.action.set_sql(fmt::format("SELECT {} FROM {} WHERE {}",
-                                          foreign_key.RenderStillReferencedError(child_key), child,
-                                          violation));
+    statements.action = QueueActions(catalog, group_removals);
+    attach_state(reads_references, statements.action);
   }
-  return statements;
+  return result;
 }
 
 }  // namespace kintsugi::coordinator

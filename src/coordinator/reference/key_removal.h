@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,30 +25,34 @@ struct KeyRemoval {
 
 // What a reference write statement did.
 struct ReferenceEffect {
-  std::string change;           // A serialized rpc::ReferenceChange.
-  std::set<TableId> table_ids;  // Of its rows.
-  std::vector<KeyRemoval> removals;
+  std::string change;                // A serialized rpc::ReferenceChange.
+  std::set<TableId> table_ids;       // Of its rows.
+  std::vector<KeyRemoval> removals;  // In the order in which PostgreSQL starts their actions.
+  rpc::StatementContext context;
   std::vector<rpc::DeferredCheck> deferred_checks;  // Between reference tables.
 };
 
-// A removal as statements for the shards of the referencing table.
+// Removals of one statement, as statements for the shards of one group.
 struct RemovalStatements {
-  ColocationId colocation_id = 0;
   bool is_cascading = false;
-  // Whether it gives rows keys that are not published yet.
-  bool writes_new_keys = false;
-  // Returns a row if the shard references a removed key.
-  rpc::Statement probe;
-  // Applies the action, or raises 23503.
+  // Reads, to be run in order until one returns a row. That shard then needs `action`. A read
+  // raises 23503 if it finds a reference that no earlier cascade can remove.
+  std::vector<rpc::Statement> searches;
+  // Applies all the actions, or raises 23503. As in PostgreSQL, they precede the checks and actions
+  // that they cause.
   rpc::Statement action;
 };
 
 catalog::ReferentialAction GetAction(const catalog::Catalog& catalog, const KeyRemoval& removal);
 // Whether the referential action changes rows, instead of refusing the removal.
 bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal);
+// Whether the referential action gives rows keys that are not published yet.
+bool WritesNewKeys(const catalog::Catalog& catalog, const KeyRemoval& removal);
 
 // `reference_change` holds the uncommitted rows that the statements see.
-RemovalStatements CompileRemoval(const catalog::Catalog& catalog, const KeyRemoval& removal,
-                                 const std::string& reference_change);
+std::map<ColocationId, RemovalStatements> CompileRemovals(const catalog::Catalog& catalog,
+                                                          std::span<const KeyRemoval> removals,
+                                                          const std::string& reference_change,
+                                                          const rpc::StatementContext& context);
 
 }  // namespace kintsugi::coordinator

@@ -12,6 +12,23 @@ Status CheckReferenceChangeSize(size_t size_bytes) {
                    kMaxReferenceChangeBytes >> 20);
 }
 
+Status CheckReferenceGrowth(const catalog::Catalog& catalog,
+                            const storage::ReferenceSnapshot& old_rows,
+                            const storage::ReferenceSnapshot& new_rows, uint64_t max_bytes) {
+  constexpr uint64_t kRowOverheadBytes = 20;
+  const auto measure_bytes = [&](const storage::ReferenceSnapshot& rows) {
+    uint64_t size_bytes = rows.GetSizeBytes();
+    for (const catalog::Table* table : catalog.GetGroupTables(0)) {
+      size_bytes += kRowOverheadBytes * rows.GetRowCount(table->id());
+    }
+    return size_bytes;
+  };
+  if (measure_bytes(new_rows) <= std::max(max_bytes, measure_bytes(old_rows))) return {};
+  return MakeError(sqlstate::kProgramLimitExceeded,
+                   "all reference tables together can hold at most {} MiB of rows",
+                   max_bytes >> 20);
+}
+
 Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count) {
   const std::string_view bytes = reader.remaining();
   if (!reader.SkipValues(value_count)) {

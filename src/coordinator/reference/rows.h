@@ -19,6 +19,15 @@ inline constexpr size_t kMaxReferenceChangeBytes = 32 << 20;
 // Fails with 54000 above kMaxReferenceChangeBytes.
 Status CheckReferenceChangeSize(size_t size_bytes);
 
+// The Raft image holds all reference rows in one protobuf message, which is limited to 2 GiB.
+inline constexpr uint64_t kMaxReferenceBytes = uint64_t{1} << 30;
+
+// Fails with 54000 if `new_rows` exceed both `old_rows` and `max_bytes`.
+Status CheckReferenceGrowth(const catalog::Catalog& catalog,
+                            const storage::ReferenceSnapshot& old_rows,
+                            const storage::ReferenceSnapshot& new_rows,
+                            uint64_t max_bytes = kMaxReferenceBytes);
+
 // Returns the bytes of the next `value_count` values.
 Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count);
 

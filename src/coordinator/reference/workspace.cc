@@ -31,9 +31,9 @@ std::string RenderRemovalRecord(const ddl::ForeignKey& foreign_key, bool is_upda
   const ddl::Key old_key = ddl::RenderColumns(foreign_key.parent_column_ids(), "OLD.");
   const ddl::Key new_key = is_update ? ddl::RenderColumns(foreign_key.parent_column_ids(), "NEW.")
                                      : ddl::Key(column_count, "NULL");
-  std::string record =
-      fmt::format("INSERT INTO removed{} SELECT {:d}, {}", foreign_key.constraint.id(), is_update,
-                  ddl::Join(ddl::RenderParameters(1 + 2 * column_count)));
+  std::string record = fmt::format("INSERT INTO removed{} SELECT total_changes(), {:d}, {}",
+                                   foreign_key.constraint.id(), is_update,
+                                   ddl::Join(ddl::RenderParameters(1 + 2 * column_count)));
   const catalog::ReferentialAction action =
       is_update ? foreign_key.constraint.on_update() : foreign_key.constraint.on_delete();
   if (action == catalog::ACTION_NO_ACTION) {
@@ -110,16 +110,20 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
   if (outcome.result.outcome == storage::ExecuteOutcome::kUserError) return outcome.result.status;
   const ReferenceSnapshotPtr previous_content = std::exchange(content_, nullptr);
   RETURN_IF_ERROR(outcome.result.status);
+  std::map<int64_t, KeyRemoval> removals;
   for (TableId id : table_ids) {
     RETURN_IF_ERROR(CollectChanges(*catalog.FindTable(id), &outcome.effect.change));
     for (const ddl::ForeignKey& foreign_key : ListShardForeignKeys(catalog, id)) {
-      RETURN_IF_ERROR(CollectRemovals(foreign_key.constraint, &outcome.effect.removals));
+      RETURN_IF_ERROR(CollectRemovals(foreign_key.constraint, &removals));
     }
   }
+  for (auto& entry : removals) outcome.effect.removals.push_back(std::move(entry.second));
+  outcome.effect.context = statement.context();
   const storage::ReferenceChangeView change(outcome.effect.change);
   outcome.effect.deferred_checks = std::move(outcome.result.deferred_checks);
   outcome.effect.table_ids = change.ListTableIds();
   outcome.references = content_ = previous_content->Apply(change);
+  RETURN_IF_ERROR(CheckReferenceGrowth(catalog, *previous_content, *content_));
   return outcome;
 }
 
@@ -135,7 +139,7 @@ ReferenceWorkspace::Schema ReferenceWorkspace::GenerateSchema(const catalog::Cat
       schema.tables_sql += index.create_sql + ";";
     }
     for (const ddl::ForeignKey& foreign_key : ListShardForeignKeys(catalog, id)) {
-      std::string columns = "is_update, row_id";
+      std::string columns = "sequence_number, is_update, row_id";
       for (size_t i = 0; i < 2 * foreign_key.column_count(); ++i)
         columns += fmt::format(", k{}", i);
       schema.tables_sql +=
@@ -230,28 +234,48 @@ Status ReferenceWorkspace::CollectChanges(const catalog::Table& table, std::stri
 }
 
 Status ReferenceWorkspace::CollectRemovals(const catalog::Constraint& constraint,
-                                           std::vector<KeyRemoval>* removals) {
+                                           std::map<int64_t, KeyRemoval>* removals) {
   const storage::ExecuteResult result =
-      Run(fmt::format("SELECT * FROM removed{} ORDER BY is_update, rowid", constraint.id()));
+      Run(fmt::format("SELECT * FROM removed{} ORDER BY rowid", constraint.id()));
   RETURN_IF_ERROR(result.status);
-  const size_t column_count = 2 * constraint.column_ids_size();
+  const size_t column_count = constraint.column_ids_size();
   KeyRemoval* removal = nullptr;
-  types::RowReader reader(result.rows);
-  while (!reader.at_end()) {
+  // The old and the new key of each of its rows.
+  std::vector<std::pair<std::string_view, std::string_view>> keys;
+  std::map<uint64_t, size_t> key_indexes;
+  const auto finish_removal = [&] {
+    if (removal == nullptr) return;
+    removal->keys.set_column_count(2 * column_count);
+    removal->keys.set_row_count(keys.size());
+    for (const auto& [old_key, new_key] : std::exchange(keys, {})) {
+      removal->keys.mutable_rows()->append(old_key).append(new_key);
+    }
+    key_indexes.clear();
+  };
+  for (types::RowReader reader(result.rows); !reader.at_end();) {
+    types::ValueView sequence_number;
     types::ValueView is_update;
     types::ValueView row_id;
-    KINTSUGI_CHECK(reader.ReadValue(&is_update) && reader.ReadValue(&row_id));
+    KINTSUGI_CHECK(reader.ReadValue(&sequence_number) && reader.ReadValue(&is_update) &&
+                   reader.ReadValue(&row_id));
+    ASSIGN_OR_RETURN(const std::string_view old_key, ReadEncodedValues(reader, column_count));
+    ASSIGN_OR_RETURN(const std::string_view new_key, ReadEncodedValues(reader, column_count));
     if (removal == nullptr || removal->is_update != (is_update.integer() != 0)) {
-      removal = &removals->emplace_back();
+      finish_removal();
+      removal = &(*removals)[sequence_number.integer()];
       removal->constraint_id = constraint.id();
       removal->is_update = is_update.integer() != 0;
-      removal->keys.set_column_count(column_count);
     }
-    ASSIGN_OR_RETURN(const std::string_view keys, ReadEncodedValues(reader, column_count));
+    // One UPDATE cascades all the keys, so the changes of one row's key must become one.
+    const auto [entry, is_first] = key_indexes.try_emplace(row_id.integer(), keys.size());
+    if (!is_first && removal->is_update && constraint.on_update() == catalog::ACTION_CASCADE) {
+      keys[entry->second].second = new_key;
+      continue;
+    }
     removal->row_ids.push_back(row_id.integer());
-    removal->keys.mutable_rows()->append(keys);
-    removal->keys.set_row_count(removal->row_ids.size());
+    keys.emplace_back(old_key, new_key);
   }
+  finish_removal();
   return Run(fmt::format("DELETE FROM removed{}", constraint.id())).status;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -50,7 +51,9 @@ class ReferenceWorkspace {
   Status SynchronizeTable(const catalog::Table& table,
                           const storage::ReferenceSnapshot& references);
   Status CollectChanges(const catalog::Table& table, std::string* change);
-  Status CollectRemovals(const catalog::Constraint& constraint, std::vector<KeyRemoval>* removals);
+  // Adds each removal under the sequence number of its first key.
+  Status CollectRemovals(const catalog::Constraint& constraint,
+                         std::map<int64_t, KeyRemoval>* removals);
   Result<Outcome> ExecuteAndCollect(const catalog::Catalog& catalog,
                                     const std::set<TableId>& table_ids,
                                     const rpc::Statement& statement);

@@ -15,17 +15,6 @@
 namespace kintsugi::coordinator {
 namespace {
 
-// Whether another foreign key checks a column to which the removal cascades new keys.
-bool CascadesToOtherForeignKey(const catalog::Catalog& catalog, const KeyRemoval& removal) {
-  if (!removal.is_update || GetAction(catalog, removal) != catalog::ACTION_CASCADE) return false;
-  const catalog::TableConstraint entry = catalog.FindConstraint(removal.constraint_id);
-  return std::ranges::any_of(entry.table->constraints(), [&](const catalog::Constraint& other) {
-    return other.kind() == catalog::CONSTRAINT_FOREIGN_KEY && other.id() != removal.constraint_id &&
-           std::ranges::find_first_of(other.column_ids(), entry.constraint->column_ids()) !=
-               other.column_ids().end();
-  });
-}
-
 // A removal's constraint is absent if the same transaction has added it.
 bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   const catalog::Table* child = catalog.FindConstraint(removal.constraint_id).table;
@@ -99,7 +88,6 @@ class ReferenceCommit {
     catalog::PendingOperation& operation = *data.add_pending_operations();
     operation.set_id(operation_id_ = catalog.version());
     operation.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
-    statements_.clear();
     std::set<catalog::ObjectId> cascading_ids;
     std::set<catalog::ObjectId> constraint_ids;
     std::set<TableId> child_ids;
@@ -117,17 +105,19 @@ class ReferenceCommit {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
-        child_ids.insert(catalog.FindConstraint(removal.constraint_id).table->id());
-        std::string visible_change = removal.is_deferred ? change_ : "";
-        if (CascadesToOtherForeignKey(catalog, removal)) {
-          visible_change = MergeEffects({effects_.data(), &effect + 1});
-        }
-        RemovalStatements statements = CompileRemoval(catalog, removal, visible_change);
-        if (statements.is_cascading) cascading_ids.insert(removal.constraint_id);
-        writes_new_keys_ |= statements.writes_new_keys;
-        statements_[statements.colocation_id].push_back(std::move(statements));
+        if (IsCascading(catalog, removal)) cascading_ids.insert(removal.constraint_id);
+        writes_new_keys_ |= WritesNewKeys(catalog, removal);
       }
     }
+    // Every retiring row is among the changed ones, so the commit clears the marks too.
+    std::string marks;
+    for (const auto& entry : retiring_rows) {
+      storage::RowView row = *entry.second;
+      storage::AppendUpsertedRow(row, operation.mutable_rollback_changes());
+      row.is_retiring = true;
+      storage::AppendUpsertedRow(row, &marks);
+    }
+    CompileStatements(catalog, operation.rollback_changes());
     operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
     is_cascading_ = !cascading_ids.empty();
     fenced_table_ids_ = sql::ddl::FindCascadeSources(catalog, std::move(child_ids));
@@ -138,21 +128,37 @@ class ReferenceCommit {
       catalog::StagedObject& table = *operation.add_objects();
       table.set_colocation_id(group_id);
       table.set_name(sql::ddl::GetCascadeTableName(operation_id_));
-      table.set_create_sql("CREATE TABLE " + table.name() + " (is_running)");
-    }
-
-    // Every retiring row is among the changed ones, so the commit clears the marks too.
-    std::string marks;
-    for (const auto& entry : retiring_rows) {
-      storage::RowView row = *entry.second;
-      storage::AppendUpsertedRow(row, operation.mutable_rollback_changes());
-      row.is_retiring = true;
-      storage::AppendUpsertedRow(row, &marks);
+      table.set_create_sql("CREATE TABLE " + table.name() + " (is_committed)");
     }
     operation.set_commit_changes(change_);
     metadata::SchemaChange command = MakeSchemaChange(catalog, std::move(data));
     *command.mutable_reference_change() = std::move(marks);
     return command;
+  }
+
+  // `unmarked_rows` are the retiring rows without their marks, which concern only other writers.
+  void CompileStatements(const catalog::Catalog& catalog, const std::string& unmarked_rows) {
+    statements_.clear();
+    const auto add_statements = [&](std::span<const KeyRemoval> removals, const std::string& change,
+                                    const rpc::StatementContext& context) {
+      for (auto& [group_id, statements] : CompileRemovals(catalog, removals, change, context)) {
+        statements_[group_id].push_back(std::move(statements));
+      }
+    };
+    std::vector<ReferenceEffect> changes = {{.change = unmarked_rows}};
+    std::vector<KeyRemoval> deferred_removals;
+    for (const ReferenceEffect& effect : effects_) {
+      changes.push_back({.change = effect.change});
+      std::vector<KeyRemoval> removals;
+      for (const KeyRemoval& removal : effect.removals) {
+        if (!IsReferenced(catalog, removal)) continue;
+        (removal.is_deferred ? deferred_removals : removals).push_back(removal);
+      }
+      const bool writes_new_keys = std::ranges::any_of(
+          removals, [&](const KeyRemoval& removal) { return WritesNewKeys(catalog, removal); });
+      add_statements(removals, writes_new_keys ? MergeEffects(changes) : "", effect.context);
+    }
+    add_statements(deferred_removals, change_, effects_.back().context);
   }
 
   Task<Status> FinishOperation() {
@@ -260,10 +266,9 @@ class ReferenceCommit {
     for (const RemovalStatements& statements : statements_[group_id]) {
       // After the first cascade with rows, the later statements run only in its transaction,
       // because it may remove the rows that would refuse them.
-      const rpc::Statement& query = statements.is_cascading ? statements.probe : statements.action;
-      CO_ASSIGN_OR_RETURN(const std::string rows,
-                          co_await service_.shard_runner().Read(shard_id, query));
-      if (rows.empty()) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_found,
+                          co_await SearchShard(service_.shard_runner(), shard_id, statements));
+      if (!is_found) continue;
       referencing_shards_[shard_id] = group_id;
       break;
     }
@@ -277,7 +282,6 @@ class ReferenceCommit {
     for (const RemovalStatements& statements : statements_[referencing_shards_[shard_id]]) {
       writes.push_back(statements.action);
     }
-    writes.emplace_back().set_sql("UPDATE " + table_name + " SET is_running = 0");
     for (rpc::Statement& write : writes) {
       // A resolver that searched the shard before this transaction locked it drops `table_name`.
       // The lock then needed the resolver's schema version, so the takeover is visible here.
@@ -305,6 +309,15 @@ class ReferenceCommit {
 };
 
 }  // namespace
+
+Task<Result<bool>> SearchShard(ShardRunner& runner, ShardId shard_id,
+                               const RemovalStatements& statements) {
+  for (const rpc::Statement& search : statements.searches) {
+    CO_ASSIGN_OR_RETURN(const std::string rows, co_await runner.Read(shard_id, search));
+    if (!rows.empty()) co_return true;
+  }
+  co_return false;
+}
 
 bool RemovesReferencedKeys(const catalog::Catalog& catalog,
                            std::span<const ReferenceEffect> effects) {

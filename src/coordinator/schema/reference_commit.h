@@ -11,6 +11,10 @@
 
 namespace kintsugi::coordinator {
 
+// Runs the searches of `statements`, and returns whether the shard needs their action.
+Task<Result<bool>> SearchShard(ShardRunner& runner, ShardId shard_id,
+                               const RemovalStatements& statements);
+
 // Whether shards may hold rows that reference a key that the effects remove.
 bool RemovesReferencedKeys(const catalog::Catalog& catalog,
                            std::span<const ReferenceEffect> effects);

@@ -33,6 +33,10 @@ Status ValidateLocally(const rpc::Statement& statement,
   return database->Execute(statement, {.reference_snapshot = &references}).status;
 }
 
+bool IsDataError(const Status& status) {
+  return status.error().sqlstate.starts_with("22") || status.error().sqlstate.starts_with("23");
+}
+
 Task<Status> ValidateShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
   const Result<std::string> rows = co_await runner->Read(shard_id, std::move(statement));
   co_return rows.status();
@@ -64,6 +68,31 @@ class SchemaCommit {
     co_return status;
   }
 
+  Task<Status> ValidateLastEdit(const EditedCatalog* previous, const EditedCatalog& edited) {
+    snapshot_ = service_.metadata().snapshot();
+    ddl::ChangePlan previous_plan;
+    if (previous != nullptr) {
+      draft_ = previous->draft;
+      AnalyzeDraft();
+      previous_plan = MakePlan();
+    }
+    draft_ = edited.draft;
+    AnalyzeDraft();
+    const std::vector<ddl::Validation> validations =
+        ddl::ListNewValidations(previous_plan, MakePlan());
+    if (validations.empty()) co_return Status();
+    const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
+    for (const ddl::Validation& validation : validations) {
+      const Status status = co_await interruption_.Run(Validate(validation, references));
+      if (status.ok()) continue;
+      // No lock keeps the tables' definitions, so the commit decides about every other failure.
+      const bool is_violation =
+          IsDataError(status) && service_.metadata().snapshot()->catalog == snapshot_->catalog;
+      co_return is_violation || interruption_.is_raised() ? status : Status();
+    }
+    co_return Status();
+  }
+
  private:
   // Replays the edits, and does the first thing that the result still needs.
   Task<Status> RunStep() {
@@ -75,12 +104,7 @@ class SchemaCommit {
     }
     CO_RETURN_IF_ERROR(ddl::CheckForeignKeyDistribution(*new_catalog_));
     CO_RETURN_IF_ERROR(CheckReferenceWrites());
-    const catalog::CatalogPtr validated_catalog =
-        stage_ != nullptr
-            ? stage_->MakeValidatedCatalog(*new_catalog_, request_.written_shard_table_ids)
-            : snapshot_->catalog;
-    plan_ = ddl::PlanChange(*validated_catalog, *new_catalog_, draft_, changed_row_table_ids_,
-                            operation_id_ != 0 ? operation_id_ : snapshot_->catalog->version());
+    plan_ = MakePlan();
     // The staged objects change if a table that was unwritten is written.
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
       co_return co_await DryRun();
@@ -113,6 +137,11 @@ class SchemaCommit {
     RETURN_IF_ERROR(
         ReplayEdits(request_.edits, MakeEditBase(*request_.base_catalog, stage_id), &draft_)
             .status());
+    AnalyzeDraft();
+    return {};
+  }
+
+  void AnalyzeDraft() {
     ddl::RemoveUnusedGroups(&draft_.catalog);
     for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
       if (request_.written_shard_table_ids.contains(table.id())) table.clear_is_unwritten();
@@ -121,7 +150,15 @@ class SchemaCommit {
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
     changed_row_table_ids_ = written_table_ids_;
     if (stage_ != nullptr && stage_->HasParticipants()) AddShardWrites();
-    return {};
+  }
+
+  ddl::ChangePlan MakePlan() const {
+    const catalog::CatalogPtr validated_catalog =
+        stage_ != nullptr
+            ? stage_->MakeValidatedCatalog(*new_catalog_, request_.written_shard_table_ids)
+            : snapshot_->catalog;
+    return ddl::PlanChange(*validated_catalog, *new_catalog_, draft_, changed_row_table_ids_,
+                           operation_id_ != 0 ? operation_id_ : snapshot_->catalog->version());
   }
 
   // Nobody may see the writes on shards between their commit and that of the catalog.
@@ -301,6 +338,11 @@ class SchemaCommit {
     catalog::PendingCommit commit;
     commit.set_reference_change(MakeReferenceChange());
     RETURN_IF_ERROR(CheckReferenceChangeSize(commit.reference_change().size()));
+    if (!commit.reference_change().empty()) {
+      RETURN_IF_ERROR(
+          CheckReferenceGrowth(*new_catalog_, *snapshot_->references,
+                               *snapshot_->references->Apply(commit.reference_change())));
+    }
     *commit.mutable_row_migration() = SerializeMigrationOptions(MakeMigrationOptions());
     std::map<catalog::ObjectId, PrivateSequence> counters;
     for (const auto& [id, value] : draft_.sequence_restarts) counters[id] = {value};
@@ -395,6 +437,13 @@ class SchemaCommit {
 };
 
 }  // namespace
+
+Task<Status> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
+                              Interruption& interruption, SchemaCommitRequest request,
+                              const EditedCatalog* previous, const EditedCatalog& edited) {
+  SchemaCommit commit(service, locks, interruption, std::move(request));
+  co_return co_await commit.ValidateLastEdit(previous, edited);
+}
 
 Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
                                Interruption& interruption, SchemaCommitRequest request) {

@@ -73,7 +73,13 @@ bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::CatalogData old_b
   const catalog::CatalogData old_result = normalize(old_draft.catalog);
   const catalog::CatalogData new_result = normalize(new_draft.catalog);
   const CatalogDiff old_changes = DiffCatalogs(normalize(old_base), old_result);
-  return std::ranges::includes(old_changes, DiffCatalogs(normalize(new_base), new_result)) &&
+  const CatalogDiff new_changes = DiffCatalogs(normalize(new_base), new_result);
+  // Another session may have set a field to the same value, but only one can drop an object.
+  const auto is_dropped_by_other = [&](const auto& change) {
+    return !change.second.has_value() && !new_changes.contains(change.first);
+  };
+  return std::ranges::includes(old_changes, new_changes) &&
+         std::ranges::none_of(old_changes, is_dropped_by_other) &&
          !HaveOverlappingPaths(old_changes, DiffCatalogs(old_result, new_result));
 }
 

@@ -30,6 +30,10 @@ struct SchemaEdit {
   bool CreatesRole() const {
     return statement.has_value() && statement->node->has_create_role_stmt();
   }
+  bool MayAddRules() const {
+    return statement.has_value() &&
+           (statement->node->has_alter_table_stmt() || statement->node->has_index_stmt());
+  }
   bool IsTruncation() const {
     return statement.has_value() && statement->node->has_truncate_stmt();
   }

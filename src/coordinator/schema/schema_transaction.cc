@@ -6,7 +6,6 @@
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/reference_commit.h"
-#include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
 #include "pgwire/scram.h"
 #include "sql/ddl/staged_tables.h"
@@ -84,12 +83,24 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   edited.draft.sequence_restarts.merge(earlier_restarts);
   // SET ROLE and later edits keep the role's id.
   const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;
+  const bool needs_validation = edit.MayAddRules() && context.is_in_transaction_block;
+  ObjectIdMap reset_ids;
+  for (const catalog::ObjectId id : std::exchange(edited.draft.recreated_constraint_ids, {})) {
+    reset_ids[id] = 0;
+  }
+  owner_.shards_->RenumberConstraintModes(reset_ids);
+  const std::shared_ptr<const EditedCatalog> previous = state.edited_catalog;
   edited.edits.push_back(std::move(edit));
   state.edited_catalog = Seal(std::move(edited));
   SetState(std::move(state));
   if (needs_pinned_ids) CO_RETURN_IF_ERROR(co_await PinIds());
-  if (const TableId table_id = FindUnmigratableTable())
+  if (const TableId table_id = FindUnmigratableTable()) {
     CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
+  } else if (needs_validation) {
+    const std::shared_ptr<const EditedCatalog> current = GetState().edited_catalog;
+    CO_RETURN_IF_ERROR(co_await ValidateLastEdit(service_, locks_, interruption,
+                                                 MakeCommitRequest(), previous.get(), *current));
+  }
   co_return result;
 }
 
@@ -135,14 +146,18 @@ Task<Status> SchemaTransaction::Implementation::Commit() {
   if (state->edited_catalog == nullptr) {
     co_return co_await CommitReferenceWrites(service_, locks_, interruption, GetEffects());
   }
-  SchemaCommitRequest request{.edits = state->edited_catalog->edits,
-                              .base_catalog = state->edited_catalog->base,
-                              .effects = GetEffects(),
-                              .private_catalog = state->edited_catalog->result,
-                              .sequences = state->sequences,
-                              .stage = stage_.has_begun() ? &stage_ : nullptr,
-                              .written_shard_table_ids = state->written_shard_table_ids};
-  co_return co_await CommitSchemaEdits(service_, locks_, interruption, std::move(request));
+  co_return co_await CommitSchemaEdits(service_, locks_, interruption, MakeCommitRequest());
+}
+
+SchemaCommitRequest SchemaTransaction::Implementation::MakeCommitRequest() {
+  const State& state = GetState();
+  return {.edits = state.edited_catalog->edits,
+          .base_catalog = state.edited_catalog->base,
+          .effects = GetEffects(),
+          .private_catalog = state.edited_catalog->result,
+          .sequences = state.sequences,
+          .stage = stage_.has_begun() ? &stage_ : nullptr,
+          .written_shard_table_ids = state.written_shard_table_ids};
 }
 
 void SchemaTransaction::Implementation::StartIdleTimer(int64_t delay_us) {
@@ -268,6 +283,7 @@ Status SchemaTransaction::Implementation::Rebase() {
   ASSIGN_OR_RETURN(edited.allocated_ids,
                    ReplayEdits(edited.edits, MakeEditBase(*previous.base, stage_.operation_id()),
                                &edited.draft));
+  edited.draft.recreated_constraint_ids.clear();
   const ObjectIdMap new_ids = MapShiftedIds(previous.allocated_ids, edited.allocated_ids);
   if (UsesShiftedIds(new_ids)) return MakeConcurrentSchemaChangeError();
   State state = GetState();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/schema/private_state.h"
+#include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_locks.h"
 #include "coordinator/schema/schema_service.h"
 #include "coordinator/schema/schema_transaction.h"
@@ -61,6 +62,8 @@ class SchemaTransaction::Implementation {
   // schema_transaction.cc.
   bool HoldsRowLocks() const;
   void StartIdleTimer(int64_t delay_us);
+  // The result refers to the current state.
+  SchemaCommitRequest MakeCommitRequest();
   // Returns an empty state if the transaction is not active.
   const State& GetState() const;
   void SetState(State state) { owner_.state_ = std::make_shared<const State>(std::move(state)); }
@@ -139,8 +142,11 @@ class SchemaTransaction::Implementation {
   bool MayBeReferenced(const KeyRemoval& removal) const;
   // Runs the pending referential actions, but not the deferred checks, in the shard transaction.
   Task<Status> ApplyRemovals();
+  // `filter` must select either deferred removals or others.
   Task<Status> RunRemovals(size_t first_index, RemovalFilter filter);
-  Task<Status> RunRemoval(KeyRemoval removal, size_t effect_count);
+  // Locks and stages the foreign key's table, and returns whether it may have rows.
+  Task<Result<bool>> PrepareRemoval(catalog::ObjectId constraint_id);
+  Task<Status> RunRemovalsInGroup(ColocationId group_id, const RemovalStatements& statements);
   Task<Status> RunWorkspaceChecks(ConstraintFilter is_checked);
 
   // schema_transaction_sequences.cc.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/reference/rows.h"
+#include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
 #include "io/future.h"
 #include "io/long_work.h"
@@ -24,9 +25,8 @@ bool IsDeferred(const catalog::Catalog& catalog, const rpc::TransactionState& mo
 
 Task<Status> RunRemovalOnShard(SessionShards* shards, const RemovalStatements* statements,
                                ShardId shard_id) {
-  const rpc::Statement& query = statements->is_cascading ? statements->probe : statements->action;
-  CO_ASSIGN_OR_RETURN(const std::string rows, co_await shards->Read(shard_id, query));
-  if (rows.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool is_found, co_await SearchShard(*shards, shard_id, *statements));
+  if (!is_found) co_return Status();
   const Result<std::string> result =
       co_await shards->WriteInTransaction(shard_id, statements->action, std::nullopt);
   co_return result.status();
@@ -238,36 +238,49 @@ Task<Status> SchemaTransaction::Implementation::RunRemovals(size_t first_index,
                                                             RemovalFilter filter) {
   const size_t effect_count = GetState().effect_count;
   for (size_t index = first_index; index < effect_count; ++index) {
+    std::vector<KeyRemoval> removals;
     for (const KeyRemoval& removal : effects_[index].removals) {
       if (GetCatalog()->FindConstraint(removal.constraint_id).table == nullptr ||
           !filter(removal)) {
         continue;
       }
-      CO_RETURN_IF_ERROR(
-          co_await RunRemoval(removal, removal.is_deferred ? effect_count : index + 1));
+      CO_ASSIGN_OR_RETURN(const bool has_rows, co_await PrepareRemoval(removal.constraint_id));
+      if (has_rows) removals.push_back(removal);
+    }
+    const catalog::CatalogPtr catalog = GetCatalog();
+    std::erase_if(removals, [&](const KeyRemoval& removal) {
+      return catalog->FindConstraint(removal.constraint_id).table == nullptr;
+    });
+    if (removals.empty()) continue;
+    const size_t visible_count = removals.front().is_deferred ? effect_count : index + 1;
+    const std::map<ColocationId, RemovalStatements> statements =
+        CompileRemovals(*catalog, removals, MergeEffects(GetEffects().first(visible_count)),
+                        effects_[index].context);
+    for (const auto& entry : statements) {
+      CO_RETURN_IF_ERROR(co_await RunRemovalsInGroup(entry.first, entry.second));
     }
   }
   co_return Status();
 }
 
 // The locks replace the retiring marks of a reference write that commits by itself.
-Task<Status> SchemaTransaction::Implementation::RunRemoval(KeyRemoval removal,
-                                                           size_t effect_count) {
-  const TableId child_id = GetCatalog()->FindConstraint(removal.constraint_id).table->id();
+Task<Result<bool>> SchemaTransaction::Implementation::PrepareRemoval(
+    catalog::ObjectId constraint_id) {
+  const TableId child_id = GetCatalog()->FindConstraint(constraint_id).table->id();
   const std::set<TableId> child_ids = {child_id};
   CO_RETURN_IF_ERROR(co_await ExcludeWriters(child_ids));
-  if (IsEmpty(child_id)) co_return Status();
+  if (IsEmpty(child_id)) co_return false;
   CO_RETURN_IF_ERROR(co_await StageTables(child_ids, child_ids));
-  const catalog::CatalogPtr catalog = GetCatalog();
-  if (catalog->FindConstraint(removal.constraint_id).table == nullptr) co_return Status();
-  const RemovalStatements statements =
-      CompileRemoval(*catalog, removal, MergeEffects(GetEffects().first(effect_count)));
   stage_.AddUsedTable(child_id);
-  CO_RETURN_IF_ERROR(
-      ConvertStageError(co_await interruption.Run(locks_.FenceGroup(statements.colocation_id))));
-  Task<Status> visit = service_.VisitShards(
-      service_.ListShards(statements.colocation_id),
-      [&](ShardId id) { return RunRemovalOnShard(owner_.shards_, &statements, id); });
+  co_return true;
+}
+
+Task<Status> SchemaTransaction::Implementation::RunRemovalsInGroup(
+    ColocationId group_id, const RemovalStatements& statements) {
+  CO_RETURN_IF_ERROR(ConvertStageError(co_await interruption.Run(locks_.FenceGroup(group_id))));
+  Task<Status> visit = service_.VisitShards(service_.ListShards(group_id), [&](ShardId id) {
+    return RunRemovalOnShard(owner_.shards_, &statements, id);
+  });
   co_return co_await interruption.Run(std::move(visit));
 }
 

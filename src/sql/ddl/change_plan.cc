@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "sql/ddl/edits.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
@@ -118,8 +119,9 @@ class ChangePlanner {
     return fmt::format("(SELECT {} WHERE 0)", RenderProjection(table, 0, ""));
   }
 
-  void AddValidation(const catalog::Table& table, std::string sql, TableId input_table_id = 0) {
-    plan_.validations.push_back({table.colocation_id(), std::move(sql), input_table_id});
+  void AddValidation(const catalog::Table& table, RuleId rule_id, std::string sql,
+                     TableId input_table_id = 0) {
+    plan_.validations.push_back({rule_id, table.colocation_id(), std::move(sql), input_table_id});
     if (table.colocation_id() != 0) group_ids_.insert(table.colocation_id());
   }
 
@@ -177,10 +179,11 @@ class ChangePlanner {
   }
 
   // A rule that each row satisfies by itself, so that other writes can go on during validation.
-  void AddRowRule(const catalog::Table& table, const std::string& violation,
+  void AddRowRule(const catalog::Table& table, RuleId rule_id, const std::string& violation,
                   const std::string& raise, const rpc::StatementContext& context = {}) {
     AddValidation(
-        table, fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table), violation));
+        table, rule_id,
+        fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(table), violation));
     plan_.validations.back().context = context.SerializeAsString();
     if (!IsWritable(table)) return;
     AddGuard(table, "INSERT", violation);
@@ -230,16 +233,17 @@ class ChangePlanner {
     const auto& conversions = draft_.conversions.at(table.id());
     if (!IsWritable(table) || conversions.rbegin()->first > GetOldTable(table).last_column_id()) {
       // The transaction would have copied this table, had it not been empty then.
-      return AddRowRule(table, "1", RenderConflictError(table));
+      return AddRowRule(table, {table.id()}, "1", RenderConflictError(table));
     }
     const std::string types = Join(RenderColumns(GetColumnIds(table), "typeof("), "), ");
-    AddRowRule(table, fmt::format("'' IN ({}))", types), "1");
+    AddRowRule(table, {table.id()}, fmt::format("'' IN ({}))", types), "1");
   }
 
   void PlanTable(const catalog::Table& table) {
     const catalog::Table& old_table = GetOldTable(table);
     if (draft_.required_empty_tables.contains(table.id())) {
-      AddRowRule(table, "1", RenderRaise(MakeUnusableTableError(table, draft_).error()));
+      AddRowRule(table, {table.id()}, "1",
+                 RenderRaise(MakeUnusableTableError(table, draft_).error()));
     }
     if (IsRewritten(table)) PlanConversions(table);
     const ptrdiff_t first_rule_index = std::ssize(plan_.validations);
@@ -253,7 +257,8 @@ class ChangePlanner {
           IsConverted(draft_.conversions, table.id(), column.id()) ||
           (table.kind() == catalog::TABLE_REFERENCE && written_table_ids_.contains(table.id()));
       if (!column.is_not_null() || (has_no_nulls && !is_rewritten)) continue;
-      AddRowRule(table, catalog::GetPhysicalColumnName(column.id()) + " IS NULL",
+      AddRowRule(table, {table.id(), column.id()},
+                 catalog::GetPhysicalColumnName(column.id()) + " IS NULL",
                  RenderRaise({.sqlstate = std::string(sqlstate::kNotNullViolation),
                               .message = fmt::format(
                                   "column \"{}\" of relation \"{}\" contains null values",
@@ -266,7 +271,7 @@ class ChangePlanner {
         continue;
       }
       AddRowRule(
-          table, "NOT " + constraint.check().sql(),
+          table, {constraint.id()}, "NOT " + constraint.check().sql(),
           RenderRaise({.sqlstate = std::string(sqlstate::kCheckViolation),
                        .message = fmt::format(
                            "check constraint \"{}\" of relation \"{}\" is violated by some row",
@@ -336,16 +341,16 @@ class ChangePlanner {
   // For an index that the migration creates. Uniqueness cannot be guarded cheaply without the index
   // itself, so writes wait.
   void PlanIndexValidation(const catalog::Table& table, const catalog::Index& index) {
-    if (!index.is_unique()) return AddRowRule(table, RenderKeyEvaluation(index), "1");
+    if (!index.is_unique()) return AddRowRule(table, {index.id()}, RenderKeyEvaluation(index), "1");
     if (IsWritable(table)) BlockWrites(table);
-    AddValidation(table,
+    AddValidation(table, {index.id()},
                   RenderUniquenessCheck(table, index, RenderIndexKeys(index, RenderRows(table))));
   }
 
   void PlanIndexBuild(const catalog::Table& table, const catalog::Index& index) {
     // Replay maintains the hidden index, so no row may exist whose entry cannot be computed.
     if (HasExpressions(index) && KINTSUGI_SAFETY_RULE("index_expressions_validated_first")) {
-      AddRowRule(table, RenderKeyEvaluation(index), "1");
+      AddRowRule(table, {index.id()}, RenderKeyEvaluation(index), "1");
     }
     rpc::HiddenIndex hidden = MakeHiddenIndex(table, index, GetOldTable(table).last_column_id(),
                                               MakeObjectName("hidden"));
@@ -362,11 +367,13 @@ class ChangePlanner {
         AddSchemaStep(*hidden.mutable_completion_steps(), rpc::SchemaStep::CREATE_TRIGGER,
                       guard.name, guard.create_sql);
       }
+      build.unindexed_check_sql =
+          RenderUniquenessCheck(table, index, RenderIndexKeys(index, RenderRows(table)));
       // To group by an expression, SQLite would look up the row of each index entry.
       build.uniqueness_check_sql =
-          RenderUniquenessCheck(table, index,
-                                HasExpressions(index) ? RenderIndexKeys(index, RenderRows(table))
-                                                      : RenderHiddenIndexKeys(hidden));
+          HasExpressions(index)
+              ? build.unindexed_check_sql
+              : RenderUniquenessCheck(table, index, RenderHiddenIndexKeys(hidden));
     }
     build.hidden_index = hidden.SerializeAsString();
     AddStagedObject(table.colocation_id(),
@@ -399,12 +406,17 @@ class ChangePlanner {
       const bool is_new =
           catalog::FindConstraint(GetOldTable(child), foreign_key.constraint.id()) == nullptr;
       if (is_new || IsMoved(parent)) {
-        AddRowRule(child, foreign_key.RenderIsOrphan(RenderNoRows(parent), child_key),
+        AddRowRule(child, {foreign_key.constraint.id()},
+                   foreign_key.RenderIsOrphan(RenderNoRows(parent), child_key),
                    foreign_key.RenderUnenforceableError());
       }
       return;
     }
-    if (!NeedsValidation(child, foreign_key.constraint)) return;
+    // The commit refuses an unsupported key, whose validation would search the wrong shard.
+    if (!NeedsValidation(child, foreign_key.constraint) ||
+        !IsForeignKeySupported(child, foreign_key.constraint, parent)) {
+      return;
+    }
     const std::string raise = foreign_key.RenderMissingParentError(child_key);
     if (foreign_key.GetScope() == ForeignKey::Scope::kReference && !IsEmpty(parent) &&
         HasUnpublishedRows(parent)) {
@@ -412,11 +424,12 @@ class ChangePlanner {
       const std::string violation =
           foreign_key.RenderIsOrphan(RenderRowSet(-1, parent.last_column_id()), child_key);
       return AddValidation(
-          child,
+          child, {foreign_key.constraint.id()},
           fmt::format("SELECT {} FROM {} AS r WHERE {}", raise, RenderRows(child), violation),
           parent.id());
     }
-    AddRowRule(child, foreign_key.RenderIsOrphan(RenderRows(parent), child_key), raise);
+    AddRowRule(child, {foreign_key.constraint.id()},
+               foreign_key.RenderIsOrphan(RenderRows(parent), child_key), raise);
     if (!IsWritable(parent)) return;
     const Key parent_key = RenderColumns(foreign_key.parent_column_ids(), "r.");
     const std::string violation =
@@ -448,7 +461,28 @@ void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* 
   }
 }
 
+std::vector<Validation> ListValidations(const ChangePlan& plan) {
+  std::vector<Validation> validations = plan.validations;
+  for (const IndexBuild& build : plan.index_builds) {
+    if (build.unindexed_check_sql.empty()) continue;
+    validations.push_back({{build.index_id}, build.colocation_id, build.unindexed_check_sql});
+  }
+  return validations;
+}
+
 }  // namespace
+
+std::vector<Validation> ListNewValidations(const ChangePlan& previous_plan,
+                                           const ChangePlan& plan) {
+  // Validations read a moved table's rows in their new location.
+  if (!plan.moves.empty()) return {};
+  std::set<RuleId> old_ids;
+  for (const Validation& old : ListValidations(previous_plan)) old_ids.insert(old.rule_id);
+  std::vector<Validation> validations = ListValidations(plan);
+  std::erase_if(validations,
+                [&](const Validation& validation) { return old_ids.contains(validation.rule_id); });
+  return validations;
+}
 
 bool ChangePlan::IsSameWork(const ChangePlan& other) const {
   return moves == other.moves && validations == other.validations &&

@@ -11,10 +11,23 @@
 // What must happen to the data before a catalog change can be published.
 namespace kintsugi::sql::ddl {
 
+// A constraint or an index; or a table, for its conversions or one column's NOT NULL.
+struct RuleId {
+  auto operator<=>(const RuleId&) const = default;
+
+  catalog::ObjectId object_id = 0;
+  catalog::ColumnId column_id = 0;
+};
+
 // A query that raises PostgreSQL's error if a row violates the new definition.
 struct Validation {
-  bool operator==(const Validation&) const = default;
+  // A concurrent schema change may give the rule another id, which is the same work.
+  bool operator==(const Validation& other) const {
+    return colocation_id == other.colocation_id && sql == other.sql &&
+           input_table_id == other.input_table_id && context == other.context;
+  }
 
+  RuleId rule_id;
   // It runs on every shard of the group. For 0 it runs once, on the new reference rows.
   ColocationId colocation_id = 0;
   std::string sql;
@@ -68,6 +81,7 @@ struct IndexBuild {
   std::string index_name;
   // A validation query for the complete hidden index, or empty if the index is not unique.
   std::string uniqueness_check_sql;
+  std::string unindexed_check_sql;  // The same query, without that index.
 };
 
 struct ChangePlan {
@@ -91,6 +105,10 @@ struct ChangePlan {
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
                       const Draft& draft, const std::set<TableId>& written_table_ids,
                       uint64_t operation_id);
+
+// Returns the validations of the rules that `plan` has and `previous_plan` lacks, which can run
+// before any other work of `plan`.
+std::vector<Validation> ListNewValidations(const ChangePlan& previous_plan, const ChangePlan& plan);
 
 struct LockSet {
   // The existing tables whose definitions or rows change.

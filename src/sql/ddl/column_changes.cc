@@ -205,6 +205,18 @@ Status CheckAllForeignKeyTypes(Editor& editor) {
   return {};
 }
 
+void RecordRecreatedForeignKeys(Editor& editor, TableId table_id, catalog::ColumnId column_id) {
+  for (const catalog::Table& table : editor.data().tables()) {
+    for (const catalog::Constraint& key : table.constraints()) {
+      if ((table.id() == table_id && Contains(key.column_ids(), column_id)) ||
+          (key.referenced_table_id() == table_id &&
+           Contains(key.referenced_column_ids(), column_id))) {
+        editor.draft().recreated_constraint_ids.insert(key.id());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
@@ -229,6 +241,7 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   if (column->has_default_value())
     RETURN_IF_ERROR(ConvertDefault(editor, *table, column, old_type));
   RETURN_IF_ERROR(CheckAllForeignKeyTypes(editor));
+  RecordRecreatedForeignKeys(editor, table->id(), column->id());
   for (const catalog::Constraint& constraint : table->constraints()) {
     if (Contains(constraint.column_ids(), column->id())) editor.SetCheckContext(constraint);
   }

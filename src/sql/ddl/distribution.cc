@@ -170,6 +170,11 @@ Status DistributeTable(Editor& editor, const DistributionRequest& request, catal
   return {};
 }
 
+bool IsForeignKeySupported(const catalog::Table& table, const catalog::Constraint& constraint,
+                           const catalog::Table& referenced_table) {
+  return FindForeignKeyProblem(table, constraint, referenced_table).empty();
+}
+
 Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {
   for (const catalog::Table& table : catalog.data().tables()) {
     for (const catalog::Constraint& constraint : table.constraints()) {

@@ -49,6 +49,8 @@ struct Draft {
   std::map<catalog::ObjectId, rpc::StatementContext> check_contexts;
   rpc::StatementContext
       last_context;  // Of the last edit. It validates a copied table's other checks.
+  // The foreign keys that PostgreSQL would create again, which resets their SET CONSTRAINTS modes.
+  std::set<catalog::ObjectId> recreated_constraint_ids;
   // Unchanged tables that the result depends on.
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.

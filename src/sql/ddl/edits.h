@@ -26,6 +26,9 @@ bool IsColumnUsedByView(const catalog::CatalogData& catalog, TableId table_id,
 // distribution.cc
 // Ignores `request.table_name`.
 Status DistributeTable(Editor& editor, const DistributionRequest& request, catalog::Table* table);
+// Whether shards can enforce the foreign key between these kinds of tables.
+bool IsForeignKeySupported(const catalog::Table& table, const catalog::Constraint& constraint,
+                           const catalog::Table& referenced_table);
 
 // alter_table.cc
 Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "rpc/deferred_checks.h"
+#include "sql/ddl/editor.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
@@ -105,15 +106,27 @@ std::string RenderDeferral(const std::string& sql, const Key& arguments) {
   return fmt::format("kintsugi_defer({}, {})", RenderText(sql), Join(arguments));
 }
 
-// Returns the condition under which a cascade of a pending reference write updates the row.
-std::string RenderIsCascading(const catalog::Catalog& catalog, const ForeignKey& foreign_key) {
-  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-    const auto& ids = operation.cascading_constraint_ids();
-    if (std::find(ids.begin(), ids.end(), foreign_key.constraint.id()) == ids.end()) continue;
-    return fmt::format("EXISTS (SELECT 1 FROM {} WHERE is_running)",
-                       GetCascadeTableName(operation.id()));
-  }
-  return "";
+bool HasPendingCascade(const catalog::Catalog& catalog, const catalog::Constraint& constraint) {
+  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
+    return Contains(operation.cascading_constraint_ids(), constraint.id());
+  });
+}
+
+// Whether an ON UPDATE CASCADE, other than that of `ignored_key`, can write one of these columns.
+bool IsCascadeTarget(const catalog::Table& table, ColumnIdSpan column_ids,
+                     const catalog::Constraint& ignored_key) {
+  return std::ranges::any_of(table.constraints(), [&](const catalog::Constraint& key) {
+    return key.id() != ignored_key.id() && key.on_update() == catalog::ACTION_CASCADE &&
+           std::ranges::find_first_of(column_ids, key.column_ids()) != column_ids.end();
+  });
+}
+
+// Whether a child can get a parent's old key between the parent's update and its queued action.
+bool MayGetChildLater(const ForeignKey& foreign_key) {
+  return foreign_key.child.id() == foreign_key.parent.id() ||
+         IsCascadeTarget(foreign_key.parent, foreign_key.parent_column_ids(),
+                         foreign_key.constraint) ||
+         IsCascadeTarget(foreign_key.child, foreign_key.child_column_ids(), foreign_key.constraint);
 }
 
 // Returns the query `check`, marked if the constraint may be deferred.
@@ -153,10 +166,12 @@ std::string RenderReferenceLookUp(const ForeignKey& foreign_key, const Key& key,
       RenderRaise(retiring_error), if_missing);
 }
 
-std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) {
+// With `may_change_again`, a later action of the same statement may replace the child's key.
+std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key,
+                                 bool may_change_again) {
   const Key parameters = RenderParameters(key.size());
   std::string recheck = foreign_key.RenderMissingParentError(parameters);
-  if (foreign_key.constraint.is_deferrable()) {
+  if (foreign_key.constraint.is_deferrable() || may_change_again) {
     recheck = fmt::format("{} WHERE {}", RenderReferenceLookUp(foreign_key, parameters, recheck),
                           RenderChildRemains(foreign_key, parameters));
   }
@@ -166,7 +181,7 @@ std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key) 
 
 // The statement that checks a written child `key`. `conditions` restrict it to changed keys.
 std::string RenderChildCheck(const ForeignKey& foreign_key, const Key& key,
-                             std::vector<std::string> conditions) {
+                             std::vector<std::string> conditions, bool may_change_again = false) {
   const std::string has_key =
       foreign_key.constraint.is_match_full() ? RenderAnyNotNull(key) : RenderAllNotNull(key);
   std::string action;
@@ -183,7 +198,7 @@ std::string RenderChildCheck(const ForeignKey& foreign_key, const Key& key,
   } else {
     conditions.push_back(has_key);
     action = foreign_key.GetScope() == ForeignKey::Scope::kReference
-                 ? RenderReferenceCheck(foreign_key, key)
+                 ? RenderReferenceCheck(foreign_key, key, may_change_again)
                  : foreign_key.RenderUnenforceableError();
   }
   return fmt::format("SELECT {} WHERE {}", action, Join(conditions, " AND "));
@@ -223,7 +238,9 @@ std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
       sql = MarkDeferrable(foreign_key, sql);
     }
   }
-  std::string condition = foreign_key.RenderChildExists(child, old_key);
+  std::string condition = is_update && MayGetChildLater(foreign_key)
+                              ? RenderAllNotNull(old_key)
+                              : foreign_key.RenderChildExists(child, old_key);
   if (is_update) {
     condition = fmt::format(
         "{} AND {}",
@@ -254,10 +271,12 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
     const Key new_key = RenderColumns(column_ids, "NEW.");
     std::vector<std::string> conditions = {
         RenderKeyDifference(table, column_ids, RenderColumns(column_ids, "OLD."), new_key)};
-    const std::string is_cascading = RenderIsCascading(catalog, foreign_key);
-    if (!is_cascading.empty()) conditions.push_back("NOT " + is_cascading);
+    // This makes a reference write's cascade replace the trigger, which an earlier version may
+    // have created without `may_change_again`.
+    if (HasPendingCascade(catalog, constraint)) conditions.emplace_back("1");
     after_insert.push_back(RenderChildCheck(foreign_key, new_key, {}));
-    after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions));
+    after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions,
+                                            IsCascadeTarget(table, column_ids, constraint)));
     key_column_ids.insert(column_ids.begin(), column_ids.end());
   }
 

@@ -38,8 +38,7 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
 std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,
                                                       const catalog::Table& table);
 
-// The table (is_running) in which a pending reference write records its cascade on a shard. While
-// is_running is 1, updated rows may reference keys that are not published yet.
+// The table in which a pending reference write records its cascade on a shard.
 std::string GetCascadeTableName(uint64_t operation_id);
 
 }  // namespace kintsugi::sql::ddl

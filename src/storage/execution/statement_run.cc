@@ -353,19 +353,32 @@ bool StatementRun::RunInsertChecks() {
 }
 
 bool StatementRun::RunDeferredStatements() {
+  // Outside a transaction, a deferred constraint is due after all the statement's actions.
+  std::vector<DeferredStatement> final_checks;
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
-    if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
-    const DeferredStatement& deferred = deferred_statements_.front();
-    if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
-      if (!types::IsPostponedViolation(statement_.sql(), result_->status) &&
-          !DeferViolation(deferred)) {
-        return false;
-      }
-      result_->outcome = ExecuteOutcome::kOk;
-      result_->status = {};
+    DeferredStatement& deferred = deferred_statements_.front();
+    if (!options_.defers_constraints &&
+        rpc::FindDeferredConstraint(statement_.transaction_state(), deferred.sql)) {
+      final_checks.push_back(std::move(deferred));
+    } else if (!RunDeferredStatement(deferred)) {
+      return false;
     }
-    prepared_.Release();
   }
+  return std::ranges::all_of(final_checks,
+                             [this](const auto& check) { return RunDeferredStatement(check); });
+}
+
+bool StatementRun::RunDeferredStatement(const DeferredStatement& deferred) {
+  if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
+  if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
+    if (!types::IsPostponedViolation(statement_.sql(), result_->status) &&
+        !DeferViolation(deferred)) {
+      return false;
+    }
+    result_->outcome = ExecuteOutcome::kOk;
+    result_->status = {};
+  }
+  prepared_.Release();
   return true;
 }
 

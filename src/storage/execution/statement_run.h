@@ -71,6 +71,7 @@ class StatementRun {
   bool RunInsertChecks();
   bool RunDeferredStatements();
   // Returns whether the failure belongs to a deferred constraint, and then adds it to the result.
+  bool RunDeferredStatement(const DeferredStatement& deferred);
   bool DeferViolation(const DeferredStatement& failed);
   bool EndWrite();
   bool CheckControlStatus(Status status);

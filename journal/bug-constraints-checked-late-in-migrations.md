@@ -1,0 +1,24 @@
+# W28: Constraint modes and late validation differ from PostgreSQL
+
+**Found by** a model that tested the documented limits independently.
+
+**How it showed.** `SAVEPOINT; ADD CHECK` over a violating row succeeded, and `COMMIT` then failed the whole
+transaction. A later repair of the row was accepted. `ALTER COLUMN TYPE` kept a foreign key's `SET CONSTRAINTS` mode.
+`ALTER TABLE` with pending deferred checks succeeded, where PostgreSQL gives `55006`.
+
+**Cause.** Only `COMMIT` validated, and modes followed a constraint's id.
+
+**Fix.** In a transaction block, `ALTER TABLE` and `CREATE INDEX` run the validations that they add at once, without
+locks (`ValidateLastEdit`). `COMMIT` still decides. A type change resets the modes of the column's foreign keys. The
+first version reported a false `23503` for a foreign key that `COMMIT` refuses with `0A000`; the random test found that.
+
+**What remains.** `ALTER TABLE` with pending checks still succeeds, and those are then run at `COMMIT`. PostgreSQL
+refuses it after any write that has queued a check, whereas shards report only violations, so the same rule needs more
+state. It was not attempted. docs/migrations.md lists the cases that only `COMMIT` validates.
+
+**Cost.** A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
+That was not timed.
+
+**Test.** `test_the_statement_reports_a_violation` and `test_a_type_change_resets_the_mode_of_a_foreign_key` in
+`tests/cluster/test_migration_validation.py`. `tests/cluster/test_random_schema_changes.py` now keeps failing statements
+under a savepoint, and compares the errors of distribution calls.

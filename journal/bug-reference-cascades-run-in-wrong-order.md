@@ -1,0 +1,24 @@
+# The cascades of one reference write run in another order than in PostgreSQL
+
+**Found by** a model that tested clients independently.
+
+**How it showed.** A tenant could not be deleted (`23503`) if its two cascading children also referenced each other.
+With `SET NULL` on one key and `CASCADE` on the other, rows that PostgreSQL keeps were deleted.
+
+**Cause.** Each foreign key's action was its own statement on a shard, which finished its nested checks and actions
+before the next began. The actions were ordered by table id, and deferred checks ran among them.
+
+**Fix.** One write for each reference statement and shard queues all the actions, as a local parent's trigger does, so
+they precede what they cause. The workspace numbers the removals in the order of its own queue. Deferred checks come
+after the transaction's last action. The new test showed the same mistake on plain tables: outside a transaction block,
+a deferred check ran in queue order. It now runs after the statement's actions.
+
+**What remains.** Actions are ordered by foreign key, and in PostgreSQL by parent row, which can differ if one row's
+cascade removes the reference to another. In a transaction that writes only reference tables, a deferred key between two
+shard tables is checked within the statement whose cascade violates it. Both can give a false `23503`. Neither was
+reproduced.
+
+**Cost.** Not measured. Each action still handles all its keys in one scan.
+
+**Test.** `tests/cluster/test_reference_cascades.py`, which runs each case as a reference write, in a mixed transaction,
+and on plain tables.
