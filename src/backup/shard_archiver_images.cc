@@ -95,6 +95,12 @@ Task<Result<bool>> ShardArchiver::CopyPages(std::shared_ptr<const storage::Shard
         settings_.backup_id() != backup_id) {
       co_return false;
     }
+    if (snapshot->GetRetainedBytes() > snapshot->pool()->disk_budget().GetRetentionLimitBytes()) {
+      co_return MakeError(sqlstate::kDiskFull,
+                          "the old pages that the image of shard {} retains exceed the worker's "
+                          "free disk space",
+                          chain->position().shard_id());
+    }
     const int64_t start_time_us = loop.GetMonotonicTimeUs();
     const auto read = ReadChunk(host_, snapshot, copied_bytes_);
     Result<std::string> pages = co_await read;

@@ -12,7 +12,7 @@
 namespace kintsugi {
 
 // All calls in this header block and are thread-safe. Errors name the path, and have SQLSTATE
-// 58P01 (no such file), 53100 (disk full) or 58030 (anything else).
+// 58P01 (no such file), 53100 (disk full), 53000 (no free descriptor) or 58030 (anything else).
 
 inline constexpr size_t kDirectIoAlignment = 4096;
 inline constexpr std::string_view kNotCachedCode = sqlstate::kObjectNotInPrerequisiteState;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysinfo.h>
@@ -27,6 +28,7 @@ Status MakeFileError(std::string_view operation, const std::string& path, int er
   std::string_view code = sqlstate::kIoError;
   if (error == ENOENT) code = sqlstate::kUndefinedFile;
   if (error == ENOSPC || error == EDQUOT) code = sqlstate::kDiskFull;
+  if (error == EMFILE || error == ENFILE) code = sqlstate::kInsufficientResources;
   return MakeError(code, "could not {} \"{}\": {}", operation, path,
                    std::generic_category().message(error));
 }
@@ -43,13 +45,20 @@ bool IsFreeMemoryScarce() {
   return sysinfo(&memory) == 0 && memory.freeram < memory.totalram / kMinFreeMemoryDivisor;
 }
 
+bool IsAddressSpaceLimited() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+}
+
 // An inaccessible mapping of a file, which mincore(2) needs to inspect the page cache.
 class ResidencyProbe {
  public:
   ~ResidencyProbe() { Unmap(); }
 
   uint64_t FindUncachedBlocks(int descriptor, uint64_t offset, int block_count) {
-    static const bool is_supported = sysconf(_SC_PAGESIZE) == kDirectIoAlignment;
+    // The mappings are larger than the files, and would take the address space that caches need.
+    static const bool is_supported =
+        sysconf(_SC_PAGESIZE) == kDirectIoAlignment && !IsAddressSpaceLimited();
     if (!is_supported) return 0;
     std::array<unsigned char, 64> states{};
     KINTSUGI_CHECK(block_count <= std::ssize(states));

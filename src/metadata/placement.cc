@@ -145,15 +145,27 @@ WorkerLoads PlacementPolicy::ComputeLoads(const Snapshot& snapshot) {
   return loads;
 }
 
+bool PlacementPolicy::IsUsable(const Snapshot& snapshot, NodeId node_id) const {
+  const Node* node = snapshot.FindNode(node_id);
+  return node != nullptr && node->role == NodeRole::kWorker && node->membership == MEMBER &&
+         node->is_up && !node->is_stopping && !suspended_ids_.contains(node_id);
+}
+
 bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
                                  uint64_t size_bytes) const {
-  const Node* node = snapshot.FindNode(node_id);
-  if (node == nullptr || node->role != NodeRole::kWorker || node->membership != MEMBER ||
-      !node->is_up || node->is_stopping || suspended_ids_.contains(node_id)) {
-    return false;
-  }
   const Observations::FreeDisk* disk = snapshot.observations.free_disk.Find(node_id);
-  return disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes;
+  return IsUsable(snapshot, node_id) &&
+         (disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes);
+}
+
+bool PlacementPolicy::CanTakeBack(const Snapshot& snapshot, NodeId node_id, ShardId shard_id,
+                                  uint64_t incoming_bytes) const {
+  const rpc::InactivePlacement* held = snapshot.FindInactivePlacement(shard_id, node_id);
+  const uint64_t held_bytes = held == nullptr ? 0 : held->reusable_bytes();
+  const uint64_t size_bytes = snapshot.GetShardSize(shard_id);
+  // A nearly full worker frees the pages of a deletion only once it has replayed that.
+  if (held != nullptr && held_bytes >= size_bytes) return IsUsable(snapshot, node_id);
+  return CanReceive(snapshot, node_id, size_bytes - held_bytes + incoming_bytes);
 }
 
 bool PlacementPolicy::CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const {

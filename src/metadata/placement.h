@@ -40,6 +40,10 @@ class PlacementPolicy {
   // Whether the worker is an undrained member that is up, is not suspended and has room for
   // `size_bytes` more.
   bool CanReceive(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
+  // The same for a shard of which the worker may have a placement. That needs room for what the
+  // shard has grown by and for `incoming_bytes`, or none if the shard has not grown.
+  bool CanTakeBack(const Snapshot& snapshot, NodeId node_id, ShardId shard_id,
+                   uint64_t incoming_bytes = 0) const;
 
   // Whether two workers may hold the placements of one shard. Workers that advertise the same host
   // are on one machine and may not, unless the cluster has no other machine.
@@ -67,6 +71,7 @@ class PlacementPolicy {
   const std::vector<NodeId>& worker_ids() const { return ring_; }
 
  private:
+  bool IsUsable(const Snapshot& snapshot, NodeId node_id) const;
   uint64_t min_free_disk_bytes_;
   std::set<NodeId> suspended_ids_;
   std::vector<NodeId> ring_;

@@ -40,6 +40,15 @@ void DescribeRepairLocks(const Snapshot& snapshot, const Repair& repair,
   }
 }
 
+template <typename Report>
+const Report* FindReport(const google::protobuf::RepeatedPtrField<Report>& reports,
+                         ShardId shard_id) {
+  const auto found =
+      std::partition_point(reports.begin(), reports.end(),
+                           [&](const Report& report) { return report.shard_id() < shard_id; });
+  return found != reports.end() && found->shard_id() == shard_id ? &*found : nullptr;
+}
+
 }  // namespace
 
 std::vector<ShardId> Group::ListShardIds() const {
@@ -99,13 +108,14 @@ uint64_t Snapshot::GetRepairConcurrency(const NodeConfig& config) const {
 
 std::string_view Snapshot::GetPlacementFault(ShardId shard_id, NodeId node_id) const {
   const rpc::WorkerFaults* faults = observations.faults.Find(node_id);
-  if (faults == nullptr) return "";
-  const auto& placements = faults->placements();
-  const auto found = std::partition_point(
-      placements.begin(), placements.end(),
-      [&](const rpc::PlacementFault& fault) { return fault.shard_id() < shard_id; });
-  if (found == placements.end() || found->shard_id() != shard_id) return "";
-  return found->reason();
+  const auto* fault = faults == nullptr ? nullptr : FindReport(faults->placements(), shard_id);
+  return fault == nullptr ? std::string_view() : fault->reason();
+}
+
+const rpc::InactivePlacement* Snapshot::FindInactivePlacement(ShardId shard_id,
+                                                              NodeId node_id) const {
+  const rpc::WorkerFaults* faults = observations.faults.Find(node_id);
+  return faults == nullptr ? nullptr : FindReport(faults->inactive_placements(), shard_id);
 }
 
 std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement& placement) const {

@@ -235,6 +235,8 @@ struct Snapshot {
 
   // Why the placement cannot load its file or replay its log, or "".
   std::string_view GetPlacementFault(ShardId shard_id, NodeId node_id) const;
+  // The worker's last report of that placement, or null.
+  const rpc::InactivePlacement* FindInactivePlacement(ShardId shard_id, NodeId node_id) const;
   // Why the active `placement` of `shard` cannot serve, or "" if it can.
   std::string DescribeUnavailability(const Shard& shard, const Placement& placement) const;
   // Why no active placement of `shard` can serve, or "" if one can.

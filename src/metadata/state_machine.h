@@ -110,7 +110,7 @@ class StateMachine {
 
   // state_shards.cc
   Status RegisterWorker(const WorkerRegistration& command);
-  void DistrustPlacements(NodeId node_id, bool is_disk_replaced, const std::string& reason);
+  void DistrustPlacements(NodeId node_id, const std::string& reason);
   Status ApplyWorkerEvent(const WorkerEvent& event);
   void ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal);
   Status RequestEviction(const PlacementReference& placement, CommandResult& result);
@@ -119,7 +119,8 @@ class StateMachine {
   Status ChangeMembership(const MembershipChange& change);
   // Raises the epoch, and abandons the shard's repair.
   void SetPlacements(ShardId id, Placement leader, Placement follower, const std::string& reason);
-  void ForgetFormerPlacements(NodeId node_id);
+  // With `is_only_displacement`, the placements stay listed, but are not moved back.
+  void ForgetFormerPlacements(NodeId node_id, bool is_only_displacement = false);
   Shard& EditShard(ShardId id);
 
   // state_backups.cc

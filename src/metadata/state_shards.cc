@@ -127,19 +127,18 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
 
   AbandonRepairsOfNode(node.id, node.name + " restarted");
   if (is_disk_replaced && KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) {
-    DistrustPlacements(node.id, true, node.name + " restarted with another disk");
+    ForgetFormerPlacements(node.id, registration.keeps_inactive_placements());
+    DistrustPlacements(node.id, node.name + " restarted with another disk");
   } else if (node.durable_position < known_position && KINTSUGI_SAFETY_RULE("distrust_old_disk")) {
-    DistrustPlacements(node.id, false,
+    DistrustPlacements(node.id,
                        fmt::format("{} restarted with an old disk: durable position {} is below {}",
                                    node.name, node.durable_position, known_position));
   }
   return {};
 }
 
-void StateMachine::DistrustPlacements(NodeId node_id, bool is_disk_replaced,
-                                      const std::string& reason) {
+void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason) {
   KINTSUGI_PROBE("metadata.distrusted_worker");
-  if (is_disk_replaced) ForgetFormerPlacements(node_id);
   std::vector<Shard> shards;
   state_.shards.Visit([&](const Shard& shard) {
     if (shard.IsActiveOn(node_id)) shards.push_back(shard);
@@ -153,7 +152,7 @@ void StateMachine::DistrustPlacements(NodeId node_id, bool is_disk_replaced,
   }
 }
 
-void StateMachine::ForgetFormerPlacements(NodeId node_id) {
+void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacement) {
   std::vector<ShardId> shard_ids;
   state_.shards.Visit([&](const Shard& shard) {
     const auto& ids = shard.former_node_ids;
@@ -164,7 +163,7 @@ void StateMachine::ForgetFormerPlacements(NodeId node_id) {
   });
   for (ShardId id : shard_ids) {
     Shard& shard = EditShard(id);
-    RemoveFormerNode(shard, node_id);
+    if (!is_only_displacement) RemoveFormerNode(shard, node_id);
     if (shard.displaced_node_id == node_id) shard.displaced_node_id = 0;
   }
 }

@@ -7,6 +7,8 @@ namespace kintsugi::repair {
 namespace {
 
 constexpr uint64_t kWriteSizeBytes = kChunksPerBlock * kMaxChunkSizeBytes;
+// Such an image may use the disk's reserve, because it may replace a larger file.
+constexpr uint64_t kMaxSmallImageBytes = 4 << 20;
 
 ImageReceiver::TransferKey GetTransferKey(const rpc::CopyRequest& request) {
   return {request.shard_id(), request.repair_id(), request.transfer_id()};
@@ -164,6 +166,12 @@ void ImageReceiver::StartWrite() {
   auto write = [directory = directory_, image = image_, buffer = writing_buffer_,
                 size_bytes = std::exchange(buffered_bytes_, 0),
                 should_cache = should_cache_]() -> Status {
+    // The planner's check assumes that a returning placement needs no copy.
+    const uint64_t image_bytes = size_bytes + (*image ? (*image)->size_bytes() : 0);
+    storage::DiskBudget& budget = directory->pool()->disk_budget();
+    budget.Refresh();
+    RETURN_IF_ERROR(budget.CheckWrite(budget.GetAvailableBytes() - static_cast<int64_t>(size_bytes),
+                                      /*enlarges_shard=*/image_bytes > kMaxSmallImageBytes));
     if (!*image) {
       ASSIGN_OR_RETURN(*image, directory->CreateImageWriter());
     }

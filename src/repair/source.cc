@@ -55,6 +55,10 @@ void Source::Poll() {
                store_.pool()->disk_budget().GetRetentionLimitBytes())) {
     return Abandon("the source's log grew too large during the repair");
   }
+  if (const auto image = image_.lock();
+      image && image->GetRetainedBytes() > store_.pool()->disk_budget().GetRetentionLimitBytes()) {
+    return Abandon("the old pages that the copy retains exceed the source's free disk space");
+  }
   if (stage_ == Stage::kStarting) return SendOpen();
   if (stage_ == Stage::kChoosing) return ChooseMethod(*leader);
   if (stage_ < Stage::kReplicating) {
@@ -109,6 +113,7 @@ void Source::ChooseMethod(shard::Leader& leader) {
   KINTSUGI_PROBE("repair.phase.copy");
   store_.PinLog(start_lsn_);
   if (start_lsn_ == 0) image = nullptr;
+  image_ = image;
   report_.set_bytes_total(image ? image->GetSizeBytes() : 0);
   SetStage(Stage::kCopying, rpc::COPY);
   sender_->Post([image = std::move(image)](ImageSender& sender) { sender.SendImage(image); });

@@ -66,6 +66,7 @@ class Source {
   uint64_t reply_count_ = 0;
 
   rpc::CopyReply target_position_;
+  std::weak_ptr<const storage::ShardSnapshot> image_;  // The sender owns it.
   Lsn open_lsn_ = 0;
   Lsn start_lsn_ = 0;
 

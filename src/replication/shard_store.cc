@@ -24,6 +24,9 @@ constexpr int64_t kShardsPerDeferralFactor = 32;
 constexpr int64_t kMaxDeferralFactor = 16;
 // Work that asked for a connection may wait for admission before it asks again.
 constexpr int64_t kFirstUseTimeoutUs = 2 * kMicrosecondsPerSecond;
+// While the process has no free descriptor. The waiting request may hold the others itself.
+constexpr int kMaxOpenRetryCount = 50;
+constexpr int64_t kOpenRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 constexpr uint64_t kTypicalEntryBytes = 1024;
@@ -174,6 +177,12 @@ void ShardStore::StartOpen() {
   if (is_busy() || needs_revert_) return;
   RunJob([lsn = file_lsn_](Core& core) { return core.Reopen(lsn); },
          [this](const Status& status) {
+           if (status.HasCode(sqlstate::kInsufficientResources) &&
+               ++open_retry_count_ <= kMaxOpenRetryCount) {
+             is_open_requested_ = true;
+             return open_timer_.Start(kOpenRetryIntervalUs, [this] { StartOpen(); });
+           }
+           open_retry_count_ = 0;
            if (!status.ok()) return ReportFault(status);
            is_open_ = true;
            first_use_deadline_us_ = host_.GetRunningTimeUs() + kFirstUseTimeoutUs;
@@ -372,7 +381,8 @@ void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_fin
     if (is_finished->ok()) {
       checkpointed_lsn_ = checkpointing_lsn_;
       UpdateTrimLsn();
-    } else if (!is_finished->status().HasCode(storage::kCheckpointPostponedCode)) {
+    } else if (!is_finished->status().HasCode(storage::kCheckpointPostponedCode) &&
+               !is_finished->status().HasCode(sqlstate::kInsufficientResources)) {
       ReportFault(is_finished->status());
     }
     checkpointing_lsn_ = 0;
@@ -444,7 +454,7 @@ void ShardStore::ContinueErasure() {
   checkpointed_lsn_ = 0;
   SetLogEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
   ReplaceFile(
-      [is_faulty = !fault_.ok() || is_damaged_](storage::ShardFile& file) {
+      [is_faulty = NeedsCopy()](storage::ShardFile& file) {
         return is_faulty ? file.Quarantine() : file.Delete();
       },
       [this, done = std::move(erasure_->done)](const Status& status) mutable {

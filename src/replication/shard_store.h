@@ -58,6 +58,8 @@ class ShardStore {
   // Whether a fault was XX001. That lasts through ClearFault() and restarts, until the file is
   // replaced.
   bool is_damaged() const { return is_damaged_; }
+  // Whether a repair must replace the file, instead of continuing from it.
+  bool NeedsCopy() const { return is_damaged_ || !fault_.ok(); }
   // Whether the placement is known to hold no row, or to have an unreadable file.
   bool HasNoCopy() const {
     return is_loaded_ && file_lsn_ == 0 && (last_lsn_ == 0 || !recovery_fault_.ok());
@@ -306,6 +308,8 @@ class ShardStore {
   int64_t commit_interval_us_ = kMicrosecondsPerSecond;
   int64_t first_uncheckpointed_time_us_ = 0;
   int64_t last_commit_time_us_ = 0;
+  int open_retry_count_ = 0;
+  Timer open_timer_{host_.loop()};
   Lifetime lifetime_;
   // Expires when the file is replaced, which makes a running checkpoint meaningless.
   Lifetime file_lifetime_;

@@ -68,7 +68,11 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   // A write that exceeded its budget would undo a long transaction on the event loop.
   const bool may_undo_long_transaction = is_write && transaction && transaction->is_long &&
                                          !request->request.statement().is_replay_safe();
-  const bool is_long = request->is_long |= request->HasLargeInput() || may_undo_long_transaction;
+  // On the event loop, neither changed pages nor their old versions can spill to the disk.
+  const bool must_spill = is_write && transaction && scheduler_.resident() == transaction.get() &&
+                          !store_.is_busy() && store_.HasLargeUncommittedChange();
+  const bool is_long = request->is_long |=
+      request->HasLargeInput() || may_undo_long_transaction || must_spill;
   if (is_long && !is_write && !transaction->is_long) {
     return reader_.RunOnReplayedLog(request, transaction.get());
   }

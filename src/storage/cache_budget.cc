@@ -25,11 +25,13 @@ void CacheBudget::RemoveConnection(SqliteConnection* connection) {
 }
 
 uint64_t CacheBudget::GetShareBytes() const {
-  return std::max(kMinShareBytes, total_bytes_ / share_count_);
+  return std::clamp(total_bytes_ / share_count_, kMinShareBytes, max_share_bytes_);
 }
 
 void CacheBudget::ResizeShares(uint64_t share_count) {
+  const uint64_t old_share_bytes = GetShareBytes();
   share_count_ = share_count;
+  if (GetShareBytes() == old_share_bytes) return;
   for (SqliteConnection* connection : connections_) connection->SetCacheLimit(GetShareBytes());
 }
 

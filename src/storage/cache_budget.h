@@ -9,10 +9,11 @@ namespace kintsugi::storage {
 
 class SqliteConnection;
 
-// Divides a worker's page cache among its open main connections. Thread-safe.
+// Divides a part of a worker's page cache among open connections. Thread-safe.
 class CacheBudget {
  public:
-  explicit CacheBudget(uint64_t total_bytes) : total_bytes_(total_bytes) {}
+  explicit CacheBudget(uint64_t total_bytes, uint64_t max_share_bytes = UINT64_MAX)
+      : total_bytes_(total_bytes), max_share_bytes_(max_share_bytes) {}
 
   void AddConnection(SqliteConnection* connection);
   void RemoveConnection(SqliteConnection* connection);
@@ -22,6 +23,7 @@ class CacheBudget {
   void ResizeShares(uint64_t share_count);
 
   const uint64_t total_bytes_;
+  const uint64_t max_share_bytes_;
   std::mutex mutex_;
   absl::flat_hash_set<SqliteConnection*> connections_;
   // At least the number of connections. It changes in steps, because each change visits them all.

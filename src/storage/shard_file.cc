@@ -24,6 +24,7 @@ namespace {
 constexpr std::string_view kInitialSchema =
     "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
     "INSERT INTO kintsugi_state VALUES (x'')";
+constexpr uint64_t kMaxSnapshotCacheBytes = 8 << 20;  // For each connection.
 constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 
 // A compaction pauses the shard, so its work must be in proportion to what it frees. These are
@@ -71,7 +72,9 @@ ShardDirectory::ShardDirectory(FileSystem* file_system, std::string path, const 
       path_(std::move(path)),
       pool_(std::make_shared<PagePool>(file_system, path_ + "/spill.tmp", options.pool_bytes,
                                        options.disk_limits)),
-      cache_budget_(std::make_unique<CacheBudget>(options.cache_bytes)) {}
+      cache_budget_(std::make_unique<CacheBudget>(options.cache_bytes)),
+      snapshot_cache_budget_(std::make_shared<CacheBudget>(
+          std::max(options.cache_bytes / 2, kMaxSnapshotCacheBytes), kMaxSnapshotCacheBytes)) {}
 
 ShardDirectory::~ShardDirectory() = default;
 
@@ -84,7 +87,7 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
   for (const std::string& name : names) {
     uint32_t shard_id = 0;
     const char* suffix = std::from_chars(name.data(), name.data() + name.size(), shard_id).ptr;
-    if (name.ends_with(".tmp")) {
+    if (name.ends_with(".tmp") || name.ends_with(ChecksumFile::FormatPath(".tmp"))) {
       RETURN_IF_ERROR(file_system->Remove(fmt::format("{}/{}", path, name)));
     } else if (shard_id != 0 && std::string_view(suffix) == ".db") {
       directory->initial_shard_ids_.push_back(shard_id);
@@ -101,7 +104,10 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
 Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter() {
   std::string path = fmt::format("{}/image-{}.tmp", path_, ++image_count_);
   ASSIGN_OR_RETURN(auto file, file_system_->Open(path, OpenMode::kTruncate));
-  return std::make_unique<ImageWriter>(pool_, std::move(path), std::move(file));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system_, path, OpenMode::kTruncate));
+  return std::make_unique<ImageWriter>(pool_, std::move(path), std::move(file),
+                                       std::move(checksums));
 }
 
 ShardFile::ShardFile(std::shared_ptr<ShardDirectory> directory, ShardId shard_id)
@@ -303,7 +309,8 @@ uint64_t ShardFile::GetUncommittedBytes() const {
 std::shared_ptr<const ShardSnapshot> ShardFile::CreateSnapshot() {
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(has_connection_);
-  return std::make_shared<const ShardSnapshot>(store_->CreateSnapshot(), directory_->pool_, state_);
+  return std::make_shared<const ShardSnapshot>(store_->CreateSnapshot(), directory_->pool_,
+                                               directory_->snapshot_cache_budget_, state_);
 }
 
 std::shared_ptr<PageStore> ShardFile::GetStore() const {
@@ -381,6 +388,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   const std::shared_ptr<PageStore> store = GetStore();  // Freed after mutex_ is released.
   if (store && store->is_checkpointing()) {
     std::ignore = directory_->file_system_->Remove(paths.GetTemporary());
+    std::ignore = directory_->file_system_->Remove(ChecksumFile::FormatPath(paths.GetTemporary()));
   }
   Status status = change(directory_->file_system_, paths);
   // A mark that reappears after a crash only costs another copy.
@@ -405,7 +413,9 @@ Result<std::unique_ptr<ImageWriter>> ShardFile::ConvertToImage() {
   KINTSUGI_CHECK(!is_open() && GetUncheckpointedBytes() == 0);
   const std::string path = ShardPaths(GetPathPrefix()).GetDatabase();
   ASSIGN_OR_RETURN(auto file, directory_->file_system_->Open(path, OpenMode::kReadWrite));
-  auto image = std::make_unique<ImageWriter>(pool(), path, std::move(file));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(directory_->file_system_, path, OpenMode::kCreate));
+  auto image = std::make_unique<ImageWriter>(pool(), path, std::move(file), std::move(checksums));
   image->size_bytes_ = image->expected_size_bytes_ = GetSizeBytes();
   return image;
 }

@@ -26,7 +26,8 @@ struct ShardPaths;
 class ShardDirectory {
  public:
   struct Options {
-    // Divided evenly among the open main connections.
+    // Divided evenly among the open main connections. The connections of snapshots share
+    // half as much again.
     uint64_t cache_bytes = 256 << 20;
     // For committed pages that wait for a checkpoint, journals and large transactions. The excess
     // spills to disk.
@@ -61,6 +62,7 @@ class ShardDirectory {
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
   const std::unique_ptr<CacheBudget> cache_budget_;
+  const std::shared_ptr<CacheBudget> snapshot_cache_budget_;
   std::vector<ShardId> initial_shard_ids_;
   std::set<ShardId> damaged_shard_ids_;
   std::atomic<uint64_t> image_count_ = 0;

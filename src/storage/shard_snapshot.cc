@@ -1,6 +1,7 @@
 #include "storage/shard_snapshot.h"
 
 #include "io/file_system.h"
+#include "storage/cache_budget.h"
 #include "storage/execution/dropped_trees.h"
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/internal_sql.h"
@@ -14,7 +15,6 @@
 namespace kintsugi::storage {
 namespace {
 
-constexpr uint64_t kReaderCacheBytes = 8 << 20;
 constexpr uint64_t kFetchBytes = 256 << 10;
 // Bounds the dirty data that a sync of the statement log may have to wait for.
 constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
@@ -96,8 +96,19 @@ Result<uint64_t> HashIndexes(Database& database, const ExecuteOptions& options) 
 }  // namespace
 
 ShardSnapshot::ShardSnapshot(std::shared_ptr<PageSnapshot> pages, std::shared_ptr<PagePool> pool,
+                             std::shared_ptr<CacheBudget> cache_budget,
                              std::shared_ptr<const std::string> state)
-    : pages_(std::move(pages)), pool_(std::move(pool)), state_(std::move(state)) {}
+    : pages_(std::move(pages)),
+      pool_(std::move(pool)),
+      cache_budget_(std::move(cache_budget)),
+      state_(std::move(state)) {}
+
+void ShardSnapshot::ShareCache(SqliteConnection& connection) const {
+  cache_budget_->AddConnection(&connection);
+  connection.on_close = [budget = cache_budget_, &connection] {
+    budget->RemoveConnection(&connection);
+  };
+}
 
 uint64_t ShardSnapshot::GetSizeBytes() const {
   return uint64_t{pages_->GetPageCount()} * kPageSize;
@@ -109,15 +120,15 @@ uint64_t ShardSnapshot::GetRetainedBytes() const {
 
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
-  connection->SetCacheLimit(kReaderCacheBytes);
+  ShareCache(*connection);
   return std::make_unique<Database>(std::move(connection));
 }
 
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenPrivateWriter() const {
   const auto writer = std::make_shared<PageWriter>(pages_);
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, writer, writer.get()));
-  connection->SetCacheLimit(kReaderCacheBytes);
   RETURN_IF_ERROR(connection->RunControlStatement("BEGIN"));
+  ShareCache(*connection);
   return std::make_unique<Database>(std::move(connection));
 }
 
@@ -189,10 +200,16 @@ Status ShardSnapshot::ScanDroppedTrees(std::unique_ptr<TreeScan>& scan,
 }
 
 ImageWriter::ImageWriter(std::shared_ptr<PagePool> pool, std::string path,
-                         std::unique_ptr<File> file)
-    : pool_(std::move(pool)), path_(std::move(path)), file_(std::move(file)) {}
+                         std::unique_ptr<File> file, ChecksumFile checksums)
+    : pool_(std::move(pool)),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      checksums_(std::move(checksums)) {}
 
-ImageWriter::~ImageWriter() { pool_->DiscardFile(path_, std::move(file_)); }
+ImageWriter::~ImageWriter() {
+  pool_->DiscardFile(path_, std::move(file_));
+  pool_->DiscardFile(ChecksumFile::FormatPath(path_), nullptr);
+}
 
 Status ImageWriter::Append(std::string_view pages, bool should_cache) {
   if (pages.size() % kPageSize != 0) {
@@ -210,6 +227,7 @@ Status ImageWriter::Append(std::string_view pages, bool should_cache) {
   } else {
     RETURN_IF_ERROR(file_->WriteUncached(size_bytes_, pages));
   }
+  RETURN_IF_ERROR(checksums_.Store(size_bytes_ / kPageSize + 1, pages));
   size_bytes_ += pages.size();
   if (size_bytes_ - synced_bytes_ < kImageSyncIntervalBytes) return {};
   synced_bytes_ = size_bytes_;

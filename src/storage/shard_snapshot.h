@@ -8,10 +8,12 @@
 
 #include "common/status.h"
 #include "storage/execution/database.h"
+#include "storage/pages/checksum_file.h"
 #include "storage/pages/page_pool.h"
 
 namespace kintsugi::storage {
 
+class CacheBudget;
 class PageSnapshot;
 class TreeScan;
 
@@ -21,6 +23,7 @@ class TreeScan;
 class ShardSnapshot {
  public:
   ShardSnapshot(std::shared_ptr<PageSnapshot> pages, std::shared_ptr<PagePool> pool,
+                std::shared_ptr<CacheBudget> cache_budget,
                 std::shared_ptr<const std::string> state);
 
   // The argument of that Commit.
@@ -58,8 +61,12 @@ class ShardSnapshot {
   Status ScanDroppedTrees(std::unique_ptr<TreeScan>& scan, uint64_t max_page_count) const;
 
  private:
+  // Gives `connection` a share of cache_budget_ until it closes.
+  void ShareCache(SqliteConnection& connection) const;
+
   std::shared_ptr<PageSnapshot> pages_;
   std::shared_ptr<PagePool> pool_;
+  std::shared_ptr<CacheBudget> cache_budget_;
   std::shared_ptr<const std::string> state_;
 };
 
@@ -67,7 +74,8 @@ class ShardSnapshot {
 // was installed. All methods block; only one thread may use it at a time.
 class ImageWriter {
  public:
-  ImageWriter(std::shared_ptr<PagePool> pool, std::string path, std::unique_ptr<File> file);
+  ImageWriter(std::shared_ptr<PagePool> pool, std::string path, std::unique_ptr<File> file,
+              ChecksumFile checksums);
   ~ImageWriter();
 
   // Appends whole pages after verifying their checksums (XX001), and syncs every few MiB.
@@ -84,6 +92,7 @@ class ImageWriter {
   std::shared_ptr<PagePool> pool_;
   std::string path_;
   std::unique_ptr<File> file_;
+  ChecksumFile checksums_;
   uint64_t size_bytes_ = 0;
   uint64_t synced_bytes_ = 0;
   uint64_t expected_size_bytes_ = 0;

@@ -200,7 +200,14 @@ void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
 void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
   faults.set_node_id(host_.cluster().own_node_id);
   for (const auto& [shard_id, slot] : slots_) {
-    const Status& status = slot->placement.store().recovery_fault();
+    const replication::ShardStore& store = slot->placement.store();
+    if (!slot->placement.is_active() && !slot->is_removed && store.is_loaded()) {
+      rpc::InactivePlacement& inactive = *faults.add_inactive_placements();
+      inactive.set_shard_id(shard_id);
+      inactive.set_has_no_copy(store.HasNoCopy());
+      if (!store.NeedsCopy()) inactive.set_reusable_bytes(store.GetSizeBytes());
+    }
+    const Status& status = store.recovery_fault();
     if (status.ok() || !slot->placement.is_active()) continue;
     rpc::PlacementFault& fault = *faults.add_placements();
     fault.set_shard_id(shard_id);

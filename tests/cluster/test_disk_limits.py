@@ -278,3 +278,41 @@ def test_accepting_a_loss_keeps_the_log_if_its_checkpoint_fails(start_cluster, r
     cluster.terminate(WORKERS[0])
     cluster.start_node(WORKERS[0])
     assert count_intact_rows(cluster) == 3000
+
+
+def list_active_workers(cluster):
+    """Returns those of the only shard of the table items, the leader first."""
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")
+    return [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' AND shard_id = %s "
+        "ORDER BY is_leader DESC", [shard_id])]
+
+
+def test_a_returning_worker_gets_no_shard_that_has_outgrown_it(start_cluster, restart_on_volume):
+    cluster = start_cluster(coordinators=1, workers=3, racks=3, min_free_disk_bytes=8 * MIB,
+                            repair_grace_ms=200)
+    create_table(cluster, "items", shard_count=1)
+    name = list_active_workers(cluster)[1]
+    cluster.kill(name)
+    cluster.wait_for_redundancy(name)
+    insert_rows(cluster, 1, 20000)
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.shards WHERE size_bytes > 17e6"))
+    restart_on_volume(cluster, [name], 20 * MIB)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: cluster.query("SELECT FROM kintsugi.repairs WHERE target_node_name = %s "
+                                         "AND shard_id <> 1", [name]), timeout=3)
+
+
+def test_a_worker_below_its_reserve_rejoins_a_shard_that_has_not_grown(start_cluster,
+                                                                       restart_on_volume):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=32 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 6000)
+    leader, follower = list_active_workers(cluster)
+    wait_until(lambda: len(list(cluster.directory.glob("*/shards/*.db"))) == 2)
+    restart_on_volume(cluster, [follower], 36 * MIB)
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.repairs WHERE phase = 'done'"))
+    cluster.query("DELETE FROM items WHERE id = 1")
+    cluster.kill(follower)
+    wait_until(lambda: list_active_workers(cluster) == [leader])
+    restart_on_volume(cluster, [follower], 36 * MIB)

@@ -91,6 +91,10 @@ def wait_for_file(cluster, name, shard_id):
     return path
 
 
+def read_page(path, offset):
+    return path.read_bytes()[offset:offset + PAGE_SIZE]
+
+
 def flip_bit(path, page_number=500):
     with path.open("r+b") as file:
         file.seek(page_number * PAGE_SIZE - 2000)
@@ -160,3 +164,56 @@ def test_a_damaged_sole_leader_is_repaired_once_its_peer_returns(start_cluster):
                description="a copy to the damaged worker")
     cluster.kill(follower)
     assert cluster.query_value(SUM_QUERY) == ROW_COUNT
+
+
+@pytest.mark.parametrize("source", ["older version", "other shard"])
+def test_a_wrong_page_with_a_valid_checksum_is_not_served(start_cluster, source):
+    cluster = start_pair(start_cluster)
+    shard_id, leader, follower = create_shard(cluster)
+    offset = 500 * PAGE_SIZE
+    path = wait_for_file(cluster, leader, shard_id)
+    source_path = path
+    if source == "other shard":
+        source_path = wait_for_file(cluster, leader, create_shard(cluster, "other")[0])
+    wrong_page = read_page(source_path, offset)
+    old_page = read_page(path, offset)
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: read_page(path, offset) != old_page
+               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
+               description="a checkpoint")
+    cluster.pause(leader, follower)
+    cluster.kill(leader, follower)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(wrong_page)
+    cluster.start_node(leader, follower)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+    wait_until(lambda: leader in list_copy_targets(cluster, shard_id, "done"))
+    cluster.kill(follower)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+def test_a_start_with_an_empty_directory_deletes_no_copy(start_cluster, tmp_path):
+    cluster = start_pair(start_cluster)
+    shard_id, lost_name, name = create_shard(cluster, row_count=10)
+    directory = Path(cluster.get_node(name)["data_directory"])
+    cluster.pause(lost_name, name)
+    cluster.kill(lost_name, name)
+    shutil.move(directory, tmp_path / "unmounted")
+    cluster.start_node(name)
+
+    def is_reported(loss):
+        try:
+            return loss in cluster.query_value("SELECT kintsugi.accept_data_loss(%s, %s)",
+                                               [shard_id, name])
+        except psycopg.errors.ObjectNotInPrerequisiteState:
+            return False
+
+    wait_until(lambda: is_reported("all its rows are lost"), timeout=20)
+    cluster.kill(name)
+    shutil.rmtree(directory)
+    shutil.move(tmp_path / "unmounted", directory)
+    cluster.start_node(name)
+    wait_until(lambda: is_reported("since that placement became inactive"), timeout=20)
+    accept_data_loss(cluster, shard_id, name)
+    assert cluster.query_value(SUM_QUERY) == 10

@@ -6,6 +6,7 @@
 #include <absl/debugging/symbolize.h>
 #include <execinfo.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -177,6 +178,19 @@ template <typename Node>
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
 }
 
+// An open shard has two descriptors, and as many closed shards may keep theirs. Half of the limit
+// is left for connections, the log and snapshots.
+void FitOpenShardCountToDescriptorLimit(NodeConfig& config) {
+  constexpr rlim_t kDescriptorsPerOpenShard = 8;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const rlim_t shard_count = std::max<rlim_t>(limit.rlim_cur / kDescriptorsPerOpenShard, 1);
+  if (std::cmp_greater_equal(shard_count, config.max_open_shard_count)) return;
+  LOG_WARNING("lowering max_open_shard_count to fit RLIMIT_NOFILE", "max_open_shard_count",
+              shard_count, "descriptor_limit", limit.rlim_cur);
+  config.max_open_shard_count = static_cast<int64_t>(shard_count);
+}
+
 }  // namespace
 
 Status RunNode(NodeConfig config) {
@@ -193,6 +207,7 @@ Status RunNode(NodeConfig config) {
   StartLogThread();
   const absl::Cleanup flush_log = [] { FlushLog(); };
   EnforceMemoryLimits(config);
+  if (config.role == NodeRole::kWorker) FitOpenShardCountToDescriptorLimit(config);
   EnableWorkClock();
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);

@@ -68,7 +68,7 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
                      snapshot.DescribeUnavailability(shard));
   }
   metadata::PlacementPolicy policy(snapshot, call.context.config());
-  if (target_id != 0 && !policy.CanReceive(snapshot, target_id, snapshot.GetShardSize(shard.id))) {
+  if (target_id != 0 && !policy.CanTakeBack(snapshot, target_id, shard.id)) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "{} is down, draining or short of disk space",
                      snapshot.GetNodeName(target_id));
@@ -83,7 +83,7 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
     preferred_ids.insert(preferred_ids.begin(), current->target.node_id);
   }
   for (NodeId id : preferred_ids) {
-    if (target_id == 0 && policy.CanReceive(snapshot, id, 0) &&
+    if (target_id == 0 && policy.CanTakeBack(snapshot, id, shard.id) &&
         policy.CanShareShard(snapshot, id, source.id)) {
       target_id = id;
     }
@@ -191,6 +191,7 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     }
   }
   const std::vector<NodeId> inactive_ids = snapshot.ListInactiveNodeIds(shard);
+  const rpc::InactivePlacement* inactive = snapshot.FindInactivePlacement(shard.id, node.id);
   std::string_view loss =
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
   if (shard.IsActiveOn(node.id) && shard.is_distrusted) {
@@ -199,7 +200,8 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";
   } else if (shard.IsActiveOn(node.id)) {
     loss = "it has restarted, so if its disk is old, every write that the disk lacks is lost";
-  } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0) {
+  } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0 &&
+             (inactive == nullptr || !inactive->has_no_copy())) {
     loss = "every write acknowledged since that placement became inactive is lost";
   }
   return fmt::format("{} becomes the only active placement of shard {}: {}.", node.name, shard.id,

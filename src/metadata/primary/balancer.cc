@@ -212,13 +212,20 @@ bool Balancer::ReturnDisplacedPlacements() {
     if (node_id == 0 || !state.FindNode(node_id)->is_up) return;
     may_have_returned_workers_ = true;
     if (shard.repair_id != 0 || shard.is_swap_requested) add_pending(shard);
-    if (IsSettled(shard) && context_.GetPolicy().CanReceive(state, node_id, 0)) {
+    // Until the worker has reported the placement, its free space is that of an earlier process.
+    if (IsSettled(shard) && state.FindInactivePlacement(shard.id, node_id) != nullptr &&
+        context_.GetPolicy().CanReceive(state, node_id, 0) &&
+        context_.GetPolicy().CanTakeBack(state, node_id, shard.id)) {
       movable_shards.push_back(&shard);
     }
   });
   for (const Shard* shard : movable_shards) {
     const Pending& pending = pending_by_worker[shard->displaced_node_id];
     if (pending.count >= limit || pending.size_bytes >= kMaxReturningBytes) continue;
+    if (!context_.GetPolicy().CanTakeBack(state, shard->displaced_node_id, shard->id,
+                                          pending.size_bytes)) {
+      continue;
+    }
     add_pending(*shard);
     if (shard->leader.node_id == shard->substitute_node_id) {
       RequestSwap(*shard);

@@ -214,7 +214,8 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
   if (message.has_faults()) {
     const rpc::WorkerFaults* known_faults = state.observations.faults.Find(node_id);
     if (known_faults == nullptr
-            ? !message.faults().placements().empty()
+            ? !message.faults().placements().empty() ||
+                  !message.faults().inactive_placements().empty()
             : known_faults->SerializeAsString() != message.faults().SerializeAsString()) {
       *new_observations_.add_faults() = message.faults();
     }

@@ -137,7 +137,7 @@ NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need
     if (id != 0 && id != need.evicted_id && !has_failed &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
         context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader.node_id) &&
-        context_.GetPolicy().CanReceive(context_.state(), id, 0)) {
+        context_.GetPolicy().CanTakeBack(context_.state(), id, shard.id)) {
       return id;
     }
   }
@@ -265,7 +265,8 @@ void RepairPlanner::OnApplied(const Snapshot& previous, const Changes& changes) 
       context_.flaps.RecordRestart(id);
     }
     unparked_at_us_ = -kUnparkIntervalUs;
-    CancelCopiesFor(id);
+    // Another disk most likely has none of the placements.
+    if (previous_node == nullptr || previous_node->disk_id == node.disk_id) CancelCopiesFor(id);
   }
 }
 

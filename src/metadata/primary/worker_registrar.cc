@@ -171,6 +171,7 @@ void WorkerRegistrar::Advance(uint64_t id) {
     if (node != nullptr && !CollectPositions(candidate, *node)) return;
     WorkerRegistration& output = *command.mutable_worker_registration();
     *output.mutable_registration() = registration;
+    output.mutable_registration()->set_keeps_inactive_placements(true);
     if (node != nullptr) {
       output.set_seen_position(std::max(candidate.query.position(), get_position_(node->id)));
     }

@@ -39,7 +39,10 @@ class SqliteConnection {
                                                         PageWriter* writer);
   SqliteConnection(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source,
                    PageWriter* writer);
-  ~SqliteConnection() { vfs_.DiscardJournal(); }
+  ~SqliteConnection() {
+    if (on_close) on_close();
+    vfs_.DiscardJournal();
+  }
 
   // Thread-safe. Takes effect at once, or at the next Use if the connection is in use.
   void SetCacheLimit(uint64_t limit_bytes);
@@ -83,6 +86,7 @@ class SqliteConnection {
   StatementRun* current_run() const { return current_run_; }
   void set_current_run(StatementRun* run) { current_run_ = run; }
 
+  std::function<void()> on_close;  // Runs first in the destructor.
   int open_cursor_count = 0;
   // The size of the rows that were written since the last commit.
   uint64_t written_row_bytes = 0;

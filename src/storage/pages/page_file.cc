@@ -18,8 +18,12 @@ uint64_t ParseNumber(const char* bytes) {
 
 }  // namespace
 
-PageFile::PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file)
-    : file_system_(file_system), paths_(std::move(paths)), file_(std::move(file)) {
+PageFile::PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file,
+                   ChecksumFile checksums)
+    : file_system_(file_system),
+      paths_(std::move(paths)),
+      file_(std::move(file)),
+      checksums_(std::move(checksums)) {
   // PageLoader decides what to read ahead.
   file_->Advise(0, 0, CacheAdvice::kRandom);
 }
@@ -28,11 +32,16 @@ Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const 
   auto file = file_system->Open(paths.GetDatabase(), OpenMode::kReadWrite);
   if (file.status().HasCode(sqlstate::kUndefinedFile)) return std::unique_ptr<PageFile>();
   RETURN_IF_ERROR(file.status());
-  auto page_file = std::make_unique<PageFile>(file_system, paths, *std::move(file));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system, paths.GetDatabase(), OpenMode::kCreate));
+  RETURN_IF_ERROR(checksums.VerifyOwner(paths.GetDatabase()));
+  auto page_file =
+      std::make_unique<PageFile>(file_system, paths, *std::move(file), std::move(checksums));
   RETURN_IF_ERROR(page_file->ApplyRedoFile());
   char first_page[kPageSize];
   RETURN_IF_ERROR(page_file->ReadPages(1, first_page));
   RETURN_IF_ERROR(VerifyPageChecksum(1, first_page, paths.GetDatabase()));
+  RETURN_IF_ERROR(page_file->checksums_.Verify(1, first_page, ReadMode::kCached));
   page_file->page_count_ = ParsePageCount(first_page);
   RETURN_IF_ERROR(page_file->Truncate(page_file->page_count_));
   return page_file;
@@ -41,7 +50,9 @@ Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const 
 Result<std::unique_ptr<PageFile>> PageFile::Create(FileSystem* file_system,
                                                    const ShardPaths& paths) {
   ASSIGN_OR_RETURN(auto file, file_system->Open(paths.GetTemporary(), OpenMode::kTruncate));
-  return std::make_unique<PageFile>(file_system, paths, std::move(file));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system, paths.GetTemporary(), OpenMode::kTruncate));
+  return std::make_unique<PageFile>(file_system, paths, std::move(file), std::move(checksums));
 }
 
 Status PageFile::Remove(FileSystem* file_system, const ShardPaths& paths,
@@ -52,6 +63,7 @@ Status PageFile::Remove(FileSystem* file_system, const ShardPaths& paths,
     RETURN_IF_ERROR(new_path.empty() ? file_system->Remove(paths.GetDatabase())
                                      : file_system->Rename(paths.GetDatabase(), new_path));
   }
+  RETURN_IF_ERROR(file_system->Remove(ChecksumFile::FormatPath(paths.GetDatabase())));
   // The database must not reappear without the redo file that completes it.
   RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
   if (!has_redo) return {};
@@ -65,14 +77,24 @@ Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
   ASSIGN_OR_RETURN(bool has_redo, file_system->Exists(paths.GetRedo()));
   if (has_redo) {
     const auto recovered_file = Open(file_system, paths);
+    if (recovered_file.status().HasCode(sqlstate::kInsufficientResources)) {
+      return recovered_file.status();
+    }
     if (!recovered_file.ok() || *recovered_file == nullptr) {
       RETURN_IF_ERROR(Remove(file_system, paths, ""));
     }
   }
-  ASSIGN_OR_RETURN(bool has_database, file_system->Exists(paths.GetDatabase()));
-  if (has_database) RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system, source_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(checksums.StoreOwner(paths.GetDatabase()));
+  RETURN_IF_ERROR(checksums.Sync());
+  // A crash may leave either content without checksums, but never with those of the other.
+  const std::string checksum_path = ChecksumFile::FormatPath(paths.GetDatabase());
+  RETURN_IF_ERROR(file_system->Remove(checksum_path));
+  RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
   RETURN_IF_ERROR(file_system->Rename(source_path, paths.GetDatabase()));
-  return file_system->SyncDirectory(paths.GetDirectory());
+  RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
+  return file_system->Rename(ChecksumFile::FormatPath(source_path), checksum_path);
 }
 
 Status PageFile::ReadPages(PageNumber first_page_number, std::span<char> output,
@@ -113,8 +135,10 @@ Status PageFile::ApplyRedoFile() {
     const char* page = entry + sizeof(uint64_t);
     RETURN_IF_ERROR(VerifyPageChecksum(page_number, page, path));
     RETURN_IF_ERROR(file_->Write(GetPageOffset(page_number), {page, kPageSize}));
+    RETURN_IF_ERROR(checksums_.Store(page_number, {page, kPageSize}));
   }
   RETURN_IF_ERROR(file_->Sync());
+  RETURN_IF_ERROR(checksums_.Sync());
   return file_system_->Remove(path);
 }
 

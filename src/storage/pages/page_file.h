@@ -8,6 +8,7 @@
 
 #include "common/status.h"
 #include "io/file_system.h"
+#include "storage/pages/checksum_file.h"
 #include "storage/pages/page_checksum.h"
 #include "storage/pages/page_pool.h"
 
@@ -35,7 +36,8 @@ struct ShardPaths {
 // A PageFileUpdate writes the pages beyond the old end in place, where nothing refers to them yet,
 // and the others to a redo file. That file gets its name only when it is complete and synced, so
 // recovery either finds none or must be able to read all of it. Then the pages are overwritten, and
-// the redo file is removed. Applying it twice is harmless. Its format, in little-endian:
+// the redo file is removed. Applying it twice is harmless. The ChecksumFile is written and synced
+// together with the pages. The redo file's format, in little-endian:
 //
 //   header   "KREDO001", entry count (8 bytes)
 //   entry    page number (8 bytes), page (with its checksum, which covers the page number)
@@ -50,11 +52,12 @@ class PageFile {
   // Atomically renames the file to `new_path`, or removes it if that is empty.
   static Status Remove(FileSystem* file_system, const ShardPaths& paths,
                        const std::string& new_path);
-  // Atomically replaces the file with the synced file `source_path`.
+  // Atomically replaces the file with the synced file `source_path`, and then its ChecksumFile.
   static Status Replace(FileSystem* file_system, const ShardPaths& paths,
                         const std::string& source_path);
 
-  PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file);
+  PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file,
+           ChecksumFile checksums);
 
   // Reads whole pages without verifying them. What lies beyond the end of the file reads as zeros.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
@@ -64,6 +67,7 @@ class PageFile {
   }
   // For reads.
   const std::shared_ptr<File>& file() const { return file_; }
+  const ChecksumFile& checksums() const { return checksums_; }
 
   // These are not safe beside an update.
   PageNumber page_count() const { return page_count_; }
@@ -78,6 +82,7 @@ class PageFile {
   FileSystem* const file_system_;
   const ShardPaths paths_;
   const std::shared_ptr<File> file_;
+  ChecksumFile checksums_;
   // No state that recovery may choose refers to a later page.
   PageNumber page_count_ = 0;
 };

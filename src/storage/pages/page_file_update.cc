@@ -128,7 +128,9 @@ Status PageFileUpdate::ShrinkRedoFile() {
 Status PageFileUpdate::WritePages(PageMap::const_iterator end) {
   if (next_page_ == end) return {};
   while (next_page_ != end && budget_bytes_ > 0) RETURN_IF_ERROR(WriteRun(end));
-  return file_.file_->Sync();
+  RETURN_IF_ERROR(file_.file_->Sync());
+  // PageFile::Replace syncs those of a new file.
+  return file_.page_count_ == 0 ? Status() : file_.checksums_.Sync();
 }
 
 // Writes a run of nearby pages with one call. The pages in its gaps are rewritten as they are,
@@ -153,10 +155,14 @@ Status PageFileUpdate::WriteRun(PageMap::const_iterator end) {
     return {};
   }
   RETURN_IF_ERROR(read_size.status());
+  const PageNumber first_page_number = next_page_->first;
   for (; next_page_ != run_end; ++next_page_) {
-    RETURN_IF_ERROR(
-        next_page_->second->Read(&buffer_[GetPageOffset(next_page_->first) - run_offset]));
+    char* page = &buffer_[GetPageOffset(next_page_->first) - run_offset];
+    RETURN_IF_ERROR(next_page_->second->Read(page));
+    // The pages in the gaps are not verified, so their checksums must stay.
+    if (has_gaps) RETURN_IF_ERROR(file_.checksums_.Store(next_page_->first, {page, kPageSize}));
   }
+  if (!has_gaps) RETURN_IF_ERROR(file_.checksums_.Store(first_page_number, buffer_));
   budget_bytes_ -= std::max(std::ssize(buffer_), kMinCheckpointWriteCostBytes);
   return file_.file_->Write(run_offset, buffer_);
 }

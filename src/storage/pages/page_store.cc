@@ -82,6 +82,7 @@ Status PageStore::ReadFilePage(PageNumber page_number, char* output, ReadMode mo
                    pool_->loader().ReadPage(file->file(), read_state_, page_number, output, mode));
   std::memset(output + size, 0, kPageSize - size);
   RETURN_IF_ERROR(VerifyPageChecksum(page_number, output, path_));
+  RETURN_IF_ERROR(file->checksums().Verify(page_number, output, mode));
   CachePage(page_number, output, mode, checkpoint_count);
   return {};
 }
@@ -325,8 +326,11 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
                                ReadMode mode) {
   absl::InlinedVector<PageHandle, 1> pages(output.size() / kPageSize);
   RETURN_IF_ERROR(FindPages(first_page_number, pages));
+  const PageFile* file = store_->GetFile();
+  std::vector<uint32_t> entries(pages.size());
   if (std::find(pages.begin(), pages.end(), nullptr) != pages.end()) {
-    RETURN_IF_ERROR(store_->GetFile()->ReadPages(first_page_number, output, mode));
+    RETURN_IF_ERROR(file->ReadPages(first_page_number, output, mode));
+    RETURN_IF_ERROR(file->checksums().ReadEntries(first_page_number, entries, mode));
     // A checkpoint may have overwritten pages during the read, but only after preserving them.
     RETURN_IF_ERROR(FindPages(first_page_number, pages));
   }
@@ -334,6 +338,8 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
     char* page = &output[index * kPageSize];
     if (pages[index]) RETURN_IF_ERROR(pages[index]->Read(page));
     RETURN_IF_ERROR(VerifyPageChecksum(first_page_number + index, page, store_->path()));
+    if (pages[index]) continue;
+    RETURN_IF_ERROR(file->checksums().VerifyEntry(first_page_number + index, page, entries[index]));
   }
   return {};
 }
@@ -363,7 +369,9 @@ void PageSnapshot::PreservePages(const PageMap& pages) {
 Status PageSnapshot::PreservePage(PageNumber page_number) {
   KINTSUGI_PROBE("storage.page_preserved_for_snapshot");
   char bytes[kPageSize];
-  RETURN_IF_ERROR(store_->GetFile()->ReadPages(page_number, bytes));
+  const PageFile* file = store_->GetFile();
+  RETURN_IF_ERROR(file->ReadPages(page_number, bytes));
+  RETURN_IF_ERROR(file->checksums().Verify(page_number, bytes, ReadMode::kCached));
   ASSIGN_OR_RETURN(PageHandle page, store_->pool().Store(bytes, /*is_bulk=*/true));
   const std::lock_guard lock(store_->mutex_);
   replaced_pages_[page_number] = std::move(page);

@@ -73,7 +73,7 @@ TEST_F(EvictionTest, KeepsEveryVersionThroughEvictionsAndCheckpoints) {
   }
   snapshot.reset();
   EXPECT_EQ(pool_->GetUsedBytes(), 0);
-  EXPECT_EQ(disk_.ListDirectory("/shards"), std::vector<std::string>{"1.db"});
+  EXPECT_EQ(disk_.ListDirectory("/shards"), (std::vector<std::string>{"1.db", "1.db-checksums"}));
 }
 
 TEST_F(EvictionTest, CountsOnlyCurrentVersionsAsEvicted) {

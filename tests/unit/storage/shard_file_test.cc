@@ -618,5 +618,26 @@ TEST_F(ShardFileTest, ContentDigestCoversIndexEntries) {
   EXPECT_NE(Unwrap(shard_.CreateSnapshot()->ComputeContentDigest()), digest);
 }
 
+TEST_F(ShardFileTest, AnotherShardsFilesAreRefused) {
+  shard_.Close();
+  ASSERT_OK(shard_.Checkpoint());
+  ASSERT_OK(node_.file_system.Rename("/shards/1.db", "/shards/2.db"));
+  ASSERT_OK(node_.file_system.Rename("/shards/1.db-checksums", "/shards/2.db-checksums"));
+  EXPECT_TRUE(ShardFile(node_.directory, 2).Open().HasCode("XX001"));
+}
+
+TEST_F(ShardFileTest, RevertedPageOfAnInstalledImageIsNeitherReadNorCopied) {
+  constexpr uint64_t kOffset = 6 * kPageSize;
+  const std::string old_page = Unwrap(shard_.CreateSnapshot()->ReadImage(kOffset, kPageSize));
+  ASSERT_OK(CommitRound(shard_, 1));
+  ShardFile copy(node_.directory, 2);
+  ASSERT_OK(copy.Install(CopyImage(*shard_.CreateSnapshot(), *node_.directory)));
+  const auto file = Unwrap(node_.file_system.Open("/shards/2.db", OpenMode::kReadWrite));
+  ASSERT_OK(file->Write(kOffset, old_page));
+  ASSERT_OK(copy.Open());
+  EXPECT_TRUE(copy.CreateSnapshot()->ReadImage(0, 1 << 20).status().HasCode("XX001"));
+  EXPECT_EQ(Query(copy.database(), "SELECT sum(v + 0) FROM t NOT INDEXED"), "XX001");
+}
+
 }  // namespace
 }  // namespace kintsugi::storage

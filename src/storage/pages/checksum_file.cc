@@ -1,0 +1,79 @@
+#include "storage/pages/checksum_file.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+namespace kintsugi::storage {
+namespace {
+
+constexpr PageNumber kOwnerIndex = 0;
+
+uint32_t MakePageEntry(const char* page) {
+  uint32_t low_half = 0;
+  std::memcpy(&low_half, page + kPageSize - kPageChecksumSize, sizeof(low_half));
+  return low_half | 1;
+}
+
+uint32_t MakeOwnerEntry(std::string_view database_path) {
+  const std::string_view name = database_path.substr(database_path.rfind('/') + 1);
+  return static_cast<uint32_t>(ComputeChecksum(name, 0)) | 1;
+}
+
+}  // namespace
+
+Result<ChecksumFile> ChecksumFile::Open(FileSystem* file_system, const std::string& database_path,
+                                        OpenMode mode) {
+  std::string path = FormatPath(database_path);
+  ASSIGN_OR_RETURN(auto file, file_system->Open(path, mode));
+  return ChecksumFile(std::move(path), std::move(file));
+}
+
+Status ChecksumFile::Store(PageNumber first_page_number, std::string_view pages) {
+  std::vector<uint32_t> entries;
+  for (size_t offset = 0; offset < pages.size(); offset += kPageSize) {
+    entries.push_back(MakePageEntry(&pages[offset]));
+  }
+  return WriteEntries(first_page_number, entries);
+}
+
+Status ChecksumFile::StoreOwner(const std::string& database_path) {
+  const uint32_t entry = MakeOwnerEntry(database_path);
+  return WriteEntries(kOwnerIndex, {&entry, 1});
+}
+
+Status ChecksumFile::Verify(PageNumber page_number, const char* page, ReadMode mode) const {
+  uint32_t entry = 0;
+  RETURN_IF_ERROR(ReadEntries(page_number, {&entry, 1}, mode));
+  return VerifyEntry(page_number, page, entry);
+}
+
+Status ChecksumFile::VerifyOwner(const std::string& database_path) const {
+  uint32_t entry = 0;
+  RETURN_IF_ERROR(ReadEntries(kOwnerIndex, {&entry, 1}, ReadMode::kCached));
+  if (entry == 0 || entry == MakeOwnerEntry(database_path)) return {};
+  return MakeError(sqlstate::kDataCorrupted, "{} belongs to another shard", path_);
+}
+
+Status ChecksumFile::ReadEntries(PageNumber first_page_number, std::span<uint32_t> entries,
+                                 ReadMode mode) const {
+  std::ranges::fill(entries, 0);
+  return ReadWithMode(*file_, uint64_t{first_page_number} * sizeof(uint32_t),
+                      {reinterpret_cast<char*>(entries.data()), entries.size_bytes()},
+                      mode == ReadMode::kOnlyCached ? mode : ReadMode::kCached)
+      .status();
+}
+
+Status ChecksumFile::VerifyEntry(PageNumber page_number, const char* page, uint32_t entry) const {
+  if (entry == 0 || entry == MakePageEntry(page)) return {};
+  return MakeError(sqlstate::kDataCorrupted,
+                   "page {} is not the version that was written last, according to {}", page_number,
+                   path_);
+}
+
+Status ChecksumFile::WriteEntries(PageNumber first_page_number, std::span<const uint32_t> entries) {
+  return file_->Write(uint64_t{first_page_number} * sizeof(uint32_t),
+                      {reinterpret_cast<const char*>(entries.data()), entries.size_bytes()});
+}
+
+}  // namespace kintsugi::storage
