@@ -23,3 +23,9 @@ the same exposure and no archived catalog to compare with.
 `test_shard_restore_reports_a_schema_change_that_fails_on_its_rows`. The finders' scripts for D37 and W20 demand the rows back or
 no violation, which cannot hold: the moved rows' source may have changed before the move, and deleting violating rows would lose
 more. These tests replace them.
+
+**After the fix.** A model that tried to break it found conversions that the definitions do not show: one that keeps the type, or is
+undone or dropped later. The group's schema history now decides whether a table was copied.
+A second model, which accepted the replacement of the two scripts, showed that a conversion can also violate a constraint silently, and that a
+lost backfill followed by `DROP COLUMN` loses older values. Both now need the confirmation. Lost writes that had copied rows out of a
+table that was then dropped or truncated are not detected.

@@ -19,3 +19,9 @@ scans the log's headers 125 times. Refusing all times outside the intervals woul
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_time_in_a_gap_of_the_log_is_refused_before_the_restore_begins` and
 `test_replaced_directory_is_restorable_only_after_new_images`.
+
+**After the fix.** A model that tried to break it deleted the backup's numbered directory but kept `identity`, and replaced the
+directory by an older copy of itself: `wait_for_backup` succeeded, and the restore failed. Each writer now checks before every
+round that its last file is as long as it made it, and otherwise searches its positions again (`test_backup_whose_files_disappear_is_completed_again`).
+Resetting the chains after any write error was rejected, because a shard that moves during an outage would lose its prepared last entries.
+Deleting only images is still found only by `verify`.

@@ -22,3 +22,7 @@ write.
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_time_whose_metadata_was_not_archived_is_refused` and
 `test_every_time_between_concurrent_metadata_changes_is_restorable`.
+
+**After the fix.** A model that tried to break it got 22023 for 12 of 20 times with no fault, with 200,000 reference rows and 30 updates a
+second, while `list` showed one interval. The gaps were 0.07 to 0.3 s. `list` now counts them. Closing them needs points that hold
+changes instead of all rows, which is a new format, and was not attempted.

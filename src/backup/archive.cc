@@ -74,6 +74,16 @@ Status Archive::CheckIdentity() const {
                    directory_);
 }
 
+Status Archive::CheckFileKept(const RecordWriter& file) const {
+  ASSIGN_OR_RETURN(bool is_complete, file.IsComplete());
+  if (is_complete) return {};
+  RETURN_IF_ERROR(CheckIdentity());
+  // The directory may have been mounted again between the two checks.
+  ASSIGN_OR_RETURN(is_complete, file.IsComplete());
+  if (is_complete) return {};
+  return MakeError(sqlstate::kDataCorrupted, "{} was deleted or shortened", file.path());
+}
+
 std::string Archive::GetPath(BackupId backup_id, Section section, NodeId node_id,
                              std::string_view name) const {
   return fmt::format("{}/{}/{}", GetSectionDirectory(backup_id, section), node_id, name);

@@ -54,6 +54,10 @@ class Archive {
   // Fails unless the directory holds the archive of cluster_id(), as when it is not mounted.
   Status CheckIdentity() const;
 
+  // Fails with XX001 if the archive is there, but has lost what `file` wrote: files were deleted,
+  // or it was replaced by an older copy. The writer must then not rely on its earlier files either.
+  Status CheckFileKept(const RecordWriter& file) const;
+
   std::string GetPath(BackupId backup_id, Section section, NodeId node_id,
                       std::string_view name) const;
   // Calls CheckIdentity() first.

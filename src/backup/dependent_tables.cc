@@ -35,17 +35,21 @@ bool HasReferenceParent(const catalog::Catalog& catalog, const catalog::Table& t
   });
 }
 
-bool IsRebuilt(const catalog::Table& old_table, const catalog::Table& table) {
-  const auto is_new_index = [&](const catalog::Index& index) {
+bool HasNewIndex(const catalog::Table& old_table, const catalog::Table& table) {
+  return std::ranges::any_of(table.indexes(), [&](const catalog::Index& index) {
     return FindById(old_table.indexes(), index.id()) == nullptr;
-  };
-  const auto is_converted = [&](const catalog::Column& column) {
-    const catalog::Column* old = FindById(old_table.columns(), column.id());
-    return old != nullptr &&
-           (old->type_oid() != column.type_oid() || old->type_modifier() != column.type_modifier());
-  };
-  return std::ranges::any_of(table.indexes(), is_new_index) ||
-         std::ranges::any_of(table.columns(), is_converted);
+  });
+}
+
+// The definitions cannot tell: a conversion may keep the type, or a later one may restore it.
+bool IsCopiedSince(uint64_t schema_version, const metadata::Group& group, TableId table_id) {
+  const std::string name = catalog::GetPhysicalTableName(table_id);
+  for (; schema_version < group.schema_version; ++schema_version) {
+    for (const rpc::SchemaStep& step : group.schema_history->at(schema_version)->steps()) {
+      if (step.kind() == rpc::SchemaStep::COPY_ROWS && step.name() == name) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -54,6 +58,8 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
                                     const metadata::Snapshot& current, ColocationId colocation_id) {
   const catalog::Catalog old_catalog(archived.catalog());
   const bool are_references_changed = archived.reference_version() != current.reference_version;
+  const metadata::ClusterContent::Group* old_group = FindById(archived.groups(), colocation_id);
+  const uint64_t old_version = old_group == nullptr ? 0 : old_group->schema_history_size();
   DependentTables tables;
   for (const catalog::Table& table : current.catalog->data().tables()) {
     if (table.colocation_id() != colocation_id || table.is_unwritten()) continue;
@@ -62,11 +68,20 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
       tables.filled_names.push_back(table.name());
       continue;
     }
-    if (HasNewConstraint(*old_table, table) ||
+    // The lost writes may have copied a dropped column's values into another.
+    if (std::ranges::any_of(old_table->columns(), [&](const catalog::Column& column) {
+          return FindById(table.columns(), column.id()) == nullptr;
+        })) {
+      tables.filled_names.push_back(table.name());
+    }
+    const bool is_converted =
+        IsCopiedSince(old_version, *current.FindGroup(colocation_id), table.id());
+    if (is_converted || HasNewConstraint(*old_table, table) ||
         (are_references_changed && HasReferenceParent(*current.catalog, table))) {
       tables.constrained_names.push_back(table.name());
     }
-    if (IsRebuilt(*old_table, table)) tables.rebuilt_names.push_back(table.name());
+    if (is_converted || HasNewIndex(*old_table, table))
+      tables.rebuilt_names.push_back(table.name());
   }
   return tables;
 }

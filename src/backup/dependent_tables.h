@@ -9,7 +9,8 @@ namespace kintsugi::backup {
 
 // The tables of a shard whose later metadata changes may depend on writes that the shard has lost.
 struct DependentTables {
-  // Created in the shard's group, moved into it or copied since. They may lack older rows.
+  // Created in the shard's group, moved into it, copied, or short of a column since. They may lack
+  // older data.
   std::vector<std::string> filled_names;
   // Their rows may violate a constraint, and nothing checks them again.
   std::vector<std::string> constrained_names;

@@ -41,6 +41,8 @@ class LogSegmentWriter {
   Status WriteRound(std::vector<ShardIncrement>& increments, uint64_t closed_index);
   bool is_empty() const { return !writer_; }
   bool IsFull() const;
+  // Requires !is_empty().
+  const RecordWriter& file() const { return *writer_; }
 
  private:
   Status WriteHead(const std::vector<ShardIncrement>& increments);

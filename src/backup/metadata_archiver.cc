@@ -29,8 +29,16 @@ class MetadataArchiver::SegmentWriter {
 
   Status Write(const PendingPoint& pending, Incarnation incarnation) {
     if (pending.snapshot) content_ = metadata::ExportContent(*pending.snapshot).SerializeAsString();
-    if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) writer_ = nullptr;
-    Status status;
+    if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) {
+      writer_ = nullptr;
+      written_file_.reset();
+    }
+    Status status = written_file_ ? archive_.CheckFileKept(*written_file_) : Status();
+    if (status.HasCode(sqlstate::kDataCorrupted)) {
+      writer_ = nullptr;
+      written_file_.reset();
+    }
+    RETURN_IF_ERROR(status);
     if (!writer_ || writer_->size_bytes() >= kSegmentSizeBytes + first_content_.size()) {
       status = StartSegment(pending.point, incarnation);
     } else {
@@ -38,6 +46,7 @@ class MetadataArchiver::SegmentWriter {
                                first_content_);
     }
     if (status.ok()) status = WriteProgress(pending.point);
+    if (status.ok()) written_file_ = *writer_;
     if (!status.ok()) writer_ = nullptr;
     return status;
   }
@@ -71,6 +80,7 @@ class MetadataArchiver::SegmentWriter {
   BackupId backup_id_ = 0;
   uint64_t written_restorable_index_ = 0;
   std::unique_ptr<RecordWriter> writer_;
+  std::optional<RecordWriter> written_file_;  // As of the last point of this backup.
   std::string first_content_;
   std::string content_;
 };
@@ -191,6 +201,12 @@ Task<> MetadataArchiver::WritePoints() {
       point.set_complete_backup_id(state_.imaged_backup_id);
     auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };
     const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
+    if (status.HasCode(sqlstate::kDataCorrupted)) {
+      // The workers check their own files, and their reports confirm what is left.
+      state_.restorable_index = state_.imaged_backup_id = 0;
+      recent_points.clear();
+      progress = {};
+    }
     SetArchiveStatus(status, progress.status);
     if (!status.ok()) continue;
     state_.pending_points.pop_front();

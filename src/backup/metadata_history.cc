@@ -103,6 +103,18 @@ std::string MetadataHistory::DescribeCoverage() const {
   return text;
 }
 
+std::vector<int64_t> MetadataHistory::ListMetadataGapsUs() const {
+  std::vector<int64_t> gaps_us;
+  const auto end = FindPointAfter(restorable_index_);
+  for (auto point = FindPointAfter(first_restorable_index_); point < end; ++point) {
+    if (point != points_.begin() && point[-1].content_version != point->content_version &&
+        point[-1].index + 1 != point->index) {
+      gaps_us.push_back(point->time_us - point[-1].time_us);
+    }
+  }
+  return gaps_us;
+}
+
 std::vector<std::pair<uint64_t, uint64_t>> MetadataHistory::ListCoveredIndexes() const {
   std::vector<std::pair<uint64_t, uint64_t>> intervals;
   for (const auto& [base_index, last_index] : covered_indexes_) {

@@ -46,6 +46,8 @@ class MetadataHistory {
   Result<metadata::ClusterContent> ReadContentAt(uint64_t index) const;
   // Returns "from TIME to TIME" for each interval in which no shard's log has a gap.
   std::string DescribeCoverage() const;
+  // Returns the length of each interval before restorable_index() whose metadata was not archived.
+  std::vector<int64_t> ListMetadataGapsUs() const;
 
  private:
   struct Point {

@@ -84,6 +84,14 @@ Status RecordWriter::Append(const google::protobuf::MessageLite& message, std::s
   return {};
 }
 
+Result<bool> RecordWriter::IsComplete() const {
+  const auto file = file_system_->Open(path_, OpenMode::kReadOnly);
+  if (file.status().HasCode(sqlstate::kUndefinedFile)) return false;
+  RETURN_IF_ERROR(file.status());
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, (*file)->GetSize());
+  return size_bytes >= size_bytes_;
+}
+
 Result<RecordReader> RecordReader::Open(FileSystem& file_system, std::string path) {
   ASSIGN_OR_RETURN(std::unique_ptr<File> file, file_system.Open(path, OpenMode::kReadOnly));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());

@@ -38,6 +38,9 @@ class RecordWriter {
   Status Append(const google::protobuf::MessageLite& message, std::string_view payload = {},
                 std::string_view prefix = {});
   uint64_t size_bytes() const { return size_bytes_; }
+  const std::string& path() const { return path_; }
+  // Whether the file exists, and is as long as this writer has made it.
+  Result<bool> IsComplete() const;
 
  private:
   RecordWriter(FileSystem& file_system, std::string path)

@@ -84,20 +84,28 @@ void ShardArchiver::FillReport(rpc::BackupReport& report) const {
 }
 
 void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
-  needs_new_segment_ |= settings.backup_id() != settings_.backup_id();
+  if (settings.backup_id() != settings_.backup_id()) {
+    needs_new_segment_ = true;
+    written_file_.reset();
+  }
   if (IsSameArchive(std::exchange(settings_, settings), settings)) return;
   tasks_.CancelAll();
-  needs_new_segment_ = true;
-  retired_chains_.clear();
-  final_increments_.clear();
   log_status_ = image_status_ = {};
   copied_bytes_ = 0;
-  for (auto& [shard_id, chain] : chains_) {
-    chain = CreateChain(find_placement_(shard_id)->config(), /*has_predecessor=*/false);
-  }
+  ResetChains();
   if (!is_enabled()) return;
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
+}
+
+void ShardArchiver::ResetChains() {
+  needs_new_segment_ = true;
+  written_file_.reset();
+  retired_chains_.clear();
+  final_increments_.clear();
+  for (auto& [shard_id, chain] : chains_) {
+    chain = CreateChain(find_placement_(shard_id)->config(), /*has_predecessor=*/false);
+  }
 }
 
 ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& config,
@@ -145,6 +153,7 @@ Task<> ShardArchiver::ArchiveLog() {
       status = has_backlog.status();
       if (status.ok()) pause_us = *has_backlog || !final_increments_.empty() ? 0 : kRoundPauseUs;
     }
+    if (status.HasCode(sqlstate::kDataCorrupted)) ResetChains();
     SetArchiveStatus(status, log_status_);
   }
 }
@@ -224,10 +233,12 @@ Task<Result<bool>> ShardArchiver::WriteRound() {
   if (std::exchange(needs_new_segment_, false) || segment_->IsFull()) {
     segment_ = CreateSegment();
   }
+  const BackupId backup_id = settings_.backup_id();
   const Result<Increments> written =
       co_await WriteIncrements(segment_, std::move(increments), closed_index);
   needs_new_segment_ |= !written.ok() && !segment_->is_empty();
   CO_RETURN_IF_ERROR(written.status());
+  if (backup_id == settings_.backup_id()) written_file_ = segment_->file();
   bool has_backlog = false;
   for (size_t index = 0; index < chains.size(); ++index) {
     const ShardIncrement& increment = (*written)[index];
@@ -249,8 +260,9 @@ std::shared_ptr<LogSegmentWriter> ShardArchiver::CreateSegment() {
 
 Task<Result<ShardArchiver::Increments>> ShardArchiver::WriteIncrements(
     std::shared_ptr<LogSegmentWriter> segment, Increments increments, uint64_t closed_index) {
-  auto write = [segment, increments = std::move(increments),
-                closed_index]() mutable -> Result<Increments> {
+  auto write = [archive = GetArchive(), file = written_file_, segment,
+                increments = std::move(increments), closed_index]() mutable -> Result<Increments> {
+    if (file) RETURN_IF_ERROR(archive.CheckFileKept(*file));
     RETURN_IF_ERROR(segment->WriteRound(increments, closed_index));
     return std::move(increments);
   };

@@ -31,6 +31,8 @@ class ShardArchiver {
 
   Archive GetArchive() const { return {file_system_, settings_, cluster_id_}; }
   void ApplySettings(const rpc::BackupSettings& settings);
+  // Forgets all positions, so that they are searched in the archive.
+  void ResetChains();
   ChainPointer CreateChain(const rpc::ShardConfig& config, bool has_predecessor) const;
   void EndChain(ShardId shard_id, uint64_t dropped_at_index);
   bool IsCurrent(const ChainPointer& chain) const;
@@ -67,6 +69,7 @@ class ShardArchiver {
   std::multimap<ShardId, ShardIncrement> final_increments_;
 
   std::shared_ptr<LogSegmentWriter> segment_;
+  std::optional<RecordWriter> written_file_;  // As of the last round of the current backup.
   bool needs_new_segment_ = true;
   uint64_t segment_count_ = 0;
   Status log_status_;

@@ -1,5 +1,7 @@
 #include "cli/backup_commands.h"
 
+#include <algorithm>
+
 #include "backup/metadata_history.h"
 #include "backup/verification.h"
 #include "types/io.h"
@@ -19,6 +21,11 @@ Status ListBackups(const std::string& directory) {
   }
   RETURN_IF_ERROR(history.FindRestorePoint(std::nullopt).status());
   fmt::print("Restorable {}.\n", history.DescribeCoverage());
+  if (const std::vector<int64_t> gaps_us = history.ListMetadataGapsUs(); !gaps_us.empty()) {
+    fmt::print(
+        "Excepted are {} intervals of up to {} ms without metadata. A restore names their ends.\n",
+        gaps_us.size(), std::ranges::max(gaps_us) / 1000);
+  }
   return {};
 }
 

@@ -1,6 +1,7 @@
 """A restore has all that the backup's status and commands report, or is refused."""
 
 import concurrent.futures
+import contextlib
 import datetime
 import os
 import re
@@ -29,8 +30,12 @@ def verify_time(directory, target_time):
 
 
 def wait_for_recovered_backup(cluster):
-    wait_until(lambda: get_status(cluster)["error"] is None)
-    wait_for_backup(cluster)
+    def try_waiting():
+        # Each node notices a fault, and recovers from it, in its own round.
+        with contextlib.suppress(errors.IoError):
+            return wait_for_backup(cluster)
+
+    wait_until(try_waiting)
 
 
 def create_rates(cluster):
@@ -76,6 +81,7 @@ def test_time_whose_metadata_was_not_archived_is_refused(start_cluster, tmp_path
     target = start_cluster(**SMALL)
     with pytest.raises(errors.InvalidParameterValue, match="nearest times") as refusal:
         restore_cluster(target, directory, times[90])
+    assert "intervals of up to" in run_kintsugi("backup", "list", directory).stdout
     nearest_times = re.search(r"between (.+) and (.+), which", str(refusal.value)).groups()
     assert [verify_time(directory, nearest).returncode for nearest in nearest_times] == [0, 0]
     assert restore_cluster(target, directory, times[20]) == times[20]
@@ -140,6 +146,27 @@ def test_replaced_directory_is_restorable_only_after_new_images(start_cluster, t
     assert "no complete backup" in run_kintsugi("backup", "list", directory, check=False).stderr
     # This also ends the pause that the first rate has begun.
     start_backup(source, directory)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, directory)
+    assert dump_tables(target) == dump_tables(source)
+
+
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_backup_whose_files_disappear_is_completed_again(start_cluster, tmp_path, has_old_copy):
+    source, directory, copy = start_cluster(**SMALL), tmp_path / "backups", tmp_path / "copy"
+    create_notes(source)
+    start_backup(source, directory)
+    source.pause(*source.get_node_names())
+    shutil.copytree(directory, copy,
+                    ignore=None if has_old_copy else shutil.ignore_patterns("[0-9]*"))
+    source.resume(*source.get_node_names())
+    add_notes(source, 5)
+    wait_for_backup(source)
+    directory.rename(tmp_path / "lost")
+    copy.rename(directory)
+    wait_until(lambda: get_status(source)["error"])
+    add_notes(source, 5)
+    wait_for_recovered_backup(source)
     target = start_cluster(**SMALL)
     restore_cluster(target, directory)
     assert dump_tables(target) == dump_tables(source)
@@ -263,14 +290,19 @@ def test_shard_restore_names_the_tables_that_depend_on_lost_writes(start_cluster
     create_rates(cluster)
     cluster.query("ALTER TABLE rates ADD UNIQUE (value)")
     create_group(cluster, {"parcels": "note text", "weights": "weight int", "sizes": "size int",
-                           "prices": "rate int DEFAULT 0 REFERENCES rates (value)"})
+                           "prices": "rate int DEFAULT 0 REFERENCES rates (value)",
+                           "widths": "width int DEFAULT 1 CHECK (width > 0)", "costs": "cost int"})
     cluster.query("CREATE TABLE labels (id int); INSERT INTO labels VALUES (1)")
     call = lose_shard_after_backup(cluster, tmp_path, [
         "SELECT create_distributed_table('labels', 'id', colocate_with => 'parcels')",
         "DELETE FROM weights", "ALTER TABLE weights ALTER weight SET NOT NULL",
         "DELETE FROM sizes", "ALTER TABLE sizes ADD CHECK (id > 1)",
-        "DELETE FROM prices", "DELETE FROM rates"])
-    tables = r'lack older rows too: "labels"\. .* violate it: "weights", "sizes", "prices"\.'
+        "DELETE FROM prices", "DELETE FROM rates",
+        "DELETE FROM widths", "ALTER TABLE widths ALTER width TYPE int USING width - 5",
+        "ALTER TABLE costs ADD cents int", "UPDATE costs SET cents = cost * 100",
+        "ALTER TABLE costs DROP cost"])
+    tables = (r'lack older data too: "costs", "labels"\. '
+              r'.* violate a constraint: "weights", "sizes", "prices", "widths"\.')
     assert re.search(tables, cluster.query_value(f"{call})"))
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match=f"confirm_tables.*{tables}"):
         cluster.query(f"{call}, confirm => true)")

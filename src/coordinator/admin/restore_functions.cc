@@ -192,13 +192,13 @@ std::string DescribeDependentTables(const backup::DependentTables& tables) {
     if (!names.empty()) text += fmt::format(" {}: \"{}\".", effect, absl::StrJoin(names, "\", \""));
   };
   add_sentence(tables.filled_names,
-               "These tables were created, distributed or copied since, and may lack older rows "
-               "too");
+               "These tables were created, distributed or copied since, or lost a column, and may "
+               "lack older data too");
   add_sentence(tables.constrained_names,
-               "These tables got a constraint or have a reference table that changed since, and "
-               "may have rows that violate it");
+               "These tables got a constraint or a conversion since, or have a reference table "
+               "that changed, and may have rows that violate a constraint");
   add_sentence(tables.rebuilt_names,
-               "These tables got an index or another column type since, and if that fails on the "
+               "These tables got an index or a column conversion since, and if that fails on the "
                "restored rows, the shard serves only after the index or table is dropped");
   return text;
 }
