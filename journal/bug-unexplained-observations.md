@@ -1,0 +1,19 @@
+# H43: unexplained observations, and digests that are not compared (open)
+
+**Found by** the project's own tests and benchmarks of 0.4.0. None is known to have lost a write or given a wrong answer.
+
+| what was seen | what is known |
+|---|---|
+| [Six process tests](failure-detection.md#open-at-c918d56) failed at a load average near 900: five lost a session, and one a connection. | Three separate clusters stalled at about the same second, which suggests their shared disk. That is unconfirmed. |
+| A returning placement was copied, where a rejoin from the log was expected. | An audit of 0.4.0 listed it, and the journal has no record of the run. A copy gives a correct placement, but leaves the shard on one for longer. |
+| In [three rack losses](resource-scheduler.md), 112 or 113 shards lost a placement instead of 81. | Hardly more bytes were copied, so a live worker was probably [suspected](bug-false-suspicion-and-flapping.md) and rejoined. The logs were not examined. |
+| With [400 workers](many-coordinators.md#a-silent-rack-with-the-primary-at-120000-operationss), one shard was still degraded 45 s after a rack loss. | The run ended then, so it is unknown whether that repair was slow or stuck. |
+
+**A missing check.** If a shard [migrates while a transaction is prepared](migrations-and-prepared-transactions.md), that transaction's effect
+digests are not compared at its commit, because they cover the added columns. A placement that applied it differently would go
+unnoticed until a later write of those rows, or `kintsugi.verify_placements()`. No such difference has been seen.
+
+**Status.** No fix has been attempted in 0.5.0.
+
+**Why they have no test.** None of the four observations has been reproduced on purpose, and their causes are unknown. The missing
+check has no symptom without a second fault.
