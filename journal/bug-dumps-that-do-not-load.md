@@ -13,3 +13,6 @@ Found by two models that tested clients and backups independently.
 
 **Tests.** `tests/cluster/test_dump_loading.py`, and `test_dropped_role_creates_no_object` in `tests/cluster/test_session_state.py`.
 `test_row_above_the_size_limit_is_refused` now sends 161 MiB instead of 20.
+
+**Review.** A model that did not write the change accepted that size: it is just above the new limit, and the test requires the same error, line and
+empty table.

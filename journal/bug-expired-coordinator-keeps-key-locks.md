@@ -10,3 +10,6 @@
 
 **Test.** The unit test `ShardTransactionTest.SendsNoKeepAliveWithoutALease`. It sets the lease through a new method, so it
 cannot run on 0.4.0.
+
+**Review.** A model that did not write the change accepted `MarksKeepAlivesAsIdleUnlessBusy` for `SendsKeepAlivesOnlyWhileBusy`. It has the same
+timing, and requires exact counts of both busy and idle keep-alives.

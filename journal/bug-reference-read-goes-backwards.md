@@ -25,3 +25,6 @@ to `session_lease_ms` while one is silent.
 **Tests.** `test_no_read_shows_a_write_that_a_serving_coordinator_lacks` in `tests/cluster/test_reference_visibility.py` fails
 with 0.4.0. Both checkers require linearizability of reference tables again, and the simulator catches the removal of
 `reference_reads_confirmed`.
+
+**Review.** A model that did not write the change found the checkers' changed tests stricter than before. `hide_reference_write` now inserts by
+`VALUES`, and still catches the removal of both of its rules.

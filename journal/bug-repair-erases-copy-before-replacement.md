@@ -15,3 +15,6 @@ The second script waits for the erasure as a step of its set-up, so it now stops
 Cost: the old file's space during the copy, which its quarantine took before too.
 
 Test: `test_a_damaged_placement_is_kept_until_its_replacement_is_durable`.
+
+**Review.** A model that did not write the change accepted this test for the second script. The script's set-up needs the bug itself. The test kills the
+leader during the same copy and requires every row, where the script also accepted a truthful report.

@@ -20,3 +20,6 @@ about 580 updates per second, and 32 clients from 8,000 to 10,000. We did not me
 
 **Test.** `test_an_acknowledged_commit_does_not_depend_on_its_deciding_shard` in `tests/cluster/test_prepared_transactions.py`
 timed out with 0.4.0.
+
+**Review.** A model that did not write the change accepted the removal of the two mutations, and of the second `COMMIT_PREPARED` from two unit
+tests. That code is gone, the first `COMMIT_PREPARED` is now the durable one, and no check of clients' results was eased.

@@ -17,3 +17,6 @@ hidden [mixed fields of a row subquery](bug-row-subquery-mixes-rows.md) in write
 **Test.** The script "aggregates of a write see their rows in one order" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
 `UnorderedLimitInAWriteKeepsTheRowsOfTheSameRead` replaces the unit test that required the added keys.
+
+**Review.** A model that did not write the change accepted that replacement. The old test required the wrong behaviour; the new one
+still requires one exact row, and also that replay does not choose it again.
