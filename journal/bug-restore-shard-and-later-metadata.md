@@ -29,3 +29,7 @@ undone or dropped later. The group's schema history now decides whether a table 
 A second model, which accepted the replacement of the two scripts, showed that a conversion can also violate a constraint silently, and that a
 lost backfill followed by `DROP COLUMN` loses older values. Both now need the confirmation. Lost writes that had copied rows out of a
 table that was then dropped or truncated are not detected.
+
+**Review.** A model that did not write the change judged the replacement. With the backup stopped, as in both scripts, nothing records the lost
+writes, so their best outcome is impossible. With a running backup, moved rows could be taken from their source shard's archive; that is not built.
+The test requires the exact tables in the report, the refusal and the result. The five cases of that model, which first returned "Done", are now refused.
