@@ -120,7 +120,10 @@ void SessionKeeper::AddAdminPassword(const Node& node, SessionRenewal& renewal) 
   state_.nodes.Visit([&](const Node& other) {
     const uint64_t version = other.admin_password_version;
     max_version = std::max(max_version, version);
-    if (other.admin_password_verifier == verifier && version >= node.admin_password_version) {
+    // Version 0 is a value that a coordinator had when it joined, which may never have been
+    // applied.
+    if (other.admin_password_verifier == verifier &&
+        (other.id == node.id || version > node.admin_password_version)) {
       known_version = std::max(known_version.value_or(0), version);
     }
   });

@@ -105,6 +105,23 @@ def test_a_change_of_admin_password_applies_only_once(start_cluster):
     assert can_log_in(cluster, 0, first_password)
 
 
+def test_admin_password_of_an_added_coordinator_applies_when_another_adopts_it(start_cluster):
+    cluster = start_cluster(workers=2)
+    old_password = get_password(cluster)
+    # The command would wait for a login with the new password.
+    with subprocess.Popen([BINARY, "cluster", "add-coordinator", "--dir", cluster.directory,
+                           "--set=admin_password=rotated"]) as command:
+        try:
+            wait_until(lambda: cluster.query(
+                "SELECT FROM kintsugi.nodes WHERE node_name = 'coordinator-4' AND rack <> ''"))
+        finally:
+            command.kill()
+    cluster.terminate("coordinator-2")
+    cluster.start_node("coordinator-2", admin_password="rotated")
+    wait_until(lambda: can_log_in(cluster, 1, "rotated"), 20, "a login with the new password")
+    assert not can_log_in(cluster, 1, old_password)
+
+
 def test_a_restart_keeps_a_password_that_alter_role_has_set(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2)
     cluster.query("ALTER ROLE kintsugi PASSWORD 'altered'")
