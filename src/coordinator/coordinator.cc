@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backup/metadata_archiver.h"
+#include "coordinator/admin/definition_refresher.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/expiry/expiry_service.h"
@@ -73,6 +74,7 @@ class Coordinator::Implementation {
                                                            config_.session_lease_ms);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
+    definition_refresher_ = std::make_unique<DefinitionRefresher>(*contexts.back());
     RETURN_IF_ERROR(metadata_.Start(resources_.credentials));
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
                                               metadata_.GetChannelServer());
@@ -98,10 +100,11 @@ class Coordinator::Implementation {
   NodeResources resources_;
   metadata::Service metadata_;
   std::vector<std::unique_ptr<LoopContext>> contexts_;
-  // These three run on the last SQL loop, which gets sessions last.
+  // These four run on the last SQL loop, which gets sessions last.
   std::unique_ptr<backup::MetadataArchiver> archiver_;
   std::unique_ptr<ExpiryService> expiry_;
   std::unique_ptr<DroppedGroupCollector> group_collector_;
+  std::unique_ptr<DefinitionRefresher> definition_refresher_;
   std::unique_ptr<SqlServer> sql_server_;
   Callback on_shutdown_;
   Lifetime lifetime_;

@@ -3,9 +3,12 @@
 import os
 import resource
 import shutil
+from pathlib import Path
 
 import pytest
 from psycopg import errors
+
+from harness import wait_until
 
 
 @pytest.fixture
@@ -38,6 +41,39 @@ def test_running_nodes_follow_an_update_of_a_zone(install_zone, start_cluster):
         assert get_local_hours() == [(21,)]
         result = connection.pgconn.exec_(b"SELECT max(at) FROM scans")
         assert result.get_value(0, 0) == b"2026-01-01 21:00:00+09"
+
+
+def test_unique_index_is_rebuilt_with_the_new_rules(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    with cluster.connect() as connection:
+        def is_duplicate(table, time_text):
+            try:
+                with connection.transaction(force_rollback=True):
+                    connection.execute(f"INSERT INTO {table} VALUES ('{time_text}')")
+                return False
+            except errors.SerializationFailure:
+                return None
+            except errors.UniqueViolation:
+                return True
+
+        for table, times in (("conflicting", "('2026-01-01 22:30Z'), ('2026-01-02 12:00Z')"),
+                             ("reports", "('2026-01-01 22:30Z')")):
+            connection.execute(f"""
+                CREATE TABLE {table} (at timestamptz); INSERT INTO {table} VALUES {times};
+                CREATE VIEW {table}_view AS SELECT at FROM {table}""")
+            connection.execute(
+                f"CREATE UNIQUE INDEX ON {table} (((at AT TIME ZONE 'Europe/Berlin')::date))")
+        definitions = ("SELECT indexdef FROM pg_indexes UNION SELECT definition FROM pg_views "
+                       "ORDER BY 1")
+        old_definitions = connection.execute(definitions).fetchall()
+        assert is_duplicate("reports", "2026-01-01 12:00Z")
+        install_zone("Europe/Helsinki")
+        wait_until(lambda: is_duplicate("reports", "2026-01-01 12:00Z") is False)
+        assert is_duplicate("reports", "2026-01-02 12:00Z")
+        wait_until(lambda: "keep their former rules" in log_file.read_text())
+        assert connection.execute(definitions).fetchall() == old_definitions
+    cluster.assert_placements_match()
 
 
 def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):

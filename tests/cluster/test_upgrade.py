@@ -68,6 +68,22 @@ def assert_tables_are_writable(connection):
             connection.execute(sql)
 
 
+@pytest.mark.parametrize("old_cluster", ["0.3.0"], indirect=True)
+def test_index_without_zone_rules_is_rebuilt(old_cluster):
+    cluster, _ = old_cluster
+    start_old_cluster(cluster)
+
+    def uses_index():
+        try:  # A scan would divide by zero.
+            return cluster.query("SELECT FROM events WHERE 1 / (id - id) = 0 AND (created_at "
+                                 "AT TIME ZONE 'Europe/Berlin') = '2000-01-01'") == []
+        except (errors.DivisionByZero, errors.SerializationFailure):
+            return False
+
+    wait_until(uses_index)
+    assert_placements_are_intact(cluster)
+
+
 def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):
     cluster, expected_tables = old_cluster
     paths = list(cluster.directory.glob("*/shards/*.db"))

@@ -1,0 +1,198 @@
+#include "coordinator/admin/definition_refresher.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "common/log.h"
+#include "coordinator/execution/executor.h"
+#include "coordinator/system/system_catalog.h"
+#include "io/future.h"
+#include "rpc/schema_steps.h"
+#include "sql/binder/binder.h"
+#include "sql/ddl/editor.h"
+#include "sql/ddl/triggers.h"
+#include "types/io.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+constexpr int64_t kCheckIntervalUs = 5 * kMicrosecondsPerSecond;
+// An attempt that the table's rows refuse has scanned them.
+constexpr int64_t kViolationRetryIntervalUs = 3600 * kMicrosecondsPerSecond;
+// Other statements on the table queue behind a schema change that waits for its lock.
+constexpr int64_t kLockTimeoutMs = 1000;
+constexpr int64_t kRetryIntervalUs = 60 * kMicrosecondsPerSecond;
+constexpr size_t kTablesPerYield = 64;
+
+// For schema changes, which call no routine and read no system relation.
+class SchemaChangeHost final : public StatementHost {
+ public:
+  Task<Result<RowBatch>> ReadSystemRelation(uint32_t /*relation_id*/) override {
+    co_return sql::MakeUnsupportedError("a system relation without a session");
+  }
+  Task<Result<RowBatch>> CallRoutine(uint32_t /*routine_id*/,
+                                     std::span<const types::ValueView> /*arguments*/) override {
+    co_return sql::MakeUnsupportedError("a routine without a session");
+  }
+  types::HostFunctions* GetHostFunctions() override { return nullptr; }
+  const sql::SystemCatalog& GetSystemCatalog() const override {
+    return coordinator::GetSystemCatalog();
+  }
+};
+
+// Whether the expression may use zone rules or character classes. The text of any other one may
+// differ between versions, but not its meaning.
+bool MayDependOnRules(const catalog::Expression& expression) {
+  const std::string source = absl::AsciiStrToLower(expression.source());
+  constexpr std::string_view kMarkers[] = {"zone",    "~",         "similar",
+                                           "regexp_", "substring", "initcap"};
+  return std::ranges::any_of(
+      kMarkers, [&](std::string_view marker) { return source.find(marker) != std::string::npos; });
+}
+
+bool HasUpdateAction(const catalog::Constraint& constraint) {
+  return constraint.on_update() != catalog::ACTION_NO_ACTION;
+}
+
+// Renaming a column compiles its expressions again, and the commit then validates each changed
+// check and builds each changed index beside the traffic.
+Task<Status> RenameColumnsAndBack(LoopContext& context, catalog::Table table,
+                                  std::set<catalog::ColumnId> column_ids) {
+  std::string script;
+  for (const catalog::ColumnId id : column_ids) {
+    script += fmt::format("ALTER TABLE {0} RENAME {1} TO {2}; ALTER TABLE {0} RENAME {2} TO {1};",
+                          types::QuoteIdentifier(table.name()),
+                          types::QuoteIdentifier(catalog::FindColumn(table, id)->name()),
+                          "kintsugi_refreshed_column");
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<sql::ParsedStatement> statements, sql::ParseQuery(script));
+  SchemaChangeHost host;
+  Executor executor(context, host);
+  executor.settings().lock_timeout_ms = kLockTimeoutMs;
+  executor.Begin();
+  const catalog::RoleId owner_id = table.access().owner_role_id();
+  for (const sql::ParsedStatement& statement : statements) {
+    const Result<DdlResult> result = co_await executor.ExecuteDdl(statement, owner_id, owner_id);
+    CO_RETURN_IF_ERROR(result.status());
+  }
+  co_return co_await executor.Commit();
+}
+
+}  // namespace
+
+DefinitionRefresher::DefinitionRefresher(LoopContext& context) : context_(context) {
+  tasks_.Spawn(WatchCatalog());
+}
+
+Task<> DefinitionRefresher::WatchCatalog() {
+  while (true) {
+    if (!context_.is_serving() ||
+        context_.snapshot()->primary_node_id != context_.metadata().node_id()) {
+      co_await context_.metadata().WaitForChange(kCheckIntervalUs);
+      continue;
+    }
+    if (const Status status = co_await RefreshTriggers(); !status.ok()) {
+      LOG_WARNING("cannot replace the triggers of an earlier version", "error", status.ToString());
+    }
+    const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+    std::erase_if(attempts_, [&](const auto& entry) { return !catalog->FindTable(entry.first); });
+    size_t table_count = 0;
+    for (const catalog::Table& table : catalog->data().tables()) {
+      co_await RefreshExpressions(table.id());
+      if (++table_count % kTablesPerYield == 0) co_await Sleep(context_.loop(), 0);
+    }
+    co_await Sleep(context_.loop(), kCheckIntervalUs);
+  }
+}
+
+// Version 0.3 skipped an ON UPDATE action if the key changed to an equal value, such as 1.0
+// to 1.00.
+Task<Status> DefinitionRefresher::RefreshTriggers() {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  if (catalog->data().trigger_revision() >= catalog::kTriggerRevision ||
+      !catalog->data().pending_operations().empty()) {
+    co_return Status();
+  }
+  std::map<ColocationId, rpc::SchemaSteps> migrations;
+  for (const catalog::Table& table : catalog->data().tables()) {
+    if (table.kind() == catalog::TABLE_REFERENCE ||
+        std::ranges::none_of(catalog->GetReferencingConstraints(table.id()), [](const auto& entry) {
+          return HasUpdateAction(*entry.constraint);
+        })) {
+      continue;
+    }
+    rpc::SchemaSteps& steps = migrations[table.colocation_id()];
+    for (const sql::ddl::SchemaObject& trigger : sql::ddl::GenerateTriggers(*catalog, table)) {
+      rpc::AddTriggerDrop(steps, trigger.name);
+      rpc::AddSchemaStep(steps, rpc::SchemaStep::CREATE_TRIGGER, trigger.name, trigger.create_sql);
+    }
+  }
+  metadata::Command command;
+  metadata::SchemaChange& change = *command.mutable_schema_change();
+  change.set_expected_catalog_version(catalog->version());
+  *change.mutable_catalog() = catalog->data();
+  change.mutable_catalog()->set_trigger_revision(catalog::kTriggerRevision);
+  for (auto& [group_id, steps] : migrations) {
+    metadata::GroupChange& group_change = *change.add_group_changes();
+    group_change.set_colocation_id(group_id);
+    group_change.mutable_steps()->Swap(&steps);
+  }
+  const Result<metadata::CommandResult> result =
+      co_await context_.metadata().Propose(std::move(command));
+  co_return result.status();
+}
+
+DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
+    const catalog::Table& table) {
+  using Kind = sql::TableExpressionKind;
+  StaleExpressions stale;
+  const auto check = [&](const catalog::Expression& expression, Kind kind) {
+    if (expression.column_ids().empty() || !MayDependOnRules(expression)) return;
+    const auto tree = sql::ParseExpression(expression.source());
+    if (!tree.ok()) return;
+    sql::ddl::Draft draft;
+    const sql::ddl::EditContext context;
+    const Result<catalog::Expression> compiled =
+        sql::ddl::Editor(&draft, context).CompileExpression(**tree, table, kind);
+    if (!compiled.ok() || compiled->sql() == expression.sql()) return;
+    stale.column_ids.insert(expression.column_ids(0));
+    stale.new_sql += compiled->sql();
+  };
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    check(constraint.check(), Kind::kCheck);
+  }
+  for (const catalog::Index& index : table.indexes()) {
+    check(index.predicate(), Kind::kIndexPredicate);
+    for (const catalog::IndexKey& key : index.keys())
+      check(key.expression(), Kind::kIndexExpression);
+  }
+  return stale;
+}
+
+Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  const catalog::Table* table = catalog->FindTable(table_id);
+  if (table == nullptr) co_return;
+  StaleExpressions stale = FindStaleExpressions(*table);
+  if (stale.column_ids.empty()) co_return;
+  Attempt& attempt = attempts_[table_id];
+  if (attempt.new_sql == stale.new_sql &&
+      context_.loop().GetMonotonicTimeUs() < attempt.retry_time_us) {
+    co_return;
+  }
+  LOG_INFO("rebuilding indexes and checks whose rules have changed", "table", table->name());
+  Task<Status> refresh = RenameColumnsAndBack(context_, *table, std::move(stale.column_ids));
+  const Status status = co_await refresh;
+  const bool is_violation = !status.ok() && status.error().sqlstate.starts_with("2");
+  attempt = {std::move(stale.new_sql),
+             context_.loop().GetMonotonicTimeUs() +
+                 (is_violation ? kViolationRetryIntervalUs : kRetryIntervalUs)};
+  if (status.ok()) co_return;
+  LOG_WARNING("indexes or checks keep their former rules", "table", table->name(), "error",
+              status.ToString());
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/execution/loop_context.h"
+#include "io/task.h"
+
+namespace kintsugi::coordinator {
+
+// Shards keep the SQLite text with which an index, a check or a trigger was created. On the
+// primary, this replaces the text that no longer means what its definition says: that of an index
+// with the former rules of a time zone, and that of version 0.3.
+class DefinitionRefresher {
+ public:
+  explicit DefinitionRefresher(LoopContext& context);
+
+ private:
+  // The expressions of one table that now compile to other text.
+  struct StaleExpressions {
+    std::set<catalog::ColumnId> column_ids;  // One of each expression.
+    std::string new_sql;
+  };
+  struct Attempt {
+    std::string new_sql;
+    int64_t retry_time_us = 0;
+  };
+
+  static StaleExpressions FindStaleExpressions(const catalog::Table& table);
+
+  Task<> WatchCatalog();
+  Task<Status> RefreshTriggers();
+  Task<> RefreshExpressions(TableId table_id);
+
+  LoopContext& context_;
+  std::map<TableId, Attempt> attempts_;
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::coordinator
