@@ -21,6 +21,19 @@ constexpr int64_t kBlockLifetimeUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
+SequenceCache::SequenceCache(metadata::Client& metadata) : metadata_(metadata) {
+  metadata.AddListener(lifetime_.Guard([this] { DiscardDrainedBlocks(); }));
+}
+
+// See SequenceLocks. No statement runs between this and the loop's acknowledgement of the lock.
+void SequenceCache::DiscardDrainedBlocks() {
+  for (const auto& lock : metadata_.snapshot()->draining_locks) {
+    for (const catalog::ObjectId id : lock->table_ids) {
+      if (entries_.contains(id)) DiscardReservedValues(id);
+    }
+  }
+}
+
 Task<Result<std::vector<int64_t>>> SequenceCache::DrawValues(catalog::ObjectId sequence_id,
                                                              uint64_t value_count,
                                                              Cancellation* cancellation) {

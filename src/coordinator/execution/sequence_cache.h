@@ -20,7 +20,7 @@ namespace kintsugi::coordinator {
 // PostgreSQL. Under sustained demand, or with CACHE above 1, it reserves blocks instead.
 class SequenceCache {
  public:
-  explicit SequenceCache(metadata::Client& metadata) : metadata_(metadata) {}
+  explicit SequenceCache(metadata::Client& metadata);
 
   Task<Result<std::vector<int64_t>>> DrawValues(catalog::ObjectId sequence_id, uint64_t value_count,
                                                 Cancellation* cancellation);
@@ -53,11 +53,13 @@ class SequenceCache {
 
   static void ServeDemands(Entry& entry);
   Task<> ReserveValues(catalog::ObjectId sequence_id, Entry& entry);
+  void DiscardDrainedBlocks();
   void AdaptBlockSize(Entry& entry);
 
   metadata::Client& metadata_;
   std::map<catalog::ObjectId, Entry> entries_;
   TaskScope tasks_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::coordinator

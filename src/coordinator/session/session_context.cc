@@ -17,9 +17,10 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
       settings(std::move(state.settings)),
       prepared_statements(std::move(state.prepared_statements)),
       advisory_locks(loop_context.metadata(), session_process_id),
+      sequence_locks(loop_context),
       host(*this),
       executor(loop_context, host),
-      transaction(executor, settings, portals, advisory_locks) {
+      transaction(executor, settings, portals, advisory_locks, sequence_locks) {
   stream.RetainCopy(state.retained_text);
   evaluation.host_functions = &host;
   catalog = executor.GetCatalog();

@@ -96,6 +96,7 @@ struct SessionContext {
   PreparedStatementTable prepared_statements;
   PortalTable portals;
   AdvisoryLocks advisory_locks;
+  SequenceLocks sequence_locks;
   SessionHost host;
   Executor executor;
   TransactionBlock transaction;

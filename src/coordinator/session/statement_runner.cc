@@ -43,6 +43,13 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
   CO_ASSIGN_OR_RETURN(DdlResult result,
                       co_await session.executor.ExecuteDdl(statement, session.role_id(),
                                                            session.settings.session_role_id()));
+  if (session.executor.is_in_transaction() &&
+      (statement.node->has_alter_seq_stmt() || statement.node->has_alter_table_stmt())) {
+    const Timer timeout = session.StartPreparationTimeout();
+    Task<Status> drain = session.sequence_locks.DrainAlteredSequences(
+        session.catalog, session.executor.GetCatalog(), session.preparation_cancellation);
+    CO_RETURN_IF_ERROR(co_await drain);
+  }
   for (const Error& notice : result.notices) {
     const bool is_warning = !notice.sqlstate.empty() && notice.sqlstate.starts_with("01");
     session.SendNotice(is_warning ? pgwire::Severity::kWarning : pgwire::Severity::kNotice, notice);
@@ -214,6 +221,7 @@ Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement
   }
   if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
   session.transaction.MarkQueryRun();
+  session.sequence_locks.Acquire(statement.plan());
   return CheckPrivileges(statement, *session.catalog, session.role_id());
 }
 

@@ -51,6 +51,7 @@ void TransactionBlock::End(bool is_committed) {
   }
   portals_.EndTransaction(is_committed);
   if (advisory_locks_.is_in_use()) advisory_locks_.ReleaseTransactionLocks();
+  sequence_locks_.Release();
   savepoints_.clear();
   state_ = State::kNone;
   has_run_query_ = false;

@@ -9,6 +9,7 @@
 #include "coordinator/execution/executor.h"
 #include "coordinator/session/advisory_locks.h"
 #include "coordinator/session/portal.h"
+#include "coordinator/session/sequence_locks.h"
 #include "coordinator/session/settings.h"
 #include "pgwire/server_messages.h"
 
@@ -26,11 +27,12 @@ class TransactionBlock {
   };
 
   TransactionBlock(Executor& executor, Settings& settings, PortalTable& portals,
-                   AdvisoryLocks& advisory_locks)
+                   AdvisoryLocks& advisory_locks, SequenceLocks& sequence_locks)
       : executor_(executor),
         settings_(settings),
         portals_(portals),
-        advisory_locks_(advisory_locks) {}
+        advisory_locks_(advisory_locks),
+        sequence_locks_(sequence_locks) {}
 
   State state() const { return state_; }
   bool is_in_block() const { return state_ == State::kExplicit || state_ == State::kFailed; }
@@ -74,6 +76,7 @@ class TransactionBlock {
   Settings& settings_;
   PortalTable& portals_;
   AdvisoryLocks& advisory_locks_;
+  SequenceLocks& sequence_locks_;
   State state_ = State::kNone;
   bool has_run_query_ = false;
   // Set from a failed Commit(), which rolls the settings back, until Fail().

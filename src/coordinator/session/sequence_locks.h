@@ -1,0 +1,40 @@
+#pragma once
+
+#include "catalog/catalog.h"
+#include "common/status.h"
+#include "coordinator/execution/cancellation.h"
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/table_locks.h"
+#include "io/task.h"
+#include "sql/plan.h"
+
+namespace kintsugi::coordinator {
+
+// The sequences from which a session's transaction draws. They count like tables in TableLocks.
+//
+// A setval after ALTER SEQUENCE commits only if it repeats no value that the transaction could not
+// see. The commit tells that from the published counter, which a draw from a reserved block does
+// not move, nor a row that is committed late. So ALTER SEQUENCE first rules both out.
+class SequenceLocks {
+ public:
+  explicit SequenceLocks(LoopContext& context) : context_(context) {}
+  SequenceLocks(const SequenceLocks&) = delete;
+  SequenceLocks& operator=(const SequenceLocks&) = delete;
+  ~SequenceLocks() { Release(); }
+
+  // Never waits.
+  void Acquire(const sql::Plan& plan);
+  void Release() { context_.table_locks().Release(holder_, 0); }
+
+  // For the published sequences that differ between the catalogs, makes all coordinators drop their
+  // blocks and waits for the other transactions that have drawn. If that takes long, it moves the
+  // counters instead, as a draw would.
+  Task<Status> DrainAlteredSequences(catalog::CatalogPtr old_catalog,
+                                     catalog::CatalogPtr new_catalog, Cancellation& cancellation);
+
+ private:
+  LoopContext& context_;
+  TableLocks::Holder holder_;
+};
+
+}  // namespace kintsugi::coordinator
