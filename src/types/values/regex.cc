@@ -344,11 +344,26 @@ class Translator {
   std::string output_;
 };
 
-bool FindMatch(const RE2& regex, std::string_view text, size_t offset,
-               std::span<re2::StringPiece> groups) {
+bool RunMatcher(const RE2& regex, std::string_view text, size_t offset,
+                std::span<re2::StringPiece> groups) {
   const ThrowingAllocationScope scope(/*may_throw=*/false);
   return regex.Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
                      groups.data(), static_cast<int>(groups.size()));
+}
+
+// RE2 cannot be interrupted, and may take a step for each byte and instruction. So a long search
+// first tries prefixes that double in size: no call then takes much longer than those before it,
+// between which a cancellation ends the statement.
+bool FindMatch(const RE2& regex, std::string_view text, size_t offset,
+               std::span<re2::StringPiece> groups) {
+  constexpr size_t kMaxUncheckedStepCount = size_t{1} << 25;
+  for (size_t size = 1 + kMaxUncheckedStepCount / regex.ProgramSize(); offset + size < text.size();
+       size *= 2) {
+    const bool has_match = RunMatcher(regex, text.substr(0, offset + size), offset, {});
+    CheckWork(EstimateWorkForBytes(size));
+    if (has_match) break;
+  }
+  return RunMatcher(regex, text, offset, groups);
 }
 
 }  // namespace
