@@ -13,3 +13,6 @@ and give `53200`. Sessions that share a plan each pay a part of it.
 **Remains.** The unnamed statement and portal are not charged; one message of 64 MiB bounds each. A step's result counts twice toward the node's limit.
 
 **Test.** `test_cursors_statements_and_parameters_stay_within_the_memory_limits` in `tests/cluster/test_portals.py`.
+
+**Gaps in the first fix.** A model that tested it still aborted a coordinator: with the unnamed statements that named portals keep, with long names, and with
+the deferred errors of cursors. All three are now charged, and are in that test.

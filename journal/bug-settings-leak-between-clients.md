@@ -11,9 +11,11 @@ Found by a model that tested clients and access control independently.
 | `COPY FROM ... WHERE` needed no `SELECT`. | The condition's columns were not recorded as reads. | It needs `SELECT` if it names a column. |
 
 Giving PostgreSQL's answer for the third would need a subquery to run between two rows of a routine step. PostgreSQL's own order there
-depends on its plan, so the construct is refused instead. A subquery that depends on a built-in setting without naming it,
-such as a cast under `TimeZone`, still sees the value from before the statement.
+depends on its plan, so the construct is refused instead.
 
 **Tests.** In `tests/cluster/test_session_state.py`: `test_reset_clears_every_application_parameter`,
 `test_discard_all_works_after_the_default_role_is_revoked`, `test_read_beside_set_config_is_right_or_refused` and
 `test_copy_condition_needs_the_select_privilege`.
+
+**A gap in the first fix.** A model that tested it found that `set_config('TimeZone', ...)` over several rows computed all of them in the last row's zone. A computed
+column beside several changes of `TimeZone` or an output format, or a subquery beside one, is now refused too. A subquery on `pg_settings` still sees the earlier values.

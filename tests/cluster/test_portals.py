@@ -1,12 +1,15 @@
 """Portals and cursors: their snapshots, their memory, and the requests that end them."""
 
+import random
+from pathlib import Path
+
 import psycopg
 import pytest
 from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB
-from process_status import read_peak_memory_bytes
+from process_status import read_peak_memory_bytes, read_stat_fields
 from wire_client import (FLUSH, SYNC, WireClient, encode_bind, encode_close, encode_describe,
                          encode_execute, encode_message, encode_parse, encode_query,
                          encode_statement)
@@ -55,6 +58,37 @@ def test_portal_has_the_snapshot_of_its_bind(module_cluster, postgres_url):
         assert run_script(module_cluster.url, script) == run_script(postgres_url, script)
 
 
+@pytest.mark.parametrize("column, assignment, sqlstates", [
+    ("at::date", "TimeZone = 'Asia/Tokyo'", ["0A000"]), ("at::date", "lock_timeout = 1000", []),
+    ("current_setting('app.tenant', true)", "app.tenant = 'other'", ["0A000"])])
+def test_portal_gives_no_rows_of_earlier_settings(module_cluster, column, assignment, sqlstates):
+    with WireClient(module_cluster.url) as client:
+        client.log_in()
+        client.exchange(encode_query("CREATE TABLE IF NOT EXISTS scans (at timestamptz)"))
+        client.exchange(encode_query("BEGIN"))
+        client.exchange(encode_cursor(f"SELECT {column} FROM scans") + SYNC)
+        client.exchange(encode_query(f"SET {assignment}"))
+        assert get_sqlstates(client.exchange(encode_execute("rows") + SYNC)) == sqlstates
+
+
+def test_cancelled_regular_expression_stops(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    text = "".join(random.choices("ab", k=8 * MIB))
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE documents (content text)")
+        connection.execute("INSERT INTO documents VALUES (%s)", [text])
+        connection.execute("SET statement_timeout = '500ms'")
+        with pytest.raises(errors.QueryCanceled):
+            connection.execute("SELECT FROM documents WHERE content ~ 'a([ab]{250}){4}c'")
+
+    def has_running_match():
+        return any((task / "comm").read_text() == "long\n" and read_stat_fields(task)[0] == "R"
+                   for node in cluster.nodes
+                   for task in Path(f"/proc/{node['pid']}/task").iterdir())
+
+    wait_until(lambda: not has_running_match(), 20)
+
+
 def test_cursors_statements_and_parameters_stay_within_the_memory_limits(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2, max_node_memory_bytes=64 * MIB)
     pid = cluster.get_node("coordinator-1")["pid"]
@@ -73,6 +107,11 @@ def test_cursors_statements_and_parameters_stay_within_the_memory_limits(start_c
             declare_cursors("small", 100, 1000)
 
     requests = [lambda name: encode_parse(f"SELECT '{name}{'x' * MIB}'", name),
+                lambda name: encode_parse(f"SELECT '{name}{'x' * MIB}'") + encode_bind(portal=name),
+                lambda name: encode_parse("SELECT 1", name + "x" * MIB),
+                lambda name: encode_parse("SELECT 1") + encode_bind(portal=name + "x" * MIB),
+                lambda name: encode_statement(f"DECLARE {name} CURSOR FOR SELECT repeat('x', "
+                                              f"{MIB} + id)::int FROM generate_series(1, 1) id"),
                 lambda name: encode_parse("SELECT $1") + encode_bind(b"x" * MIB, portal=name)]
     for encode_request in requests:
         with WireClient(cluster.url) as client:

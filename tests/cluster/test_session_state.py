@@ -105,6 +105,8 @@ def test_read_beside_set_config_is_right_or_refused(module_cluster, postgres_url
         "set_config('TimeZone', 'Asia/Tokyo', true), timestamptz '2020-01-01 20:00Z'::date, "
         "timestamptz '2020-01-01 20:00Z'"]
     refused = [
+        "set_config('TimeZone', zone, true), now()::date FROM unnest('{UTC,Japan}'::text[]) zone",
+        "set_config('TimeZone', 'Japan', true), now()::date, set_config('TimeZone', 'UTC', true)",
         f"{change}, (TABLE own_tenant)", f"* FROM {change}, own_tenant", f"{read} || {change}",
         f"{change}, {read}, set_config('app.tenant', 'last', true)",
         f"set_config('app.tenant', name, true), {read} FROM tenants",

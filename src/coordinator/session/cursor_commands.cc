@@ -36,8 +36,13 @@ Task<Result<std::shared_ptr<PendingRows>>> SpoolQuery(SessionContext& session,
 
 Task<Status> RetainRows(SessionContext& session, PendingRows& rows) {
   if (rows.spool.IsFull()) CO_RETURN_IF_ERROR(co_await rows.spool.WaitUntilWritable(nullptr));
-  const uint64_t unaccounted_bytes = rows.spool.GetMemoryBytes() % RowSpool::kUnaccountedBytes;
-  rows.charge = {session.memory, unaccounted_bytes + rows.batch.rows.size()};
+  size_t size_bytes = rows.spool.GetMemoryBytes() % RowSpool::kUnaccountedBytes +
+                      rows.batch.rows.size() + rows.columns.size() * sizeof(sql::ResultColumn);
+  if (!rows.error.ok()) {
+    const Error& error = rows.error.error();
+    size_bytes += error.message.size() + error.detail.size() + error.context.size();
+  }
+  rows.charge = {session.memory, size_bytes};
   co_return session.memory->CheckLimits();
 }
 

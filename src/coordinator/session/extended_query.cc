@@ -27,6 +27,24 @@ bool IsPureRead(const CompiledStatement& statement) {
          !statement.calls_routine && plan.command == sql::Command::kSelect && !plan.tables.empty();
 }
 
+// PostgreSQL evaluates a portal's query under the settings of its Execute.
+Status CheckSameResult(const sql::Plan& plan, const Settings& settings,
+                       const Settings::Savepoint& old_settings) {
+  if (settings.CreateSavepoint() == old_settings) return {};
+  const auto has_changed = [&](std::string_view name) {
+    return settings.GetAt(old_settings, name) != *settings.Get(name);
+  };
+  const auto reads_settings = [](const sql::Step& step) {
+    return step.sql.find("'current_") != std::string::npos;  // A host call's name.
+  };
+  if (!has_changed("TimeZone") && !has_changed("IntervalStyle") &&
+      !has_changed("extra_float_digits") && std::ranges::none_of(plan.steps, reads_settings)) {
+    return {};
+  }
+  return sql::MakeUnsupportedError(
+      "changing a parameter that a portal's query may use between its Bind and its first Execute");
+}
+
 }  // namespace
 
 Task<Status> Session::HandleParse(std::string_view payload) {
@@ -108,7 +126,10 @@ Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
     portal.parameters.emplace_back(value);
   }
   if (bind_.portal_name.empty()) return {};
-  size_t size_bytes = 0;
+  // The portal keeps its statement after the next Parse has replaced the unnamed one.
+  size_t size_bytes =
+      bind_.portal_name.size() + portal.result_formats.size() +
+      (portal.statement->is_named ? 0 : EstimateMemoryBytes(portal.statement->compiled));
   for (const types::Value& value : portal.parameters)
     size_bytes += sizeof(value) + value.view().bytes().size();
   portal.charge = {state_.memory, size_bytes};
@@ -250,6 +271,7 @@ Task<Status> Session::StartPortal() {
     auto rows = co_await SpoolQuery(state_, *statement, portal->parameters, /*defers_errors=*/true);
     if (rows.status().HasCode(kCatalogChanged)) continue;
     CO_ASSIGN_OR_RETURN(portal->pending_rows, std::move(rows));
+    portal->start_settings = state_.settings.CreateSavepoint();
     portal->state = Portal::State::kSuspended;
     co_return Status();
   }
@@ -260,6 +282,9 @@ Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
   const sql::Plan* plan = nullptr;
   if (portal->statement != nullptr) plan = &portal->statement->compiled->plan();
+  if (const Settings::Savepoint old_settings = std::exchange(portal->start_settings, nullptr)) {
+    CO_RETURN_IF_ERROR(CheckSameResult(*plan, state_.settings, old_settings));
+  }
   uint64_t row_count = 0;
   if (portal->pending_rows != nullptr) {
     CO_RETURN_IF_ERROR(cancel_reason_);

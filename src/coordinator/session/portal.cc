@@ -10,21 +10,22 @@ namespace {
 constexpr size_t kMaxPreparedStatementCount = 10000;
 constexpr size_t kMaxPortalCount = 1000;
 
-// Sessions share a cached plan, so each pays for a part. One reference may be the cache's.
+void MarkClosed(Portal& portal) {
+  portal.state = Portal::State::kClosed;
+  portal.pending_rows = nullptr;
+  portal.start_settings = nullptr;
+}
+
+}  // namespace
+
 size_t EstimateMemoryBytes(const CompiledStatementPtr& statement) {
   size_t size_bytes =
       sizeof(CompiledStatement) + sql::EstimateParseMemoryBytes(statement->parsed.text);
   for (const sql::Step& step : statement->plan().steps)
     size_bytes += sizeof(step) + step.sql.size();
+  // One reference may be the cache's.
   return size_bytes / std::max<size_t>(statement.use_count() - 1, 1);
 }
-
-void MarkClosed(Portal& portal) {
-  portal.state = Portal::State::kClosed;
-  portal.pending_rows = nullptr;
-}
-
-}  // namespace
 
 Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prepared,
                                    const SessionMemoryPtr& memory) {
@@ -39,7 +40,7 @@ Status PreparedStatementTable::Add(std::string_view name, PreparedStatement prep
                      "a session can have at most {} prepared statements",
                      kMaxPreparedStatementCount);
   }
-  statement->charge = {memory, EstimateMemoryBytes(statement->compiled)};
+  statement->charge = {memory, name.size() + EstimateMemoryBytes(statement->compiled)};
   RETURN_IF_ERROR(memory->CheckLimits());
   if (named_.emplace(name, std::move(statement)).second) return {};
   return MakeError(sqlstate::kDuplicatePreparedStatement,

@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "coordinator/session/compiled_statement.h"
 #include "coordinator/session/result_writer.h"
+#include "coordinator/session/settings.h"
 #include "io/working_set.h"
 
 namespace kintsugi::coordinator {
@@ -23,6 +24,9 @@ struct PreparedStatement {
   SessionMemory::Charge charge;
 };
 
+// Sessions share a cached plan, so each pays for a part.
+size_t EstimateMemoryBytes(const CompiledStatementPtr& statement);
+
 struct Portal {
   enum class State { kClosed, kReady, kSuspended, kDone };
 
@@ -31,7 +35,9 @@ struct Portal {
   std::vector<types::Value> parameters;
   std::string result_formats;                 // As pgwire::FormatCodes encodes them.
   std::shared_ptr<PendingRows> pending_rows;  // Set while suspended.
-  SessionMemory::Charge charge;               // For the parameters of a named portal.
+  SessionMemory::Charge charge;               // For a named portal, without its rows.
+  // The settings under which the query ran before its first Execute, until that Execute.
+  Settings::Savepoint start_settings;
   // The number of savepoints at creation, less those released since.
   size_t savepoint_count = 0;
   bool is_holdable = false;

@@ -186,6 +186,8 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
         std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                      [&](const OrderKey& key) { return key.expression == target.value; });
     const bool is_deferred = defers_steps && (needs_step(target.value) || follows_step);
+    if (changes_setting)
+      setting_order_.RecordTarget(*target.value, scope.step_calls, orders_settings);
     if (orders_settings) {
       setting_order_.RecordEvaluation(*target.value, scope.step_calls,
                                       is_deferred || !defers_steps ? scope.step_calls.size() : 0);

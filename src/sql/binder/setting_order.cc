@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "sql/binder/binder.h"
 
@@ -18,6 +19,14 @@ std::optional<std::string> FindName(const Expression& name, StatementContext& co
     return std::nullopt;
   }
   return absl::AsciiStrToLower(std::string(context.ReadConstant(name).bytes()));
+}
+
+Status MakeOrderError(std::string_view reader) {
+  return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),
+               .message = fmt::format("{} in this position is not supported in a statement whose "
+                                      "set_config may change the same parameter",
+                                      reader),
+               .hint = "Call set_config in a statement of its own."};
 }
 
 }  // namespace
@@ -48,8 +57,39 @@ void SettingOrder::RecordEvaluation(const Expression& value, std::span<const Ste
   });
 }
 
+void SettingOrder::RecordTarget(const Expression& value, std::span<const StepCall> calls,
+                                bool has_one_row) {
+  const types::Oid type = value.type.oid;
+  const bool is_formatted = types::GetTypeInfo(type).category == types::Category::kArray ||
+                            type == types::oid::kTimestamptz || type == types::oid::kInterval ||
+                            type == types::oid::kFloat4 || type == types::oid::kFloat8;
+  const bool is_computed =
+      value.kind != Expression::Kind::kVariable && value.kind != Expression::Kind::kConstant;
+  if (!is_computed && !is_formatted) return;
+  FormatUse& use = format_uses_.emplace_back();
+  use.max_change_count = has_one_row && !ContainsSubquery(value) ? 1 : 0;
+  for (const StepCall& call : calls) {
+    if (changes_.contains(call.variable)) use.call_results.push_back(call.variable);
+  }
+}
+
+Status SettingOrder::CheckFormatUses(StatementContext& context) const {
+  const auto may_change_format = [&](VariableId result) {
+    const std::string name = FindName(*changes_.at(result), context).value_or("timezone");
+    return name == "timezone" || name == "intervalstyle" || name == "extra_float_digits";
+  };
+  for (const FormatUse& use : format_uses_) {
+    if (std::cmp_greater(std::ranges::count_if(use.call_results, may_change_format),
+                         use.max_change_count)) {
+      return MakeOrderError("an expression that may depend on TimeZone or an output format");
+    }
+  }
+  return {};
+}
+
 Status SettingOrder::Check(StatementContext& context) const {
   if (changes_.empty()) return {};
+  RETURN_IF_ERROR(CheckFormatUses(context));
   RETURN_IF_ERROR(CheckListSize(reads_.size(), "calls of current_setting beside set_config"));
   for (const Read& read : reads_) {
     const ExpressionList& arguments = read.call->arguments;
@@ -59,11 +99,7 @@ Status SettingOrder::Check(StatementContext& context) const {
       if (read.ordered_changes.contains(result)) continue;
       const std::optional<std::string> changed_name = FindName(*name, context);
       if (read_name && changed_name && read_name != changed_name) continue;
-      return Error{.sqlstate = std::string(sqlstate::kFeatureNotSupported),
-                   .message = fmt::format("{} in this position is not supported in a statement "
-                                          "whose set_config may change the same parameter",
-                                          read.call->text),
-                   .hint = "Call set_config in a statement of its own."};
+      return MakeOrderError(read.call->text);
     }
   }
   return {};

@@ -22,6 +22,8 @@ class SettingOrder {
   // `value` is evaluated once, after the first `call_count` of `calls` and before the others.
   void RecordEvaluation(const Expression& value, std::span<const StepCall> calls,
                         size_t call_count);
+  // For each entry of a select list with `calls`, which may depend on TimeZone or the like.
+  void RecordTarget(const Expression& value, std::span<const StepCall> calls, bool has_one_row);
 
   // Fails with 0A000 unless each read is known to be in order with each change of its parameter.
   Status Check(StatementContext& context) const;
@@ -33,7 +35,15 @@ class SettingOrder {
     VariableSet ordered_changes;
   };
 
+  struct FormatUse {
+    std::vector<VariableId> call_results;
+    size_t max_change_count = 0;  // With more changes of a format, the value may see the wrong one.
+  };
+
+  Status CheckFormatUses(StatementContext& context) const;
+
   std::vector<Read> reads_;
+  std::vector<FormatUse> format_uses_;
   std::map<VariableId, ExpressionPtr> changes_;  // The names, by the variable of the result.
 };
 
