@@ -10,6 +10,8 @@ failed with `XX000` on a shared `WITH` query.
 **Other places.** A catalog function of a subquery, such as `format_type((SELECT ...), NULL)`, used the same node and
 now uses the same step. The first attempt recursed without end, because the step's own call was hoisted again.
 
+That recursion was not new: this script crashes the coordinator of 0.4.0.
+
 **Cost.** None.
 
 **Test.** The script "a subquery in LIMIT or in a catalog function is part of the statement" of

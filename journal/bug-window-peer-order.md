@@ -12,7 +12,8 @@ gets that value.
 
 **Other places.** A key that contains a subquery is bound for each call, and so counts as another ordering.
 
-**Cost.** None.
+**Cost.** The first fix made a join quadratic if one side had two windows: each nested window lowers SQLite's estimate of
+the rows, until it builds no index for the other side. The generator now raises the estimate of such a side.
 
 **Test.** The script "calls over one window see its peers in one order" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.

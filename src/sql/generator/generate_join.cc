@@ -37,6 +37,14 @@ bool IsInnerLoop(const Relation& relation) {
   return (relation.kind == Kind::kFilter ? *relation.children[0] : relation).is_inner_loop;
 }
 
+// Counts the calls down to the first operator that has other operands.
+size_t CountWindowCalls(const Relation& relation) {
+  if (relation.common_table != nullptr) return CountWindowCalls(*relation.common_table->body);
+  if (relation.children.size() != 1 || relation.IsStep()) return 0;
+  return (relation.kind == Kind::kWindow ? relation.definitions.size() : 0) +
+         CountWindowCalls(*relation.children[0]);
+}
+
 // An index serves a comparison with a table's column only if its key has the same affinity.
 std::string AddAffinity(const std::string& sql, types::Oid type) {
   const types::StorageClass storage_class = types::GetTypeInfo(type).storage_class;
@@ -141,6 +149,17 @@ SqlGenerator::Block SqlGenerator::BuildRepeatedSearch(const Relation& filter) {
   return block;
 }
 
+// Each window lowers SQLite's estimate of the rows, until it indexes no table that they search.
+SqlGenerator::Block SqlGenerator::BuildLoop(const Relation& operand) {
+  const Block block = BuildOpen(operand);
+  if (block.has_work_table || CountWindowCalls(operand) < 2) return block;
+  const std::vector<VariableId> columns(operand.used_variables.begin(),
+                                        operand.used_variables.end());
+  const std::string select =
+      RaiseRowEstimate(RenderSelect(block, GetTexts(columns)), std::max<size_t>(columns.size(), 1));
+  return BindColumns(AddWithEntry(select, columns.size()), columns);
+}
+
 SqlGenerator::Block SqlGenerator::BuildJoinOperand(const Relation& operand,
                                                    const VariableSet& preceding_variables,
                                                    bool needs_index,
@@ -151,7 +170,7 @@ SqlGenerator::Block SqlGenerator::BuildJoinOperand(const Relation& operand,
     return BuildTemporaryIndex(filtered ? *filtered : operand, join_conditions);
   }
   planned_relations_.insert(&operand);
-  return BuildOpen(operand);
+  return BuildLoop(operand);
 }
 
 SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
@@ -209,7 +228,7 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
 
 SqlGenerator::Block SqlGenerator::BuildLeftJoin(const Relation& left, const Relation& right,
                                                 ExpressionList conditions) {
-  Block result = BuildOpen(left);
+  Block result = BuildLoop(left);
   if (result.from.empty()) result = Wrap(result, left.used_variables);
   const RelationPtr filtered = AddImpliedFilter(right, conditions, column_constants_);
   Block nullable = BuildJoinOperand(

@@ -152,6 +152,8 @@ class SqlGenerator {
   Block BuildFullJoin(const Relation& join);
   Block BuildJoinOperand(const Relation& operand, const VariableSet& preceding_variables,
                          bool needs_index, ExpressionList* join_conditions);
+  // Like BuildOpen, for an operand of a join that may be its outer loop.
+  Block BuildLoop(const Relation& operand);
   Block BuildRepeatedSearch(const Relation& filter);
   Block BuildLateral(const Relation& relation);
   // Materializes `relation`, so that SQLite can index it. Rewrites the equalities of

@@ -279,10 +279,12 @@ CREATE UNIQUE INDEX ON marks (group_id, code);
 INSERT INTO marks SELECT n % 5, 'c' || n, n FROM generate_series(30, 1, -1) n
   ON CONFLICT (group_id, code) DO UPDATE SET value = 0 WHERE excluded.value % 2 = 0 RETURNING *; -- ordered
 
--- RETURNING of many inserted rows takes no quadratic time
+-- RETURNING, and a join of several windows, take no quadratic time
 CREATE TABLE items (item_id int PRIMARY KEY, size int);
 WITH added AS (INSERT INTO items SELECT n, n FROM generate_series(1, 2) n RETURNING *) TABLE added;
 INSERT INTO items SELECT n, n FROM generate_series(40000, 3, -1) n RETURNING item_id; -- ordered
+SELECT count(b.item_id), sum(a.rank) FROM (SELECT row_number() OVER (ORDER BY item_id) AS position, rank() OVER (ORDER BY size) FROM items) a
+  LEFT JOIN (SELECT item_id, row_number() OVER (ORDER BY size) AS position FROM items) b ON b.position = a.position + 1;
 
 -- a function with side effects runs only for the rows that are read
 CREATE TABLE jobs (job_id int PRIMARY KEY);
