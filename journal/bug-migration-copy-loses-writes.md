@@ -9,10 +9,15 @@ new defaults did the same.
 **Cause.** A table was locked only if shards needed other SQLite objects for it. A rename needs none.
 
 **Fix.** Before a plan runs, `Admit` locks each of its tables that the transaction has redefined or truncated, and the
-tables whose writes cascade to them (`ExcludeWriters`). It then rebases and recompiles. Comments, privileges and
-non-unique indexes do not count, or `CREATE INDEX; SELECT` would block a table for the whole build. A reference table
-needs only its schema lock. A transaction that holds no lock takes these in its first request, which has no deadlock
-timeout, so two reloads of a table take turns however long they run.
+tables whose writes cascade to them (`ExcludeWriters`). It then rebases and recompiles. Comments and privileges do not
+count. A reference table needs only its schema lock. A transaction that holds no lock takes these in its first request,
+which has no deadlock timeout, so two reloads of a table take turns however long they run.
+
+**A first version missed cases.** It compared only the table's own definition, without its non-unique indexes, so that
+`CREATE INDEX; SELECT` would not block readers during the build. A model that tested the fix lost writes to a copy after
+`DROP INDEX`, or after `DROP CONSTRAINT` on a child. `NeedsLock` now follows PostgreSQL's locks: any `ALTER TABLE`, a
+change of indexes, and a change of the foreign keys that reference the table. So readers do wait in that case. The test
+is `test_a_read_locks_a_table_that_postgresql_has_locked`.
 
 A copy that precedes the table's first schema change stays unprotected, as in PostgreSQL.
 

@@ -15,3 +15,6 @@ An interrupted migration of the participants is repeated before the next stateme
 cancelled, and `ROLLBACK TO` waits for its outcome.
 
 **Test.** The `test_a_savepoint_` and `test_a_snapshot_` tests in `tests/cluster/test_large_migrations.py`.
+
+`ROLLBACK TO` itself is exempt from `statement_timeout`. A `SET LOCAL` that it was about to undo could cancel it, which also
+ended the transaction.

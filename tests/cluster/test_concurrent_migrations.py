@@ -37,6 +37,21 @@ def test_a_write_waits_for_the_copy_of_a_renamed_table(sessions, kind):
     assert writer.execute("SELECT id FROM items ORDER BY id") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE tags DROP CONSTRAINT item", "DROP TABLE tags", "DROP INDEX by_size",
+    "CREATE INDEX ON items (id, size)", "ALTER TABLE items DROP IF EXISTS absent",
+    "CREATE TABLE notes (id int REFERENCES items)"])
+def test_a_read_locks_a_table_that_postgresql_has_locked(sessions, change):
+    migration, writer, _ = sessions
+    set_up(migration, ITEMS + f"""
+        CREATE INDEX by_size ON items (size);
+        CREATE TABLE tags (id int CONSTRAINT item REFERENCES items);
+        BEGIN;
+        {change};
+        SELECT * FROM items;""", "plain")
+    assert writer.execute("SET LOCAL lock_timeout = 50; INSERT INTO items VALUES (3)") == "55P03"
+
+
 def test_a_cascade_waits_for_the_copy_of_a_renamed_table(sessions):
     migration, writer, _ = sessions
     set_up(migration, ITEMS + """
@@ -49,7 +64,7 @@ def test_a_cascade_waits_for_the_copy_of_a_renamed_table(sessions):
     assert writer.execute("SET LOCAL lock_timeout = 100; DELETE FROM items") == "55P03"
 
 
-@pytest.mark.parametrize("change", ["CREATE INDEX ON items (size)", "COMMENT ON TABLE items IS 'a'",
+@pytest.mark.parametrize("change", ["COMMENT ON TABLE items IS 'a'",
                                     "GRANT SELECT ON items TO PUBLIC"])
 def test_a_read_locks_no_table_whose_rows_keep_their_definition(sessions, change):
     migration, writer, _ = sessions

@@ -9,7 +9,7 @@ import pytest
 
 from schema_scripts import POSTGRES_DISTRIBUTION_FUNCTIONS, drop_all_objects, get_sqlstate
 
-SEED_COUNT = int(os.environ.get("KINTSUGI_SCHEMA_SEED_COUNT", 2))
+SEED_COUNT = int(os.environ.get("KINTSUGI_SCHEMA_SEED_COUNT", 4))
 ROUND_COUNT = 150
 TEMPLATES = [
     "CREATE TABLE IF NOT EXISTS {table} (id int, a int)", "CREATE TABLE {table} (id serial, b int)",

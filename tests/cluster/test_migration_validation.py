@@ -65,6 +65,12 @@ SCRIPTS = {
         ALTER TABLE visits DROP CONSTRAINT local_date, ADD CHECK (seen <= now());
         ALTER TABLE visits ALTER seen TYPE timestamptz(0);
     """,
+    "copy_keeps_a_check_that_has_expired": """
+        CREATE TABLE offers (id int, code text, ends timestamptz CHECK (ends >= now()));
+        DISTRIBUTE offers;
+        INSERT INTO offers VALUES (1, '1', now());
+        ALTER TABLE offers ALTER code TYPE int USING code::int; SELECT code FROM offers;
+    """,
     "conversion_and_check_in_two_time_zones": """
         CREATE TABLE visits (id int, seen timestamptz, ended timestamptz);
         DISTRIBUTE visits;

@@ -167,7 +167,10 @@ void TransactionControl::ReleaseSavepoint(size_t index) {
 
 Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   KINTSUGI_CHECK(index < savepoints_.size());
+  // A timeout here would end the transaction, and the setting may be one that this rolls back.
+  const int64_t timeout_ms = std::exchange(session_.settings.statement_timeout_ms, 0);
   const StatementScope scope(*this);
+  session_.settings.statement_timeout_ms = timeout_ms;
   savepoints_.resize(index + 1);
   const Savepoint& savepoint = savepoints_.back();
   if (savepoint.shards.empty()) {

@@ -74,6 +74,20 @@ bool EditedCatalog::IsRedefined(TableId table_id) const {
          SerializeRowDefinition(*old_table) != SerializeRowDefinition(*new_table);
 }
 
+bool EditedCatalog::NeedsLock(TableId table_id) const {
+  if (base->FindTable(table_id) == nullptr) return false;
+  if (draft.altered_table_ids.contains(table_id) || IsRedefined(table_id)) return true;
+  const auto get_constraint_id = [](const catalog::TableConstraint& entry) {
+    return entry.constraint->id();
+  };
+  return !std::ranges::equal(base->FindTable(table_id)->indexes(),
+                             result->FindTable(table_id)->indexes(), {}, &catalog::Index::id,
+                             &catalog::Index::id) ||
+         !std::ranges::equal(base->GetReferencingConstraints(table_id),
+                             result->GetReferencingConstraints(table_id), {}, get_constraint_id,
+                             get_constraint_id);
+}
+
 bool EditedCatalog::CanTruncateByDelete(TableId table_id) const {
   return !IsInForeignKeyCycle(*result, table_id) &&
          std::ranges::none_of(sql::ddl::FindConnectedTables(*base, *result, {table_id}),

@@ -26,6 +26,9 @@ struct EditedCatalog {
   // Whether the table is new, dropped, or differs from `base` in more than its comments, privileges
   // and non-unique indexes.
   bool IsRedefined(TableId table_id) const;
+  // Whether PostgreSQL would keep other transactions from writing the table by now: also after a
+  // change of its indexes, or of the foreign keys that reference it.
+  bool NeedsLock(TableId table_id) const;
   // Whether a DELETE has the effect of the table's TRUNCATE. Unlike that, it obeys the constraints
   // that later edits add, and in a cycle of foreign keys it finds referencing rows.
   bool CanTruncateByDelete(TableId table_id) const;

@@ -105,9 +105,7 @@ std::set<TableId> SchemaTransaction::Implementation::FindTablesToLock(const sql:
   }
   std::set<TableId> table_ids = ListTables(plan);
   table_ids.insert(reference_ids.begin(), reference_ids.end());
-  std::erase_if(table_ids, [&](TableId id) {
-    return edited.base->FindTable(id) == nullptr || !edited.IsRedefined(id);
-  });
+  std::erase_if(table_ids, [&](TableId id) { return !edited.NeedsLock(id); });
   if (UsesTruncatedTable(plan)) {
     table_ids.insert(edited.draft.truncated_table_ids.begin(),
                      edited.draft.truncated_table_ids.end());

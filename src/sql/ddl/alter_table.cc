@@ -264,7 +264,10 @@ Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement) {
     RETURN_IF_ERROR(CheckRelationKind(relation, name.name, statement.objtype()));
   }
   if (relation.view != nullptr) return AlterView(editor, relation.view, statement.cmds());
-  if (relation.is_table()) return TableAlteration(editor, relation.table).Run(statement.cmds());
+  if (relation.is_table()) {
+    editor.draft().altered_table_ids.insert(relation.table->id());
+    return TableAlteration(editor, relation.table).Run(statement.cmds());
+  }
   for (const pg_query::Node& node : statement.cmds()) {
     const Command& command = node.alter_table_cmd();
     if (relation.sequence != nullptr && command.subtype() == pg_query::AT_ChangeOwner) {

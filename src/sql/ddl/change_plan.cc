@@ -267,7 +267,8 @@ class ChangePlanner {
                               .column_name = column.name()}));
     }
     for (const catalog::Constraint& constraint : table.constraints()) {
-      if (constraint.kind() != catalog::CONSTRAINT_CHECK || !NeedsValidation(table, constraint)) {
+      // A copied table's other checks hold as they did for the original.
+      if (!draft_.check_contexts.contains(constraint.id()) || !NeedsValidation(table, constraint)) {
         continue;
       }
       AddRowRule(
@@ -278,7 +279,7 @@ class ChangePlanner {
                            constraint.name(), table.name()),
                        .table_name = table.name(),
                        .constraint_name = constraint.name()}),
-          GetCheckContext(constraint));
+          draft_.check_contexts.at(constraint.id()));
     }
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
@@ -319,11 +320,6 @@ class ChangePlanner {
     if (!is_rebuilt && indexes.empty()) return;
     plan_.size_estimates.push_back(
         {table.colocation_id(), RenderSizeQuery(table, is_rebuilt, indexes, RenderRows(table))});
-  }
-
-  const rpc::StatementContext& GetCheckContext(const catalog::Constraint& check) const {
-    const auto context = draft_.check_contexts.find(check.id());
-    return context != draft_.check_contexts.end() ? context->second : draft_.last_context;
   }
 
   bool NeedsValidation(const catalog::Table& table, const catalog::Constraint& constraint) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -13,7 +14,9 @@ namespace kintsugi::sql::ddl {
 
 // A constraint or an index; or a table, for its conversions or one column's NOT NULL.
 struct RuleId {
-  auto operator<=>(const RuleId&) const = default;
+  bool operator<(const RuleId& other) const {
+    return std::pair(object_id, column_id) < std::pair(other.object_id, other.column_id);
+  }
 
   catalog::ObjectId object_id = 0;
   catalog::ColumnId column_id = 0;

@@ -40,15 +40,15 @@ inline bool IsTimeZoneUtc(const rpc::StatementContext& context) {
 struct Draft {
   catalog::CatalogData catalog;
   std::set<TableId> truncated_table_ids;
+  std::set<TableId> altered_table_ids;  // Named by ALTER TABLE, which may have had no effect.
   // Tables whose change is supported only if they are empty, with the name of the construct.
   std::map<TableId, std::string> required_empty_tables;
   Conversions conversions;
   // The tables with a conversion that must be evaluated in the time zone UTC.
   std::set<TableId> utc_conversion_table_ids;
-  // For each CHECK constraint, the context of the statement in which PostgreSQL validates it.
+  // The CHECK constraints that need validation, each with the context of the statement in which
+  // PostgreSQL validates it.
   std::map<catalog::ObjectId, rpc::StatementContext> check_contexts;
-  rpc::StatementContext
-      last_context;  // Of the last edit. It validates a copied table's other checks.
   // The foreign keys that PostgreSQL would create again, which resets their SET CONSTRAINTS modes.
   std::set<catalog::ObjectId> recreated_constraint_ids;
   // Unchanged tables that the result depends on.

@@ -40,9 +40,7 @@ struct Relation {
 // the draft stay valid until their object is removed.
 class Editor {
  public:
-  Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {
-    draft_.last_context = context.statement;
-  }
+  Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {}
 
   Draft& draft() { return draft_; }
   catalog::CatalogData& data() { return draft_.catalog; }
