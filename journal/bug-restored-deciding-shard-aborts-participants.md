@@ -13,7 +13,7 @@ somewhere has therefore not been acknowledged. The two rules that protected read
 protect, and were removed with their mutations.
 
 A transaction whose outcome was unknown to its client can still end up on only some shards if its deciding shard is lost, because nobody
-else has the decision.
+else has the decision. The reports of `restore_shard` and `accept_data_loss` now name the shards that have such transactions prepared.
 
 **Cost.** A third sync in each two-phase commit. [Removing it](multi-shard-writes.md) had raised one client from about 380 to
 about 580 updates per second, and 32 clients from 8,000 to 10,000. We did not measure it again.

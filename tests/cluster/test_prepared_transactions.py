@@ -22,7 +22,7 @@ def restart_with_pause(cluster, probe):
     """Makes a coordinator other than the primary pause at `probe`. Returns both names."""
     primary = cluster.get_primary_name()
     name = next(name for name in cluster.get_node_names("coordinator") if name != primary)
-    cluster.kill(name)
+    cluster.terminate(name)
     cluster.start_node(name, fault=f"pause:{probe}")
     return name, primary
 
@@ -84,6 +84,25 @@ def test_a_read_fails_while_the_outcome_of_a_prepared_write_is_unavailable(start
             assert reader.execute(READ_BALANCE(written_id)) in ("40001", [(INITIAL_BALANCE + 1,)])
         finally:
             cluster.resume(paused, *deciding_names)
+
+
+def test_the_report_of_a_loss_names_the_participants_of_its_transactions(start_cluster):
+    cluster = start_cluster(balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    deciding_names = get_placement_nodes(cluster, locked_id)
+    survivor = get_placement_nodes(cluster, written_id)[0]
+    with cluster.connect() as connection:
+        deciding_id, participant_id = (get_shard_id(connection, key)
+                                       for key in (locked_id, written_id))
+    with open_sessions(cluster, 1) as [writer]:
+        writer.execute(format_transaction(locked_id, written_id))
+        cluster.kill(*deciding_names)
+        writer.start_statement("COMMIT")
+        wait_until(lambda: cluster.query_value(
+            "SELECT count(*) FROM kintsugi.nodes WHERE NOT is_up") == 2, description="the loss")
+        wait_until(lambda: f"Shards [{participant_id}] have prepared" in cluster.query_value(
+            "SELECT kintsugi.accept_data_loss(%s, %s)", [deciding_id, survivor]), 20, "the report")
 
 
 def test_a_deadlock_with_a_statement_that_prepares_its_shards_is_detected(module_cluster):
