@@ -5,9 +5,15 @@
 | symptom | cause | state |
 |---|---|---|
 | A delete of a reference key waited for, or aborted, every open transaction of the co-location group. | Its fence could not tell which tables a transaction had written. | Fixed. Each write names its table, and the fence skips transactions that wrote neither a referencing table nor one that cascades to it. |
-| An update of a referenced key with `ON UPDATE CASCADE` waits for readers of the reference table. | It takes the exclusive table lock, so that no statement sees new keys on shards before the reference rows. | Open. |
-| A transaction that writes a reference table, and writes or locks shard rows, waits for a dump. | Its commit takes the exclusive locks of a schema change, and a `REPEATABLE READ` transaction keeps its table locks. | Open. It needs a lock that excludes only statements without a transaction snapshot. |
+| An update of a referenced key with `ON UPDATE CASCADE` waited for readers of the reference table. | It takes the exclusive table lock, so that no statement sees new keys on shards before the reference rows. | Partly fixed: it no longer waits for `REPEATABLE READ` transactions, but still for running statements. |
+| A transaction that wrote a reference table, and wrote or locked shard rows, waited for a dump. | Its commit took the exclusive locks of a schema change, and a dump keeps its table locks. | Fixed, unless it also removes a referenced key. |
+
+A transaction snapshot already includes such a commit wholly or not at all. So a lock that only changes rows (`LockPurpose::kRows`)
+does not count the holders that have one.
 
 A cascade that finds references still locks those shards whole, and so waits for all their transactions.
 
-**Test.** `test_a_reference_delete_does_not_wait_for_writers_of_other_tables` in `tests/cluster/test_lock_progress.py` fails with 0.4.0.
+**Tests.** `test_a_reference_delete_does_not_wait_for_writers_of_other_tables` in `tests/cluster/test_lock_progress.py` fails with 0.4.0.
+So do two cases of `test_a_reference_write_does_not_wait_for_a_repeatable_read_transaction` in
+`tests/cluster/test_reference_visibility.py`. The third guards against a wait that
+[another fix](bug-row-lock-released-before-reference-write.md) had introduced.

@@ -9,13 +9,26 @@ that value plus one, and committed. Half of the acknowledged increments were los
 had only locked rows committed its shard transaction first, which released the locks, and then published its reference
 rows. Schema changes and `TRUNCATE` after `FOR UPDATE` took the same path.
 
-**Fix.** Any participant makes the commit a joint one. Its table locks then keep the next holder of the row lock waiting
-until the publication. Publishing first and releasing the row locks afterwards was rejected: the fence of a cascade would
-wait for the transaction's own locks, and a lock that a failover had taken would go unnoticed.
+**First fix.** Any participant made the commit a joint one, whose table locks keep the next holder of the row lock waiting. That
+was safe, but a model that tested the fix found two regressions:
 
-**Cost.** Such a transaction costs as much as a schema change, and its `COMMIT` waits for the other transactions on the
-locked table. The finder's script made 64 commits on an overloaded machine, where it had reported 2,220.
+- Transactions that locked different rows deadlocked. One held the reference table and waited to drain the locked table, which
+  another held while it waited for the reference table. Three clients made 2 commits in 5 s, against 666 on 0.4.0.
+- Each commit changed the catalog, so waiting statements recompiled until they failed with `40001`.
+
+Our own workloads missed both, because all their sessions locked one key.
+
+**Fix.** A transaction that only locks shard rows and writes reference rows checks its row locks, publishes, and then releases them.
+A failure could still take a row lock between the check and the publication. So an exclusive lock that waits for nobody
+(`LockPurpose::kBarrier`) holds new statements on the written reference tables meanwhile.
+
+Schema changes and removals of keys still commit jointly, because their fences would wait for the transaction's own locks. Two such
+transactions can still deadlock as above, and one gets `40P01`.
+
+**Cost.** A few more metadata commits, during which readers of the reference table wait. If a locked shard fails just then, they wait
+until it has a leader again or the check times out.
 
 **Test.** `test_a_row_lock_lasts_until_the_reference_write_is_published` in `tests/cluster/test_row_locks.py` counted 12
 of 24 increments with 0.4.0. The simulator's scenario `contend_for_row_lock` catches the removal of the rule
-`row_locks_outlast_publication`. At first it did not, because the rule covered only one of the two changed places.
+`row_locks_outlast_publication`. At first it did not, because the rule covered only one of the two changed places. Three more tests in that
+file cover the two regressions and a row lock that is lost during the commit.

@@ -54,7 +54,7 @@ def test_a_reference_write_reads_other_reference_tables_from_its_snapshot(cluste
             "WITH seen AS MATERIALIZED (SELECT sum(value) AS total FROM items), "
             "gate AS MATERIALIZED (SELECT total, pg_advisory_xact_lock(least(total, 0) + 1)::text "
             "AS result FROM seen) UPDATE rates SET value = (SELECT value FROM zones) - "
-            "(SELECT total + length(result) FROM gate) RETURNING value")
+            "(total + length(result)) FROM gate RETURNING value")
         writer.execute("UPDATE items SET value = 1")
         writer.execute("UPDATE zones SET value = 1")
         writer.execute("SELECT pg_advisory_unlock(1)")
@@ -73,3 +73,17 @@ def test_a_transaction_with_reference_writes_reads_the_others_from_its_snapshot(
         writer.execute("UPDATE items SET value = 1")
         writer.execute("SELECT pg_advisory_unlock(1)")
         assert query.result(20) == [(0,)]
+
+
+@pytest.mark.parametrize("write", [
+    "UPDATE rates SET id = 2",
+    "BEGIN; UPDATE zones SET value = 1; UPDATE items SET value = 1; COMMIT",
+    "BEGIN; SELECT FROM items FOR UPDATE; UPDATE zones SET value = 1; COMMIT"])
+def test_a_reference_write_does_not_wait_for_a_repeatable_read_transaction(cluster, write):
+    cluster.query("ALTER TABLE items ADD rate_id int DEFAULT 1 REFERENCES rates ON UPDATE CASCADE")
+    read = "SELECT rates.id, zones.value, items.value, rate_id FROM rates, zones, items"
+    with open_sessions(cluster, 2) as (reader, writer):
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert reader.execute(read) == [(1, 0, 0, 1)]
+        assert writer.execute(write) in ("UPDATE 1", "COMMIT")
+        assert reader.execute(read) == [(1, 0, 0, 1)] != writer.execute(read)

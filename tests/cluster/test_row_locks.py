@@ -44,6 +44,49 @@ def test_a_row_lock_lasts_until_the_reference_write_is_published(cluster):
     assert cluster.query_value("SELECT value FROM branches WHERE id = 1") == 24
 
 
+def test_holders_of_different_row_locks_write_a_reference_table_in_turn(cluster):
+    with open_sessions(cluster, 2) as writers:
+        for key, writer in enumerate(writers, 1):
+            writer.execute(f"BEGIN; SELECT FROM accounts, branches WHERE accounts.id = {key} "
+                           "FOR UPDATE OF accounts")
+        for key, writer in enumerate(writers, 1):
+            assert writer.execute(f"UPDATE branches SET value = 1 WHERE id = {key}") == "UPDATE 1"
+            assert writer.execute("COMMIT") == "COMMIT"
+
+
+def test_statements_that_lock_a_row_and_write_a_reference_table_do_not_starve(cluster):
+    def run_updates(index):
+        with cluster.connect(index % 3) as connection:
+            for _ in range(40):
+                connection.execute("UPDATE branches SET value = value + 1 WHERE id IN "
+                                   "(SELECT id FROM accounts WHERE id = 1 FOR UPDATE)")
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(run_updates, range(6)))
+    assert cluster.query_value("SELECT value FROM branches WHERE id = 1") == 240
+
+
+def test_a_row_lock_lost_during_the_commit_still_protects_the_reference_write(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=30000)
+    create_accounts(cluster, account_count=2, shard_count=1)
+    cluster.query("CREATE TABLE branches (value int); SELECT create_reference_table('branches')")
+    cluster.query("INSERT INTO branches VALUES (0)")
+    cluster.terminate("coordinator-3")
+    cluster.start_node("coordinator-3", fault="pause:reference.row_locks_checked")
+    lock = "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE"
+    with open_sessions(cluster, 1, "coordinator-3") as [first], \
+            open_sessions(cluster, 1, "coordinator-1") as [second]:
+        first.execute(lock + "; UPDATE branches SET value = 1")
+        try:
+            commit = first.start_statement("COMMIT")
+            # The worker aborts the silent holder.
+            second.execute(lock)
+            read = second.start_statement("SELECT value FROM branches")
+        finally:
+            cluster.resume("coordinator-3")
+        assert (commit.result(20), read.result(20)) == ("COMMIT", [(1,)])
+
+
 def test_a_deadlock_of_a_row_lock_and_a_reference_table_ends(cluster):
     with open_sessions(cluster, 2) as (holder, remover):
         holder.execute("BEGIN; SELECT 1 FROM accounts WHERE id = 1 FOR UPDATE")

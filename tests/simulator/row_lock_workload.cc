@@ -71,7 +71,7 @@ Task<> RowLockWorkload::RunBurstClient(const Machine* coordinator, int64_t key) 
   }
 }
 
-// A reference write in such a transaction costs as much as a schema change, so it is rare.
+// A reference write in such a transaction takes several metadata commits, so it is rare.
 Task<> RowLockWorkload::AppendToAnyList(Session& session) {
   const bool writes_reference = context_.random->DrawPercent(10);
   return AppendUnderLock(session, writes_reference

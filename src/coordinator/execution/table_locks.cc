@@ -13,6 +13,11 @@ bool Includes(const metadata::Lock& lock, TableId table_id) {
   return std::binary_search(lock.table_ids.begin(), lock.table_ids.end(), table_id);
 }
 
+bool WaitsFor(const metadata::Lock& lock, bool uses_snapshot) {
+  const LockPurpose purpose = GetLockPurpose(lock);
+  return purpose == LockPurpose::kDefinitions || (purpose == LockPurpose::kRows && !uses_snapshot);
+}
+
 bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Holder& holder) {
   return std::ranges::any_of(holder, [&](TableLocks::HeldTable held) {
     return absl::c_linear_search(operation.draining_table_ids(), held.table_id);
@@ -70,8 +75,10 @@ bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder)
   for (const auto& lock : snapshot.draining_locks) {
     if (lock->mode != metadata::LOCK_EXCLUSIVE) continue;
     // A lock that waits for this holder has not been acknowledged, so the holder may go first.
-    const auto is_included = [&lock](HeldTable held) { return Includes(*lock, held.table_id); };
-    if (Includes(*lock, access.table_id) && std::ranges::none_of(holder, is_included)) {
+    const auto is_awaited = [&lock](HeldTable held) {
+      return Includes(*lock, held.table_id) && WaitsFor(*lock, held.uses_snapshot);
+    };
+    if (Includes(*lock, access.table_id) && std::ranges::none_of(holder, is_awaited)) {
       return true;
     }
   }
@@ -86,7 +93,7 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
     --counts.total;
     if (held.uses_snapshot) --counts.with_snapshot;
     for (const auto& lock : locks) {
-      if (held.uses_snapshot && GetLockPurpose(*lock) == LockPurpose::kRows) continue;
+      if (!WaitsFor(*lock, held.uses_snapshot)) continue;
       const auto drain = drains_.find(lock->id);
       if (drain != drains_.end() && held.generation < drain->second.generation &&
           Includes(*lock, held.table_id)) {
@@ -108,8 +115,11 @@ void TableLocks::AcknowledgeExclusiveLocks() {
     uint32_t held_count = 0;
     for (const TableId table_id : lock->table_ids) {
       if (const auto count = counts_.find(table_id); count != counts_.end()) {
-        held_count += count->second.total;
-        if (GetLockPurpose(*lock) == LockPurpose::kRows) held_count -= count->second.with_snapshot;
+        const Counts& counts = count->second;
+        if (WaitsFor(*lock, /*uses_snapshot=*/true)) held_count += counts.with_snapshot;
+        if (WaitsFor(*lock, /*uses_snapshot=*/false)) {
+          held_count += counts.total - counts.with_snapshot;
+        }
       }
     }
     if (lock->mode == metadata::LOCK_DRAIN) {

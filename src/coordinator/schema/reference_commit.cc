@@ -105,6 +105,7 @@ class ReferenceCommit {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
+        child_ids.insert(catalog.FindConstraint(removal.constraint_id).table->id());
         if (IsCascading(catalog, removal)) cascading_ids.insert(removal.constraint_id);
         writes_new_keys_ |= WritesNewKeys(catalog, removal);
       }
@@ -248,7 +249,9 @@ class ReferenceCommit {
     }
     if (referencing_shards_.empty()) co_return Status();
     // Joins would otherwise see rows with new keys before the keys themselves.
-    if (writes_new_keys_) CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids()));
+    if (writes_new_keys_) {
+      CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kRows));
+    }
     transaction_ = service_.shard_runner().BeginTransaction();
     std::vector<ShardId> shard_ids;
     for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);

@@ -115,7 +115,7 @@ class SchemaCommit {
     }
     if (stage_ != nullptr) {
       if (!stage_->HasLocked(lock_set_.exclusive_table_ids)) {
-        co_return co_await stage_->LockTables(lock_set_.exclusive_table_ids);
+        co_return co_await stage_->LockTables(lock_set_.exclusive_table_ids, lock_purpose_);
       }
       if (stage_->HasParticipants() && !stage_->has_record())
         co_return co_await stage_->WriteRecord();
@@ -149,6 +149,9 @@ class SchemaCommit {
     new_catalog_ = std::make_shared<const catalog::Catalog>(draft_.catalog);
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
     changed_row_table_ids_ = written_table_ids_;
+    lock_purpose_ = stage_ != nullptr && stage_->HasLocked(lock_set_.exclusive_table_ids)
+                        ? LockPurpose::kRows
+                        : LockPurpose::kDefinitions;
     if (stage_ != nullptr && stage_->HasParticipants()) AddShardWrites();
   }
 
@@ -423,6 +426,7 @@ class SchemaCommit {
   ddl::Draft draft_;
   catalog::CatalogPtr new_catalog_;
   ddl::LockSet lock_set_;
+  LockPurpose lock_purpose_ = LockPurpose::kDefinitions;  // Of the exclusive locks still missing.
   std::set<TableId> changed_row_table_ids_;
   ddl::ChangePlan plan_;
 

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "common/probe.h"
 #include "coordinator/schema/pending_commit.h"
 
 namespace kintsugi::coordinator {
@@ -11,13 +12,22 @@ namespace {
 
 // Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
 constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
+// An exclusive lock for LockPurpose::kRows or kBarrier has a pseudo table id, which sorts last.
+// This bit of it tells them apart.
+constexpr TableId kBarrierBit = 1;
 
-// A read waits for the shard's migration, but not for row locks.
-Task<Status> WaitForMigration(ShardRunner* runner, ShardId shard_id) {
+// Waits for the shard's migration, but not for row locks. On a participant, it fails if the shard
+// has lost the transaction.
+Task<Status> ReadConstant(ShardRunner* runner, ShardId shard_id) {
   rpc::Statement statement;
   statement.set_sql("SELECT 1");
+  const Result<std::string> rows = co_await runner->Read(shard_id, std::move(statement));
+  co_return rows.status();
+}
+
+Task<Status> WaitForMigration(ShardRunner* runner, ShardId shard_id) {
   // The write that is pending on this shard reports any error.
-  (void)co_await runner->Read(shard_id, std::move(statement));
+  (void)co_await ReadConstant(runner, shard_id);
   co_return Status();
 }
 
@@ -37,11 +47,10 @@ Task<> MarkIdleAfterTimeout(SchemaService* service, SessionShards* shards, Coloc
 
 }  // namespace
 
-// A lock for rows has a pseudo table id, which sorts last.
 LockPurpose GetLockPurpose(const metadata::Lock& lock) {
-  return !lock.table_ids.empty() && (lock.table_ids.back() & kPseudoTableIdBit) != 0
-             ? LockPurpose::kRows
-             : LockPurpose::kDefinitions;
+  const TableId last_id = lock.table_ids.empty() ? 0 : lock.table_ids.back();
+  if ((last_id & kPseudoTableIdBit) == 0) return LockPurpose::kDefinitions;
+  return (last_id & kBarrierBit) != 0 ? LockPurpose::kBarrier : LockPurpose::kRows;
 }
 
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
@@ -82,8 +91,9 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
   if (!missing_ids.empty()) {
     const int64_t deadlock_timeout_us =
         kDeadlockTimeoutUs + service_.loop().GetRandom() % kDeadlockTimeoutUs;
+    const bool holds_locks = !handles_.empty() || !shards_.ListParticipants().empty();
     const bool detects_deadlock =
-        !handles_.empty() && (timeout_us_ == 0 || deadlock_timeout_us < timeout_us_);
+        holds_locks && (timeout_us_ == 0 || deadlock_timeout_us < timeout_us_);
     const int64_t timeout_us = detects_deadlock ? deadlock_timeout_us : timeout_us_;
     Result<metadata::LockHandle> handle =
         co_await service_.metadata().AcquireLocks(metadata::LOCK_SCHEMA, missing_ids, timeout_us);
@@ -105,13 +115,31 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
 Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurpose purpose) {
   ReleaseExclusive();
   std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
-  if (purpose == LockPurpose::kRows) ordered_ids.push_back(DrawPseudoTableId());
+  if (purpose == LockPurpose::kRows) ordered_ids.push_back(DrawPseudoTableId() & ~kBarrierBit);
+  if (purpose == LockPurpose::kBarrier) ordered_ids.push_back(DrawPseudoTableId() | kBarrierBit);
   Result<metadata::LockHandle> handle =
       co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, timeout_us_);
   if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();
   CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
   exclusive_handle_ = *std::move(handle);
   exclusive_table_ids_ = std::move(table_ids);
+  co_return Status();
+}
+
+Task<Status> SchemaLocks::ExtendRowLocks(std::set<TableId> table_ids) {
+  const auto check_participants = [this] {
+    return service_.VisitShards(shards_.ListParticipants(),
+                                [this](ShardId id) { return ReadConstant(&shards_, id); });
+  };
+  // The first check keeps a shard that is already unavailable from blocking readers.
+  CO_RETURN_IF_ERROR(co_await check_participants());
+  // The lock waits for a repair's cutover, which may be waiting for this transaction.
+  shards_.SetBusy(false);
+  const Status status = co_await AcquireExclusive(std::move(table_ids), LockPurpose::kBarrier);
+  shards_.SetBusy(true);
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await check_participants());
+  KINTSUGI_PROBE("reference.row_locks_checked");
   co_return Status();
 }
 

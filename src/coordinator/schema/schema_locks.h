@@ -15,9 +15,17 @@ namespace kintsugi::coordinator {
 // No table has an id with this bit.
 inline constexpr TableId kPseudoTableIdBit = TableId{1} << 31;
 
-// What the holder of an exclusive lock changes. A transaction snapshot includes a change of rows
-// wholly or not at all, so that lock does not wait for REPEATABLE READ transactions.
-enum class LockPurpose { kDefinitions, kRows };
+// Decides which holders of shared table locks an exclusive lock waits for. All block new
+// statements.
+enum class LockPurpose {
+  // It waits for all.
+  kDefinitions,
+  // A transaction snapshot includes a change of rows wholly or not at all, so it does not wait for
+  // REPEATABLE READ transactions.
+  kRows,
+  // It waits for none.
+  kBarrier,
+};
 
 // For an exclusive or a drain lock.
 LockPurpose GetLockPurpose(const metadata::Lock& lock);
@@ -58,6 +66,9 @@ class SchemaLocks {
   // Replaces the exclusive lock.
   Task<Status> AcquireExclusive(std::set<TableId> table_ids,
                                 LockPurpose purpose = LockPurpose::kDefinitions);
+  // Fails if the transaction has lost a row lock. Otherwise a transaction that gets one of them,
+  // even through a later failure, cannot read `table_ids` until the exclusive lock ends.
+  Task<Status> ExtendRowLocks(std::set<TableId> table_ids);
   // Waits while AreWritesBlocked.
   Task<Status> WaitUntilWritable(TableId table_id);
   // Waits while HasPendingCommit.

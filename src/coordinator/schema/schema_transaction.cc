@@ -123,6 +123,22 @@ bool SchemaTransaction::Implementation::HoldsRowLocks() const {
          (owner_.has_shard_writes_ || KINTSUGI_SAFETY_RULE("row_locks_outlast_publication"));
 }
 
+bool SchemaTransaction::Implementation::CanPublishUnderRowLocks() const {
+  return HoldsRowLocks() && !owner_.has_shard_writes_ && !stage_.has_begun() &&
+         GetState().edited_catalog == nullptr &&
+         !HasRemoval(0, [](const KeyRemoval&) { return true; });
+}
+
+Task<Status> SchemaTransaction::Implementation::PublishUnderRowLocks() {
+  Task<Status> extension = interruption.Run(locks_.ExtendRowLocks(GetState().written_table_ids));
+  CO_RETURN_IF_ERROR(co_await extension);
+  CO_RETURN_IF_ERROR(co_await CommitReferenceWrites(service_, locks_, interruption, GetEffects()));
+  locks_.Release();
+  // This only releases the row locks, which a failure does too.
+  (void)co_await owner_.shards_->CommitDurably();
+  co_return Status();
+}
+
 bool SchemaTransaction::Implementation::CommitsShards() const {
   return stage_.has_begun() || HoldsRowLocks() ||
          (GetState().edited_catalog != nullptr &&
@@ -135,6 +151,7 @@ Task<Status> SchemaTransaction::Implementation::Commit() {
   if (has_lost_locks_) co_return MakeLostLockError();
   Task<Status> checks = RunWorkspaceChecks([](catalog::ObjectId) { return true; });
   CO_RETURN_IF_ERROR(co_await checks);
+  if (CanPublishUnderRowLocks()) co_return co_await PublishUnderRowLocks();
   if (CommitsShards()) {
     CO_RETURN_IF_ERROR(co_await ApplyRemovals());
     Task<Status> deferred_removals = RunRemovals(0, &KeyRemoval::is_deferred);

@@ -61,6 +61,9 @@ class SchemaTransaction::Implementation {
 
   // schema_transaction.cc.
   bool HoldsRowLocks() const;
+  // Whether it has only locked shard rows, and written reference rows without removing keys.
+  bool CanPublishUnderRowLocks() const;
+  Task<Status> PublishUnderRowLocks();
   void StartIdleTimer(int64_t delay_us);
   // The result refers to the current state.
   SchemaCommitRequest MakeCommitRequest();

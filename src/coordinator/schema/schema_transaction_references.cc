@@ -128,8 +128,6 @@ Task<Status> SchemaTransaction::Implementation::LockReferenceTables(std::set<Tab
   if (GetState().effect_count == 0 && !stage_.has_begun() && !locks_.Covers(table_ids)) {
     locks_.Release();
   }
-  // The holder of the locks may be waiting for this transaction's, so the wait needs a timeout.
-  if (HoldsRowLocks()) CO_RETURN_IF_ERROR(co_await BeginStage());
   CO_RETURN_IF_ERROR(co_await interruption.Run(locks_.Acquire(std::move(table_ids))));
   co_return Rebase();
 }
