@@ -13,6 +13,7 @@ PostgreSQL 15.
 | `OFFSET` with `FETCH FIRST 9223372036854775807 ROWS WITH TIES` | Their sum overflowed. | It saturates. |
 | `^([a-z0-9]{1,63}\.){1,125}[a-z]{2,63}$` was invalid | RE2 limits the product of nested bounds to 1,000. | The group is written several times with smaller bounds. |
 | `\x0000041`, `[a-\xffffff]` | Six digits were read, and RE2 ends at U+10FFFF. | All digits are read, and a range ends at U+10FFFF. |
+| `clock_timestamp()` in a `CHECK` or an upsert stood still during a lock wait | It was the time at which the coordinator sent the write. | The leader adds the wait. Such a write is logged as resolved rows, so replay does not read the clock. |
 | `[\w-a]` was accepted | [Another bug](bug-word-class-in-brackets.md) | |
 | `min` and `max` of `1.0` and `1.00` | [W1](bug-moving-min-max.md) | |
 | A descending `RANGE` frame at the smallest `bigint` | [W38](bug-unexamined-sqlite-differences.md) | |
@@ -22,7 +23,6 @@ PostgreSQL 15.
 - `regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')` captures less than PostgreSQL, because RE2's captures are not POSIX's.
   Refusing every optional group within a group would refuse common patterns such as `(\d+(\.\d+)?)`, which are right.
 - `power` differs in the last digit of exact ties, where ours is the correctly rounded one.
-- `clock_timestamp()` in a `CHECK` does not advance while the write waits for a lock.
 
 **Cost.** None measured.
 

@@ -49,6 +49,16 @@ struct PendingRequest {
     return now_us - blocked_since_us;
   }
 
+  // Advances the statement's clock_timestamp() by the part of its wait that is not yet counted.
+  // Requires that it has waited.
+  void AdvanceClock(int64_t now_us) {
+    if (!request.statement().has_context()) return;
+    rpc::StatementContext& context = *request.mutable_statement()->mutable_context();
+    const int64_t waited_us = now_us - blocked_since_us;
+    context.set_clock_offset_us(context.clock_offset_us() + waited_us - counted_wait_us);
+    counted_wait_us = waited_us;
+  }
+
   bool HasLargeInput() const {
     constexpr uint64_t kMaxShortInputRowCount = 256;
     uint64_t row_count = 0;
@@ -83,6 +93,7 @@ struct PendingRequest {
   std::atomic<bool> is_cancelled = false;
   bool has_lock_timed_out = false;  // The cause of `is_cancelled`, if set.
   int64_t blocked_since_us = 0;     // When it first waited for a lock, or zero.
+  int64_t counted_wait_us = 0;      // See AdvanceClock().
   int64_t last_probe_time_us = 0;
   TransactionKey last_probe_initiator;
   // For a fence: the transactions that were open when it first ran. For a request for several keys

@@ -95,6 +95,7 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
     return responder_.Fail(request, MakeLockTimeoutError());
   }
   if (verdict == LockWaits::Verdict::kGranted) {
+    if (request.blocked_since_us != 0) request.AdvanceClock(host_.loop().GetMonotonicTimeUs());
     if (transaction != nullptr) {
       transactions_.Lock(*transaction, request.key_hashes());
       transaction->NoteWrittenTable(request.request.statement());

@@ -1,7 +1,11 @@
 """Edge cases of input, formatting, patterns and catalog functions give PostgreSQL's outcomes."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 
+from harness import wait_until
 from sql_outcomes import get_outcome
 
 HOST_NAME_PATTERN = r"'^([a-z0-9]{1,63}\.){1,125}[a-z]{2,63}$'"
@@ -43,6 +47,26 @@ def test_check_with_a_class_in_brackets_ignores_case(module_cluster):
     definition = module_cluster.query_value(
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'users_email_check'")
     assert "normalized" not in definition and ":word:" not in definition
+
+
+def test_clock_of_a_write_advances_during_its_lock_wait(module_cluster):
+    module_cluster.query("CREATE TABLE offers (id int PRIMARY KEY, delay interval);"
+                         "INSERT INTO offers VALUES (1, NULL)")
+    upsert = ("INSERT INTO offers VALUES (1, NULL) ON CONFLICT (id) DO UPDATE SET delay = "
+              "clock_timestamp() - statement_timestamp()")
+
+    def is_wait_counted():
+        """False also if the upsert reached the shard too late to wait."""
+        with module_cluster.connect() as holder, ThreadPoolExecutor() as executor:
+            holder.execute("BEGIN; UPDATE offers SET delay = NULL WHERE id = 1")
+            write = executor.submit(module_cluster.query, upsert)
+            time.sleep(1)
+            holder.execute("COMMIT")
+            write.result()
+        return module_cluster.query_value("SELECT delay > '300 ms' FROM offers")
+
+    wait_until(is_wait_counted, timeout=30)
+    module_cluster.assert_placements_match()
 
 
 CATALOG_SCHEMA = r"""
