@@ -98,11 +98,13 @@ def test_sequence_values_rise_within_a_session_while_threads_reserve_blocks(clus
     ("SELECT nextval('cached_tickets')", "DISCARD SEQUENCES")])
 def test_session_stays_while_it_has_state_of_its_thread(cluster, connections, statement, release):
     cluster.query("CREATE SEQUENCE cached_tickets CACHE 100")
+    # The session with which `cluster start` polls may have migrated.
+    initial_count = count_migrations(cluster)
     for connection in connections:
         connection.execute(statement)
     run_transactions(connections)
-    assert count_migrations(cluster) == 0
+    assert count_migrations(cluster) == initial_count
     for connection in connections:
         connection.execute(release)
     run_transactions(connections)
-    assert count_migrations(cluster) > 0
+    assert count_migrations(cluster) > initial_count
