@@ -4,10 +4,10 @@
 #include <utility>
 
 #include "backup/metadata_archiver.h"
-#include "coordinator/admin/definition_refresher.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/expiry/expiry_service.h"
+#include "coordinator/refresh/definition_refresher.h"
 #include "coordinator/session/sql_server.h"
 #include "metadata/service.h"
 #include "pgwire/scram.h"

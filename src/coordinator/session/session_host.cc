@@ -6,8 +6,8 @@
 #include "coordinator/session/backend_functions.h"
 #include "coordinator/session/session_context.h"
 #include "coordinator/session/setting_commands.h"
-#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/relation.h"
+#include "coordinator/system/setting_definitions.h"
 #include "coordinator/system/system_catalog.h"
 #include "types/row.h"
 

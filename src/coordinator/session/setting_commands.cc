@@ -1,6 +1,6 @@
 #include "coordinator/session/setting_commands.h"
 
-#include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/setting_definitions.h"
 #include "types/io.h"
 #include "types/row.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/session/setting_commands.h"
-#include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/setting_definitions.h"
 
 namespace kintsugi::coordinator {
 namespace {

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/object_names.h"
+#include "coordinator/system/setting_definitions.h"
 #include "io/event_loop.h"
 #include "types/postgres_names.h"
 

@@ -9,8 +9,8 @@
 #include "coordinator/session/prepare_commands.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_defaults.h"
-#include "coordinator/session/setting_definitions.h"
 #include "coordinator/session/transaction_commands.h"
+#include "coordinator/system/setting_definitions.h"
 #include "sql/ddl/statement.h"
 
 namespace kintsugi::coordinator {

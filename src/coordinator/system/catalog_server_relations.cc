@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
+#include "coordinator/system/setting_definitions.h"
 #include "metadata/snapshot.h"
 #include "types/array.h"
 

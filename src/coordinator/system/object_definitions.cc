@@ -5,8 +5,8 @@
 
 #include <vector>
 
-#include "coordinator/session/setting_definitions.h"
 #include "coordinator/system/object_names.h"
+#include "coordinator/system/setting_definitions.h"
 #include "sql/lexer.h"
 #include "sql/view_query.h"
 #include "types/io.h"

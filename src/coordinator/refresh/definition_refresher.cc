@@ -1,4 +1,4 @@
-#include "coordinator/admin/definition_refresher.h"
+#include "coordinator/refresh/definition_refresher.h"
 
 #include <absl/strings/ascii.h>
 

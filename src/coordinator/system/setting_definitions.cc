@@ -1,4 +1,4 @@
-#include "coordinator/session/setting_definitions.h"
+#include "coordinator/system/setting_definitions.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
