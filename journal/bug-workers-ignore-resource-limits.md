@@ -7,6 +7,8 @@ Address space: each file with a page miss got a mapping of at least 1 GiB for `m
 Descriptors: `EMFILE` counted as an I/O error, and `max_open_shard_count` ignored the limit. The worker now lowers that setting to an eighth of the limit. `EMFILE` has its own code, which
 postpones a checkpoint, and makes the opening of a shard try again for 5 s.
 
+Opening a shard leaves the last quarter of the descriptors. Without that, a burst of writes used them all for closed shards, whose checkpoints then could not start.
+
 Failed attempt: trying again without a bound. One query over 300 shards with 256 descriptors then never ended. So a statement that needs more shards open at once than the limit allows still faults
 placements, after those 5 s. It no longer quarantines their files on a repair to the same worker.
 

@@ -76,6 +76,8 @@ class DirectoryLock {
 enum class OpenMode {
   kReadOnly,
   kReadWrite,
+  // kReadWrite, but it fails with 53000 instead of taking one of the last quarter of descriptors.
+  kReadWriteIfSpare,
   kCreate,    // kReadWrite, creating the file if it is missing.
   kTruncate,  // kCreate, discarding any content.
 };

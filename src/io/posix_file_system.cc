@@ -45,6 +45,13 @@ bool IsFreeMemoryScarce() {
   return sysinfo(&memory) == 0 && memory.freeram < memory.totalram / kMinFreeMemoryDivisor;
 }
 
+// The kernel assigns the lowest free number, so all lower ones are in use.
+bool IsInLastQuarter(const FileDescriptor& descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         static_cast<rlim_t>(descriptor.get()) >= limit.rlim_cur / 4 * 3;
+}
+
 bool IsAddressSpaceLimited() {
   rlimit limit{};
   return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
@@ -256,6 +263,9 @@ class PosixFileSystem final : public FileSystem {
     if (mode == OpenMode::kCreate) flags |= O_CREAT;
     if (mode == OpenMode::kTruncate) flags |= O_CREAT | O_TRUNC;
     ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, flags));
+    if (mode == OpenMode::kReadWriteIfSpare && IsInLastQuarter(descriptor)) {
+      return MakeFileError("open", path, EMFILE);
+    }
     return std::make_unique<PosixFile>(path, std::move(descriptor));
   }
 

@@ -221,6 +221,8 @@ void DataService::CheckClients() {
 
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
+  client.peer_position_version =
+      peers_.AddPeerPositions(client.peer_position_version, client.batch);
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
   client.batch.mutable_clock()->set_commit_time_us(host_.snapshots().commit_time_us());
   client.batch.set_reference_version(host_.cluster().reference_version);

@@ -33,6 +33,7 @@ class DataService : public replication::ClientTransport {
     rpc::ResponseBatch batch;
     size_t batch_row_bytes = 0;
     bool has_output = false;
+    uint64_t peer_position_version = 0;  // See PeerNetwork::AddPeerPositions.
     int64_t unanswered_request_count = 0;
     // As of the last CheckClients(). Counting checks and not time discounts this worker's own
     // pauses.

@@ -70,6 +70,18 @@ void PeerNetwork::RenewLinks() {
   }
 }
 
+uint64_t PeerNetwork::AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const {
+  if (version == last_position_version_) return version;
+  for (const auto& [node_id, link] : links_) {
+    if (link.position_version <= version) continue;
+    rpc::ResponseBatch::PeerPosition& peer = *batch.add_peer_positions();
+    peer.set_node_id(node_id);
+    peer.set_incarnation(link.incarnation);
+    peer.set_durable_position(link.durable_position);
+  }
+  return last_position_version_;
+}
+
 void PeerNetwork::Flush() {
   std::erase_if(links_with_output_, [this](Link* link) { return SendBatch(*link); });
   if (!links_with_output_.empty()) scheduler_.RequestTicks();
@@ -80,6 +92,9 @@ void PeerNetwork::Flush() {
     Incoming& incoming = found->second;
     incoming.reply.set_available_disk_bytes(disk_budget_.GetAvailableBytes());
     incoming.reply.set_honors_lease(host_.config().read_proof == ReadProof::kLease);
+    if (!incoming.reply.results().empty()) {
+      incoming.reply.set_durable_position(host_.log().GetDurablePosition());
+    }
     incoming.channel->Send(incoming.reply);
     incoming.reply.Clear();
     incoming.has_output = false;
@@ -216,6 +231,11 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
     return FailLink(link, "its reply is malformed");
   }
   link.available_disk_bytes = received_reply_.available_disk_bytes();
+  if (received_reply_.durable_position() != 0) {
+    link.incarnation = cluster_.GetIncarnation(link.node_id);
+    link.durable_position = received_reply_.durable_position();
+    link.position_version = ++last_position_version_;
+  }
   for (const rpc::AppendResult& result : received_reply_.results()) {
     shard::Placement* placement = placements_.FindAndPoll(result.shard_id());
     if (placement == nullptr || placement->leader() == nullptr) continue;

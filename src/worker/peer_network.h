@@ -46,6 +46,8 @@ class PeerNetwork : public replication::PeerTransport {
   void RenewLinks();
   // Asks the peers that last had less than `threshold_bytes` of available disk space again.
   void RefreshDiskSpace(int64_t threshold_bytes);
+  // Adds the durable positions that peers have reported after `version`, and returns the latest.
+  uint64_t AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const;
   void Flush();
   // Returns whether another tick is needed.
   bool Tick();
@@ -78,6 +80,10 @@ class PeerNetwork : public replication::PeerTransport {
     int64_t silent_since_us = 0;
     int64_t last_receive_time_us = 0;
     int64_t available_disk_bytes = INT64_MAX;
+    // As of the peer's last results.
+    Incarnation incarnation = 0;
+    uint64_t durable_position = 0;
+    uint64_t position_version = 0;
 
     replication::Round lease_round = 0;  // Its confirmation extends the lease; zero if none is due.
     int64_t lease_request_time_us = 0;
@@ -109,6 +115,7 @@ class PeerNetwork : public replication::PeerTransport {
   const storage::DiskBudget& disk_budget_;
 
   replication::Round round_ = 1;
+  uint64_t last_position_version_ = 0;
   std::map<NodeId, Link> links_;
   std::vector<Link*> links_with_output_;
   std::map<replication::ConnectionId, Incoming> incoming_;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import psycopg
@@ -217,3 +218,24 @@ def test_a_start_with_an_empty_directory_deletes_no_copy(start_cluster, tmp_path
     wait_until(lambda: is_reported("since that placement became inactive"), timeout=20)
     accept_data_loss(cluster, shard_id, name)
     assert cluster.query_value(SUM_QUERY) == 10
+
+
+def test_a_followers_old_disk_is_detected_right_after_a_write(start_cluster, tmp_path):
+    cluster = start_pair(start_cluster)
+    shard_id, leader, follower = create_shard(cluster, row_count=1)
+    directories = [Path(cluster.get_node(name)["data_directory"]) for name in (leader, follower)]
+    pids = [cluster.get_node(name)["pid"] for name in (leader, follower)]
+    with cluster.connect() as connection:
+        cluster.pause(follower)
+        shutil.copytree(directories[1], tmp_path / "old_disk")
+        cluster.resume(follower)
+        connection.execute("UPDATE items SET amount = 2")
+        # The follower's next heartbeat would report its position too.
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+    cluster.kill(leader, follower)
+    for directory in directories:
+        shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "old_disk", directories[1])
+    cluster.start_node(leader, follower)
+    wait_for_unavailability(cluster, shard_id, "old or empty disk")

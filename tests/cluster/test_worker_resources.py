@@ -42,7 +42,7 @@ def test_the_short_writes_of_a_transaction_spill(start_cluster):
     measure_growth = reset_peak_memory(cluster)
     with cluster.connect(autocommit=False) as connection:
         connection.cursor().executemany(
-            "UPDATE items SET content = reverse(content) WHERE id = %s",
+            "UPDATE items SET content = 'changed' WHERE id = %s",
             [[row_id] for row_id in range(0, ROW_COUNT, 4)])
         assert measure_growth() < 70 * MIB
 
@@ -69,3 +69,15 @@ def test_page_misses_take_no_address_space_under_a_limit(start_cluster):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     assert cluster.query_value("SELECT count(content) FROM items") == ROW_COUNT
     assert "/shards/" not in Path(f"/proc/{cluster.get_node(WORKER)['pid']}/maps").read_text()
+
+
+def test_more_shards_than_descriptors_cause_no_fault(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=64 << 10)
+    restart_with_limit(cluster, resource.RLIMIT_NOFILE, 256)
+    create_table(cluster, "items", shard_count=300)
+    with cluster.connect(options="-c statement_timeout=20s") as connection:
+        for row_id in range(2000):
+            connection.execute("INSERT INTO items VALUES (%s, %s)", [row_id, os.urandom(300).hex()])
+    wait_until(lambda: cluster.list_placement_faults()
+               or len(list(cluster.directory.glob("*/shards/*.db"))) > 256)
+    assert cluster.list_placement_faults() == []

@@ -168,6 +168,9 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
       std::max(worker_reference_version_, response_batch_.reference_version());
   cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
                                  response_batch_.durable_position());
+  for (const auto& peer : response_batch_.peer_positions()) {
+    cluster_.ReportDurablePosition(peer.node_id(), peer.incarnation(), peer.durable_position());
+  }
   for (const rpc::Response& response : response_batch_.responses()) {
     const auto entry = calls_in_flight_.find(response.sequence());
     if (entry != calls_in_flight_.end()) PrefetchMemory(entry->second, sizeof(ShardCall));

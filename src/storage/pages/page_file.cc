@@ -29,7 +29,8 @@ PageFile::PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<Fi
 }
 
 Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const ShardPaths& paths) {
-  auto file = file_system->Open(paths.GetDatabase(), OpenMode::kReadWrite);
+  // A closed shard frees its descriptors only by a checkpoint, which needs further ones.
+  auto file = file_system->Open(paths.GetDatabase(), OpenMode::kReadWriteIfSpare);
   if (file.status().HasCode(sqlstate::kUndefinedFile)) return std::unique_ptr<PageFile>();
   RETURN_IF_ERROR(file.status());
   ASSIGN_OR_RETURN(ChecksumFile checksums,

@@ -1,0 +1,12 @@
+# D27: A follower's old disk goes unnoticed
+
+Found by a model that tested storage independently, and by one that reproduced the known limits. Both workers stopped right after some writes. The leader
+returned with an empty or old disk, and the follower with an old one. The follower then served without those writes, although no coordinator had restarted.
+
+Cause: a response carried only the leader's durable position. The follower's reached the primary with its heartbeat, every 450 ms.
+
+Fix: a follower sends its position with its acknowledgments, and the leader passes it on in the batch that has the write's response.
+
+Cost: about 15 bytes in a response batch for each peer that has acknowledged since the last. Not measured.
+
+Test: `test_a_followers_old_disk_is_detected_right_after_a_write`.
