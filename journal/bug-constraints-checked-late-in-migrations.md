@@ -22,3 +22,6 @@ That was not timed.
 **Test.** `test_the_statement_reports_a_violation` and `test_a_type_change_resets_the_mode_of_a_foreign_key` in
 `tests/cluster/test_migration_validation.py`. `tests/cluster/test_random_schema_changes.py` now keeps failing statements
 under a savepoint, and compares the errors of distribution calls.
+
+**Review.** A model that did not write the change accepted two changed tests. `test_a_violation_at_commit_rolls_back_the_whole_transaction` now gets
+its violating row from another session, and keeps every assertion. The random test keeps its seeds and its generator, and compares more.

@@ -9,3 +9,6 @@ Found by a model that tested the control plane and the runbook independently.
 **Fix.** `Worker::Start` checks the name before it opens anything, and the handshake checks the cluster id ([D30](bug-foreign-coordinator-directory.md)). A start with an empty directory still counts as a replaced disk; that the worker then keeps its former copies is a separate fix.
 
 **Test.** `test_cluster_identity.py::test_a_worker_checks_its_directory_before_it_registers`.
+
+**Review.** The finder's two scripts stop at a diagnostic print, which expects the word `fatal` in the worker's log. A model that did not write the
+change removed only that print from copies of them, and both then passed.

@@ -10,3 +10,6 @@ Fix: it scans each table's own B-tree, and each index's through an imposter tabl
 Cost: a verification reads the indexes too.
 
 Test: `ShardFileTest.ContentDigestCoversIndexEntries`.
+
+**Review.** A model that did not write the change accepted this test for the finder's script. That script's set-up needs a reverted page that goes
+unnoticed, which the workers now detect. No process test compares two placements whose indexes differ.
