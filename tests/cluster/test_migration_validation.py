@@ -65,6 +65,17 @@ SCRIPTS = {
         ALTER TABLE visits DROP CONSTRAINT local_date, ADD CHECK (seen <= now());
         ALTER TABLE visits ALTER seen TYPE timestamptz(0);
     """,
+    "later_rows_obey_a_check_in_their_own_context": """
+        CREATE TABLE events (id int, created timestamptz DEFAULT clock_timestamp());
+        DISTRIBUTE events;
+        INSERT INTO events VALUES (1);
+        BEGIN;
+        ALTER TABLE events ADD CONSTRAINT past CHECK (created <= clock_timestamp());
+        INSERT INTO events VALUES (2);
+        ALTER TABLE events ADD size int;
+        COMMIT;
+        ALTER TABLE events DROP created;
+    """,
     "copy_keeps_a_check_that_has_expired": """
         CREATE TABLE offers (id int, code text, ends timestamptz CHECK (ends >= now()));
         DISTRIBUTE offers;
@@ -169,7 +180,7 @@ def test_the_statement_reports_a_violation(empty_cluster, postgres_url, kind):
         "CREATE INDEX ON parcels ((1 / (size - 2)))"])
     compare_script(empty_cluster, postgres_url, DEPOTS + f"""
         BEGIN;
-        INSERT INTO parcels VALUES (3, 100000), (4, NULL);
+        INSERT INTO parcels VALUES (3, 100000), (1, NULL);
         SAVEPOINT attempt;
         {attempts}
         COMMIT;
@@ -187,3 +198,10 @@ def test_a_type_change_resets_the_mode_of_a_foreign_key(empty_cluster, postgres_
         INSERT INTO parcels VALUES (3, 3);
         ROLLBACK;
     """)
+
+
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_a_check_covers_rows_written_before_the_table_is_locked(empty_cluster, connection, kind):
+    run_script(connection, DEPOTS + "BEGIN;\n ALTER TABLE parcels ADD CHECK (size < 3);\n", kind)
+    empty_cluster.query("INSERT INTO parcels VALUES (3, 3)")
+    assert get_sqlstate(connection, "INSERT INTO parcels VALUES (1, 1); COMMIT") == "23514"

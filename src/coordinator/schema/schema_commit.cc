@@ -68,7 +68,7 @@ class SchemaCommit {
     co_return status;
   }
 
-  Task<Status> ValidateLastEdit(const EditedCatalog* previous, const EditedCatalog& edited) {
+  Task<Result<bool>> ValidateLastEdit(const EditedCatalog* previous, const EditedCatalog& edited) {
     snapshot_ = service_.metadata().snapshot();
     ddl::ChangePlan previous_plan;
     if (previous != nullptr) {
@@ -80,7 +80,7 @@ class SchemaCommit {
     AnalyzeDraft();
     const std::vector<ddl::Validation> validations =
         ddl::ListNewValidations(previous_plan, MakePlan());
-    if (validations.empty()) co_return Status();
+    if (validations.empty()) co_return false;
     const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
     for (const ddl::Validation& validation : validations) {
       const Status status = co_await interruption_.Run(Validate(validation, references));
@@ -88,9 +88,10 @@ class SchemaCommit {
       // No lock keeps the tables' definitions, so the commit decides about every other failure.
       const bool is_violation =
           IsDataError(status) && service_.metadata().snapshot()->catalog == snapshot_->catalog;
-      co_return is_violation || interruption_.is_raised() ? status : Status();
+      if (is_violation || interruption_.is_raised()) co_return status;
+      co_return false;
     }
-    co_return Status();
+    co_return true;
   }
 
  private:
@@ -442,9 +443,9 @@ class SchemaCommit {
 
 }  // namespace
 
-Task<Status> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
-                              Interruption& interruption, SchemaCommitRequest request,
-                              const EditedCatalog* previous, const EditedCatalog& edited) {
+Task<Result<bool>> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
+                                    Interruption& interruption, SchemaCommitRequest request,
+                                    const EditedCatalog* previous, const EditedCatalog& edited) {
   SchemaCommit commit(service, locks, interruption, std::move(request));
   co_return co_await commit.ValidateLastEdit(previous, edited);
 }

@@ -43,9 +43,10 @@ Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
 
 // Fails if the rows that the transaction sees now violate a constraint that its last edit has
 // added. It takes no lock, so the commit validates them again. `previous` precedes that edit, and
-// is null for the first one. Both must be based on the current catalog.
-Task<Status> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
-                              Interruption& interruption, SchemaCommitRequest request,
-                              const EditedCatalog* previous, const EditedCatalog& edited);
+// is null for the first one. Both must be based on the current catalog. Returns whether validations
+// have run, and all of them have passed.
+Task<Result<bool>> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
+                                    Interruption& interruption, SchemaCommitRequest request,
+                                    const EditedCatalog* previous, const EditedCatalog& edited);
 
 }  // namespace kintsugi::coordinator

@@ -98,8 +98,9 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
     CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
   } else if (needs_validation) {
     const std::shared_ptr<const EditedCatalog> current = GetState().edited_catalog;
-    CO_RETURN_IF_ERROR(co_await ValidateLastEdit(service_, locks_, interruption,
-                                                 MakeCommitRequest(), previous.get(), *current));
+    const Result<bool> validation = co_await ValidateLastEdit(
+        service_, locks_, interruption, MakeCommitRequest(), previous.get(), *current);
+    CO_RETURN_IF_ERROR(validation.status());
   }
   co_return result;
 }

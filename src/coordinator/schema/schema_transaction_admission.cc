@@ -66,6 +66,10 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
     admission.preceding_plans = ReplaceTruncations();
     co_return admission;
   }
+  if (catalog_version.has_value() && GetState().edited_catalog != nullptr) {
+    CO_RETURN_IF_ERROR(co_await ValidateChecksBeforeWrite(plan));
+    if (is_stale()) co_return admission;
+  }
   std::set<TableId> reference_ids;
   for (const TableId id : ListWrittenTables(plan, /*on_shards=*/false)) {
     if (GetCatalog()->FindTable(id) == nullptr) co_return MakeConcurrentSchemaChangeError();
@@ -131,6 +135,38 @@ std::vector<sql::Plan> SchemaTransaction::Implementation::ReplaceTruncations() {
   std::erase_if(plans, [this](const sql::Plan& plan) { return IsEmpty(plan.tables[0].table_id); });
   AdjustDraft([](ddl::Draft* draft) { draft->truncated_table_ids.clear(); });
   return plans;
+}
+
+Task<Status> SchemaTransaction::Implementation::ValidateChecksBeforeWrite(const sql::Plan& plan) {
+  const std::shared_ptr<const EditedCatalog> edited = GetState().edited_catalog;
+  // The names of tables and constraints, since a replay may shift their ids.
+  std::set<std::pair<std::string, std::string>> names;
+  for (const auto& entry : edited->draft.check_contexts) {
+    const auto [table, check] = edited->result->FindConstraint(entry.first);
+    if (table != nullptr && !check->is_not_valid() && !IsEmpty(table->id()) &&
+        std::ranges::count(plan.steps, table->id(), &sql::Step::written_table_id) != 0) {
+      names.emplace(table->name(), check->name());
+    }
+  }
+  if (names.empty() || HasRemoval(GetState().applied_effect_count, [this](const auto& removal) {
+        return IsCascading(*GetCatalog(), removal) && MayBeReferenced(removal);
+      })) {
+    co_return Status();
+  }
+  const auto mark_validated = [names](ddl::Draft* draft) {
+    for (const catalog::Table& table : draft->catalog.tables()) {
+      for (const catalog::Constraint& check : table.constraints()) {
+        if (names.contains({table.name(), check.name()})) draft->check_contexts.erase(check.id());
+      }
+    }
+  };
+  EditedCatalog without_checks = *edited;
+  mark_validated(&without_checks.draft);
+  CO_ASSIGN_OR_RETURN(const bool is_validated,
+                      co_await ValidateLastEdit(service_, locks_, interruption, MakeCommitRequest(),
+                                                &without_checks, *edited));
+  if (is_validated) AdjustDraft(mark_validated);
+  co_return Rebase();
 }
 
 Status SchemaTransaction::Implementation::CheckPlan(const sql::Plan& plan) const {

@@ -96,6 +96,9 @@ class SchemaTransaction::Implementation {
   std::set<TableId> FindTablesToLock(const sql::Plan& plan) const;
   bool UsesTruncatedTable(const sql::Plan& plan) const;
   std::vector<sql::Plan> ReplaceTruncations();
+  // Validates the new CHECK constraints of the locked tables that the plan writes, in place of the
+  // commit. Their triggers check later rows, each in the context of its own statement.
+  Task<Status> ValidateChecksBeforeWrite(const sql::Plan& plan);
   Status CheckPlan(const sql::Plan& plan) const;
   // Whether a read finds the table's rows on shards in their private shape.
   bool IsReadable(TableId table_id, const catalog::Catalog& stored_catalog) const;

@@ -1,0 +1,13 @@
+# D55: Distribution can fill the disk, and schema changes have no memory limit
+
+**Found by** a model that read docs/limits.md. There was no script.
+
+**Disk.** The rows that a distribution moves are ordinary writes, which get `53100`. The indexes and the primary key that its
+migration builds are now [checked before the commit](bug-table-rewrite-fills-disk.md). No test distributes a table on a small disk.
+
+**Memory.** Not reproduced, and not changed. With `cache_size_bytes` of 32 MiB, a plain table of 800,000 rows of 640 bytes with
+one index got a primary key, a converted column and two shards. The workers' peak resident memory rose from 91 MB after the load to 116 MB,
+and the coordinator's to 66 MB. A migration or a replay still has no limit of its own, because failing it would stop the shard. Its
+expressions have already run under the statement limits, in the validation or on the leader.
+
+**Test.** None, since nothing failed.
