@@ -143,7 +143,11 @@ void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
   pending.point.set_index(state_.last_point_index = snapshot->index);
   pending.point.set_time_us(snapshot->wall_time_us);
   pending.point.set_commit_time_us(snapshot->commit_time_us);
-  pending.point.set_session_lease_us(session_lease_us_);
+  int64_t lease_us = session_lease_us_;
+  for (const metadata::Session& session : snapshot->sessions) {
+    lease_us = std::max(lease_us, session.lease_ms * kMicrosecondsPerMillisecond);
+  }
+  pending.point.set_session_lease_us(lease_us);
   pending.point.set_clock_lead_us(state_.clock_lead_us);
   pending.point.set_content_version(metadata::ComputeContentVersion(*snapshot));
   const uint64_t hash = pending.point.content_version() + metadata::HashSequenceValues(*snapshot);

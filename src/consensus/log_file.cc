@@ -6,6 +6,8 @@
 #include <optional>
 #include <string_view>
 
+#include "consensus/generation.h"
+
 namespace kintsugi::consensus {
 namespace {
 
@@ -120,6 +122,9 @@ Result<LogFile::Content> LogFile::Open(bool tolerates_damage) {
   // Rewriting also makes durable what a killed process wrote but did not sync.
   RETURN_IF_ERROR(
       ReplaceFile(std::string(kFileHeader) + EncodeRecord(content.state, kFileHeader.size())));
+  if (content.state.image.data != nullptr || !content.state.entries.empty()) {
+    generation_ = GetGeneration(content.state.image.position.index);
+  }
   return content;
 }
 
@@ -132,8 +137,16 @@ Status LogFile::ReplaceFile(const std::string& content) {
 
 Status LogFile::Write(const PersistentState& write) {
   if (write.image.data != nullptr) {
+    const uint64_t generation = GetGeneration(write.image.position.index);
+    if (generation_ && *generation_ < generation) {
+      // It may be the only copy of the lost entries.
+      ASSIGN_OR_RETURN(const std::string file, file_system_.ReadFile(path_));
+      RETURN_IF_ERROR(file_system_.WriteFileAtomically(path_ + ".superseded", file));
+    }
+    generation_ = generation;
     return ReplaceFile(std::string(kFileHeader) + EncodeRecord(write, kFileHeader.size()));
   }
+  if (!generation_ && !write.entries.empty()) generation_ = 0;
   std::string record = EncodeRecord(write, size_bytes_);
   RETURN_IF_ERROR(file_->Write(size_bytes_, record));
   RETURN_IF_ERROR(file_->Sync());

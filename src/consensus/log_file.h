@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/status.h"
@@ -34,6 +35,7 @@ class LogFile {
   // Creates the file if it is missing, and cuts off its invalid end. Damage is an error (XX001)
   // that changes nothing, unless `tolerates_damage`.
   Result<Content> Open(bool tolerates_damage);
+  // An image of a later generation first copies the file to its path + ".superseded".
   // Returns once `write` is durable. After an error, only the same write may be attempted again.
   Status Write(const PersistentState& write);
 
@@ -44,6 +46,7 @@ class LogFile {
   const std::string path_;
   std::unique_ptr<File> file_;
   uint64_t size_bytes_ = 0;
+  std::optional<uint64_t> generation_;  // Empty while the file has no entry or image.
 };
 
 }  // namespace kintsugi::consensus

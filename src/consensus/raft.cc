@@ -45,6 +45,9 @@ void Raft::Receive(const Message& message, Time now) {
   if (message.to() != options_.id || message.from() == options_.id || message.from().empty()) {
     return;
   }
+  if (message.has_superseding_incarnation())
+    return HandleSupersession(message.superseding_incarnation());
+  if (!AdmitSender(message)) return;
   if (message.has_recovery_request()) return HandleRecoveryRequest(message);
   if (message.has_recovery_response()) return HandleRecoveryResponse(message);
   const bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
@@ -75,7 +78,7 @@ void Raft::Receive(const Message& message, Time now) {
 }
 
 bool Raft::CanPropose() const {
-  return role_ == Role::kLeader && transfer_target_id_.empty() &&
+  return role_ == Role::kLeader && transfer_target_id_.empty() && !IsGenerationPending() &&
          last_index() - commit_index_ < options_.max_uncommitted_entries;
 }
 
@@ -149,6 +152,7 @@ Message Raft::MakeMessage(const PeerId& to) const {
   message.set_from(options_.id);
   message.set_to(to);
   message.set_term(term_);
+  message.set_incarnation(incarnation_);
   return message;
 }
 

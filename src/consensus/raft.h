@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/generation.h"
 #include "consensus/log.h"
 
 namespace kintsugi::consensus {
@@ -56,7 +57,7 @@ class Raft {
   // If `peer_id` is the leader, starts an election without waiting for the timeout.
   void ReportDisconnected(const PeerId& peer_id, Time now);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
-  // held can then be lost.
+  // held can then be lost, so a voter that makes use of this starts a generation.
   void SetLostPeers(std::set<PeerId> peer_ids, Time now);
   // While false, a member that started with an empty log recovers only from a peer that has a log,
   // and takes no part in an election among empty logs.
@@ -70,6 +71,14 @@ class Raft {
   bool CanTransfer() const { return !ChooseSuccessor().empty(); }
   // `data` is the state after the entry at `index`, which TakeCommittedEntry has returned.
   void Compact(Index index, std::shared_ptr<const std::string> data);
+
+  // A leader whose term is of a later generation than its log accepts no proposal. Once it has
+  // applied its whole log, this returns the index at which the owner must call StartGeneration.
+  std::optional<Index> GetPendingGenerationIndex() const;
+  // Replaces the log by the image `data`, which must depend only on the applied state and the
+  // index, because a later leader may make it again. Every member of an older generation receives
+  // an image.
+  void StartGeneration(std::shared_ptr<const std::string> data);
 
   // While this member leads, it sends committed entries to these members too.
   void SetLearners(std::set<PeerId> learner_ids);
@@ -100,7 +109,9 @@ class Raft {
   Index commit_index() const { return commit_index_; }
   Index last_index() const { return log_.last().index; }
   // True on a leader that has applied every entry of earlier terms.
-  bool IsReadyLeader() const { return role_ == Role::kLeader && applied_index_ >= term_start_; }
+  bool IsReadyLeader() const {
+    return role_ == Role::kLeader && applied_index_ >= term_start_ && !IsGenerationPending();
+  }
   // Whether recovery waits for any member that has a log.
   bool IsAwaitingLog() const {
     return role_ == Role::kRecovering && was_log_empty_ && !may_create_group_ &&
@@ -144,12 +155,18 @@ class Raft {
   }
   const Configuration& GetNewestConfiguration() const;
   bool IsConfirmedNonMember() const;
+  void RecordIncarnation(const PeerId& id, uint64_t incarnation);
+  // Returns false, and tells the sender, if it is a superseded process.
+  bool AdmitSender(const Message& message);
+  void HandleSupersession(uint64_t incarnation);
   void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
   void RepeatRecovery();
   void HandleRecoveryRequest(const Message& message);
   void HandleRecoveryResponse(const Message& message);
   void FinishRecoveryIfComplete();
+  void RaiseGenerationIfWaived();
+  bool IsGenerationPending() const { return GetGeneration(term_) > GetGeneration(last_index()); }
 
   // raft_election.cc
   int GetCampaignRank(const PeerId& id, const PeerId& excluded_id = {}) const;
@@ -178,6 +195,7 @@ class Raft {
   void Rewind(Progress& progress, Index index);
   void HandleAppendRequest(const Message& message);
   void HandleAppendResponse(const Message& message, Progress& progress);
+  void InstallImage(StateImage image);
   void HandleSnapshotChunk(const Message& message);
   void HandleSnapshotResponse(const Message& message, Progress& progress);
   Message MakeAppendResponse(const PeerId& to, bool is_accepted, Index index, uint64_t round) const;
@@ -199,6 +217,9 @@ class Raft {
   bool may_create_group_ = options_.may_create_group;
   bool was_log_empty_ = false;  // At the start.
   uint64_t recovery_nonce_;
+  // A counter in the high half, and random bits in the low half. See Message.incarnation.
+  uint64_t incarnation_ = recovery_nonce_ >> 32;
+  std::map<PeerId, uint64_t> peer_incarnations_;
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};
   std::set<PeerId> answered_peer_ids_;

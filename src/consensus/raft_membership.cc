@@ -70,7 +70,10 @@ void Raft::AppendConfiguration(Configuration configuration) {
 }
 
 void Raft::AdvanceConfiguration() {
-  if (configuration().stage() == Configuration::STABLE || !transfer_target_id_.empty()) return;
+  if (configuration().stage() == Configuration::STABLE || !transfer_target_id_.empty() ||
+      IsGenerationPending()) {
+    return;
+  }
   if (!IsConfigurationCommitted() && KINTSUGI_SAFETY_RULE("raft_commits_each_stage")) return;
   Configuration next = configuration();
   if (next.stage() == Configuration::ANNOUNCED) {

@@ -1,6 +1,8 @@
 // Recovery after a start, which makes up for the votes and entries that the disk may have lost.
 #include <algorithm>
+#include <utility>
 
+#include "common/check.h"
 #include "common/probe.h"
 #include "consensus/raft.h"
 
@@ -68,6 +70,34 @@ void Raft::SetMayCreateGroup(bool may_create_group, Time now) {
   if (role_ == Role::kRecovering) FinishRecoveryIfComplete();
 }
 
+void Raft::RecordIncarnation(const PeerId& id, uint64_t incarnation) {
+  uint64_t& known = peer_incarnations_[id];
+  if (incarnation <= known || std::exchange(known, incarnation) == 0) return;
+  answered_peer_ids_.erase(id);
+  intact_peer_ids_.erase(id);
+}
+
+// Only members hear of each other's every start, so what others know may be obsolete.
+bool Raft::AdmitSender(const Message& message) {
+  const Configuration& newest = GetNewestConfiguration();
+  if (FindMember(newest, options_.id) == nullptr) peer_incarnations_.clear();
+  if (FindMember(newest, message.from()) == nullptr) peer_incarnations_.erase(message.from());
+  RecordIncarnation(message.from(), message.incarnation());
+  const uint64_t known = peer_incarnations_.at(message.from());
+  if (message.incarnation() == known) return true;
+  outbox_.emplace_back(MakeMessage(message.from())).set_superseding_incarnation(known);
+  return false;
+}
+
+// The other process may have voted and stored entries, just like this one before a restart.
+void Raft::HandleSupersession(uint64_t incarnation) {
+  if (incarnation <= incarnation_) return;
+  incarnation_ = ((incarnation >> 32) + 1) << 32 | random_() >> 32;
+  if (role_ != Role::kRecovering) BecomeFollower(term_, {});
+  role_ = Role::kRecovering;
+  RepeatRecovery();
+}
+
 void Raft::SendRecoveryRequest(const PeerId& to) {
   outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
 }
@@ -105,6 +135,11 @@ void Raft::HandleRecoveryRequest(const Message& message) {
   response.set_last_index(log_.last().index);
   response.set_is_log_intact(IsLogIntact());
   *response.mutable_configuration() = configuration();
+  for (const auto& [id, incarnation] : peer_incarnations_) {
+    MemberIncarnation& member = *response.add_incarnations();
+    member.set_id(id);
+    member.set_incarnation(incarnation);
+  }
   if (auto found = progress_.find(message.from()); found != progress_.end()) {
     found->second.match_index = 0;
   }
@@ -113,6 +148,9 @@ void Raft::HandleRecoveryRequest(const Message& message) {
 void Raft::HandleRecoveryResponse(const Message& message) {
   const RecoveryResponse& response = message.recovery_response();
   if (response.nonce() != recovery_nonce_) return;
+  for (const MemberIncarnation& member : response.incarnations()) {
+    if (member.id() != options_.id) RecordIncarnation(member.id(), member.incarnation());
+  }
   const LogPosition position{response.last_term(), response.last_index()};
   // A non-voter's extra entries are uncommitted, and no election could ever reach its position.
   if (IsVoter(response.configuration(), message.from())) {
@@ -154,10 +192,39 @@ void Raft::FinishRecoveryIfComplete() {
     return;
   }
   if (KINTSUGI_SAFETY_RULE("raft_recovers_log_position")) recovered_position_ = reported_position_;
+  RaiseGenerationIfWaived();
   role_ = Role::kFollower;
   voted_for_ = options_.id;  // Abstains in a term in which it may have voted.
   is_vote_unwritten_ = true;
   if (leader_id_.empty()) ScheduleFastElection({});
+}
+
+void Raft::RaiseGenerationIfWaived() {
+  const Configuration& newest = GetNewestConfiguration();
+  const bool has_waived = std::ranges::any_of(lost_peer_ids_, [&](const PeerId& id) {
+    return id != options_.id && FindMember(newest, id) != nullptr &&
+           !answered_peer_ids_.contains(id);
+  });
+  if (!has_waived || FindMember(newest, options_.id) == nullptr) return;
+  // Another member that is recovering from the same loss may have raised the term already.
+  const uint64_t generation = GetGeneration(std::max(last_index(), reported_position_.index)) + 1;
+  if (GetGeneration(term_) < generation) BecomeFollower(GetGenerationStart(generation), {});
+}
+
+std::optional<Index> Raft::GetPendingGenerationIndex() const {
+  if (role_ != Role::kLeader || !IsGenerationPending() || applied_index_ < last_index()) {
+    return std::nullopt;
+  }
+  return GetGenerationStart(GetGeneration(term_));
+}
+
+void Raft::StartGeneration(std::shared_ptr<const std::string> data) {
+  KINTSUGI_CHECK(GetPendingGenerationIndex().has_value());
+  const Index index = GetGenerationStart(GetGeneration(term_));
+  InstallImage({{index, index}, std::move(data), configuration()});
+  for (auto& [id, progress] : progress_) Rewind(progress, progress.match_index);
+  term_start_ = index + 1;
+  AppendEntry({});
 }
 
 }  // namespace kintsugi::consensus

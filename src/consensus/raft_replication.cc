@@ -92,6 +92,15 @@ void Raft::HandleSnapshotResponse(const Message& message, Progress& progress) {
       progress.image.data->substr(progress.image_offset, options_.max_message_bytes));
 }
 
+void Raft::InstallImage(StateImage image) {
+  image_ = std::move(image);
+  log_.Reset(image_);
+  durable_index_ = std::min(durable_index_, commit_index_);
+  written_index_ = std::min(written_index_, commit_index_);
+  commit_index_ = applied_index_ = image_.position.index;
+  is_image_unwritten_ = must_restore_image_ = true;
+}
+
 void Raft::HandleSnapshotChunk(const Message& message) {
   const SnapshotChunk& chunk = message.snapshot_chunk();
   LogPosition position{chunk.term(), chunk.index()};
@@ -110,14 +119,8 @@ void Raft::HandleSnapshotChunk(const Message& message) {
       response.set_round(chunk.round());
       return;
     }
-    image_ = {position, std::make_shared<const std::string>(std::move(incoming_image_)),
-              chunk.configuration()};
-    incoming_image_ = {};
-    log_.Reset(image_);
-    durable_index_ = std::min(durable_index_, commit_index_);
-    written_index_ = std::min(written_index_, commit_index_);
-    commit_index_ = applied_index_ = position.index;
-    is_image_unwritten_ = must_restore_image_ = true;
+    InstallImage({position, std::make_shared<const std::string>(std::exchange(incoming_image_, {})),
+                  chunk.configuration()});
   }
   SendWhenDurable(MakeAppendResponse(message.from(), true, position.index, chunk.round()));
 }
@@ -147,6 +150,8 @@ void Raft::HandleAppendRequest(const Message& message) {
     if (index <= log_.base().index) continue;
     if (index <= last_index()) {
       if (log_.GetTerm(index) == entry.term()) continue;
+      // This member has applied lost entries. The image that starts the generation replaces them.
+      if (index <= commit_index_ && IsGenerationPending()) return;
       KINTSUGI_CHECK(index > commit_index_);
       log_.TruncateFrom(index);
       durable_index_ = std::min(durable_index_, index - 1);

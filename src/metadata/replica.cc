@@ -78,8 +78,11 @@ void Replica::Tick(bool is_heartbeat_due) {
     if (primary_ != nullptr) primary_->BroadcastState();
     Publish();
   }
-  loop_.metrics().set_ready(loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
-  is_recovering_metric_.Set(log_->raft().role() == consensus::Raft::Role::kRecovering);
+  // An operator restarts the next voter once this one is ready, so it must count toward a quorum.
+  const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
+  loop_.metrics().set_ready(!is_recovering &&
+                            loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
+  is_recovering_metric_.Set(is_recovering);
 }
 
 void Replica::WaiveCoordinator(NodeId node_id) {
@@ -183,6 +186,13 @@ void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
     channel->PauseReading();
     if (waiting_workers_.size() == kMaxWaitingWorkerCount) waiting_workers_.pop_front();
     return waiting_workers_.push_back(std::move(channel));
+  }
+  const consensus::Raft& raft = log_->raft();
+  if (raft.role() == consensus::Raft::Role::kRecovering &&
+      std::ranges::count(raft.ListAwaitedPeers(), channel->peer_name()) != 0) {
+    rpc::PrimaryMessage message;
+    message.set_is_voter_awaited(true);
+    channel->Send(message);
   }
   SendNotPrimary(*channel, log_->state().FindNode(FindCoordinatorId(log_->raft().leader_id())));
 }
@@ -310,8 +320,10 @@ std::string Replica::DescribeUnavailability() const {
   if (raft.role() != consensus::Raft::Role::kRecovering || raft.ListAwaitedPeers().empty()) {
     return "it has no session lease from a majority of the coordinators";
   }
-  return fmt::format("it has restarted and has not heard from {}",
-                     fmt::join(raft.ListAwaitedPeers(), " and "));
+  return fmt::format(
+      "it has restarted and has not heard from {}; start that node, or if it is gone for good, see "
+      "kintsugi.declare_coordinator_lost and the setting lost_coordinator",
+      fmt::join(raft.ListAwaitedPeers(), " and "));
 }
 
 void Replica::Publish() {

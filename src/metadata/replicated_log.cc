@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "metadata/generation.h"
 #include "metadata/image.pb.h"
 
 namespace kintsugi::metadata {
@@ -159,6 +160,17 @@ void ReplicatedLog::DoWork() {
   const Changes changes = state_machine_.TakeChanges();
   if (on_progress_) on_progress_(changes, was_restored);
   CompactIfDue();
+  StartGenerationIfDue();
+}
+
+void ReplicatedLog::StartGenerationIfDue() {
+  const std::optional<consensus::Index> index = raft_.GetPendingGenerationIndex();
+  if (!index) return;
+  LOG_WARNING("starting a generation of the metadata without a lost voter", "last_index",
+              state().index, "generation", consensus::GetGeneration(*index));
+  raft_.StartGeneration(std::make_shared<const std::string>(
+      StateMachine::Serialize(MakeNextGeneration(state(), *index))));
+  ScheduleWork();
 }
 
 void ReplicatedLog::ProposeBatches() {

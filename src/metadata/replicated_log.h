@@ -69,6 +69,7 @@ class ReplicatedLog {
   // Returns whether an image was restored.
   bool ApplyCommittedEntries();
   void CompactIfDue();
+  void StartGenerationIfDue();
 
   EventLoop& loop_;
   MemberNetwork& network_;

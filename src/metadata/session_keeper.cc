@@ -93,6 +93,7 @@ void SessionKeeper::SendRenewal() {
   renewal.set_nonce(nonce_);
   renewal.set_sent_at_us(now_us);
   if (session_id_ == 0) {
+    renewal.set_lease_ms(config_.session_lease_ms);
     renewal.set_node_name(config_.name);
     renewal.set_rack(config_.rack);
     renewal.set_address(

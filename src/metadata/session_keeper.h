@@ -15,7 +15,7 @@ namespace kintsugi::metadata {
 //
 // A renewal sent at time T extends the lease to T + session_lease_ms once this coordinator applies
 // it. The primary expires the session only that long after it has applied the last renewal itself,
-// which is later than T. No process opens a session
+// which is later than T. It uses the holder's setting. No process opens a session
 // while its name has one.
 class SessionKeeper {
  public:

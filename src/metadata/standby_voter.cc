@@ -23,7 +23,11 @@ StandbyVoter::~StandbyVoter() = default;
 
 void StandbyVoter::Start() {
   const Result<bool> has_log = file_system_.Exists(ReplicatedLog::GetPath(config_));
-  if (has_log.ok() && *has_log) loop_.Post(lifetime_.Guard([this] { StartMember(); }));
+  if (has_log.ok() && *has_log) RequestMember();
+}
+
+void StandbyVoter::RequestMember() {
+  loop_.Post(lifetime_.Guard([this] { StartMember(); }));
 }
 
 void StandbyVoter::Accept(std::unique_ptr<rpc::Channel> channel) {

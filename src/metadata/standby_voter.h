@@ -21,6 +21,8 @@ class StandbyVoter {
 
   // Thread-safe. Starts the member on `loop` if it has a log, in case its address has changed.
   void Start();
+  // Thread-safe. Starts the member even without a log, for a coordinator that cannot find it.
+  void RequestMember();
   // Takes a channel of the `raft` service, on `loop`.
   void Accept(std::unique_ptr<rpc::Channel> channel);
 

@@ -149,6 +149,7 @@ void Encode(const Session& session, image::Session& output) {
   output.set_renewal_index(session.renewal_index);
   output.set_renewal_sent_at_us(session.renewal_sent_at_us);
   output.set_last_sequence(session.last_sequence);
+  output.set_lease_ms(session.lease_ms);
 }
 
 Session Decode(const image::Session& input) {
@@ -157,7 +158,8 @@ Session Decode(const image::Session& input) {
           .nonce = input.nonce(),
           .renewal_index = input.renewal_index(),
           .renewal_sent_at_us = input.renewal_sent_at_us(),
-          .last_sequence = input.last_sequence()};
+          .last_sequence = input.last_sequence(),
+          .lease_ms = input.lease_ms()};
 }
 
 void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {

@@ -187,8 +187,10 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
     SessionExpiry expiry;
     expiry.set_session_id(renewal.previous_session_id());
     RETURN_IF_ERROR(ExpireSession(expiry));
-    state_.sessions.push_back(
-        {.id = ++state_.last_session_id, .node_id = renewal.node_id(), .nonce = renewal.nonce()});
+    state_.sessions.push_back({.id = ++state_.last_session_id,
+                               .node_id = renewal.node_id(),
+                               .nonce = renewal.nonce(),
+                               .lease_ms = renewal.lease_ms()});
     Node& opener = EditNode(renewal.node_id());
     opener.incarnation = state_.last_session_id;
     opener.rack = renewal.rack();

@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "consensus/generation.h"
 #include "replication/migration_script.h"
 
 namespace kintsugi::worker {
@@ -16,6 +17,9 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) {
     own_node_id = update.node_id();
     own_incarnation = update.incarnation();
+    // Some may be lost, and their versions have other changes now.
+    const uint64_t generation = consensus::GetGeneration(update.metadata_index());
+    if (std::exchange(generation_, generation) != generation) schema_changes_.clear();
   }
   for (const rpc::SchemaChange& change : update.schema_changes()) {
     table_drop_count += replication::MayFreePages(change) ? 1 : 0;

@@ -49,6 +49,7 @@ class ClusterMetadata : public replication::ClusterView {
   Callback on_references_applied_;
   std::deque<ReferenceVersion> pending_versions_;
   bool is_applying_ = false;
+  uint64_t generation_ = 0;
   std::map<NodeId, rpc::NodeState> nodes_;
   std::set<NodeId> down_node_ids_;
   std::map<std::pair<ColocationId, uint64_t>, rpc::SchemaChange> schema_changes_;

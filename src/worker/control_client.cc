@@ -126,6 +126,7 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
   rpc::PrimaryMessage update;
   if (!rpc::ParseMessage(message, update)) return Reconnect();
   if (update.is_not_primary()) return HandleNotPrimary(update);
+  if (update.is_voter_awaited()) return handlers_.on_voter_awaited();
   reference_parts_ += payload;
   if (update.is_reference_part()) return;
   if (!update.MergeFromString(std::exchange(reference_parts_, {}))) return Reconnect();

@@ -18,6 +18,7 @@ class ControlClient {
   struct Handlers {
     Function<void(const rpc::PrimaryMessage&)> on_update;
     Function<void(Status)> on_refusal;
+    Callback on_voter_awaited;  // See PrimaryMessage.is_voter_awaited.
   };
 
   ControlClient(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,

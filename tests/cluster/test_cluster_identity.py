@@ -1,7 +1,10 @@
 """Nodes meet the data directories and processes of another node or cluster."""
 
+import contextlib
+import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -126,3 +129,92 @@ def test_a_failed_declaration_leaves_no_waiver(start_cluster):
             assert "primary elected" not in second.read_log()
             cluster.start_node("coordinator-3")
             second.wait_for_log("session opened")
+
+
+def test_a_session_lasts_for_the_lease_of_its_holder(start_cluster):
+    cluster = start_cluster(workers=2, session_lease_ms=1000)
+    cluster.terminate("coordinator-3")
+    cluster.start_node("coordinator-3", session_lease_ms=60000)
+    with cluster.connect("coordinator-3") as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        cluster.pause("coordinator-3")
+        time.sleep(3)
+        assert not cluster.query_value("SELECT pg_try_advisory_lock(7)")
+        cluster.resume("coordinator-3")
+
+
+def test_a_new_primary_waits_for_the_running_worker_of_a_name(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    create_tables(cluster)
+    cluster.terminate("coordinator-1")
+    cluster.pause("worker-1")
+    with SpareNode(cluster, "worker-1", is_new_machine=True) as duplicate:
+        duplicate.wait_for_log("coordinator is unreachable")
+        with SpareNode(cluster, "coordinator-1") as coordinator:
+            coordinator.wait_for_log("worker connected")
+            time.sleep(0.3)
+            cluster.resume("worker-1")
+            wait_until(lambda: duplicate.process.poll() is not None
+                       or "connected to the primary" in duplicate.read_log())
+            # On a slow machine, the paused worker may first have been found down.
+            assert ("a worker of that name is running" in duplicate.read_log()
+                    or "it sends no heartbeat" in coordinator.read_log())
+
+
+def test_workers_follow_a_coordinator_to_its_new_address(start_cluster):
+    cluster = start_cluster(coordinators=2, workers=2)
+    create_tables(cluster)
+    wait_until(lambda: cluster.query_value(
+        "SELECT count(*) FROM kintsugi.nodes WHERE is_voter") == 3)
+    cluster.terminate("coordinator-2")
+    with SpareNode(cluster, "coordinator-2", is_new_machine=True) as replacement:
+        replacement.wait_for_log("session opened")
+        with replacement.connect() as connection:
+            connection.execute("UPDATE kinds SET version = 2")
+            time.sleep(1)
+            cluster.kill("coordinator-1")
+            for name in cluster.get_node_names("worker"):
+                wait_until(lambda: re.findall(r'connected to the primary" coordinator=(\S+)',
+                                              read_log(cluster, name))[-1] == "coordinator-2", 30)
+
+
+def test_an_awaited_voting_worker_is_found_at_a_new_address(start_cluster):
+    cluster = start_cluster(coordinators=2, workers=3)
+    create_tables(cluster)
+    [(name,)] = wait_until(lambda: cluster.query(
+        "SELECT node_name FROM kintsugi.nodes WHERE is_voter AND role = 'worker'"))
+    cluster.query("UPDATE kinds SET version = 2")
+    cluster.kill(name, "coordinator-2")
+    with SpareNode(cluster, name, is_new_machine=True):
+        cluster.start_node("coordinator-2")
+        assert cluster.query("SELECT version FROM kinds", coordinator=1) == [(2,)]
+
+
+@pytest.mark.parametrize("function", ["accept_data_loss", "restore_shard"])
+def test_a_chosen_placement_serves_only_after_every_coordinator_knows(start_cluster, function,
+                                                                      tmp_path):
+    cluster = start_cluster(coordinators=4, workers=2, session_lease_ms=8000)
+    create_tables(cluster)
+    [(follower,), (leader,)] = cluster.query(
+        "SELECT node_name FROM kintsugi.placements ORDER BY is_leader")
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.query("SELECT kintsugi.deactivate_placement(1, %s)", [follower])
+    cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    cluster.pause(leader)
+    is_up_sql = "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s"
+    wait_until(lambda: not cluster.query_value(is_up_sql, [leader]))
+    cluster.pause("coordinator-4")
+    arguments = f"1, '{follower}'" if function == "accept_data_loss" else "1"
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(cluster.query,
+                           f"SELECT kintsugi.{function}({arguments}, confirm => true)")
+
+        def try_update():
+            with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState,
+                                     psycopg.errors.TransactionResolutionUnknown):
+                return cluster.query("UPDATE items SET id = 2 RETURNING id")
+
+        wait_until(try_update)
+        assert not cluster.query_value(is_up_sql, ["coordinator-4"])
+        call.result()

@@ -129,7 +129,8 @@ Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
   }
   const std::string loss = fmt::format(
       "A restarting coordinator stops waiting for {0}. If its own disk is old or empty, the schema "
-      "changes, reference writes and failovers that only it and {0} had stored are lost.",
+      "changes, reference writes and failovers that only it and {0} had stored are lost, "
+      "and sequences may repeat the values that they returned meanwhile.",
       node.name);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   // The waiver restores the majority, if it is missing, and the command then outlives this process.

@@ -83,6 +83,7 @@ struct PrimaryContext {
   std::vector<int64_t> heard_at_us;       // By node id.
   // Shards whose requested repair target was active until a moment ago.
   std::set<ShardId> rejoining_shard_ids;
+  LogIndex everywhere_applied_index = 0;  // By all coordinators with a session.
   Ticket proposed_count = 0;
   Ticket applied_count = 0;
 };

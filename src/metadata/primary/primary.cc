@@ -155,8 +155,10 @@ void Primary::ExpireSessions() {
   if (now_us - context_.started_at_us < kTakeoverGraceUs) return;
   std::erase_if(expiring_sessions_,
                 [&](const auto& entry) { return !session_clocks_.contains(entry.first); });
-  const int64_t lease_us = context_.config.session_lease_ms * kMicrosecondsPerMillisecond;
   for (const auto& [id, clock] : session_clocks_) {
+    const int64_t lease_ms = snapshot_->FindSession(id)->lease_ms;
+    const int64_t lease_us =
+        (lease_ms != 0 ? lease_ms : context_.config.session_lease_ms) * kMicrosecondsPerMillisecond;
     if (now_us - clock.applied_at_us < lease_us ||
         std::exchange(expiring_sessions_[id], clock.renewal_index) == clock.renewal_index) {
       continue;
@@ -253,6 +255,7 @@ void Primary::UpdateClusterReport(bool is_forced) {
   }
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
   context_.reachability.AddProbedWorkers(report);
+  context_.everywhere_applied_index = report.applied_index();
   if (scheduler_) scheduler_->OnAppliedEverywhere(report.applied_index());
   if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
   CoordinatorMessage message;

@@ -39,11 +39,20 @@ bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
 }
 
 void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
-  if (IsProposalValid(context_.state(), event.node_id(), proposal) &&
-      pending_shard_ids_.insert(proposal.shard_id()).second) {
-    if (proposal.repair_id() != 0) KINTSUGI_PROBE("repair.activation_received");
-    *event.add_proposals() = std::move(proposal);
+  const State& state = context_.state();
+  if (!IsProposalValid(state, event.node_id(), proposal) ||
+      !pending_shard_ids_.insert(proposal.shard_id()).second) {
+    return;
   }
+  if (proposal.repair_id() != 0) KINTSUGI_PROBE("repair.activation_received");
+  WorkerEvent* output = &event;
+  if (state.FindShard(proposal.shard_id())->leader.incarnation == 0) {
+    output = &delayed_events_.emplace_back(DelayedEvent{.index = state.index}).event;
+    output->set_node_id(event.node_id());
+    output->set_incarnation(event.incarnation());
+    output->set_durable_position(event.durable_position());
+  }
+  *output->add_proposals() = std::move(proposal);
 }
 
 void ProposalGate::Propose(WorkerEvent event) {
@@ -86,6 +95,11 @@ void ProposalGate::Submit(const Node& proposer, rpc::WorkerMessage& message) {
 }
 
 void ProposalGate::Tick() {
+  for (; !delayed_events_.empty() &&
+         delayed_events_.front().index <= context_.everywhere_applied_index;
+       delayed_events_.pop_front()) {
+    Propose(std::move(delayed_events_.front().event));
+  }
   for (auto next = accusers_.begin(); next != accusers_.end();) {
     Accuser& accuser = next->second;
     if (!accuser.held_proposals.empty() && !IsSuspicious(accuser)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <span>
@@ -13,6 +14,9 @@ namespace kintsugi::metadata {
 // A worker that is cut off from its peers, but not from the primary, proposes to remove all of
 // them, while each of them proposes to remove only it. So the gate delays a worker that accuses
 // peers in several racks while they still send heartbeats, which lets their proposals win.
+//
+// A placement that an operator has chosen serves only after its own proposal. The replaced leader
+// may still answer a coordinator that has not seen the choice, so that proposal waits for them all.
 class ProposalGate {
  public:
   explicit ProposalGate(PrimaryContext& context) : context_(context) {}
@@ -30,6 +34,11 @@ class ProposalGate {
     std::map<ShardId, rpc::ShardProposal> held_proposals;
   };
 
+  struct DelayedEvent {
+    LogIndex index = 0;  // Every coordinator must apply this first.
+    WorkerEvent event;
+  };
+
   // Returns the placement that `proposal` removes because of its silence, or 0.
   NodeId FindAccused(const rpc::ShardProposal& proposal) const;
   bool SeemsAlive(NodeId id) const;
@@ -40,6 +49,7 @@ class ProposalGate {
   PrimaryContext& context_;
   std::set<ShardId> pending_shard_ids_;
   std::map<NodeId, Accuser> accusers_;
+  std::deque<DelayedEvent> delayed_events_;
 };
 
 }  // namespace kintsugi::metadata

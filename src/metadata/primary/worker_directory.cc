@@ -224,7 +224,9 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
     if (node.role == NodeRole::kCoordinator) {
-      are_coordinators_changed |= previous.FindNode(id) == nullptr || node.IsForgotten();
+      const Node* known = previous.FindNode(id);
+      are_coordinators_changed |=
+          known == nullptr || known->address != node.address || node.IsForgotten();
       continue;
     }
     TrackNode(node);

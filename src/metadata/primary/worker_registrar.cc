@@ -13,6 +13,10 @@ constexpr int64_t kRegistrationTimeoutUs = 15 * kMicrosecondsPerSecond;
 constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
 constexpr size_t kMaxCandidateCount = 8192;
 
+bool IsUpElsewhere(const Node* node, const rpc::Registration& registration) {
+  return node != nullptr && node->is_up && node->address != registration.address();
+}
+
 }  // namespace
 
 void SendNotPrimary(rpc::Channel& channel, const Node* primary) {
@@ -95,7 +99,7 @@ std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
   }
   // A copied configuration file must not evict a healthy worker. is_up alone may be left over from
   // an earlier term.
-  if (node != nullptr && node->is_up && node->address != registration.address() &&
+  if (IsUpElsewhere(node, registration) &&
       context_.GetHeardTimeUs(node->id) != context_.started_at_us) {
     return fmt::format("setting \"name\" is \"{}\", and a worker of that name is running at {}",
                        name, node->address);
@@ -166,6 +170,11 @@ void WorkerRegistrar::Advance(uint64_t id) {
     std::shared_ptr<Link> link = std::move(candidate.link);
     candidates_.erase(found);
     on_registered_(node->id, std::move(link), registration);
+  } else if (IsUpElsewhere(node, registration)) {
+    // The registered worker will either connect to this primary or be marked down.
+    if (context_.GetTimeUs() - candidate.queried_at_us < kQueryIntervalUs) return;
+    candidate.queried_at_us = context_.GetTimeUs();
+    candidate.link->channel->Send(rpc::PrimaryMessage());
   } else {
     candidate.query.set_query_id(id);
     if (node != nullptr && !CollectPositions(candidate, *node)) return;

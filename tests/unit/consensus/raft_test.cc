@@ -136,7 +136,33 @@ TEST(RaftTest, RecoveryDoesNotWaitForLostPeer) {
   ASSERT_EQ(group.FindLeader(), "");
   group.GetMember("2").raft->SetLostPeers({"1"}, group.now());
   group.RunFor(2s);
+  ASSERT_NE(group.FindLeader(), "");
+
+  group.Start("1");
+  group.RunFor(2s);
+  for (const PeerId& id : group.ids()) {
+    EXPECT_EQ(GetGeneration(group.GetMember(id).raft->commit_index()), 1);
+  }
+}
+
+TEST(RaftTest, SupersededProcessOfVoterFormsNoQuorum) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  std::unique_ptr<Raft> old_process = std::move(group.GetMember("3").raft);
+  group.Start("3");
+  group.RunFor(2s);
+  ASSERT_EQ(group.GetMember("3").raft->role(), Raft::Role::kFollower);
+  ASSERT_EQ(group.FindLeader(), "1");
+
+  // The old process of "3" is on the side of "2", and the new one may be on that of "1".
+  group.GetMember("3").raft = std::move(old_process);
+  group.Isolate({"1"});
+  group.RunFor(5s);
+  EXPECT_EQ(group.FindLeader(), "");
+  group.cut_links.clear();
+  group.RunFor(3s);
   EXPECT_NE(group.FindLeader(), "");
+  EXPECT_NE(group.GetMember("3").raft->role(), Raft::Role::kRecovering);
 }
 
 struct RandomRun {

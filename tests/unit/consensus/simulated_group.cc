@@ -127,6 +127,9 @@ void SimulatedGroup::Service(const PeerId& id, Member& member) {
   if (raft.role() == Raft::Role::kLeader && leaders_.emplace(raft.term(), id).first->second != id) {
     violation_ = fmt::format("term {} has two leaders", raft.term());
   }
+  if (raft.GetPendingGenerationIndex()) {
+    raft.StartGeneration(std::make_shared<const std::string>(member.state));
+  }
   if (std::optional<PersistentState> write = raft.TakeWrite()) {
     member.write = std::move(write);
     member.write_done_at = now_ + milliseconds(1 + Draw(faults.max_write_ms));

@@ -1,0 +1,9 @@
+# D44: a table counted as never written, and serial values repeated (partly fixed)
+
+Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
+
+A generation clears `is_unwritten` of every table.
+
+**Open.** Sequences still repeat the values of lost reservations, of which no surviving node need have a record. The declaration's report and the runbook now say so.
+
+**Test.** `test_metadata_loss.py::test_lost_schema_changes_and_reference_writes_have_no_later_effect`.

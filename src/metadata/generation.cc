@@ -1,0 +1,82 @@
+#include "metadata/generation.h"
+
+#include "metadata/schema_history.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+// Counters with 64 bits continue at the generation's index. The others skip this many values.
+constexpr uint32_t kSkippedIdCount = 1 << 16;
+constexpr uint32_t kSkippedSessionIdCount = 1 << 14;
+constexpr uint32_t kSkippedSchemaVersionCount = 256;
+constexpr uint32_t kSkippedColumnIdCount = 32;
+
+void AdvanceCatalog(State& state) {
+  catalog::CatalogData data = state.catalog->data();
+  data.set_version(state.index);
+  data.set_last_object_id(data.last_object_id() + kSkippedIdCount);
+  data.set_last_colocation_id(data.last_colocation_id() + kSkippedIdCount);
+  for (catalog::Table& table : *data.mutable_tables()) {
+    table.clear_is_unwritten();
+    // Shards may keep a lost column. Repeated generations must leave the table ids to use.
+    if (table.kind() != catalog::TABLE_REFERENCE &&
+        table.last_column_id() < catalog::kMaxColumnId / 2) {
+      table.set_last_column_id(table.last_column_id() + kSkippedColumnIdCount);
+    }
+  }
+  state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
+}
+
+// Versions are consecutive, so empty changes fill those that a shard may already have reached.
+void SkipSchemaVersions(Group& group) {
+  auto history = std::make_shared<SchemaHistory>(*group.schema_history);
+  for (uint32_t count = 0; count < kSkippedSchemaVersionCount; ++count) {
+    rpc::SchemaChange change;
+    change.set_colocation_id(group.id);
+    change.set_version(++group.schema_version);
+    AppendToHistory(std::move(change), *history);
+  }
+  group.schema_history = std::move(history);
+}
+
+void AdvanceEpoch(Shard& shard, LogIndex index) {
+  shard.epoch = shard.leader_epoch = index;
+  shard.repair_id = 0;
+  shard.evicted_node_id = 0;
+  shard.is_swap_requested = false;
+  // Either may have been removed by a lost entry, so they compare their logs as after a restart.
+  if (shard.GetActiveCount() == 2) shard.leader.incarnation = shard.follower.incarnation = 0;
+}
+
+}  // namespace
+
+State MakeNextGeneration(const State& previous, LogIndex index) {
+  State state = previous;
+  state.index = index;
+  if (previous.catalog->version() == 0) return state;
+  AdvanceCatalog(state);
+  state.reference_version = index;
+  state.last_shard_id = state.last_shard_id + kSkippedIdCount;
+  state.last_repair_id = state.last_repair_id + kSkippedIdCount;
+  state.last_session_id += kSkippedSessionIdCount;
+  // No holder recognizes its session now. Its locks last until the primary expires it.
+  for (Session& session : state.sessions) session.nonce = 0;
+  previous.groups.Visit(
+      [&](const Group& group) { SkipSchemaVersions(state.groups.Edit(group.id)); });
+  previous.shards.Visit([&](const Shard& shard) {
+    if (shard.epoch != 0) AdvanceEpoch(state.shards.Edit(shard.id), index);
+  });
+  previous.repairs.Visit([&](const Repair& repair) {
+    if (!repair.has_ended()) state.repairs.Erase(repair.id);
+  });
+  previous.sequences.Visit([&](const SequenceCounter& counter) {
+    state.sequences.Edit(counter.id).reset_count = index;
+  });
+  if (!state.backup_settings.directory().empty()) {
+    state.backup_settings.set_backup_id(index);
+    state.backup_settings.set_started_at_us(state.wall_time_us);
+  }
+  return state;
+}
+
+}  // namespace kintsugi::metadata
