@@ -17,6 +17,10 @@ with `0A000`.
 **Not fixed:** a cursor makes all its calls at the first fetch, and a `WITH` query with several references makes all of
 them. W34's `NOWAIT` case has another cause.
 
+**Failed attempt.** The guard of a select list's subquery also applied to `UPDATE ... SET` and `FOR UPDATE`. It read and locked
+the rows before the call, so an `UPDATE` of a reference table was refused, and by reading an advisory lock came after the row
+locks. These statements now have no such guard, and make the call even if no row matches.
+
 **Cost.** None for statements without such a call.
 
 **Test.** The script "a function with side effects runs only for the rows that are read" of

@@ -50,6 +50,14 @@ def test_cursor_takes_only_the_locks_of_the_fetched_rows(sides):
     assert_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
 
 
+@expect_difference("routine-runs-for-unread-rows")
+def test_update_of_no_row_makes_no_call_of_its_subquery(sides):
+    for side in sides:
+        side.execute("CREATE TABLE jobs (state int); CREATE SEQUENCE counter;"
+                     "UPDATE jobs SET state = (SELECT setval('counter', 7))")
+    assert_same_outcome(sides, "SELECT nextval('counter')")
+
+
 @expect_difference("small-value-differences")
 def test_group_that_ends_with_an_optional_group_captures_the_longest_text(sides):
     assert_same_outcome(sides, "SELECT regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')")

@@ -49,6 +49,10 @@ class CallRestrictor {
   Status Visit(Relation* relation, Demand demand) {
     if (!ContainsRoutine(*relation) || !visited_.insert(relation).second) return {};
     if (relation->kind == Kind::kWrite || relation->kind == Kind::kGather) demand = {};
+    if (relation->write) {
+      target_variables_.insert(relation->write->target_variables.begin(),
+                               relation->write->target_variables.end());
+    }
     RETURN_IF_ERROR(VisitSubqueries(relation, demand));
     if (const CommonTable* table = relation->common_table.get()) {
       return Visit(table->body.get(), table->reference_count == 1 ? demand : Demand());
@@ -90,13 +94,23 @@ class CallRestrictor {
   }
 
  private:
+  // Such rows cannot be read first: a call may take an advisory lock, which must precede their
+  // locks.
+  bool LocksRows(const Relation& rows) const {
+    return ContainsRelation(rows, [&](const Relation& node) {
+      return node.kind == Kind::kTable &&
+             (node.is_locked || target_variables_.contains(node.variables[0]));
+    });
+  }
+
   Status VisitSubqueries(Relation* relation, const Demand& demand) {
     for (const Expression* subquery : GetSubqueries(*relation)) {
       if (!ContainsRoutine(*subquery->relation)) continue;
       Demand inner{.guards = demand.guards};
       if (subquery->kind == Expression::Kind::kExists) inner.row_count = MakeInteger(oid::kInt8, 1);
       // A subquery of a select list is evaluated when the first row needs it.
-      if (relation->kind == Kind::kCompute && !IsEmptyRow(SkipSelectList(*relation))) {
+      if (relation->kind == Kind::kCompute && !IsEmptyRow(SkipSelectList(*relation)) &&
+          !LocksRows(*relation->children[0])) {
         RelationPtr& rows = relation->children[0];
         if (IsCorrelated(*rows)) {
           return MakeUnsupportedError("a function with side effects within a correlated subquery");
@@ -188,6 +202,7 @@ class CallRestrictor {
 
   StatementContext* const context_;
   std::set<const Relation*> visited_;
+  VariableSet target_variables_;  // Of the writes above the visited relation.
 };
 
 }  // namespace

@@ -287,7 +287,7 @@ SELECT count(b.item_id), sum(a.rank) FROM (SELECT row_number() OVER (ORDER BY it
   LEFT JOIN (SELECT item_id, row_number() OVER (ORDER BY size) AS position FROM items) b ON b.position = a.position + 1;
 
 -- a function with side effects runs only for the rows that are read
-CREATE TABLE jobs (job_id int PRIMARY KEY);
+CREATE TABLE jobs (job_id int PRIMARY KEY, state int);
 INSERT INTO jobs SELECT generate_series(1, 10);
 SELECT job_id FROM (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted) j WHERE is_locked LIMIT 1;
 SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
@@ -320,6 +320,9 @@ SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'adviso
 SELECT * FROM pg_try_advisory_lock(5) WHERE EXISTS (SELECT FROM jobs WHERE job_id > 10);
 SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
 SELECT * FROM jobs, pg_try_advisory_lock(5) WHERE false;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH gate AS MATERIALIZED (SELECT pg_try_advisory_lock(5) AS is_locked)
+  UPDATE jobs SET state = (SELECT is_locked::int FROM gate) WHERE job_id = 1 RETURNING *;
 SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
 SELECT * FROM pg_try_advisory_lock(5) LIMIT 0;
 SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
