@@ -20,7 +20,7 @@ Left: only a leader refuses for its own disk. A follower in that state exits, an
 
 Cost: a snapshot ends after about half of the space that was free at its start.
 
-Tests: `test_a_snapshot_ends_before_its_log_fills_the_disk` and `test_a_repair_is_abandoned_before_its_log_fills_the_disk`.
+Tests: `ShardFileTest.SmallWritesAreRefusedOnlyWhileTheLogOutgrowsAFullDisk`, `test_a_snapshot_ends_before_its_log_fills_the_disk` and `test_a_repair_is_abandoned_before_its_log_fills_the_disk`.
 
 A second model, testing this fix, found that a backup's image retained old pages without a limit. It, and a repair's copy, are now abandoned at the same limit.
 That has no test in the project; the tester's script was rerun.

@@ -66,9 +66,10 @@ Status ChecksumFile::ReadEntries(PageNumber first_page_number, std::span<uint32_
 
 Status ChecksumFile::VerifyEntry(PageNumber page_number, const char* page, uint32_t entry) const {
   if (entry == 0 || entry == MakePageEntry(page)) return {};
+  // A new shard's file was opened under its temporary name.
   return MakeError(sqlstate::kDataCorrupted,
-                   "page {} is not the version that was written last, according to {}", page_number,
-                   path_);
+                   "page {0} of {1}.db is not the version that {1}.db{2} records", page_number,
+                   path_.substr(0, path_.rfind('.')), kSuffix);
 }
 
 Status ChecksumFile::WriteEntries(PageNumber first_page_number, std::span<const uint32_t> entries) {

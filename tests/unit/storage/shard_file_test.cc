@@ -639,5 +639,24 @@ TEST_F(ShardFileTest, RevertedPageOfAnInstalledImageIsNeitherReadNorCopied) {
   EXPECT_EQ(Query(copy.database(), "SELECT sum(v + 0) FROM t NOT INDEXED"), "XX001");
 }
 
+TEST_F(ShardFileTest, SmallWritesAreRefusedOnlyWhileTheLogOutgrowsAFullDisk) {
+  const auto directory = Unwrap(ShardDirectory::Open(
+      &node_.file_system, "/full", {.disk_limits = {.min_free_disk_bytes = 1 << 20}}));
+  ShardFile shard(directory, 1);
+  ASSERT_OK(shard.Open());
+  ASSERT_OK(CommitRound(shard, 0));
+  rpc::Statement update = MakeStatement("UPDATE t SET v = 1 - v WHERE k = 1");
+  update.mutable_context();
+  DiskBudget& budget = directory->pool()->disk_budget();
+  budget.SetLogExcessBytes(1 << 30);
+  ASSERT_OK(shard.database().Execute(update).status);
+  node_.file_system.set_is_full(true);
+  budget.Refresh();
+  EXPECT_TRUE(shard.database().Execute(update).status.HasCode("53100"));
+  ASSERT_OK(shard.database().Execute(update, {.is_replay = true}).status);
+  budget.SetLogExcessBytes(0);
+  ASSERT_OK(shard.database().Execute(update).status);
+}
+
 }  // namespace
 }  // namespace kintsugi::storage
