@@ -15,3 +15,8 @@ wait for another session's idle transaction.
 beside any write.
 
 **Test.** `test_a_backfill_commits_with_a_new_constraint_and_a_new_index` in `tests/cluster/test_large_migrations.py`.
+
+**A regression of the first version.** A model that tested the fix found that a returning transaction still counted as idle
+after it had repeated its writes, so each slice evicted it again until the build ended. The 200 ms now also start when a slice
+first finds it resident. The test is `test_an_evicted_transaction_continues_before_an_index_build_ends`.
+It bounds a duration, relative to the transaction's first write, because the repetitions are not counted anywhere.

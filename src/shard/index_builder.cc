@@ -137,11 +137,18 @@ bool IndexBuilder::MayRunSlice() {
   std::erase_if(unapplied_slice_lsns_, [&](Lsn lsn) { return lsn <= applied_lsn; });
   if (unapplied_slice_lsns_.size() >= kMaxUnappliedSliceCount || store_.is_busy()) return false;
   // Each slice would make a long transaction repeat all its writes. But an idle one may be waiting
-  // for this build.
-  return !context_.scheduler.IsOccupied() ||
-         host_.loop().GetMonotonicTimeUs() -
-                 context_.scheduler.resident()->last_statement_time_us >=
-             kResidentIdleTimeoutUs;
+  // for this build. One that has just repeated them is not idle, although its statement has not
+  // run.
+  if (context_.scheduler.IsOccupied()) {
+    const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+    if (!wait_start_time_us_) wait_start_time_us_ = now_us;
+    const int64_t statement_time_us = context_.scheduler.resident()->last_statement_time_us;
+    if (now_us - std::max(*wait_start_time_us_, statement_time_us) < kResidentIdleTimeoutUs) {
+      return false;
+    }
+  }
+  wait_start_time_us_.reset();
+  return true;
 }
 
 // A build stops at twice min_free_disk_bytes, so that it makes no write fail.
@@ -235,6 +242,7 @@ void IndexBuilder::FinishBuild(Status status) {
 void IndexBuilder::StopBuild() {
   if (!build_) return;
   build_->is_cancelled = true;
+  wait_start_time_us_.reset();
   context_.scheduler.set_changed_row_filter(nullptr);
   // Freeing the temporary files of a sort takes too long for the event loop.
   host_.loop().RunInBackground(

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,8 @@ class IndexBuilder {
   // The entry counts or errors of finished builds, until a request takes them.
   std::map<std::string, Result<uint64_t>> outcomes_;
   std::vector<Lsn> unapplied_slice_lsns_;
+  // When the next slice first found a long transaction resident.
+  std::optional<int64_t> wait_start_time_us_;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,8 @@
 """Migrations of tables that are too large for one read, one short write, or the disk."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from psycopg import errors
 
@@ -30,6 +33,33 @@ def test_a_backfill_commits_with_a_new_constraint_and_a_new_index(connection):
         COMMIT;
     """)
     assert connection.execute("SELECT id FROM parcels WHERE grams = 7000").fetchall() == [(7,)]
+
+
+def test_an_evicted_transaction_continues_before_an_index_build_ends(module_cluster, connection):
+    def measure_seconds(sql):
+        start_time = time.monotonic()
+        connection.execute(sql)
+        return time.monotonic() - start_time
+
+    def get_rows_done():
+        return module_cluster.query_value("SELECT max(rows_done) FROM kintsugi.index_builds") or 0
+
+    run_script(connection, """
+        CREATE TABLE events (id int PRIMARY KEY, content text);
+        CREATE TABLE users (id int PRIMARY KEY, name text);
+        INSERT INTO events SELECT n, md5(n::text) FROM generate_series(1, 500000) n;
+        INSERT INTO users SELECT n, n FROM generate_series(1, 100000) n;
+        BEGIN;
+    """)
+    write_seconds = measure_seconds("UPDATE users SET name = md5(name)")
+    with ThreadPoolExecutor() as pool:
+        build = pool.submit(module_cluster.query, "CREATE INDEX ON events (content)")
+        wait_until(lambda: build.done() or get_rows_done())
+        return_seconds = measure_seconds("UPDATE users SET name = 'a' WHERE id = 1")
+        connection.execute("COMMIT")
+        build.result()
+    # It repeats its writes once, not once for each slice.
+    assert return_seconds < 2 + 3 * write_seconds
 
 
 def test_wide_rows_after_narrow_ones_are_distributed(connection):
