@@ -12,3 +12,6 @@ Found by a model that read the project's documents and TLS code; there was no sc
 **Cost.** A tool's connection takes one more round trip.
 
 **Tests.** `tests/cluster/test_tls.py`, in which a proxy with a valid certificate terminates TLS between two nodes.
+
+**A regression of the fix.** A model that tested it found that `PGSSLMODE=require` made `kintsugi cluster start` wait for a local cluster without TLS.
+The URLs of a local cluster now ignore the user's TLS defaults.

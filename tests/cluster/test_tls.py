@@ -55,6 +55,14 @@ def test_server_certificates_of_an_intermediate_authority_work(start_cluster, ce
         f"{url}?sslmode=verify-ca&sslrootcert={certificates}/ed25519.crt")
 
 
+def test_tls_variables_apply_to_a_url_but_not_to_a_local_cluster(module_cluster, monkeypatch):
+    url = module_cluster.url
+    monkeypatch.setenv("PGSSLMODE", "require")
+    assert "refusal to use TLS" in run_kintsugi("status", "--url", url, check=False).stderr
+    run_kintsugi("status", "--dir", module_cluster.directory)
+    run_kintsugi("cluster", "start", "--dir", module_cluster.directory, timeout=30)
+
+
 def test_libpq_logs_in_with_an_ed25519_certificate(start_cluster, certificates):
     cluster = start_cluster(coordinators=1, workers=2, racks=2,
                             **get_settings(certificates, "ed25519"))

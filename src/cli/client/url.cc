@@ -30,16 +30,19 @@ std::string GetEnvironmentValue(const char* name, const std::string& default_val
   return value != nullptr ? value : default_value;
 }
 
+std::string GetDefaultCaFile() {
+  const std::string home_file = GetEnvironmentValue("HOME", "") + "/.postgresql/root.crt";
+  std::error_code error;
+  return GetEnvironmentValue("PGSSLROOTCERT",
+                             std::filesystem::exists(home_file, error) ? home_file : "");
+}
+
 Status ApplyTlsMode(const std::string& mode, std::string ca_file, const std::string& host,
                     DatabaseUrl& url) {
   url.requests_tls = mode != "disable";
   if (mode == "disable" || mode == "allow" || mode == "prefer") return {};
   if (mode != "require" && mode != "verify-ca" && mode != "verify-full") {
     return MakeError(sqlstate::kInvalidParameterValue, "invalid sslmode value: \"{}\"", mode);
-  }
-  const std::string default_file = GetEnvironmentValue("HOME", "") + "/.postgresql/root.crt";
-  if (std::error_code error; ca_file.empty() && std::filesystem::exists(default_file, error)) {
-    ca_file = default_file;
   }
   if (mode != "require" && ca_file.empty()) {
     return MakeError(sqlstate::kInvalidParameterValue, "sslmode={} needs sslrootcert", mode);
@@ -51,11 +54,12 @@ Status ApplyTlsMode(const std::string& mode, std::string ca_file, const std::str
   return {};
 }
 
-Status ApplyUrlParameters(const std::string& query, const std::string& host, DatabaseUrl& url) {
+Status ApplyUrlParameters(const std::string& query, const std::string& host, bool is_complete,
+                          DatabaseUrl& url) {
   // connect_timeout is for libpq clients that share the URL. Each command has its own timeout.
   static const RE2 ignored_pattern(R"(connect_timeout=\d+)");
-  std::string mode = GetEnvironmentValue("PGSSLMODE", "prefer");
-  std::string ca_file = GetEnvironmentValue("PGSSLROOTCERT", "");
+  std::string mode = is_complete ? "prefer" : GetEnvironmentValue("PGSSLMODE", "prefer");
+  std::string ca_file = is_complete ? "" : GetDefaultCaFile();
   const std::vector<std::string> parameters = absl::StrSplit(query, '&', absl::SkipEmpty());
   for (const std::string& parameter : parameters) {
     const std::string value = DecodeUrlComponent(parameter.substr(parameter.find('=') + 1));
@@ -73,7 +77,7 @@ Status ApplyUrlParameters(const std::string& query, const std::string& host, Dat
 
 }  // namespace
 
-Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text) {
+Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text, bool is_complete) {
   static const RE2 pattern(R"(postgres(?:ql)?://([^:@/]+)(?::([^@/]*))?@(\[[^\]]+\]|[^:/?]+))"
                            R"((?::(\d+))?(?:/([^?]*))?(?:\?(.*))?)");
   std::string user, password, host, port, database, query;
@@ -86,7 +90,7 @@ Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text) {
                   .password = DecodeUrlComponent(password),
                   .database = DecodeUrlComponent(database.empty() ? user : database)};
   if (password.empty()) url.password = GetEnvironmentValue("PGPASSWORD", "");
-  RETURN_IF_ERROR(ApplyUrlParameters(query, host, url));
+  RETURN_IF_ERROR(ApplyUrlParameters(query, host, is_complete, url));
   return url;
 }
 

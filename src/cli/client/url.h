@@ -20,7 +20,8 @@ struct DatabaseUrl {
 
 // Parses postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE][?sslmode=MODE&sslrootcert=FILE]. The
 // modes and defaults are libpq's, with $PGPASSWORD, $PGSSLMODE and $PGSSLROOTCERT.
-Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text);
+// The URL of a local cluster `is_complete`: the user's TLS defaults are for other servers.
+Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text, bool is_complete = false);
 
 // Returns one URL for each host of postgresql://USER@HOST1:PORT,HOST2:PORT/DATABASE.
 std::vector<std::string> SplitUrlByHost(const std::string& text);

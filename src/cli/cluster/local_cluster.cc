@@ -344,7 +344,7 @@ Status RemoveCoordinator(const ClusterOptions& options, const std::string& name)
   std::vector<DatabaseUrl> urls;
   for (const ManifestNode& node : cluster.nodes) {
     if (!node.is_coordinator() || node.name == name || !node.IsRunning()) continue;
-    ASSIGN_OR_RETURN(urls.emplace_back(), ParseDatabaseUrl(node.url));
+    ASSIGN_OR_RETURN(urls.emplace_back(), ParseDatabaseUrl(node.url, /*is_complete=*/true));
   }
   if (urls.empty())
     return MakeClusterError("cannot remove {}: no other coordinator is running", name);

@@ -19,7 +19,7 @@ Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
     return MakeError(sqlstate::kInvalidParameterValue, "--dir or --url is required");
   std::vector<DatabaseUrl> parsed(texts.size());
   for (size_t i = 0; i < texts.size(); ++i) {
-    ASSIGN_OR_RETURN(parsed[i], ParseDatabaseUrl(texts[i]));
+    ASSIGN_OR_RETURN(parsed[i], ParseDatabaseUrl(texts[i], /*is_complete=*/urls.empty()));
   }
   return parsed;
 }

@@ -60,7 +60,8 @@ Status WaitUntilServing(const Manifest& nodes, int64_t deadline_us) {
   for (const ManifestNode& node : nodes) RETURN_IF_ERROR(WaitUntilListening(node, deadline_us));
   for (const ManifestNode& coordinator : nodes) {
     if (!coordinator.is_coordinator()) continue;
-    ASSIGN_OR_RETURN(const DatabaseUrl url, ParseDatabaseUrl(coordinator.url));
+    ASSIGN_OR_RETURN(const DatabaseUrl url,
+                     ParseDatabaseUrl(coordinator.url, /*is_complete=*/true));
     SqlClient client({url}, kProbeTimeoutUs);
     Status status;
     auto exited = nodes.end();
