@@ -8,7 +8,7 @@ Found by a model that followed the other testers' leads independently.
 
 Resetting a member on a conflict with its committed entries was considered and dropped: a running coordinator's state, and the logical time, would have gone backward.
 
-**What remains.** Ids of 32 bits skip a fixed number (docs/operations.md). A second loss that also loses the first one's image repeats its generation.
+**What remains.** Ids of 32 bits skip a fixed number (docs/operations.md). A second loss that also loses the first one's image repeats its generation. By reading: if one of two placements returns with an empty disk before they have compared their logs, the other loads as after `accept_data_loss`, and would skip an entry that fails to replay.
 
 **Cost.** Every recovery without a voter pays this, also with a current disk: sessions end, a backup begins, and a shard with two placements needs both workers.
 

@@ -1,5 +1,8 @@
 #include "metadata/raft_member.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "common/log.h"
 
 namespace kintsugi::metadata {
@@ -53,7 +56,7 @@ Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
   log_ = ReplicatedLog::Open(
       loop_, config_, std::move(stored), network_,
       [this](const Changes& changes, bool was_restored) { OnProgress(changes, was_restored); });
-  started_at_us_ = loop_.GetMonotonicTimeUs();
+  ticked_at_us_ = loop_.GetMonotonicTimeUs();
   tick_timer_.Start(0, [this] { Tick(); });
   return {};
 }
@@ -74,10 +77,10 @@ void RaftMember::OnProgress(const Changes& changes, bool was_restored) {
 
 void RaftMember::Tick() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
+  running_time_us_ += std::min(now_us - std::exchange(ticked_at_us_, now_us), 2 * kTickIntervalUs);
   ConnectToPeers();
   network_.Tick();
-  log_->SetMayCreateGroup(network_.cluster().id() == 0 &&
-                          now_us - started_at_us_ >= kBootstrapDelayUs);
+  log_->SetMayCreateGroup(network_.cluster().id() == 0 && running_time_us_ >= kBootstrapDelayUs);
   log_->Tick();
   const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
   if (is_heartbeat_due) {
@@ -87,7 +90,7 @@ void RaftMember::Tick() {
     });
     SendHeartbeat();
     if (log_->raft().IsAwaitingLog() && network_.cluster().id() != 0 &&
-        now_us - started_at_us_ >= kBootstrapDelayUs) {
+        running_time_us_ >= kBootstrapDelayUs) {
       LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
                   fmt::format("{:016x}", network_.cluster().id()));
     }
@@ -139,7 +142,7 @@ void RaftMember::SendHeartbeat() {
 }
 
 void RaftMember::UpdateLostPeers() {
-  if (loop_.GetMonotonicTimeUs() - started_at_us_ < kLostPeerWaitUs) return;
+  if (running_time_us_ < kLostPeerWaitUs) return;
   std::set<std::string> lost_names(waived_names_.begin(), waived_names_.end());
   for (const auto& [name, peer] : heartbeats_) {
     lost_names.insert(peer.heartbeat.lost_node_names().begin(),

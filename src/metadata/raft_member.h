@@ -67,7 +67,8 @@ class RaftMember {
   std::multiset<std::string> waived_names_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
-  int64_t started_at_us_ = 0;
+  int64_t ticked_at_us_ = 0;
+  int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.
   int64_t next_heartbeat_at_us_ = 0;
   Timer tick_timer_;
 };

@@ -1,8 +1,15 @@
 """A cluster recovers by `lost_coordinator`, and has lost the last entries of its metadata."""
 
+import contextlib
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
+
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 
 
 def create_table(cluster, name, columns="", colocate_with="default"):
@@ -31,7 +38,8 @@ def lose_metadata(cluster, *statements):
 
 
 def test_lost_schema_changes_and_reference_writes_have_no_later_effect(start_cluster):
-    cluster = start_cluster(coordinators=4, workers=2, default_shard_count=2)
+    cluster = start_cluster(workers=2, default_shard_count=2)
+    cluster.add_coordinator()
     cluster.query("CREATE TABLE kinds (id int PRIMARY KEY, version int)")
     cluster.query("SELECT create_reference_table('kinds')")
     cluster.query("INSERT INTO kinds VALUES (1, 0)")
@@ -87,3 +95,99 @@ def test_a_backup_does_not_mix_a_lost_table_with_a_new_one(start_cluster, tmp_pa
     target = start_cluster(coordinators=1, workers=2)
     target.query("SELECT kintsugi.restore_cluster(%s)", [str(tmp_path)])
     assert target.query("SELECT id FROM orders") == [(2,)]
+
+
+def test_a_generation_with_current_disks_loses_nothing(start_cluster):
+    cluster = start_cluster(workers=3, default_shard_count=4)
+    cluster.query("CREATE TABLE kinds (id int PRIMARY KEY); SELECT create_reference_table('kinds')")
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    create_table(cluster, "accounts", ", kind int NOT NULL, balance int")
+    cluster.query("INSERT INTO accounts SELECT n, 1, 0 FROM generate_series(1, 20) n")
+    cluster.query("CREATE TABLE notes (id int, body text); INSERT INTO notes VALUES (1, 'a')")
+    outcomes = []
+    stop = threading.Event()
+
+    def increment_balances():
+        while not stop.is_set():
+            outcomes.append(False)
+            with contextlib.suppress(psycopg.OperationalError):
+                cluster.query("UPDATE accounts SET balance = balance + 1")
+                outcomes[-1] = True
+
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(increment_balances)
+        try:
+            wait_until(lambda: sum(outcomes) >= 10)
+            cluster.kill("coordinator-2", "coordinator-3")
+            cluster.start_node("coordinator-2", lost_coordinator="coordinator-3")
+            wait_until(get_log_path(cluster, "coordinator-1").with_suffix(".log.superseded").exists)
+            expected_count = sum(outcomes) + 10
+            wait_until(lambda: sum(outcomes) >= expected_count)
+        finally:
+            stop.set()
+        load.result()
+    [(balance,)] = cluster.query("SELECT DISTINCT balance FROM accounts")
+    assert sum(outcomes) <= balance <= len(outcomes)
+
+    # These use the column numbers that the generation has skipped.
+    for statement in ("ALTER TABLE accounts ADD FOREIGN KEY (kind) REFERENCES kinds",
+                      "ALTER TABLE accounts ADD COLUMN note text DEFAULT 'b'",
+                      "ALTER TABLE accounts ALTER balance TYPE text",
+                      "CREATE INDEX ON accounts (note)",
+                      "BEGIN; ALTER TABLE notes ADD COLUMN size int; UPDATE notes SET size = 2; "
+                      "ALTER TABLE notes ADD PRIMARY KEY (id); COMMIT",
+                      "SELECT create_distributed_table('notes', 'id')"):
+        cluster.query(statement)
+    assert cluster.query("SELECT * FROM accounts JOIN notes USING (id)") == [
+        (1, 1, str(balance), "b", "a", 2)]
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+def try_query(cluster, sql):
+    """Returns None if the cluster refuses the statement."""
+    with contextlib.suppress(psycopg.OperationalError):
+        return cluster.query(sql)
+
+
+@mark_open_bug("lost-move-empties-shards")
+def test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty(start_cluster):
+    cluster = start_cluster(workers=4, racks=4, request_timeout_ms=10000)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.wait_for_redundancy()
+    names = [name for name, in cluster.query("SELECT node_name FROM kintsugi.placements")]
+    lose_metadata(cluster, *(f"SELECT kintsugi.drain_worker('{name}')" for name in names))
+    expect_fixed(try_query(cluster, "SELECT id FROM items") != [], "the shard is empty")
+
+
+@mark_open_bug("shards-ahead-of-catalog")
+def test_a_shard_does_not_enforce_a_lost_constraint(start_cluster):
+    cluster = start_cluster(workers=2, request_timeout_ms=10000)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    lose_metadata(cluster, "ALTER TABLE items ADD UNIQUE (id)", "INSERT INTO items VALUES (2)")
+    try:
+        try_query(cluster, "INSERT INTO items VALUES (1)")
+    except (psycopg.IntegrityError, psycopg.InternalError) as error:
+        expect_fixed(False, str(error))
+
+
+@mark_open_bug("sole-coordinator-old-disk")
+def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, request_timeout_ms=10000)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    path = get_log_path(cluster, "coordinator-1")
+    old_log = path.read_bytes()
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.terminate("coordinator-1")
+    path.write_bytes(old_log)
+    cluster.start_node("coordinator-1")
+    expect_fixed(try_query(cluster, "SELECT id FROM kinds") != [], "the row is missing")
+
+
+@mark_open_bug("second-cluster")
+def test_an_empty_coordinator_that_starts_first_creates_no_second_cluster(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.stop()
+    shutil.rmtree(cluster.get_node("coordinator-1")["data_directory"])
+    cluster.start_node("coordinator-1")
+    expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
