@@ -10,3 +10,6 @@ Found by a model that tested storage independently, and in the project's own lis
 Open, not attempted: `COPY` into a self-referencing table and a large upsert are sent in one piece, which no limit counts.
 
 Tests: `test_worker_resources.py`.
+
+**Review.** A model that did not write the change accepted a change of the statement in `test_the_short_writes_of_a_transaction_spill`. With the first
+one, 0.4.0 passed too. With the present one, its worker grows by 101 MB, and the fixed one by 7 MB.
