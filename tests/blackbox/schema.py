@@ -152,13 +152,11 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     create_reference_table("parents", "name text")
     create_colocated_table("children", "parent_key bigint NOT NULL")
     client.execute("ALTER TABLE children ADD FOREIGN KEY (parent_key) REFERENCES parents (key)")
-    # A DELETE of a parent waits for the open transactions of its children's co-location group, and
-    # the deferred child's transaction waits for an INSERT of a parent. So one session owns these.
+    # A DELETE of a parent waits for the open transactions that have written its children, and the
+    # deferred child's transaction waits for an INSERT of a parent. So one session owns these.
     create_reference_table("deferred_parents", "name text")
-    client.execute("CREATE TABLE deferred_children (key bigint PRIMARY KEY, "
-                   "parent_key bigint REFERENCES deferred_parents INITIALLY DEFERRED)")
-    client.execute("SELECT create_distributed_table('deferred_children', 'key', "
-                   "colocate_with => 'none', shard_count => 2)")
+    create_colocated_table("deferred_children",
+                           "parent_key bigint REFERENCES deferred_parents INITIALLY DEFERRED")
     create_colocated_table("accounts", "balance bigint NOT NULL")
     for key in range(ACCOUNT_COUNT):
         client.execute("INSERT INTO accounts VALUES ($1, $2)", key, INITIAL_BALANCE)
