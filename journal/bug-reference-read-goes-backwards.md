@@ -16,8 +16,10 @@ child row finds its parent.
 The alternative was to make readers ask the primary while a writer holds the table's lock. That waits for no silent
 coordinator, but costs a Raft round for each read during a long migration.
 
-A foreign key check, or an error, can still reveal a write that a later read through another coordinator misses until that
-write is acknowledged. So can the first rows of a result that is streamed before the statement ends.
+A model that tested the fix showed that errors, such as a duplicate key, revealed writes early. They now wait too.
+A shard's foreign key check can still reveal a write that a later read through another coordinator misses until that
+write is acknowledged; `tests/cluster/test_open_lock_issues.py` has the expected failure. So can the first rows of a result that
+is streamed before the statement ends.
 
 **Cost.** Reads of a table wait for about one more round trip among the coordinators just after it was written, and for up
 to `session_lease_ms` while one is silent.

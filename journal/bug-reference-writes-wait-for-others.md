@@ -11,7 +11,9 @@
 A transaction snapshot already includes such a commit wholly or not at all. So a lock that only changes rows (`LockPurpose::kRows`)
 does not count the holders that have one.
 
-A cascade that finds references still locks those shards whole, and so waits for all their transactions.
+A cascade that finds references still locks those shards whole, and so first waits for all transactions of their group. Our first
+version left that wait to the locking itself. A model that tested the fix found that the cascade then held some shards meanwhile, and
+deadlocked (`test_a_cascade_holds_no_shard_while_it_waits_for_an_earlier_transaction`).
 
 **Tests.** `test_a_reference_delete_does_not_wait_for_writers_of_other_tables` in `tests/cluster/test_lock_progress.py` fails with 0.4.0.
 So do two cases of `test_a_reference_write_does_not_wait_for_a_repeatable_read_transaction` in

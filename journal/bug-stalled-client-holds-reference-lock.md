@@ -10,4 +10,9 @@ write. All other writers of that table waited until it went on.
 **Fix.** A statement records when it began to wait for its client, and that time counts as idle, as it already did for row locks.
 A migration's locks use the same timer.
 
+At first only a full batch of `COPY` rows restarted that time, so a slow but steady client was aborted. A model that tested the
+fix found that. Each message now restarts it (`test_a_slow_copy_keeps_its_reference_lock`).
+
+A stalled `COPY` still keeps its table lock, so a `DROP TABLE` or `TRUNCATE` waits for it.
+
 **Test.** `test_a_client_that_stalls_in_copy_loses_its_reference_lock` in `tests/cluster/test_lock_progress.py` timed out with 0.4.0.

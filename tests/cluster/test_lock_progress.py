@@ -87,6 +87,29 @@ def test_a_reference_delete_does_not_wait_for_writers_of_other_tables(cluster):
         assert unrelated.execute("COMMIT") == "COMMIT"
 
 
+def test_a_cascade_holds_no_shard_while_it_waits_for_an_earlier_transaction(cluster):
+    create_branches(cluster, shard_count=4)
+    account_ids = find_accounts_on_distinct_shards(cluster, 4)
+    lock = "SELECT FROM accounts WHERE id = {} FOR UPDATE".format
+    with open_sessions(cluster, 2) as (holder, deleter):
+        holder.execute(f"BEGIN; {lock(account_ids[3])}")
+        deletion = deleter.start_statement("DELETE FROM branches WHERE id = 2")
+        assert holder.execute(f"{lock(account_ids[0])}; COMMIT") == "COMMIT"
+        assert deletion.result(20) == "DELETE 1"
+
+
+def test_a_slow_copy_keeps_its_reference_lock(cluster):
+    create_branches(cluster, shard_count=1)
+    with open_sessions(cluster, 1) as [writer], cluster.connect() as connection:
+        with connection.cursor().copy("COPY branches FROM STDIN") as copy:
+            insert = writer.start_statement("INSERT INTO branches VALUES (4)")
+            for index in range(int(IDLE_SECONDS * 10)):
+                copy.write(f"{10 + index}\n")
+                connection.pgconn.flush()
+                time.sleep(0.1)
+        assert insert.result(20) == "INSERT 0 1"
+
+
 def test_a_client_that_stalls_in_copy_loses_its_reference_lock(cluster):
     create_branches(cluster, shard_count=1)
     with open_sessions(cluster, 1) as [writer], cluster.connect() as connection:

@@ -6,6 +6,7 @@ import pytest
 
 from accounts import create_accounts
 from background_session import open_sessions
+from harness import wait_until
 
 UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id IN ({})".format
 
@@ -65,3 +66,21 @@ def test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query(cluster
     with open_sessions(cluster, 2) as (reader, writer):
         reader.start_statement("SELECT pg_sleep(60) FROM branches")
         writer.execute("UPDATE branches SET id = 2", timeout=3)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-reference-read-goes-backwards.md")
+def test_no_foreign_key_check_shows_a_key_that_a_serving_coordinator_lacks(cluster):
+    cluster.query("CREATE TABLE tags (id int PRIMARY KEY); SELECT create_reference_table('tags'); "
+                  "ALTER TABLE accounts ADD tag_id int REFERENCES tags")
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 2, primary) as (writer, observer):
+        cluster.pause(paused)
+        try:
+            writer.start_statement("INSERT INTO tags VALUES (1)")
+            wait_until(lambda: observer.execute("UPDATE accounts SET tag_id = 1 WHERE id = 1", 60)
+                       == "UPDATE 1", description="the key")
+            assert observer.execute(
+                f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{paused}'") == [(False,)]
+        finally:
+            cluster.resume(paused)

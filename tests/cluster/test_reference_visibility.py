@@ -20,11 +20,13 @@ def create_tables(cluster):
         cluster.query(f"INSERT INTO {table} VALUES (1, 0)")
 
 
-@pytest.mark.parametrize("read", [
-    "SELECT value FROM rates",
-    "SELECT rates.value FROM rates, items WHERE items.id = 1",
-    "SELECT max(rates.value) FROM rates, items"])
-def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, read):
+@pytest.mark.parametrize("read, new_outcome", [
+    ("SELECT value FROM rates", [(1,)]),
+    ("SELECT rates.value FROM rates, items WHERE items.id = 1", [(1,)]),
+    ("SELECT max(rates.value) FROM rates, items", [(1,)]),
+    ("SELECT 1 / (1 - value) FROM rates", "22012"),
+    ("INSERT INTO rates SELECT 2 - value FROM rates WHERE value = 1", "23505")])
+def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, read, new_outcome):
     cluster = start_cluster(workers=2, racks=2, session_lease_ms=2000)
     create_tables(cluster)
     primary = cluster.get_primary_name()
@@ -33,7 +35,7 @@ def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, r
         cluster.pause(paused)
         try:
             writer.start_statement("UPDATE rates SET value = 1")
-            wait_until(lambda: reader.execute(read) == [(1,)], description="the write")
+            wait_until(lambda: reader.execute(read) == new_outcome, description="the write")
             assert reader.execute(
                 f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{paused}'") == [(False,)]
         finally:

@@ -225,10 +225,11 @@ Task<Status> Executor::BeginCopy(const sql::Plan& plan, uint64_t catalog_version
   co_return Status();
 }
 
+void Executor::RecordCopyActivity() { implementation_->session.SetWaitingForClient(true); }
+
 Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
   Implementation& self = *implementation_;
-  // Every batch counts as activity of the transaction, but the wait for the next does not.
-  self.session.SetWaitingForClient(true);
+  RecordCopyActivity();
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.copy->run.SpoolCopyRows(batch);
   if (status.ok()) co_return status;

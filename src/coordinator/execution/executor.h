@@ -90,6 +90,8 @@ class Executor {
   Task<Status> BeginCopy(const sql::Plan& plan, uint64_t catalog_version);
   // Batches of 64 KiB to 1 MiB are best.
   Task<Status> AppendCopyRows(RowBatchView batch);
+  // Restarts the idle time, after which a waiter may take the transaction's locks.
+  void RecordCopyActivity();
   Task<Result<uint64_t>> FinishCopy();
   // After FinishCopy() failed on a constraint: the 0-based index of a violating row, if known.
   std::optional<uint64_t> GetFailedCopyRowIndex() const;

@@ -56,6 +56,13 @@ bool WereRowsReplaced(const catalog::Table& table, const metadata::Snapshot& old
   return false;
 }
 
+// Whether it is a cardinality violation, a data exception or a constraint violation.
+bool MayRevealRows(const Status& status) {
+  if (status.ok()) return false;
+  const std::string& code = status.error().sqlstate;
+  return code.starts_with("21") || code.starts_with("22") || code.starts_with("23");
+}
+
 bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog) {
   return std::ranges::any_of(old_catalog.data().tables(), [&](const catalog::Table& table) {
     return new_catalog.FindTable(table.id()) == nullptr;
@@ -88,6 +95,9 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
       const bool has_committed =
           last_step.RunsOnShards() && last_step.IsWrite() && IsWholeTransaction(last_step);
       if (!has_committed) status = confirmation;
+    }
+    if (MayRevealRows(status) && MayShowUnconfirmedWrite()) {
+      CO_RETURN_IF_ERROR(co_await ConfirmReferenceReads());
     }
     if (status.ok()) co_return output_.FlushRows();
     if (!status.HasCode(kSnapshotLost)) co_return status;

@@ -248,6 +248,11 @@ class ReferenceCommit {
       CO_RETURN_IF_ERROR(co_await search);
     }
     if (referencing_shards_.empty()) co_return Status();
+    // The cascade locks whole shards. Waiting for their other transactions while it holds some
+    // would block more writers, and could deadlock.
+    std::set<ColocationId> group_ids;
+    for (const auto& entry : referencing_shards_) group_ids.insert(entry.second);
+    for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
     // Joins would otherwise see rows with new keys before the keys themselves.
     if (writes_new_keys_) {
       CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kRows));

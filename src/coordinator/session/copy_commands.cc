@@ -35,6 +35,7 @@ class CopyReceiver {
       stream.ConsumeFrame(frame);
       if (frame.size == 0) {
         CO_ASSIGN_OR_RETURN(frame, co_await stream.ReadFrame(&session_.executor.cancellation()));
+        session_.executor.RecordCopyActivity();
       }
       if (frame.type == 'c') break;
       if (frame.type != 'd') {
