@@ -16,6 +16,8 @@ Fix:
 - If the log still cannot be trimmed, exceeds its retention by more than the free space, and that is below an eighth of
   `min_free_disk_bytes`, the leader refuses all writes with `53100`. Logged entries and schema changes are exempt.
 
+Wrong guess: a lowest limit of 1 MiB. One of 600 simulator seeds then failed a short read with `72000`. It is now 16 MiB.
+
 Left: only a leader refuses for its own disk. A follower in that state exits, and its leader goes on alone.
 
 Cost: a snapshot ends after about half of the space that was free at its start.

@@ -8,7 +8,7 @@ namespace {
 
 constexpr int64_t kMaxUnmeasuredBytes = 2 << 20;
 // Short multi-shard reads must succeed on a full disk too.
-constexpr int64_t kMinRetentionLimitBytes = 1 << 20;
+constexpr int64_t kMinRetentionLimitBytes = 16 << 20;
 // A volume that is far below a large min_free_disk_bytes must still be able to recover.
 constexpr int64_t kMaxRecoveryReserveBytes = 1 << 30;
 
