@@ -24,6 +24,7 @@ def restart_with_pause(cluster, probe):
     name = next(name for name in cluster.get_node_names("coordinator") if name != primary)
     cluster.terminate(name)
     cluster.start_node(name, fault=f"pause:{probe}")
+    wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"], description="readiness")
     return name, primary
 
 
