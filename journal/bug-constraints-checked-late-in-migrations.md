@@ -25,3 +25,7 @@ under a savepoint, and compares the errors of distribution calls.
 
 **Review.** A model that did not write the change accepted two changed tests. `test_a_violation_at_commit_rolls_back_the_whole_transaction` now gets
 its violating row from another session, and keeps every assertion. The random test keeps its seeds and its generator, and compares more.
+
+**A later race.** The random test once saw no error from the statement on a loaded machine. Any catalog change during the
+validation postponed a violation to `COMMIT`, and by our reading one came from the collector of dropped groups. Now only a change of
+a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).

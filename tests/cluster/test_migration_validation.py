@@ -1,5 +1,7 @@
 """What a migration's TRUNCATEs, table copies and validations do to constraints, in one session."""
 
+import threading
+
 import pytest
 
 from schema_scripts import (TABLE_KINDS, compare_script, drop_all_objects, get_sqlstate,
@@ -186,6 +188,33 @@ def test_the_statement_reports_a_violation(empty_cluster, postgres_url, kind):
         COMMIT;
         SELECT * FROM parcels;
     """, kind)
+
+
+def test_the_statement_reports_a_violation_beside_other_schema_changes(empty_cluster):
+    empty_cluster.query("CREATE TABLE parcels (size int); CREATE TABLE notes (id int); "
+                        "INSERT INTO parcels SELECT generate_series(1, 50000)")
+    is_stopping = threading.Event()
+
+    def change_comments():
+        with empty_cluster.connect() as connection:
+            while not is_stopping.is_set():
+                connection.execute("COMMENT ON TABLE notes IS 'changed'")
+                connection.execute("COMMENT ON TABLE notes IS NULL")
+
+    thread = threading.Thread(target=change_comments)
+    thread.start()
+    sqlstates = set()
+    try:
+        with empty_cluster.connect() as connection:
+            for _ in range(30):
+                connection.execute("BEGIN")
+                sqlstates.add(
+                    get_sqlstate(connection, "ALTER TABLE parcels ADD CHECK (size < 50000)"))
+                connection.execute("ROLLBACK")
+    finally:
+        is_stopping.set()
+        thread.join()
+    assert sqlstates == {"23514"}
 
 
 @pytest.mark.parametrize("type_name", ["bigint", "smallint"])

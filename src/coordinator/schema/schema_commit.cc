@@ -86,8 +86,7 @@ class SchemaCommit {
       const Status status = co_await interruption_.Run(Validate(validation, references));
       if (status.ok()) continue;
       // No lock keeps the tables' definitions, so the commit decides about every other failure.
-      const bool is_violation =
-          IsDataError(status) && service_.metadata().snapshot()->catalog == snapshot_->catalog;
+      const bool is_violation = IsDataError(status) && AreInvolvedTablesUnchanged();
       if (is_violation || interruption_.is_raised()) co_return status;
       co_return false;
     }
@@ -95,6 +94,16 @@ class SchemaCommit {
   }
 
  private:
+  bool AreInvolvedTablesUnchanged() const {
+    const catalog::Catalog& current = *service_.metadata().snapshot()->catalog;
+    return std::ranges::all_of(lock_set_.schema_table_ids, [&](TableId id) {
+      const catalog::Table* before = snapshot_->catalog->FindTable(id);
+      const catalog::Table* after = current.FindTable(id);
+      if (before == nullptr || after == nullptr) return before == after;
+      return before->SerializeAsString() == after->SerializeAsString();
+    });
+  }
+
   // Replays the edits, and does the first thing that the result still needs.
   Task<Status> RunStep() {
     CO_RETURN_IF_ERROR(Replay());
