@@ -7,7 +7,8 @@ from its value. A full join lost and repeated rows.
 **Cause.** No rule said how often a volatile expression runs. Each place left it to SQLite, or to the number of shards.
 
 **Fix.** An uncorrelated volatile subquery or function in `FROM` is a step, which runs once. An aggregate's volatile
-arguments are computed below it, each once, and equal calls stay separate unless one is a sort key. A set-returning call
+arguments are computed below it, each once, and equal calls stay separate unless one is a sort key. A sort key is
+matched with the select list as if equal calls were one, or `SELECT DISTINCT` would not find it. A set-returning call
 in a select list runs for each row, also on shards, where it ran once.
 
 Two rare constructs are refused with `0A000`: a full join with a volatile condition or a volatile, correlated side,

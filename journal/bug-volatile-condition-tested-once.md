@@ -8,7 +8,8 @@ and runs an uncorrelated subquery once. The generator used such a subquery for `
 
 **Fix.** A volatile condition is hidden from indexes. One without columns is applied to the finished join, which SQLite
 may not merge with its parent. In a recursive term, which cannot be nested, it reads a column of each table instead. A
-volatile `ANY` or `ALL` is one function call.
+volatile `ANY` or `ALL` is one function call. At first that included `= ANY` of a volatile value and an array that is
+not volatile, which took quadratic time. That form is an `IN` again, whose left operand is outside the subquery.
 
 **Other places.** The planner also moved such a condition into the part of a join that stays on the shards, and merged
 its join with the one above. It does neither now.

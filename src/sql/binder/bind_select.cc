@@ -15,6 +15,24 @@ namespace oid = types::oid;
 constexpr unsigned kTargetFeatures = Clause::kAggregates | Clause::kWindows | Clause::kSetCalls |
                                      Clause::kStepCalls | Clause::kRoutines;
 
+// Returns `value` with each reference to one of `aggregates` replaced by a reference to the first
+// equal one. Only volatile aggregates have duplicates.
+ExpressionPtr MergeEqualAggregates(const ExpressionPtr& value,
+                                   const std::vector<Definition>& aggregates,
+                                   StatementContext* context) {
+  if (value->kind != Expression::Kind::kVariable) {
+    return MapArguments(value, [&](const ExpressionPtr& argument) {
+      return MergeEqualAggregates(argument, aggregates, context);
+    });
+  }
+  const auto referenced = std::ranges::find(aggregates, value->id, &Definition::variable);
+  if (referenced == aggregates.end()) return value;
+  const auto first = std::find_if(aggregates.begin(), referenced, [&](const Definition& other) {
+    return context->AreEqual(*other.expression, *referenced->expression);
+  });
+  return first == referenced ? value : context->MakeReference(first->variable);
+}
+
 // Returns the member of `candidates` that equals `value`, or null.
 ExpressionPtr FindEqual(const ExpressionList& candidates, const Expression& value,
                         StatementContext* context) {
@@ -149,7 +167,8 @@ Result<ExpressionPtr> Binder::BindTargetReference(const Node& node, const Clause
   if (found == nullptr) {
     ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
     const auto target = std::find_if(targets->begin(), targets->end(), [&](const NamedValue& item) {
-      return context_->AreEqual(*item.value, *value);
+      return context_->AreEqual(
+          *MergeEqualAggregates(item.value, clause.scope->aggregates, context_), *value);
     });
     if (target == targets->end()) return value;
     found = &*target;

@@ -276,8 +276,12 @@ std::string SqlGenerator::RenderCoalesce(const Expression& expression) {
 std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Usage usage) {
   const ExpressionPtr& array = expression.arguments[1];
   const bool is_any = expression.kind == Kind::kAnyElement;
+  const bool is_filter = is_any && usage == Usage::kFilter;
+  const bool is_fixed = GetFreeVariables(*array).empty() && !ContainsSubquery(*array);
+  const bool uses_set = expression.call.function->comparison == (is_any ? "=" : "<>") &&
+                        (is_filter || is_fixed) && !IsVolatile(*array) && environment_ != nullptr;
   // SQLite would run a subquery that reads no column only once.
-  if (IsVolatile(expression) && environment_ != nullptr) {
+  if (!uses_set && IsVolatile(expression) && environment_ != nullptr) {
     return types::RenderElementComparison(expression.call, is_any,
                                           RenderList(expression.arguments));
   }
@@ -286,16 +290,16 @@ std::string SqlGenerator::RenderArrayComparison(const Expression& expression, Us
     return types::RenderCall(unnest->call, {&array_sql, 1});
   };
   const std::string name = fmt::format("r{}", ++name_count_);
-  const bool is_filter = is_any && usage == Usage::kFilter;
-  const bool is_fixed = GetFreeVariables(*array).empty() && !ContainsSubquery(*array);
-  if (expression.call.function->comparison == (is_any ? "=" : "<>") && (is_filter || is_fixed) &&
-      environment_ != nullptr) {
+  if (uses_set) {
     const std::string left = RenderCollated(expression.arguments[0]);
     const std::string elements = Render(array);
     const std::string sql = fmt::format(
         "({} {}IN (SELECT {} FROM {} AS {}))", left, is_any ? "" : "NOT ",
         RenderSetMember(name + ".c1", {unnest->type.oid}), render_elements(elements), name);
-    return is_filter ? sql : fmt::format("CASE WHEN {} IS NOT NULL THEN {} END", elements, sql);
+    if (is_filter) return sql;
+    // A volatile operand is evaluated even if the array is NULL.
+    return fmt::format("CASE WHEN {} IS NOT NULL THEN {}{} END", elements, sql,
+                       IsVolatile(expression) ? fmt::format(" ELSE {} = NULL", left) : "");
   }
   // With false = 0, NULL = 1 and true = 2, ANY is the maximum and ALL the minimum.
   const std::string operands[] = {"tested", name + ".c1"};

@@ -201,6 +201,10 @@ SELECT count(*) BETWEEN 300 AND 700 FROM routes, generate_series(1, 1000) WHERE 
 SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE zone = floor(random() * 2)::int;
 SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE floor(random() * 2)::int > ANY (ARRAY[0, 5]);
 SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE zone = ANY (string_to_array(floor(random() * 2)::text, ',')::int[]);
+SELECT count(*) BETWEEN 300 AND 700 FROM stops WHERE floor(random() * 2)::int = ANY ('{0,5}');
+SELECT count(*) FILTER (WHERE floor(random() * 2)::int <> ALL ('{0,5}')) BETWEEN 300 AND 700 FROM stops;
+SELECT n, n + floor(random()) = ANY ('{1,NULL}'), n + floor(random()) <> ALL ('{}'),
+  n + floor(random()) <> ALL ((SELECT NULL::float8[])::float8[]) FROM (VALUES (1), (3), (NULL)) a (n);
 SELECT n, n + floor(random()) < ALL (elements), n + floor(random()) >= ANY (elements) FROM (VALUES (1), (3), (NULL)) a (n),
   (VALUES ('{}'::int[]), ('{2}'), ('{2,NULL}'), (NULL)) b (elements);
 WITH RECURSIVE walk (depth, zone) AS (SELECT 0, 1 UNION ALL SELECT 1, s.zone FROM walk w JOIN stops s ON s.zone = w.zone
@@ -220,6 +224,10 @@ SELECT count(DISTINCT (SELECT (SELECT random()) + 0 * p.parcel_id)) FROM parcels
 SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM parcels;
 SELECT bool_and(total >= previous) FROM (SELECT total, lag(total) OVER () AS previous
   FROM (SELECT sum(random()) AS total FROM parcels GROUP BY parcel_id % 50 ORDER BY sum(random())) s) pairs;
+SELECT DISTINCT max(floor(random()) + parcel_id), max(floor(random()) + parcel_id) + 1 FROM parcels
+  GROUP BY parcel_id % 3 ORDER BY max(floor(random()) + parcel_id) + 1; -- ordered
+SELECT bool_and(total >= previous) FROM (SELECT total, lag(total) OVER () AS previous
+  FROM (SELECT -sum(random()), sum(random()) AS total FROM parcels GROUP BY parcel_id % 50 ORDER BY sum(random())) s) pairs;
 SELECT percentile_cont(0.95) WITHIN GROUP (ORDER BY hours * random()) BETWEEN 88 AND 99,
   percentile_disc(0.05) WITHIN GROUP (ORDER BY (hours * random())::int) BETWEEN 1 AND 12 FROM parcels;
 SELECT array_agg(DISTINCT floor(random() * 3) ORDER BY floor(random() * 3)) FROM parcels;
@@ -279,12 +287,13 @@ CREATE UNIQUE INDEX ON marks (group_id, code);
 INSERT INTO marks SELECT n % 5, 'c' || n, n FROM generate_series(30, 1, -1) n
   ON CONFLICT (group_id, code) DO UPDATE SET value = 0 WHERE excluded.value % 2 = 0 RETURNING *; -- ordered
 
--- RETURNING, and a join of several windows, take no quadratic time
+-- RETURNING, a join of several windows, and ANY of a volatile value take no quadratic time
 CREATE TABLE items (item_id int PRIMARY KEY, size int);
 WITH added AS (INSERT INTO items SELECT n, n FROM generate_series(1, 2) n RETURNING *) TABLE added;
 INSERT INTO items SELECT n, n FROM generate_series(40000, 3, -1) n RETURNING item_id; -- ordered
 SELECT count(b.item_id), sum(a.rank) FROM (SELECT row_number() OVER (ORDER BY item_id) AS position, rank() OVER (ORDER BY size) FROM items) a
   LEFT JOIN (SELECT item_id, row_number() OVER (ORDER BY size) AS position FROM items) b ON b.position = a.position + 1;
+SELECT count(*) FROM items WHERE size % 2 + floor(random())::int = ANY (ARRAY(SELECT generate_series(0, 200000)));
 
 -- a function with side effects runs only for the rows that are read
 CREATE TABLE jobs (job_id int PRIMARY KEY, state int);
