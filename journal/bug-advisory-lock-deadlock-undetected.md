@@ -12,3 +12,6 @@ and checks in its metadata whether B waits for that session. It reports `40P01` 
 **What remains.** A cycle through a table lock, or through two advisory waits with row waits between them, still ends by the timeout.
 
 **Test.** `test_a_deadlock_of_an_advisory_lock_and_a_row_lock_is_detected` in `tests/cluster/test_lock_progress.py` timed out with 0.4.0.
+
+**Expected to fail.** `test_a_deadlock_of_an_advisory_lock_and_a_table_lock_is_detected` in
+`tests/cluster/test_open_lock_issues.py`.

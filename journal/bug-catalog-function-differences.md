@@ -19,3 +19,5 @@ has no table locks. None of these was attempted.
 **Cost.** None.
 
 **Test.** `test_catalog_functions_give_the_outcomes_of_postgres` in `tests/cluster/test_value_differences.py`.
+
+**Expected to fail.** `test_catalog_query_has_the_rows_of_postgres` in `tests/cluster/test_known_evaluation_differences.py`.

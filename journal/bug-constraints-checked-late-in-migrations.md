@@ -29,3 +29,5 @@ its violating row from another session, and keeps every assertion. The random te
 **A later race.** The random test once saw no error from the statement on a loaded machine. Any catalog change during the
 validation postponed a violation to `COMMIT`, and by our reading one came from the collector of dropped groups. Now only a change of
 a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).
+
+**Expected to fail.** `test_alter_table_with_pending_checks_is_refused` in `tests/cluster/test_known_evaluation_differences.py`.

@@ -7,3 +7,5 @@ Cause: a copy sends pages, and stops at the first bad checksum, although the ind
 A peer that returns with its disk rejoins from the log, and the damaged placement is then [replaced](bug-known-damage-is-forgotten.md). Otherwise a fix must
 find the tree that owns the page, give an index a new root and rebuild it, and free the old pages. The damaged page cannot list its children, so those are the
 pages that no other tree or the freelist reaches.
+
+**Expected to fail.** `test_a_sole_placement_with_a_damaged_index_is_repaired` in `tests/cluster/test_open_fault_issues.py`.

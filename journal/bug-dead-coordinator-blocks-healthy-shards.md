@@ -19,3 +19,6 @@ participant has shown the rows" from "it never got the `COMMIT`". Any timeout th
 Reads of those keys now wait too, where 0.4.0 answered [with rows that might be old](bug-lost-update-under-row-lock.md). They fail
 with `40001` after `request_timeout_ms`. The locks end when the deciding shard returns, or after `restore_shard` or
 `accept_data_loss`, whose reports name the waiting shards.
+
+**Expected to fail.** `test_a_healthy_shard_is_writable_after_its_coordinator_and_deciding_shard_die` in
+`tests/cluster/test_open_fault_issues.py`.

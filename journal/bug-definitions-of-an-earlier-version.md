@@ -13,3 +13,5 @@ the like cannot be created again, and stay. A sequence that 0.3 left below its `
 
 **Test.** `test_index_without_zone_rules_is_rebuilt` in `tests/cluster/test_upgrade.py`. The fixture has no `ON UPDATE` action and no regular expression; those two
 were checked only with the finders' scripts and a 0.3.0 binary.
+
+What remains has no expected-failure test. Only version 0.3 creates such objects, and the tests have just its stored fixture.

@@ -16,3 +16,5 @@ Found by two models that tested clients and backups independently.
 
 **Review.** A model that did not write the change accepted that size: it is just above the new limit, and the test requires the same error, line and
 empty table.
+
+What remains has no expected-failure test of its own. `test_row_above_the_size_limit_is_refused` shows the refusal.

@@ -13,3 +13,6 @@ Found by a model that followed the other testers' leads independently.
 **Cost.** One more round trip in a voter's recovery.
 
 **Test.** `RaftTest.SupersededProcessOfVoterFormsNoQuorum`.
+
+What remains has no expected-failure test. It needs two processes of one voter and a partition that holds across restarts; the
+process tests have no such set-up.

@@ -19,3 +19,6 @@ measured.
 **Test.** The script "a window call evaluates its arguments only on the rows that it returns" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs. Also "a subquery on one key runs
 on no other shard".
+
+**Expected to fail.** `test_subquery_of_lag_is_not_evaluated_for_the_last_row` in
+`tests/cluster/test_known_evaluation_differences.py`.

@@ -14,3 +14,6 @@ write only after the follower has replayed it, or serving during the replay. We 
 
 **Test.** The unit test `HandoverTest.UrgentHandoverAwaitsTheReplayForMostOfTheShutdownTimeout`. It sets a new input, so it cannot
 run on 0.4.0.
+
+What remains has no expected-failure test. The read is right in the end, so only its delay shows the bug, and that depends on the
+machine. A fault that stops the replay shows [a hung disk](bug-hung-disk-blocks-shard.md) instead.

@@ -11,4 +11,5 @@ paused one kept the older row.
 that cleared the flag. The tester's script then showed no such row in 20 attempts.
 
 **Test.** `test_first_reloads_of_a_table_take_turns` in `tests/cluster/test_concurrent_migrations.py` covers the lock.
-No test pauses a coordinator for it.
+`test_a_lagging_coordinator_truncates_the_first_rows_of_a_table` in `tests/cluster/test_lagging_nodes.py` pauses a
+coordinator, and fails with 0.4.0.

@@ -7,3 +7,5 @@ A drained worker was again the leader, served no rows, and overwrote its peer. B
 **Open.** If every listed placement had moved away, the shard is served as empty, and the real holders delete their copies. A shard that was never written looks the same, so the holders would have to report unlisted placements to the primary. There was no time for that.
 
 **Test.** `test_metadata_loss.py::test_a_lost_move_leaves_the_remaining_placement_in_charge`.
+
+**Expected to fail.** `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty` in `tests/cluster/test_metadata_loss.py`.

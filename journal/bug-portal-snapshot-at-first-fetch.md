@@ -18,3 +18,5 @@ data wait for the fetch.
 
 **A regression of the fix.** A model that tested it found that a `SET TimeZone` between Bind and Execute no longer affected the rows. The old snapshot and
 the new settings cannot both be had, so that now gives `0A000`: see `test_portal_gives_no_rows_of_earlier_settings`.
+
+**Expected to fail.** `test_portal_with_side_effects_has_the_snapshot_of_its_bind` in `tests/cluster/test_portals.py`.

@@ -30,3 +30,6 @@ with 0.4.0. Both checkers require linearizability of reference tables again, and
 
 **Review.** A model that did not write the change found the checkers' changed tests stricter than before. `hide_reference_write` now inserts by
 `VALUES`, and still catches the removal of both of its rules.
+
+**Expected to fail.** `test_no_foreign_key_check_shows_a_key_that_a_serving_coordinator_lacks` in
+`tests/cluster/test_open_lock_issues.py`.

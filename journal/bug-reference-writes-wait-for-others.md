@@ -19,3 +19,6 @@ deadlocked (`test_a_cascade_holds_no_shard_while_it_waits_for_an_earlier_transac
 So do two cases of `test_a_reference_write_does_not_wait_for_a_repeatable_read_transaction` in
 `tests/cluster/test_reference_visibility.py`. The third guards against a wait that
 [another fix](bug-row-lock-released-before-reference-write.md) had introduced.
+
+**Expected to fail.** `test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query` and
+`test_a_mixed_commit_that_removes_a_key_does_not_wait_for_a_dump` in `tests/cluster/test_open_lock_issues.py`.

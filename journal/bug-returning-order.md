@@ -20,3 +20,6 @@ took over 8 s. A window over the union of both sides now pairs them, which needs
 
 **Test.** The script "RETURNING gives inserted rows in the order of the input" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
+
+**Expected to fail.** `test_upsert_on_an_expression_that_skips_rows_returns_the_input_order` in
+`tests/cluster/test_known_evaluation_differences.py`.

@@ -18,3 +18,5 @@ Left:
 Cost, not measured: 0.1% more space, a second descriptor for each open shard, one more read from the page cache for each page read, and one more sync in each step of a checkpoint.
 
 Tests: `test_a_wrong_page_with_a_valid_checksum_is_not_served` and `ShardFileTest.RevertedPageOfAnInstalledImageIsNeitherReadNorCopied`.
+
+**Expected to fail.** `test_a_reverted_page_of_an_earlier_version_is_not_served` in `tests/cluster/test_open_fault_issues.py`.

@@ -9,3 +9,6 @@ So a rule that serves after a power loss, the second history, also serves in the
 
 Only a sync on a third disk before each acknowledgment tells them apart. A sole placement pays that already. For every write it would put Raft on the hot
 path, which the design excludes, so we did not try it.
+
+**Expected to fail.** `test_a_rollback_of_both_disks_is_detected_after_a_full_restart` in
+`tests/cluster/test_open_fault_issues.py`.

@@ -25,3 +25,6 @@ locks. These statements now have no such guard, and make the call even if no row
 
 **Test.** The script "a function with side effects runs only for the rows that are read" of
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
+
+**Expected to fail.** `test_cursor_takes_only_the_locks_of_the_fetched_rows` and
+`test_update_of_no_row_makes_no_call_of_its_subquery` in `tests/cluster/test_known_evaluation_differences.py`.

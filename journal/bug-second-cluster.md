@@ -13,3 +13,6 @@ Found by a model that tested the control plane and the runbook independently. Th
 **Cost.** A second at a cluster's first start. To create a cluster anew, the old nodes must be stopped first.
 
 **Test.** `test_cluster_identity.py::test_an_empty_coordinator_creates_no_cluster_beside_running_nodes`.
+
+**Expected to fail.** `test_an_empty_coordinator_that_starts_first_creates_no_second_cluster` in
+`tests/cluster/test_metadata_loss.py`.

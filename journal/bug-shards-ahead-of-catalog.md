@@ -7,3 +7,5 @@ A generation appends 256 empty schema changes to each group, and skips OIDs and 
 **Open.** It keeps the physical effect of the lost change: a constraint, a trigger, a dropped table or column, or truncated rows. It is not shown as unavailable. By reading, a placement that replays the lost change from its log finds an empty one in its place, and may fail on later entries. Refusing shards at a skipped version is easy, but had no way out that keeps their rows.
 
 **Test.** `test_metadata_loss.py::test_lost_schema_changes_and_reference_writes_have_no_later_effect`.
+
+**Expected to fail.** `test_a_shard_does_not_enforce_a_lost_constraint` in `tests/cluster/test_metadata_loss.py`.

@@ -31,3 +31,6 @@ PostgreSQL 15.
 **Review.** A model that did not write the change compared the 31 of the finder's 80 calls of `power` that differ with exact decimal arithmetic.
 All are exact ties, which we round away from zero, as `round` does. So that script's demand for PostgreSQL's digit is dropped. Its other demand, on
 `clock_timestamp()`, stands.
+
+**Expected to fail.** `test_group_that_ends_with_an_optional_group_captures_the_longest_text` in
+`tests/cluster/test_known_evaluation_differences.py`.

@@ -13,3 +13,6 @@ Abandoning one would leave the transaction's private state unknown. So does the 
 **Tests.** `test_statement_timeout_ends_a_metadata_commit_beside_a_silent_coordinator` in
 `tests/cluster/test_lock_progress.py`, and `test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout` in
 `tests/cluster/test_lock_waits.py`, time out with 0.4.0.
+
+**Expected to fail.** `test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator` in
+`tests/cluster/test_open_lock_issues.py`.

@@ -19,3 +19,5 @@ yielding when a probe shows that another waits for it, or when its own lock time
 
 **Test.** The three cases of `test_overlapping_transactions_do_not_starve_a_wider_lock` in
 `tests/cluster/test_lock_progress.py` starve with 0.4.0.
+
+**Expected to fail.** `test_long_overlapping_transactions_do_not_starve_a_wider_lock` in `tests/cluster/test_open_lock_issues.py`.

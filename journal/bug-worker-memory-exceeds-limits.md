@@ -13,3 +13,6 @@ Tests: `test_worker_resources.py`.
 
 **Review.** A model that did not write the change accepted a change of the statement in `test_the_short_writes_of_a_transaction_spill`. With the first
 one, 0.4.0 passed too. With the present one, its worker grows by 101 MB, and the fixed one by 7 MB.
+
+**Expected to fail.** `test_copy_into_a_self_referencing_table_stays_within_the_memory_limits` in
+`tests/cluster/test_open_fault_issues.py`.

@@ -13,3 +13,6 @@ Failed attempt: trying again without a bound. One query over 300 shards with 256
 placements, after those 5 s. It no longer quarantines their files on a repair to the same worker.
 
 Tests: `test_worker_resources.py`.
+
+**Expected to fail.** `test_one_statement_over_more_shards_than_descriptors_succeeds` in
+`tests/cluster/test_open_fault_issues.py`.

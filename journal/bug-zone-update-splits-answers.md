@@ -15,3 +15,6 @@ restart after an unattended update would split the answers again. The primary's 
 primary logs them: no rebuild can succeed until an operator removes one.
 
 **Tests.** `tests/cluster/test_time_zone_files.py`.
+
+**Expected to fail.** `test_unique_index_with_duplicates_under_new_rules_admits_no_more` in
+`tests/cluster/test_time_zone_files.py`.

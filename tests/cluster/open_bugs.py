@@ -7,9 +7,10 @@ class OpenBugError(AssertionError):
     """The bug has shown. Any other exception is a failure of the test's set-up."""
 
 
-def mark_open_bug(journal_name):
-    """It is not strict, because most of these bugs are races."""
-    return pytest.mark.xfail(raises=OpenBugError, reason=f"journal/bug-{journal_name}.md")
+def mark_open_bug(journal_name, is_strict=False):
+    """With is_strict, a pass fails the test. Most of these bugs are races, which may pass."""
+    return pytest.mark.xfail(raises=OpenBugError, strict=is_strict,
+                             reason=f"journal/bug-{journal_name}.md")
 
 
 def expect_fixed(condition, description):

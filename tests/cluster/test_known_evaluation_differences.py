@@ -3,12 +3,12 @@
 import psycopg
 import pytest
 
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 
 def expect_difference(journal_name):
-    return pytest.mark.xfail(raises=AssertionError, strict=True,
-                             reason=f"journal/bug-{journal_name}.md")
+    return mark_open_bug(journal_name, is_strict=True)
 
 
 @pytest.fixture
@@ -18,14 +18,14 @@ def sides(module_cluster, postgres_url):
         yield kintsugi, postgres
 
 
-def assert_same_outcome(sides, statement):
+def expect_same_outcome(sides, statement):
     actual, expected = (get_outcome(side, statement, is_ordered=True)[0] for side in sides)
-    assert actual == expected
+    expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
 
 
 @expect_difference("errors-from-unread-rows")
 def test_subquery_of_lag_is_not_evaluated_for_the_last_row(sides):
-    assert_same_outcome(sides, "SELECT lag((SELECT 6 / n)) OVER (ORDER BY n DESC) "
+    expect_same_outcome(sides, "SELECT lag((SELECT 6 / n)) OVER (ORDER BY n DESC) "
                                "FROM generate_series(0, 2) n ORDER BY n")
 
 
@@ -37,7 +37,7 @@ def test_upsert_on_an_expression_that_skips_rows_returns_the_input_order(sides):
     distribute_table(sides[0], "marks", "c", "group_id")
     for side in sides:
         side.execute("INSERT INTO marks VALUES (1, 'a')")
-    assert_same_outcome(sides, "INSERT INTO marks VALUES (1, 'A'), (2, 'b'), (1, 'c') ON CONFLICT "
+    expect_same_outcome(sides, "INSERT INTO marks VALUES (1, 'A'), (2, 'b'), (1, 'c') ON CONFLICT "
                                "(group_id, lower(code)) DO UPDATE SET code = 'x' WHERE false "
                                "RETURNING *")
 
@@ -47,7 +47,7 @@ def test_cursor_takes_only_the_locks_of_the_fetched_rows(sides):
     for side in sides:
         side.execute("BEGIN; DECLARE jobs CURSOR FOR "
                      "SELECT pg_try_advisory_xact_lock(n) FROM generate_series(1, 5) n; FETCH jobs")
-    assert_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
+    expect_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
 
 
 @expect_difference("routine-runs-for-unread-rows")
@@ -55,9 +55,39 @@ def test_update_of_no_row_makes_no_call_of_its_subquery(sides):
     for side in sides:
         side.execute("CREATE TABLE jobs (state int); CREATE SEQUENCE counter;"
                      "UPDATE jobs SET state = (SELECT setval('counter', 7))")
-    assert_same_outcome(sides, "SELECT nextval('counter')")
+    expect_same_outcome(sides, "SELECT nextval('counter')")
 
 
 @expect_difference("small-value-differences")
 def test_group_that_ends_with_an_optional_group_captures_the_longest_text(sides):
-    assert_same_outcome(sides, "SELECT regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')")
+    expect_same_outcome(sides, "SELECT regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')")
+
+
+@expect_difference("constraints-checked-late-in-migrations")
+def test_alter_table_with_pending_checks_is_refused(sides):
+    for side in sides:
+        side.execute("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children "
+                     "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED)")
+        side.execute("BEGIN; INSERT INTO children VALUES (1)")
+    try:
+        expect_same_outcome(sides, "ALTER TABLE children ADD note text")
+    finally:
+        sides[0].execute("ROLLBACK")
+
+
+@expect_difference("catalog-function-differences")
+@pytest.mark.parametrize("query", [
+    "SELECT count(*) > 0 FROM pg_proc",
+    "SELECT count(*) > 0 FROM pg_operator",
+    "SELECT castcontext::text FROM pg_cast WHERE castsource = 23 AND casttarget = 20",
+    "SELECT relpersistence::text FROM pg_class WHERE relname = 'drafts'",
+    "SELECT count(*) FROM information_schema.table_constraints WHERE table_name = 'drafts'",
+    "SELECT count(*) > 0 FROM information_schema.tables WHERE table_schema = 'pg_catalog'",
+    "SELECT pg_typeof(relacl)::text FROM pg_class WHERE relname = 'drafts'",
+    "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'relation'",
+    "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname = 'drafts_id_check'"])
+def test_catalog_query_has_the_rows_of_postgres(sides, query):
+    for side in sides:
+        side.execute("CREATE UNLOGGED TABLE IF NOT EXISTS drafts "
+                     "(id int NOT NULL CHECK (id * 2 + 1 > 0))")
+    expect_same_outcome(sides, query)

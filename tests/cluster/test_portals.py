@@ -9,6 +9,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes, read_stat_fields
 from wire_client import (FLUSH, SYNC, WireClient, encode_bind, encode_close, encode_describe,
                          encode_execute, encode_message, encode_parse, encode_query,
@@ -56,6 +57,22 @@ def test_portal_has_the_snapshot_of_its_bind(module_cluster, postgres_url):
 
     for script in scripts:
         assert run_script(module_cluster.url, script) == run_script(postgres_url, script)
+
+
+@mark_open_bug("portal-snapshot-at-first-fetch", is_strict=True)
+def test_portal_with_side_effects_has_the_snapshot_of_its_bind(module_cluster, postgres_url):
+    def fetch_after_delete(url):
+        with psycopg.connect(url, autocommit=True) as other, WireClient(url) as client:
+            other.execute("CREATE TABLE tickets (id serial); INSERT INTO tickets DEFAULT VALUES")
+            client.log_in()
+            client.exchange(encode_query("BEGIN"))
+            assert get_sqlstates(client.exchange(
+                encode_cursor("SELECT nextval('tickets_id_seq') > 0 FROM tickets") + SYNC)) == []
+            other.execute("DELETE FROM tickets")
+            return client.exchange(encode_execute("rows") + SYNC)
+
+    actual, expected = map(fetch_after_delete, (module_cluster.url, postgres_url))
+    expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
 
 
 @pytest.mark.parametrize("column, assignment, sqlstates", [

@@ -1,5 +1,6 @@
 """Nodes follow the time zone files that their machine has now."""
 
+import contextlib
 import os
 import resource
 import shutil
@@ -9,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 
 
 @pytest.fixture
@@ -74,6 +76,22 @@ def test_unique_index_is_rebuilt_with_the_new_rules(install_zone, start_cluster)
         wait_until(lambda: "keep their former rules" in log_file.read_text())
         assert connection.execute(definitions).fetchall() == old_definitions
     cluster.assert_placements_match()
+
+
+@mark_open_bug("zone-update-splits-answers")
+def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    local_date = "(at AT TIME ZONE 'Europe/Berlin')::date"
+    cluster.query("CREATE TABLE reports (at timestamptz); "
+                  f"CREATE UNIQUE INDEX ON reports (({local_date}))")
+    cluster.query("INSERT INTO reports VALUES ('2026-01-01 22:30Z'), ('2026-01-02 12:00Z'), "
+                  "('2026-02-01 22:30Z')")
+    install_zone("Europe/Helsinki")
+    wait_until(lambda: "keep their former rules" in log_file.read_text())
+    with contextlib.suppress(errors.UniqueViolation, errors.SerializationFailure):
+        cluster.query("INSERT INTO reports VALUES ('2026-02-02 12:00Z')")
+        expect_fixed(False, "a second row of 2026-02-02 was inserted")
 
 
 def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):

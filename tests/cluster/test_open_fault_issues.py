@@ -1,0 +1,164 @@
+"""Open bugs that take lost disks, two faults at once, or a worker at a resource limit."""
+
+import contextlib
+import itertools
+import os
+import resource
+import shutil
+
+import psycopg
+
+from accounts import create_accounts, find_accounts_on_distinct_shards, get_placement_nodes
+from background_session import open_sessions
+from harness import wait_until
+from limit_checks import MIB, create_table
+from open_bugs import expect_fixed, mark_open_bug
+from test_metadata_loss import lose_metadata, try_query
+from test_open_outages import does_hold_soon, does_succeed
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, list_active_nodes,
+                              read_page, start_pair, wait_for_file)
+from test_worker_resources import reset_peak_memory, restart_with_limit
+
+INDEX_LEAF_PAGE_TYPE = 10
+
+
+@mark_open_bug("metadata-loss-forgets-inserts")
+def test_a_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
+    cluster.query("CREATE TABLE events (id serial); INSERT INTO events DEFAULT VALUES")
+    insert = "INSERT INTO events SELECT FROM generate_series(1, 100)"
+    lose_metadata(cluster, insert)
+    cluster.query(insert)
+    count = cluster.query_value("SELECT count(*) - count(DISTINCT id) FROM events")
+    expect_fixed(count == 0, f"{count} values were repeated")
+
+
+@mark_open_bug("rollback-of-both-disks-and-coordinators")
+def test_a_rollback_of_both_disks_is_detected_after_a_full_restart(start_cluster, tmp_path):
+    cluster = start_pair(start_cluster, failure_timeout_ms=20000, request_timeout_ms=10000)
+    _, *names = create_shard(cluster, row_count=1)
+    cluster.pause(*names)
+    for name in names:
+        shutil.copytree(cluster.get_node(name)["data_directory"], tmp_path / name)
+    cluster.resume(*names)
+    cluster.query("UPDATE items SET amount = 2")
+    cluster.kill(*cluster.get_node_names())
+    for name in names:
+        directory = cluster.get_node(name)["data_directory"]
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / name, directory)
+    cluster.start()
+    expect_fixed(try_query(cluster, "SELECT amount FROM items") != [(1,)], "the write is lost")
+
+
+@mark_open_bug("reverted-page-is-served")
+def test_a_reverted_page_of_an_earlier_version_is_not_served(start_cluster):
+    cluster = start_pair(start_cluster)
+    shard_id, leader, follower = create_shard(cluster)
+    path, offset = wait_for_file(cluster, leader, shard_id), 500 * PAGE_SIZE
+    old_page = read_page(path, offset)
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: read_page(path, offset) != old_page
+               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
+               description="a checkpoint")
+    cluster.pause(leader, follower)
+    cluster.kill(leader, follower)
+    path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(old_page)
+    cluster.start_node(leader, follower)
+    total = cluster.query_value(SUM_QUERY)
+    expect_fixed(total == 2 * ROW_COUNT, f"the sum is {total}")
+
+
+def find_index_entry(path):
+    """Returns the offset of a key of the index on 'label-', or None before its checkpoint."""
+    content = path.read_bytes()
+    for offset in range(0, len(content), PAGE_SIZE):
+        page = content[offset:offset + PAGE_SIZE]
+        if page[0] == INDEX_LEAF_PAGE_TYPE and b"label-" in page:
+            return offset + page.index(b"label-")
+    return None
+
+
+@mark_open_bug("damaged-page-blocks-repair")
+def test_a_sole_placement_with_a_damaged_index_is_repaired(start_cluster):
+    cluster = start_pair(start_cluster, workers=3, racks=3)
+    shard_id, leader, follower = create_shard(cluster, row_count=1)
+    cluster.query("CREATE INDEX ON items (('label-' || id::text))")
+    cluster.query("INSERT INTO items SELECT n, 1, repeat(md5(n::text), 25) "
+                  "FROM generate_series(2, 6000) n")
+    path = wait_for_file(cluster, leader, shard_id)
+    offset = wait_until(lambda: find_index_entry(path), description="an index page")
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"m")
+    cluster.kill(follower)
+    expect_fixed(does_hold_soon(lambda: set(list_active_nodes(cluster, shard_id))
+                                - {leader, follower}), "the shard has no new placement")
+
+
+@mark_open_bug("dead-coordinator-blocks-healthy-shards")
+def test_a_healthy_shard_is_writable_after_its_coordinator_and_deciding_shard_die(start_cluster):
+    cluster = start_cluster(balance_leaders=False, failure_timeout_ms=3000)
+    create_accounts(cluster, account_count=100, shard_count=8)
+    names = {account_id: set(get_placement_nodes(cluster, account_id))
+             for account_id in find_accounts_on_distinct_shards(cluster, 8)}
+    deciding_id, healthy_id = next((first, second) for first, second
+                                   in itertools.combinations(names, 2)
+                                   if names[first].isdisjoint(names[second]))
+    primary = cluster.get_primary_name()
+    victim = min(set(cluster.get_node_names("coordinator")) - {primary})
+    update = "UPDATE accounts SET balance = 0 WHERE id = {}".format
+    with open_sessions(cluster, 1, victim) as [session]:
+        assert session.execute(f"BEGIN; {update(deciding_id)}; {update(healthy_id)}") == "UPDATE 1"
+        cluster.pause(*names[deciding_id])
+        session.start_statement("COMMIT")
+        cluster.kill(victim, *names[deciding_id])
+    expect_fixed(does_succeed(cluster, update(healthy_id), primary), "the key stays locked")
+
+
+@mark_open_bug("second-voter-restart-stops-cluster")
+def test_a_voter_that_restarts_while_another_is_down_serves_again(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
+    cluster.kill("coordinator-2", "coordinator-3")
+    cluster.start_node("coordinator-2")
+    expect_fixed(does_hold_soon(lambda: cluster.get_metrics("coordinator-2")["kintsugi_ready"]),
+                 "two of three voters run with their disks, and do not serve")
+
+
+@mark_open_bug("worker-memory-exceeds-limits")
+def test_copy_into_a_self_referencing_table_stays_within_the_memory_limits(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=8 * MIB,
+                            max_node_memory_bytes=32 * MIB, max_statement_memory_bytes=32 * MIB)
+    cluster.query("CREATE TABLE comments "
+                  "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
+    measure_growth = reset_peak_memory(cluster)
+    with cluster.connect() as connection, contextlib.suppress(psycopg.errors.OutOfMemory):
+        with connection.cursor().copy("COPY comments FROM STDIN") as copy:
+            for row_id in range(80_000):
+                copy.write(f"{row_id}\t{'x' * 1000}\t0\n")
+    growth_mib = measure_growth() // MIB
+    expect_fixed(growth_mib < 110, f"the worker grew by {growth_mib} MiB")
+
+
+@mark_open_bug("workers-ignore-resource-limits")
+def test_one_statement_over_more_shards_than_descriptors_succeeds(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=64 << 10)
+    create_table(cluster, "items", shard_count=100)
+    cluster.query("INSERT INTO items SELECT n, repeat(md5(n::text), 28) "
+                  "FROM generate_series(1, 3000) n")
+
+    def write_and_check():
+        cluster.query("UPDATE items SET content = %s WHERE id = 1", [os.urandom(100_000).hex()])
+        return len(list(cluster.directory.glob("*/shards/*.db"))) == 100
+
+    wait_until(write_and_check, description="a file for each shard")
+    restart_with_limit(cluster, resource.RLIMIT_NOFILE, 128)
+    cluster.query("SELECT FROM items WHERE id = 1")
+    with open_sessions(cluster, 1) as [session]:
+        statement = session.start_statement("UPDATE items SET content = ''")
+        does_hold_soon(lambda: statement.done() or cluster.list_placement_faults())
+        expect_fixed(statement.done() and statement.result() == "UPDATE 3000",
+                     "the statement fails or stalls")
