@@ -14,3 +14,6 @@ one's hang ended.
 **Cost.** None measured.
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_hung_directory_does_not_block_a_backup_to_another`.
+
+**A second cause.** The finder's script still failed, because `wait_for_backup` took a worker's last report, about the old directory, for the
+new backup's error. Our first test had retried past that. Only errors of the current backup count now.

@@ -16,3 +16,6 @@ misplaced shard directory for empty shards. Only listings do so.
 **Cost.** None measured.
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_retention_removes_only_its_own_files`.
+
+**The finder's script for the stray file** counts directories, and so also demands that the file is deleted with its backup. That would be D41 again.
+The test instead requires that one backup's images remain, and that the foreign files do.

@@ -36,7 +36,10 @@ ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
     const rpc::BackupReport* found = snapshot.observations.backups.Find(node_id);
     const rpc::BackupReport& report = found ? *found : rpc::BackupReport::default_instance();
     const std::string_view name = snapshot.GetNodeName(node_id);
-    if (!report.error().empty()) progress.error = fmt::format("{}: {}", name, report.error());
+    // The error of an earlier backup may concern another directory.
+    if (!report.error().empty() && report.backup_id() == snapshot.backup_settings.backup_id()) {
+      progress.error = fmt::format("{}: {}", name, report.error());
+    }
     progress.clock_lead_us = std::max(progress.clock_lead_us, report.clock_lead_us());
     progress.restoring_shard_count += worker.restoring_count;
     if (worker.restoring_count != 0 && !report.restore_error().empty()) {

@@ -8,6 +8,7 @@ import re
 import shutil
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -371,10 +372,12 @@ def test_hung_directory_does_not_block_a_backup_to_another(start_cluster, tmp_pa
     (tmp_path / "hung").rename(tmp_path / "replaced")
     (tmp_path / "hung").mkdir()
     os.mkfifo(tmp_path / "hung" / "identity")
-    wait_until(lambda: "has not answered" in (get_status(cluster)["error"] or ""))
+    logs = [Path(node["log_file"]) for node in cluster.nodes]
+    wait_until(lambda: all("has not answered" in log.read_text() for log in logs))
+    time.sleep(1)  # The workers' errors reach the coordinator.
     with cluster.connect(options="-c statement_timeout=30s") as connection:
         connection.execute("SELECT kintsugi.start_backup(%s)", [str(tmp_path / "healthy")])
-    wait_for_recovered_backup(cluster)
+        connection.execute("SELECT kintsugi.wait_for_backup()")
     run_kintsugi("backup", "verify", tmp_path / "healthy")
 
 
