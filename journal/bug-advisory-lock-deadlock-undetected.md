@@ -15,3 +15,6 @@ and checks in its metadata whether B waits for that session. It reports `40P01` 
 
 **Expected to fail.** `test_a_deadlock_of_an_advisory_lock_and_a_table_lock_is_detected` in
 `tests/cluster/test_open_lock_issues.py`.
+
+**Review.** A model that did not write the change accepted the expected failure's new marker: the statements and timeouts are the same, and
+a failed set-up no longer counts as the bug.

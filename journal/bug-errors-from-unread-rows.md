@@ -22,3 +22,6 @@ on no other shard".
 
 **Expected to fail.** `test_subquery_of_lag_is_not_evaluated_for_the_last_row` in
 `tests/cluster/test_known_evaluation_differences.py`.
+
+**Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
+same comparison's failure.

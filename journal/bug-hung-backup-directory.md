@@ -17,3 +17,6 @@ one's hang ended.
 
 **A second cause.** The finder's script still failed, because `wait_for_backup` took a worker's last report, about the old directory, for the
 new backup's error. Our first test had retried past that. Only errors of the current backup count now.
+
+**Review.** A model that did not write the change found the test stricter now that it calls `wait_for_backup` once; `test_backup.py` still
+requires the status error that it no longer waits for.

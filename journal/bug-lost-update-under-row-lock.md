@@ -37,3 +37,6 @@ reads fail with `40001` after `request_timeout_ms`.
 Neither checker had a write that depended on an earlier statement's read. Both now read a list and write it back under the
 lock of another shard's row. With 0.4.0, 20 s of the black-box load lost 57 of 1,558 appends to a distributed list and 5 of 50
 to a reference list. The simulator's scenario `contend_for_row_lock` catches the removal of `reads_wait_for_decided`.
+
+**Review.** A model that did not write the change accepted the wait for readiness in `restart_with_pause`, which precedes the transactions
+and changes no timeout or assertion.

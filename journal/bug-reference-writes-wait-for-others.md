@@ -22,3 +22,6 @@ So do two cases of `test_a_reference_write_does_not_wait_for_a_repeatable_read_t
 
 **Expected to fail.** `test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query` and
 `test_a_mixed_commit_that_removes_a_key_does_not_wait_for_a_dump` in `tests/cluster/test_open_lock_issues.py`.
+
+**Review.** A model that did not write the change found the black-box workload stricter with `deferred_children` back in the lists' group,
+and accepted the expected failure's new marker, which keeps its timeout.

@@ -19,3 +19,6 @@ misplaced shard directory for empty shards. Only listings do so.
 
 **The finder's script for the stray file** counts directories, and so also demands that the file is deleted with its backup. That would be D41 again.
 The test instead requires that one backup's images remain, and that the foreign files do.
+
+**Review.** A model that did not write the change agreed that the script is wrong, and accepted the test, which has more foreign files but
+checks only the images, not that the log and metadata files beside a foreign file are removed.

@@ -23,3 +23,6 @@ took over 8 s. A window over the union of both sides now pairs them, which needs
 
 **Expected to fail.** `test_upsert_on_an_expression_that_skips_rows_returns_the_input_order` in
 `tests/cluster/test_known_evaluation_differences.py`.
+
+**Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
+same comparison's failure.

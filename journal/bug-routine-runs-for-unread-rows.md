@@ -28,3 +28,6 @@ locks. These statements now have no such guard, and make the call even if no row
 
 **Expected to fail.** `test_cursor_takes_only_the_locks_of_the_fetched_rows` and
 `test_update_of_no_row_makes_no_call_of_its_subquery` in `tests/cluster/test_known_evaluation_differences.py`.
+
+**Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
+same comparison's failure.

@@ -34,3 +34,6 @@ All are exact ties, which we round away from zero, as `round` does. So that scri
 
 **Expected to fail.** `test_group_that_ends_with_an_optional_group_captures_the_longest_text` in
 `tests/cluster/test_known_evaluation_differences.py`.
+
+**Second review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only
+the same comparison's failure.

@@ -16,3 +16,6 @@ Abandoning one would leave the transaction's private state unknown. So does the 
 
 **Expected to fail.** `test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator` in
 `tests/cluster/test_open_lock_issues.py`.
+
+**Review.** A model that did not write the change accepted the expected failure's new marker: the statements and timeouts are the same, and
+a failed set-up no longer counts as the bug.

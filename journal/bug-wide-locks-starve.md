@@ -21,3 +21,8 @@ yielding when a probe shows that another waits for it, or when its own lock time
 `tests/cluster/test_lock_progress.py` starve with 0.4.0.
 
 **Expected to fail.** `test_long_overlapping_transactions_do_not_starve_a_wider_lock` in `tests/cluster/test_open_lock_issues.py`.
+
+**Review.** A model that did not write the change found no test of the resolver: the finder's script kills a cascade that it expects to
+wait, and by reading fails its set-up because that cascade now ends, but the resolver still locks whole shards, and we have no run of the
+script's `--after-decision` variant with the fix. It accepted the expected failure's new marker, under which a failed set-up no longer
+counts as the bug.
