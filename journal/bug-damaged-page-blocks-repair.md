@@ -1,4 +1,4 @@
-# H17: One bad bit in a sole placement's index blocks its repair
+# H17: One bad bit in a sole placement's index blocks its repair (open)
 
 Known from the project's own limits, and reproduced by a model. It is open, and no fix was attempted for lack of time.
 

@@ -1,4 +1,4 @@
-# H19: a dead coordinator and one unavailable shard block healthy shards
+# H19: a dead coordinator and one unavailable shard block healthy shards (open)
 
 **Found by** the project's own documents, and shown by a model that tested the known limits independently. **Open.**
 

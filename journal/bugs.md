@@ -55,7 +55,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead](bug-timed-restore-after-fast-clock.md)
-- [D51: Both disks of a shard are rolled back, and the coordinators restart too](bug-rollback-of-both-disks-and-coordinators.md)
+- [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](bug-rollback-of-both-disks-and-coordinators.md)
 - [D52: a sole coordinator with an old disk reuses history (open)](bug-sole-coordinator-old-disk.md)
 - [D53: retention deleted files under a running restore](bug-retention-under-running-restore.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](bug-restore-and-lost-workers.md)
@@ -144,9 +144,9 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H14: nodes did not find a peer that was replaced at a new address](bug-stale-addresses.md)
 - [H15: two voters were chosen on one machine](bug-two-voters-on-one-machine.md)
 - [H16: a shard that cannot serve shows as available (open)](bug-unserved-shard-shows-as-available.md)
-- [H17: One bad bit in a sole placement's index blocks its repair](bug-damaged-page-blocks-repair.md)
+- [H17: One bad bit in a sole placement's index blocks its repair (open)](bug-damaged-page-blocks-repair.md)
 - [H18: a load into very many shards deactivates healthy placements (open)](bug-copy-into-many-shards-fails-over.md)
-- [H19: a dead coordinator and one unavailable shard block healthy shards](bug-dead-coordinator-blocks-healthy-shards.md)
+- [H19: a dead coordinator and one unavailable shard block healthy shards (open)](bug-dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](bug-advisory-lock-traffic-deposes-primary.md)
 - [H21: expiry stalled on NULL keys and on a failing action](bug-expiry-stalls.md)
 - [H21: expiry stays off after a partial restore (open)](bug-expiry-off-after-partial-restore.md)
