@@ -11,3 +11,7 @@ Found by a model that tested the control plane and the runbook independently.
 **Cost.** A crashed coordinator serves again only `session_lease_ms` (3 s) after its last renewal.
 
 **Test.** `test_cluster_identity.py::test_a_second_process_waits_for_the_session_of_its_name`.
+
+**Effect on the simulator.** The mutation `leader_inherits_commit_time` was no longer caught: after its scenario had crashed every node, the
+old sessions held the reference write until the clock jump was nearly over. The scenario now restarts the coordinators gracefully, one by one, while
+all workers are down. Stopping only the script's coordinator gracefully caught nothing, and stopping all at once caught 1 of 3 ranges of 40 seeds.

@@ -51,12 +51,21 @@ void Simulation::RemoveKeyAfterClockJump(const Cast& cast) {
   }
   if (cast.leader.is_running()) cast.leader.process().ShiftWallClock(-kClockJumpUs);
   Impose("crash", cast.leader);
-  Impose("crash", cast.secondary);
   // After a restart of all nodes, only the shard's state has the commit time, and its leader logs
   // nothing before its first read.
   if (random_.DrawPercent(50)) {
-    for (Machine* machine : cluster_.machines()) {
-      if (machine->is_running()) Impose("crash", *machine);
+    Impose("crash", cast.secondary);
+  } else {
+    for (Machine* worker : cluster_.workers()) {
+      if (worker->is_running()) Impose("crash", *worker);
+    }
+    // A crashed coordinator's session would hold reference writes until the jump is nearly over.
+    for (Machine* coordinator : cluster_.coordinators()) {
+      if (!coordinator->is_running()) continue;
+      Callback restart = FindFault("shutdown").inject(cluster_, *coordinator);
+      RunUntil([coordinator] { return !coordinator->is_running(); }, kSecondUs);
+      restart();
+      RunFor(kSecondUs / 5);
     }
     Heal();
     RunFor(kSecondUs / 2);
