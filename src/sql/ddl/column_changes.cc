@@ -33,7 +33,10 @@ Status RecompileExpressions(Editor& editor, catalog::Table* table, const catalog
   };
   for (catalog::Constraint& constraint : *table->mutable_constraints()) {
     if (!constraint.has_check()) continue;
+    const std::string old_sql = constraint.check().sql();
     RETURN_IF_ERROR(recompile(constraint.mutable_check(), TableExpressionKind::kCheck));
+    // The SQL also changes if an earlier version or other time zone rules compiled it.
+    if (constraint.check().sql() != old_sql) editor.SetCheckContext(constraint);
   }
   for (catalog::Index& index : *table->mutable_indexes()) {
     if (index.has_predicate()) {
