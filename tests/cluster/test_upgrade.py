@@ -1,6 +1,7 @@
 """Opens the data of earlier versions: see upgrade_fixture.py."""
 
 import json
+import struct
 
 import pytest
 from psycopg import errors
@@ -82,6 +83,18 @@ def test_index_without_zone_rules_is_rebuilt(old_cluster):
 
     wait_until(uses_index)
     assert_placements_are_intact(cluster)
+
+
+def test_first_start_raises_the_format_version_of_the_log(old_cluster):
+    """Version 0.4 refuses a batch above format version 2."""
+    cluster, _ = old_cluster
+    cluster.start()
+    cluster.kill(*cluster.get_node_names())
+    for name in cluster.get_node_names("worker"):
+        headers = []
+        for path in (cluster.directory / name / "log").glob("*.log"):
+            headers.append(struct.unpack("<8x4sI", path.read_bytes()[:16].ljust(16, b"\0")))
+        assert (b"KLOG", 3) in headers
 
 
 def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):

@@ -278,6 +278,7 @@ void SegmentedLog::ScheduleWrite() {
 std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
   auto write = std::make_shared<BatchWrite>();
   write->header = durable_batch_;
+  write->header.version = BatchHeader::kVersion;
   write->header.records_size_bytes = open_batch_.size() - sizeof(BatchHeader);
   write->header.batch_number += 1;
   write->header.durable_position = std::max(durable_batch_.durable_position, min_position_) + 1;
