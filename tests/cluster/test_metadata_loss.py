@@ -191,3 +191,19 @@ def test_an_empty_coordinator_that_starts_first_creates_no_second_cluster(start_
     shutil.rmtree(cluster.get_node("coordinator-1")["data_directory"])
     cluster.start_node("coordinator-1")
     expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
+
+
+@mark_open_bug("generation-blocks-failover")
+def test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter(start_cluster):
+    cluster = start_cluster(workers=3, default_shard_count=6)
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items SELECT generate_series(1, 100)")
+    cluster.wait_for_redundancy()
+    cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "worker-3")
+    cluster.start_node("coordinator-1", "coordinator-2", lost_coordinator="coordinator-3")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    with cluster.connect(options="-c statement_timeout=5000") as connection:
+        try:
+            assert connection.execute("SELECT count(*) FROM items").fetchone() == (100,)
+        except (psycopg.errors.QueryCanceled, psycopg.errors.SerializationFailure):
+            expect_fixed(False, "the shards of worker-3 are unavailable")
