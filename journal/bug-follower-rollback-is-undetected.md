@@ -10,3 +10,8 @@ Fix: a follower sends its position with its acknowledgments, and the leader pass
 Cost: about 15 bytes in a response batch for each peer that has acknowledged since the last. Not measured.
 
 Test: `test_a_followers_old_disk_is_detected_right_after_a_write`.
+
+Side effect: 300 seeds no longer caught the mutation `void_proposals_by_incarnation`. Its scenario, `delay_proposal_past_restart`, needs an old disk that no coordinator
+recognizes. The write's response now revealed it, so the registration deactivated the placement, and the delayed takeover failed on its epoch. The rule is still
+needed, because a coordinator keeps those positions only in memory. The scenario now lets the response reach one coordinator, and restarts it. Of 200 seeds, 50 have a
+violation without the rule, and none with it.

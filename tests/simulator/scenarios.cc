@@ -199,19 +199,27 @@ void Simulation::SwapDiskOfSolePlacement(const Cast& cast) {
 }
 
 // The follower's takeover is still in the network when its worker registers again, with an old disk
-// that no coordinator can recognize.
+// that no coordinator can recognize. The leader's responses carry the follower's durable position,
+// so they reach only the secondary, which then restarts.
 void Simulation::DelayProposalPastRestart(const Cast& cast) {
   may_lose_data_ = true;
   cast.follower.backup = cast.follower.disk().CreateBackup(random_);
-  for (const Machine* coordinator : cluster_.coordinators()) Cut(cast.follower, *coordinator);
-  WriteThrough(cast.primary, 100 * kMillisecondUs);
+  for (const Machine* coordinator : cluster_.coordinators()) {
+    Cut(cast.follower, *coordinator);
+    if (coordinator != &cast.secondary) Cut(cast.leader, *coordinator);
+  }
+  WriteThrough(cast.secondary, 100 * kMillisecondUs);
   cast.leader.HoldDown();
   cast.leader.Crash(/*is_power_loss=*/false);
-  RunFor(random_.DrawBetween(5, 50) * kMillisecondUs);
+  cast.secondary.Crash(/*is_power_loss=*/false);
+  RunFor(random_.DrawBetween(150, 300) * kMillisecondUs);
   Impose("old_disk", cast.follower);
   Heal();
   remedies_.emplace_back([&leader = cast.leader] { leader.ReleaseHold(); });
-  for (Machine* coordinator : cluster_.coordinators()) Impose("slow_disk", *coordinator);
+  for (Machine* coordinator : cluster_.coordinators()) {
+    Cut(cast.leader, *coordinator);
+    Impose("slow_disk", *coordinator);
+  }
   ReadThrough(cast.primary, 2 * kSecondUs);
 }
 
