@@ -31,3 +31,8 @@ validation postponed a violation to `COMMIT`, and by our reading one came from t
 a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).
 
 **Expected to fail.** `test_alter_table_with_pending_checks_is_refused` in `tests/cluster/test_known_evaluation_differences.py`.
+
+**A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_constraints_validated`. Its migrations wrote
+their own violating row, which the `ALTER TABLE` now reports. `interrupt_migrations` therefore ends with a script (`WriteBeforeStaging`)
+in which another session writes a `NULL` after `SET NOT NULL` and before the table is staged. Only `COMMIT` can find that row.
+Without the rule, 16 of 16 seeds have a violation.

@@ -27,3 +27,8 @@ a mixed commit. Neither was timed.
 **Test.** `test_a_write_waits_for_the_copy_of_a_renamed_table` and
 `test_a_cascade_waits_for_the_copy_of_a_renamed_table` in `tests/cluster/test_concurrent_migrations.py`. The plain
 variant of the first passes without the fix too.
+
+**A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_tables_locked`, since its migrations staged
+only tables that they also used, and `Admit` had locked those. The rule still protects a changed table that is staged because a foreign key
+connects it to a used one. `interrupt_migrations` therefore ends with a script (`WriteAfterStaging`) that drops a child's check and reads
+the parent, while another session writes a violating child row. Without the rule, 16 of 16 seeds have a violation.
