@@ -183,13 +183,17 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A graceful stop after a mass write stopped the shard](bug-handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
 - [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
+- [A reference write after FOR UPDATE gets 40P01 without a deadlock (open)](bug-row-lock-gives-false-deadlock.md)
+- [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
 - [A stalled client held a reference table's lock indefinitely](bug-stalled-client-holds-reference-lock.md)
 - [A step of the wall clock turned off the retry of running statements](bug-clock-step-disables-retry.md)
 - [A stopping leader made a deadlock that probes could not see](bug-handover-holds-awaited-transaction.md)
+- [After a recovery without a voter, shards do not fail over from a dead worker (open)](bug-generation-blocks-failover.md)
 - [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
 - [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
 - [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
+- [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)
