@@ -20,3 +20,7 @@ Cost, not measured: 0.1% more space, a second descriptor for each open shard, on
 Tests: `test_a_wrong_page_with_a_valid_checksum_is_not_served` and `ShardFileTest.RevertedPageOfAnInstalledImageIsNeitherReadNorCopied`.
 
 **Expected to fail.** `test_a_reverted_page_of_an_earlier_version_is_not_served` in `tests/cluster/test_open_fault_issues.py`.
+
+**A regression.** The checksum file doubled the descriptors of closed shards that wait for a checkpoint, while their quota still counted one for each.
+`test_closed_shards_with_changes_release_their_descriptors` then failed now and then: 28 other descriptors, 32 of open shards and up to 32 of closed
+ones exceed its 90. The quota now counts both.

@@ -71,6 +71,8 @@ void CheckpointScheduler::Poll() {
   const int64_t now_us = host_.GetRunningTimeUs();
   std::vector<std::pair<int64_t, ShardId>> aged_shards;
   std::pair<uint64_t, ShardId> largest_eviction_file;
+  // A closed shard with changes holds its file and its checksum file.
+  constexpr int64_t kDescriptorsPerShard = 2;
   int64_t descriptor_quota = host_.config().max_open_shard_count;
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
@@ -85,7 +87,8 @@ void CheckpointScheduler::Poll() {
     const bool is_quiet = backlog.size_bytes >= kMinQuietSizeBytes &&
                           now_us - backlog.last_commit_time_us >= kQuietDurationUs &&
                           (backlog.eviction.file_bytes == 0 || IsIdle());
-    const bool exceeds_descriptors = backlog.holds_descriptor && --descriptor_quota < 0;
+    const bool exceeds_descriptors =
+        backlog.holds_descriptor && (descriptor_quota -= kDescriptorsPerShard) < 0;
     const auto age_us = static_cast<double>(now_us - backlog.first_commit_time_us);
     backlog_urgency_.Raise(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs), 1,
                            kOverdueFactor);

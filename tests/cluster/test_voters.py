@@ -153,6 +153,9 @@ def test_worker_that_votes_can_be_declared_lost(start_cluster):
     worker, = wait_until(lambda: list_voters(cluster, 0) - coordinators)
     create_counters(cluster)
     cluster.kill(worker)
+    # A coordinator that still has its lease refuses to declare a node lost that it shows as up.
+    wait_until(lambda: not cluster.query_value(
+        "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [worker]))
     cluster.restart("coordinator-2")
     wait_until(lambda: cluster.get_metrics("coordinator-2")["kintsugi_raft_is_recovering"])
     cluster.query("SELECT kintsugi.declare_coordinator_lost(%s, confirm => true)", [worker])
