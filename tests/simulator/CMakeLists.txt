@@ -24,7 +24,10 @@ if(NOT KINTSUGI_SANITIZERS)
   target_link_libraries(simulator PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${jemalloc_path}>")
   add_test(NAME simulator_seeds COMMAND simulator run --seeds 300)
   add_test(NAME simulator_determinism COMMAND simulator run --seeds 20 --check-determinism)
-  add_test(NAME simulator_mutations COMMAND simulator mutate --seeds 300 --jobs 8)
+  foreach(part RANGE 3)
+    add_test(NAME simulator_mutations_${part}
+             COMMAND simulator mutate --seeds 300 --jobs 8 --part-count 4 --part-index ${part})
+  endforeach()
   foreach(failure silent_rack slow_worker slow_primary no_failure short_pauses general_slowness)
     add_test(NAME simulator_detect_${failure}
              COMMAND simulator run --seeds 12 --scenario detect_${failure})

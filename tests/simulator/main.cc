@@ -94,6 +94,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
 }
 
 struct Arguments {
+  size_t part_index = 0;
+  size_t part_count = 1;
   uint64_t first_seed = 1;
   uint64_t seed_count = 100;
   int job_count = static_cast<int>(std::thread::hardware_concurrency());
@@ -202,8 +204,9 @@ bool RunMutations(Arguments arguments) {
     for (const auto& [name, scenario] : GetRuleScenarios()) arguments.rule_names.push_back(name);
   }
   bool are_all_caught = true;
-  for (const std::string& name : arguments.rule_names) {
-    are_all_caught &= CatchMissingRule(arguments, name);
+  for (size_t index = arguments.part_index; index < arguments.rule_names.size();
+       index += arguments.part_count) {
+    are_all_caught &= CatchMissingRule(arguments, arguments.rule_names[index]);
   }
   return are_all_caught;
 }
@@ -230,6 +233,9 @@ int RunCommand(int argument_count, char** argument_values) {
     command->add_option("--scenario", arguments.scenario_name, "Run only this scripted episode")
         ->check(CLI::IsMember(ListScenarioNames()));
   }
+  mutate->add_option("--part-count", arguments.part_count, "Split the rules among several runs")
+      ->check(CLI::PositiveNumber);
+  mutate->add_option("--part-index", arguments.part_index, "This run's part, from 0");
   run->add_flag("--check-determinism", arguments.checks_determinism, "Run each seed twice");
   run->add_flag("--counters", arguments.prints_counters, "Print the probe and fault counters");
   run->add_flag("--require-coverage", arguments.requires_coverage,
