@@ -5,12 +5,15 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts
 from harness import wait_until
+from limit_checks import create_table
 from single_shard import Repeater
+from slow_calls import restart_with_slow_calls
 
 SHARD_COUNT = 24
 CLIENT_COUNT = 200
@@ -57,6 +60,27 @@ def test_a_worker_that_returns_with_an_empty_disk_gets_its_share_again(start_clu
 
     wait_until(has_its_share, timeout=30)
     cluster.assert_placements_match()
+
+
+def test_no_rebalance_starts_before_the_worker_has_reported_its_placements(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3, racks=3, repair_grace_ms=200)
+    create_table(cluster, "items", shard_count=6)
+    # More than 4 MiB of changes per shard cause checkpoints, which create the files.
+    cluster.query("INSERT INTO items SELECT n, repeat(md5(n::text), 30) "
+                  "FROM generate_series(1, 36000) n")
+    wait_until(lambda: len(list(cluster.directory.glob("*/shards/*.db"))) >= 12,
+               description="the checkpoints")
+    placements_sql = "SELECT shard_id, node_name, state FROM kintsugi.placements ORDER BY 1, 2"
+    expected = cluster.query(placements_sql)
+    cluster.terminate("worker-1")
+    cluster.wait_for_redundancy("worker-1")
+    # The worker reports a placement only after it has read the shard's file.
+    fault_directory = restart_with_slow_calls(cluster, "worker-1", initial_faults=["pread"])
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: "starting a rebalance" in log_file.read_text(), timeout=3)
+    (fault_directory / "pread").unlink()
+    wait_until(lambda: cluster.query(placements_sql) == expected, description="the moves")
 
 
 @pytest.mark.parametrize("keys_per_transaction", [1, 2])

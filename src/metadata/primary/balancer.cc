@@ -47,6 +47,14 @@ void Balancer::RecordAbsentWorkers() {
                 [this](NodeId id) { return context_.state().FindNode(id)->membership != MEMBER; });
 }
 
+bool Balancer::HasUnreportedDisplacement(NodeId node_id) const {
+  const State& state = context_.state();
+  return std::ranges::any_of(context_.index.GetShardIds(node_id), [&](ShardId id) {
+    return state.FindShard(id)->displaced_node_id == node_id &&
+           state.FindInactivePlacement(id, node_id) == nullptr;
+  });
+}
+
 bool Balancer::CheckReturnedWorkers() {
   if (absent_worker_ids_.empty()) return false;
   const int64_t mean_count = ComputeMeanPlacementCount();
@@ -54,6 +62,11 @@ bool Balancer::CheckReturnedWorkers() {
   bool has_shortfall = false;
   std::erase_if(absent_worker_ids_, [&](NodeId id) {
     if (!context_.GetPolicy().CanReceive(context_.state(), id, 0)) return false;
+    if (HasUnreportedDisplacement(id)) {
+      // A rebalance would copy other shards to the worker. Its report is no change of the state.
+      has_changes_ = true;
+      return false;
+    }
     has_shortfall |= loads_[id].placement_count < min_count;
     return true;
   });

@@ -38,7 +38,9 @@ class Balancer {
   void BalanceLeaders();
   void ShedLoad();
   void RecordAbsentWorkers();
-  // Forgets the absent workers that are back, and returns whether one has too few placements.
+  bool HasUnreportedDisplacement(NodeId node_id) const;
+  // Forgets the absent workers that are back and have reported their displaced placements, and
+  // returns whether one has too few placements.
   bool CheckReturnedWorkers();
   int64_t ComputeMeanPlacementCount();
   // Moves placements off a worker, to targets with at least `min_difference` fewer.
