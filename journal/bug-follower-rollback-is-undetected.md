@@ -15,3 +15,5 @@ Side effect: 300 seeds no longer caught the mutation `void_proposals_by_incarnat
 recognizes. The write's response now revealed it, so the registration deactivated the placement, and the delayed takeover failed on its epoch. The rule is still
 needed, because a coordinator keeps those positions only in memory. The scenario now lets the response reach one coordinator, and restarts it. Of 200 seeds, 50 have a
 violation without the rule, and none with it.
+
+**Review.** A model that did not write it accepted the changed scenario `delay_proposal_past_restart`: it keeps its checks and its old disk, and hides the follower's position again.
