@@ -26,7 +26,8 @@ class FuzzCluster {
   }
 
   FuzzCluster() {
-    scheduler_.RunFor(kMicrosecondsPerSecond);
+    // Empty coordinators wait a second for an existing cluster, and then the workers register.
+    scheduler_.RunFor(2 * kMicrosecondsPerSecond);
     const std::unique_ptr<simulator::SqlClient> client = Connect();
     for (const char* sql : {"CREATE TABLE items (id integer PRIMARY KEY, name text)",
                             "SELECT create_distributed_table('items', 'id', shard_count => 2)",
