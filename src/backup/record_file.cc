@@ -106,7 +106,11 @@ Result<bool> RecordReader::ReadNext(google::protobuf::MessageLite& message) {
     return false;
   }
   if (header_.format_version != kFormatVersion) {
-    return MakeError(sqlstate::kDataCorrupted, "{} has backup format version {}, expected {}",
+    // No checksum covers the version, but all records of a file have the same.
+    if (offset_ > 0) return MakeDamageError("a wrong format version");
+    return MakeError(sqlstate::kDataCorrupted,
+                     "{} is damaged or from another release: it has backup format version {}, "
+                     "expected {}",
                      path_, header_.format_version, kFormatVersion);
   }
   if (!message.ParseFromString(*bytes)) return MakeDamageError("a malformed message");

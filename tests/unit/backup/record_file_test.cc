@@ -60,6 +60,8 @@ TEST_F(RecordFileTest, EveryFlippedBitIsDamageOrEndsTheFileAtItsLastRecord) {
       EXPECT_EQ(*count, kRecordCount - 1) << bit_index;
     } else {
       EXPECT_TRUE(count.status().HasCode(sqlstate::kDataCorrupted)) << bit_index;
+      EXPECT_TRUE(count.status().error().message.starts_with(fmt::format("{} is damaged", kPath)))
+          << bit_index;
     }
     disk_.FindFile(kPath)->FlipBit(bit_index);
   }
