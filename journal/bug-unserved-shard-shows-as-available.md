@@ -1,15 +1,20 @@
-# H16: a shard that cannot serve shows as available (open)
+# H16: a shard that cannot serve shows as available
 
 **Found by:** models that tested storage and membership independently.
 
-**How it shows.** A leader that has a read error while its follower dies never serves again, and `accept_data_loss` refuses. A
-sole placement that no coordinator reaches gives 40001. Both show as available.
+**How it showed.** A leader that had a read error while its follower died never served again, and `accept_data_loss` refused. A
+sole placement that no coordinator reached gave 40001. Both showed as available.
 
-**Cause.** A faulty placement removes no silent peer, and workers report only faults of their recovery. Availability follows the
+**Cause.** A faulty placement removes no silent peer, and workers reported only faults of their recovery. Availability followed the
 worker's own connection to the primary.
 
-**Status.** No fix has been attempted yet. The plan is to report a fault that cannot be cleared, and to use the coordinators'
-reachability reports. A faulty placement must still not remove a silent peer, which may have the only intact copy.
+**Fix.** A worker also reports a fault with which it waits for its peer. The shard then shows as unavailable with that reason, and
+`accept_data_loss` takes the faulty placement. A worker that [answers no coordinator](bug-leader-without-coordinators.md), or whose
+[disk has stalled](bug-hung-disk-blocks-shard.md), has a reason of its own. The coordinators ping each worker that has just started, so a
+wrong `advertise_address` shows without traffic.
 
-**Test.** `tests/cluster/test_open_outages.py`, expected to fail:
-`test_faulty_leader_of_a_dead_follower_serves_or_shows_as_unavailable` and `test_unreachable_sole_placement_shows_as_unavailable`.
+The faulty leader still does not remove its silent peer, which may have the only intact copy. The original script prints that it
+expects the rows or an unavailable shard, and gets the second. But its exit code accepts only the rows, so it still exits with 1.
+
+**Test.** `tests/cluster/test_stalled_nodes.py`: `test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accepted`
+and `test_unreachable_sole_placement_shows_as_unavailable`.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/read_monitor.h"
 #include "io/real_time.h"
 #include "io/thread_stacks.h"
 
@@ -75,6 +76,7 @@ void BackgroundPool::RunJobs(Queue& queue, Lane lane) {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<size_t>(lane)]);
   InstallSignalStack();
   if (lane == Lane::kBulk || lane == Lane::kArchive) LowerThreadPriority();
+  if (lane == Lane::kArchive) MonitoredRead::ExemptThread();
   if ((lane == Lane::kLogSync || lane == Lane::kPageReads) && MayPrioritizeRequestPath()) {
     SetRealTimePriority(kRequestPathPriority);
   }

@@ -20,6 +20,7 @@
 
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
+#include "io/read_monitor.h"
 
 namespace kintsugi {
 namespace {
@@ -37,6 +38,12 @@ Result<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, 0600));
   if (!descriptor.is_open()) return MakeFileError("open", path);
   return descriptor;
+}
+
+ssize_t ReadDescriptor(const FileDescriptor& descriptor, void* bytes, size_t size_bytes,
+                       uint64_t offset) {
+  const MonitoredRead read;
+  return TEMP_FAILURE_RETRY(pread(descriptor.get(), bytes, size_bytes, offset));
 }
 
 bool IsFreeMemoryScarce() {
@@ -115,8 +122,8 @@ class PosixFile final : public File {
   Result<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     size_t total = 0;
     while (total < buffer.size()) {
-      const ssize_t size = TEMP_FAILURE_RETRY(
-          pread(descriptor_.get(), buffer.data() + total, buffer.size() - total, offset + total));
+      const ssize_t size =
+          ReadDescriptor(descriptor_, buffer.data() + total, buffer.size() - total, offset + total);
       if (size < 0) return MakeFileError("read", path_);
       if (size == 0) break;
       total += size;
@@ -131,9 +138,8 @@ class PosixFile final : public File {
       if (reinterpret_cast<uintptr_t>(buffer.data()) % kDirectIoAlignment != 0) {
         blocks = std::make_unique_for_overwrite<AlignedBlock[]>(buffer.size() / kDirectIoAlignment);
       }
-      const ssize_t size = TEMP_FAILURE_RETRY(
-          pread(direct.get(), blocks ? static_cast<void*>(blocks.get()) : buffer.data(),
-                buffer.size(), offset));
+      const ssize_t size = ReadDescriptor(
+          direct, blocks ? static_cast<void*>(blocks.get()) : buffer.data(), buffer.size(), offset);
       if (size >= 0) {
         if (blocks) std::memcpy(buffer.data(), blocks.get(), size);
         ASSIGN_OR_RETURN(const size_t remaining_size, Read(offset + size, buffer.subspan(size)));

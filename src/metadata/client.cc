@@ -111,11 +111,13 @@ void Client::ReportApplied() {
   PostReport();
 }
 
-void Client::ReportReachableWorkers(std::vector<NodeId> worker_ids) {
+void Client::ReportReachableWorkers(std::vector<NodeId> worker_ids,
+                                    std::vector<NodeId> silent_ids) {
   SharedState::LoopState& state = shared_state_.loops[loop_index_];
   {
     std::lock_guard lock(state.mutex);
     state.reachable_worker_ids = std::move(worker_ids);
+    state.silent_worker_ids = std::move(silent_ids);
   }
   PostReport();
 }

@@ -132,8 +132,8 @@ class Client {
 
   // The workers that this loop must keep pinging. The listeners also run when these change.
   const std::vector<NodeId>& probed_worker_ids() const { return probed_worker_ids_; }
-  // Tells the primary which of them have just answered. `worker_ids` must be ascending.
-  void ReportReachableWorkers(std::vector<NodeId> worker_ids);
+  // Tells the primary which workers have just answered, and which have not. Both must be ascending.
+  void ReportReachableWorkers(std::vector<NodeId> worker_ids, std::vector<NodeId> silent_ids);
 
   // Lets this coordinator, if it is restarting, go on without hearing from `node_id`.
   void WaiveCoordinator(NodeId node_id);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/log.h"
 #include "metadata/observations.h"
@@ -127,8 +128,11 @@ NodeId Replica::FindCoordinatorId(const std::string& name) const {
 
 void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {
   const bool is_from_voter = IsVoter(log_->raft().configuration(), from);
+  const bool accepts_renewals =
+      primary_ == nullptr || primary_->AcceptsRenewals(FindCoordinatorId(from));
   for (Command& command : *batch.mutable_commands()) {
     if (IsPrimaryCommand(command) || log_->IsBacklogged()) continue;
+    if (command.has_session_renewal() && !accepts_renewals) continue;
     if (command.session_renewal().session_id() != 0 && !is_from_voter) {
       batched_renewals_.push_back(std::move(command));
     } else {
@@ -160,6 +164,9 @@ void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message
     case CoordinatorMessage::kObservations:
       ApplyObservations(message.observations(), log_->state(), log_->observations());
       are_observations_changed_ = true;
+      return;
+    case CoordinatorMessage::kRedirectedWorkerName:
+      if (primary_ != nullptr) primary_->HandleRedirect(message.redirected_worker_name());
       return;
     case CoordinatorMessage::kRaft:
     case CoordinatorMessage::kHeartbeat:
@@ -194,6 +201,11 @@ void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
     message.set_is_voter_awaited(true);
     channel->Send(message);
   }
+  if (!raft.leader_id().empty() && IsVoter(raft.configuration(), config_.name)) {
+    CoordinatorMessage message;
+    message.set_redirected_worker_name(channel->peer_name());
+    SendTo(raft.leader_id(), std::move(message));
+  }
   SendNotPrimary(*channel, log_->state().FindNode(FindCoordinatorId(log_->raft().leader_id())));
 }
 
@@ -226,8 +238,12 @@ void Replica::ReportApplied(bool is_forced) {
   report.set_session_id(session_->session_id());
   report.set_applied_index(snapshot_->index);
   std::vector<NodeId> reachable_ids = shared_state_.publication.probed_worker_ids;
+  std::set<NodeId> silent_ids;
+  std::set<NodeId> answering_ids;
   for (SharedState::LoopState& loop : shared_state_.loops) {
     std::lock_guard lock(loop.mutex);
+    silent_ids.insert(loop.silent_worker_ids.begin(), loop.silent_worker_ids.end());
+    answering_ids.insert(loop.reachable_worker_ids.begin(), loop.reachable_worker_ids.end());
     report.set_applied_index(std::min(report.applied_index(), loop.applied_index));
     for (LockId id : loop.undrained_lock_ids) report.add_undrained_lock_ids(id);
     std::erase_if(reachable_ids, [&loop](NodeId id) {
@@ -235,8 +251,12 @@ void Replica::ReportApplied(bool is_forced) {
     });
   }
   report.mutable_reachable_worker_ids()->Add(reachable_ids.begin(), reachable_ids.end());
+  for (const NodeId id : silent_ids) {
+    if (!answering_ids.contains(id)) report.add_silent_worker_ids(id);
+  }
   if (!is_forced && AreEqual(report, sent_report_)) return;
   sent_report_ = report;
+  report.set_control_applied_index(snapshot_->index);
   CoordinatorMessage message;
   *message.mutable_applied_report() = std::move(report);
   SendTo(log_->raft().leader_id(), std::move(message));

@@ -37,6 +37,7 @@ struct SharedState {
     LogIndex applied_index = 0;
     std::vector<LockId> undrained_lock_ids;
     std::vector<NodeId> reachable_worker_ids;
+    std::vector<NodeId> silent_worker_ids;
     std::vector<SeenPosition> positions;  // By node id.
     std::atomic<bool> is_refresh_posted = false;
   };

@@ -126,6 +126,12 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
     return fmt::format("{} cannot recover its placement: {}", node.name, fault);
   }
+  if (const rpc::WorkerFaults* faults = observations.faults.Find(node.id)) {
+    if (faults->is_disk_stalled()) return node.name + " has a stalled disk";
+    if (faults->is_unreachable()) {
+      return fmt::format("{} answers no coordinator at {}", node.name, node.address);
+    }
+  }
   if (node.incarnation == placement.incarnation) return "";
   return node.name + (shard.GetActiveCount() == 2 ? " has restarted, and waits for its peer"
                                                   : " is loading its placement");

@@ -207,7 +207,10 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
       inactive.set_has_no_copy(store.HasNoCopy());
       if (!store.NeedsCopy()) inactive.set_reusable_bytes(store.GetSizeBytes());
     }
-    const Status& status = store.recovery_fault();
+    // Other faults are cleared, and retried, as long as the placement may serve.
+    const bool awaits_peer = store.recovery_fault().ok() && slot->placement.GetPeerNodeId() != 0 &&
+                             !slot->placement.protocol().MayServeDespiteFault();
+    const Status& status = awaits_peer ? store.fault() : store.recovery_fault();
     if (status.ok() || !slot->placement.is_active()) continue;
     rpc::PlacementFault& fault = *faults.add_placements();
     fault.set_shard_id(shard_id);

@@ -176,6 +176,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     placements_.Remove(shard_id);
   }
   health_.ApplyUpdate(update);
+  if (update.has_health()) stalls_.Configure(update.health());
   for (const rpc::ShardRoute& route : update.routes()) shard_client_.HandleRoute(route);
   // Requests may be waiting for these versions.
   if (cluster_.reference_version != previous_reference_version ||
@@ -205,7 +206,9 @@ void WorkerNode::SendHeartbeat() {
   heartbeat_timer_.Start(kHeartbeatIntervalUs, [this] { SendHeartbeat(); });
   scheduler_.AdvanceClock();
   placements_.ScheduleDeferredPolls();
-  loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_);
+  stalls_.Poll(control_.is_synchronized());
+  loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_ &&
+                            !stalls_.is_disk_stalled());
   storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
   disk_budget.Refresh();
   snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes(), disk_budget.GetRetentionLimitBytes());
@@ -228,6 +231,7 @@ void WorkerNode::SendHeartbeat() {
   archiver_.FillReport(*message.mutable_backup_report());
   restorer_.FillMessage(message);
   placements_.AddFaults(*message.mutable_faults());
+  message.mutable_faults()->set_is_disk_stalled(stalls_.is_disk_stalled());
 }
 
 void WorkerNode::WaitForHandover(int64_t deadline_us) {

@@ -20,6 +20,7 @@
 #include "worker/scheduler.h"
 #include "worker/scrubber.h"
 #include "worker/shard_client.h"
+#include "worker/stall_supervisor.h"
 #include "worker/worker_health.h"
 
 namespace kintsugi::worker {
@@ -108,6 +109,7 @@ class WorkerNode : public replication::Host {
   ControlClient control_;
   ShardClient shard_client_;
   WorkerHealth health_;
+  StallSupervisor stalls_{*this, placements_};
   Scrubber scrubber_;
   backup::ShardArchiver archiver_{*this, file_system_,
                                   [this](ShardId id) { return placements_.Find(id); }};

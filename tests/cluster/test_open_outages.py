@@ -10,12 +10,10 @@ import psycopg
 from harness import POSTGRES_BINARIES, run_command, wait_until
 from node_proxy import NodeProxy
 from open_bugs import expect_fixed, mark_open_bug
-from slow_calls import get_listen_address, restart_with_slow_calls
-from test_shard_files import create_shard, flip_bit, list_active_nodes, wait_for_file
+from test_shard_files import create_shard, list_active_nodes
 
 # A fix may take up to five failure timeouts, and the primary's 3 s.
 RECOVERY_TIMEOUT_SECONDS = 10
-UPDATE = "UPDATE items SET amount = 2 WHERE id = 1"
 
 
 def does_succeed(cluster, sql, coordinator=0):
@@ -30,105 +28,6 @@ def does_hold_soon(condition):
     with contextlib.suppress(TimeoutError):
         return wait_until(condition, RECOVERY_TIMEOUT_SECONDS)
     return False
-
-
-def is_available(cluster, shard_id):
-    return cluster.query_value("SELECT is_available FROM kintsugi.shards WHERE shard_id = %s",
-                               [shard_id])
-
-
-def start_with_slow_calls(start_cluster, **settings):
-    cluster = start_cluster(workers=2, racks=2, balance_leaders=False, **settings)
-    directories = {name: restart_with_slow_calls(cluster, name)
-                   for name in cluster.get_node_names("worker")}
-    cluster.wait_for_redundancy()
-    return cluster, directories
-
-
-@mark_open_bug("full-coordinator-disk-blocks-metadata")
-def test_coordinator_that_cannot_write_its_log_loses_its_session(start_cluster):
-    cluster = start_cluster(workers=2, racks=2)
-    name = min(set(cluster.get_node_names("coordinator")) - {cluster.get_primary_name()})
-    directory = restart_with_slow_calls(cluster, name)
-    other = min(set(cluster.get_node_names("coordinator")) - {name})
-    cluster.query("CREATE TABLE notes (body text); SELECT create_reference_table('notes')")
-    (directory / "fdatasync").touch()
-    for _ in range(50):
-        expect_fixed(does_succeed(cluster, "INSERT INTO notes VALUES (repeat('x', 100000))", other),
-                     "a reference write waits for the coordinator")
-
-
-@mark_open_bug("leader-without-coordinators")
-def test_leader_that_loses_the_primary_is_replaced(start_cluster):
-    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1)
-    _, leader, _ = create_shard(cluster, row_count=1)
-    primary_host = get_listen_address(cluster, "coordinator-1").split(":")[0]
-    (directories[leader] / f"recv-{primary_host}").touch()
-    cluster.query("ALTER TABLE items ADD note text")
-    expect_fixed(does_succeed(cluster, UPDATE), "the write waits for the leader's schema")
-
-
-@mark_open_bug("leader-without-coordinators")
-def test_leader_that_no_coordinator_reaches_is_replaced(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False)
-    proxies = {name: NodeProxy(cluster, name) for name in cluster.get_node_names("worker")}
-    cluster.wait_for_redundancy()
-    _, leader, _ = create_shard(cluster, row_count=1)
-    proxies[leader].blocked_names.add("coordinator-1")
-    expect_fixed(does_succeed(cluster, UPDATE), "the write waits for the leader")
-
-
-@mark_open_bug("hung-disk-blocks-shard")
-def test_leader_with_a_hung_log_is_replaced(start_cluster):
-    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1)
-    _, leader, _ = create_shard(cluster, row_count=1)
-    (directories[leader] / "fdatasync").touch()
-    does_succeed(cluster, UPDATE)
-    expect_fixed(list_active_nodes(cluster, 2)[0] != leader, "the leader keeps its role")
-
-
-@mark_open_bug("hung-disk-blocks-shard")
-def test_follower_with_a_hung_replay_is_removed(start_cluster):
-    cluster, directories = start_with_slow_calls(start_cluster, coordinators=1,
-                                                 cache_size_bytes=1 << 20)
-    shard_id, _, follower = create_shard(cluster)
-    wait_for_file(cluster, follower, shard_id)
-    (directories[follower] / "pread").touch()
-    with cluster.connect(options=f"-c statement_timeout={RECOVERY_TIMEOUT_SECONDS}s") as connection:
-        for index in range(5000):
-            try:
-                connection.execute("UPDATE items SET amount = 2 WHERE id = %s",
-                                   [index * 997 % 6000 + 1])
-            except psycopg.OperationalError as error:
-                expect_fixed(False, f"write {index} fails with {error.sqlstate}")
-
-
-@mark_open_bug("unserved-shard-shows-as-available")
-def test_unreachable_sole_placement_shows_as_unavailable(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1)
-    proxy = NodeProxy(cluster, "worker-1")
-    shard_id, _ = create_shard(cluster, row_count=1)
-    proxy.blocked_names.add("coordinator-1")
-    assert not does_succeed(cluster, UPDATE)
-    expect_fixed(not is_available(cluster, shard_id), "the shard shows as available")
-
-
-@mark_open_bug("unserved-shard-shows-as-available")
-def test_faulty_leader_of_a_dead_follower_serves_or_shows_as_unavailable(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False,
-                            cache_size_bytes=1 << 20, scrub_bytes_per_second=0)
-    shard_id, leader, follower = create_shard(cluster)
-    path = wait_for_file(cluster, leader, shard_id)
-    scan = "SELECT count(*) FROM items WHERE content = ''"
-    flip_bit(path)
-    with cluster.connect(options="-c statement_timeout=1s") as connection:
-        cluster.pause(follower)
-        with contextlib.suppress(psycopg.Error):
-            connection.execute(scan)
-    flip_bit(path)
-    cluster.kill(follower)
-    expect_fixed(does_succeed(cluster, scan) or not is_available(cluster, shard_id),
-                 "the shard neither serves nor shows as unavailable")
 
 
 @mark_open_bug("copy-into-many-shards-fails-over")

@@ -34,6 +34,8 @@ class ClusterView {
   virtual std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const = 0;
   // Zero if the worker is unknown.
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
+  // Whether the worker lacks the primary or a working disk, so that a request may wait forever.
+  virtual bool IsWorkerStalled(NodeId node_id) const = 0;
   virtual size_t GetNodeCount() const = 0;
   // The version that a statement needs if it names `table_ids`, or any table if that is null.
   virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const = 0;

@@ -49,6 +49,12 @@ class SnapshotClusterView final : public ClusterView {
     return node == nullptr ? Incarnation() : node->incarnation;
   }
 
+  bool IsWorkerStalled(NodeId node_id) const override {
+    const metadata::Node* node = metadata_.snapshot()->FindNode(node_id);
+    const rpc::WorkerFaults* faults = metadata_.snapshot()->observations.faults.Find(node_id);
+    return (node != nullptr && !node->is_up) || (faults != nullptr && faults->is_disk_stalled());
+  }
+
   size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }
 
   uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const override {

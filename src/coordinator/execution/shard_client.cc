@@ -241,7 +241,7 @@ void ShardClient::ParkCall(ShardCall& call) {
   parked_calls_.emplace(call.request_.sequence(), &call);
 }
 
-bool ShardClient::ExpireCall(ShardCall& call) {
+bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t last_time_us = std::exchange(call.last_unavailable_time_us_, now_us);
   if (last_time_us == 0 || now_us - last_time_us > kMaxOutageGapUs) {
@@ -254,7 +254,8 @@ bool ShardClient::ExpireCall(ShardCall& call) {
     InterruptCall(call, MakeError(sqlstate::kSerializationFailure,
                                   "shard {} has had no reachable leader for {} ms",
                                   call.request_.shard_id(), elapsed_us / 1000));
-  } else if (lock_timeout_us > 0 && call.request_.operation() == rpc::WRITE &&
+  } else if (applies_lock_timeout && lock_timeout_us > 0 &&
+             call.request_.operation() == rpc::WRITE &&
              elapsed_us >= lock_timeout_us + kCancellationGraceUs) {
     InterruptCall(call, MakeLockTimeoutError());
   }

@@ -77,6 +77,11 @@ class ShardClient {
   // The highest that a worker has reported during this session.
   uint64_t worker_reference_version() const { return worker_reference_version_; }
   void SendPing(NodeId node_id);
+  // `handler` gets each worker that refuses a connection, or leaves requests and pings unanswered.
+  // It must not call this client.
+  void set_silence_handler(Function<void(NodeId)> handler) {
+    silence_handler_ = std::move(handler);
+  }
 
   // Returns null unless there is a channel to the worker.
   WorkerConnection* FindOpenConnection(NodeId node_id) const;
@@ -95,8 +100,9 @@ class ShardClient {
   Status StampVersions(ShardCall& call, const ShardLocation& location);
   void StampReferenceVersions(ShardCall& call);
   void ParkCall(ShardCall& call);
-  // Fails the call and returns true if its shard has been unavailable for too long.
-  bool ExpireCall(ShardCall& call);
+  // Fails the call and returns true if its shard has been unavailable for too long. The lock
+  // timeout applies only if the leader cannot enforce it.
+  bool ExpireCall(ShardCall& call, bool applies_lock_timeout = true);
   // For an attempt that will get no definite response.
   void RetryLostAttempt(ShardCall& call, bool is_delayed);
   // A delayed call is sent at the next tick or change of the metadata.
@@ -127,6 +133,7 @@ class ShardClient {
   void HandleDeadlockMessages(const rpc::ResponseBatch& batch);
   void ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls);
   void CheckSilence(WorkerConnection& connection);
+  void ExpireStalledCalls();
   void StartTicking();
   void Tick();
 
@@ -166,6 +173,7 @@ class ShardClient {
   using ProbeKey = std::tuple<uint32_t, uint64_t, uint64_t>;
   std::map<ProbeKey, uint64_t> suppressed_probes_;
   std::map<uint64_t, ProbeHandler> probe_handlers_;  // By the transaction's sequence.
+  Function<void(NodeId)> silence_handler_;
   uint64_t tick_count_ = 0;
   // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
   absl::btree_set<uint64_t> exactly_once_sequences_;

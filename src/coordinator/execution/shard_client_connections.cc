@@ -14,6 +14,7 @@ constexpr int64_t kTickIntervalUs = 10 * kMicrosecondsPerMillisecond;
 constexpr int kPingTickCount = 2;
 constexpr int kSuspicionTickCount = 5;
 constexpr int kSuspicionIntervalTickCount = 10;
+constexpr int kProbeTickCount = 50;
 constexpr int64_t kSendIntervalPerGraceTickUs = 1000;
 constexpr int64_t kMaxGraceTickCount = 4;
 // Bounds the pings of a statement that waits long for hundreds of workers.
@@ -60,6 +61,7 @@ void ShardClient::CloseConnection(WorkerConnection& connection, const Status& re
   const std::vector<ShardCall*> calls = ListCallsInFlight(
       [&connection](const ShardCall& call) { return call.connection_ == &connection; });
   connection.Close(loop_.GetMonotonicTimeUs());
+  if (!was_reachable && silence_handler_) silence_handler_(connection.node_id());
   ReportSuspect(connection.node_id(), calls);
   for (ShardCall* call : calls) {
     if (was_reachable) call->may_be_applied_ = true;
@@ -256,6 +258,7 @@ void ShardClient::CheckSilence(WorkerConnection& connection) {
     connection.RequestPing(static_cast<int>(GetNodeCount() / kRepeatedPingsPerTick));
     ScheduleFlush(connection);
   }
+  if (tick_count == kProbeTickCount && silence_handler_) silence_handler_(connection.node_id());
   if (tick_count >= kReconnectTickCount) {
     return CloseConnection(connection,
                            MakeError(sqlstate::kConnectionFailure, "no response for {} ms",
@@ -266,6 +269,24 @@ void ShardClient::CheckSilence(WorkerConnection& connection) {
       [&connection](const ShardCall& call) { return call.connection_ == &connection; });
   ReportSuspect(connection.node_id(), calls);
   for (ShardCall* call : calls) ExpireCall(*call);
+}
+
+// A worker that answers pings may still wait for its disk, or for a primary that it cannot reach or
+// that does not exist.
+void ShardClient::ExpireStalledCalls() {
+  const bool has_lease = loop_.GetMonotonicTimeUs() < lease_expiry_us_;
+  std::set<const WorkerConnection*> stalled_connections;
+  for (const auto& connection : connections_) {
+    if (connection != nullptr && connection->request_count > 0 &&
+        (!has_lease || cluster_.IsWorkerStalled(connection->node_id()))) {
+      stalled_connections.insert(connection.get());
+    }
+  }
+  if (stalled_connections.empty()) return;
+  const std::vector<ShardCall*> calls = ListCallsInFlight([&](const ShardCall& call) {
+    return !call.is_paused_ && stalled_connections.contains(call.connection_);
+  });
+  for (ShardCall* call : calls) ExpireCall(*call, /*applies_lock_timeout=*/false);
 }
 
 void ShardClient::StartTicking() {
@@ -279,7 +300,7 @@ void ShardClient::Tick() {
     WorkerConnection* connection = connections_[node_id].get();
     if (connection != nullptr && connection->request_count > 0) CheckSilence(*connection);
   }
-  ++tick_count_;
+  if (++tick_count_ % kSuspicionIntervalTickCount == 0) ExpireStalledCalls();
   std::erase_if(suppressed_probes_,
                 [this](const auto& entry) { return entry.second <= tick_count_; });
   ExpireConfirmations();

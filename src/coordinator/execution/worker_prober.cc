@@ -1,5 +1,6 @@
 #include "coordinator/execution/worker_prober.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/probe.h"
@@ -13,15 +14,18 @@ constexpr int kPingIntervalTickCount = 10;
 constexpr int64_t kPingIntervalUs =
     kPingIntervalTickCount * kTickIntervalMs * kMicrosecondsPerMillisecond;
 constexpr int kTimeoutTickCount = 50;
+constexpr int kSilenceReportTickCount = 25;
 constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-WorkerProber::WorkerProber(ShardClient& client, Function<void(std::vector<NodeId>)> report)
+WorkerProber::WorkerProber(ShardClient& client, Reporter report)
     : client_(client),
       report_(std::move(report)),
       tick_timer_(client.loop()),
-      answer_timer_(client.loop()) {}
+      answer_timer_(client.loop()) {
+  client.set_silence_handler([this](NodeId node_id) { HandleSilence(node_id); });
+}
 
 void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
                               const std::vector<NodeId>& down_ids) {
@@ -31,13 +35,28 @@ void WorkerProber::SetWorkers(const std::vector<NodeId>& probed_ids,
   if (probed_ids == probed_ids_ && down_ids == down_ids_) return;
   probed_ids_ = probed_ids;
   down_ids_ = down_ids;
+  for (const NodeId node_id : down_ids) suspected_ids_.erase(node_id);
+  UpdateWorkers();
+}
+
+void WorkerProber::HandleSilence(NodeId node_id) {
+  if (std::ranges::count(down_ids_, node_id) != 0) return;
+  suspected_ids_.insert(node_id);
+  workers_.try_emplace(node_id);
+  if (!tick_timer_.is_pending()) tick_timer_.Start(0, [this] { Tick(); });
+}
+
+void WorkerProber::UpdateWorkers() {
   std::map<NodeId, Worker> previous = std::exchange(workers_, {});
   const auto add_worker = [&](NodeId node_id, bool is_down) {
     Worker& worker = workers_[node_id] = previous[node_id];
-    if (std::exchange(worker.is_down, is_down) != is_down) worker.tick_count = 0;
+    if (std::exchange(worker.is_down, is_down) != is_down) {
+      worker.tick_count = worker.unanswered_tick_count = 0;
+    }
   };
-  for (const NodeId node_id : down_ids) add_worker(node_id, /*is_down=*/true);
-  for (const NodeId node_id : probed_ids) {
+  for (const NodeId node_id : down_ids_) add_worker(node_id, /*is_down=*/true);
+  for (const NodeId node_id : suspected_ids_) add_worker(node_id, /*is_down=*/false);
+  for (const NodeId node_id : probed_ids_) {
     if (!workers_.contains(node_id)) add_worker(node_id, /*is_down=*/false);
   }
   for (auto& [node_id, worker] : workers_) {
@@ -64,21 +83,33 @@ bool WorkerProber::HasAnsweredWithin(NodeId node_id, int64_t max_age_us) const {
 
 void WorkerProber::ReportReachableWorkers() {
   std::vector<NodeId> reachable_ids;
+  std::vector<NodeId> silent_ids;
   for (const auto& [node_id, worker] : workers_) {
-    if (!worker.is_down && HasAnsweredWithin(node_id, kMaxAnswerAgeUs)) {
+    if (worker.is_down) continue;
+    if (HasAnsweredWithin(node_id, kMaxAnswerAgeUs)) {
       reachable_ids.push_back(node_id);
+    } else if (worker.unanswered_tick_count >= kSilenceReportTickCount) {
+      silent_ids.push_back(node_id);
     }
   }
-  if (reachable_ids != reachable_ids_) {
+  if (reachable_ids != reachable_ids_ || silent_ids != silent_ids_) {
     reachable_ids_ = reachable_ids;
-    report_(std::move(reachable_ids));
+    silent_ids_ = silent_ids;
+    report_(std::move(reachable_ids), std::move(silent_ids));
   }
 }
 
 void WorkerProber::Tick() {
+  const size_t cleared_count = std::erase_if(suspected_ids_, [this](NodeId node_id) {
+    return HasAnsweredWithin(node_id, kPingIntervalUs);
+  });
+  if (cleared_count != 0) UpdateWorkers();
   bool needs_tick = false;
   for (auto& [node_id, worker] : workers_) {
     ProbeWorker(node_id, worker);
+    const bool is_awaited = !worker.is_down && !HasAnsweredWithin(node_id, kMaxAnswerAgeUs);
+    worker.unanswered_tick_count =
+        is_awaited ? std::min(worker.unanswered_tick_count + 1, kSilenceReportTickCount) : 0;
     needs_tick |= !worker.is_down || client_.FindOpenConnection(node_id) != nullptr;
   }
   ReportReachableWorkers();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "coordinator/execution/shard_client.h"
@@ -12,8 +13,14 @@ namespace kintsugi::coordinator {
 // seconds after the network has recovered.
 class WorkerProber {
  public:
-  // `report` gets the probed workers that have just answered, in ascending order, on each change.
-  WorkerProber(ShardClient& client, Function<void(std::vector<NodeId>)> report);
+  // Gets the probed workers that have just answered, and those that have not answered for half a
+  // second, in ascending order, on each change.
+  using Reporter =
+      Function<void(std::vector<NodeId> reachable_ids, std::vector<NodeId> silent_ids)>;
+
+  // It also probes each worker that `client` finds silent, until that answers or is down.
+  WorkerProber(ShardClient& client, Reporter report);
+  ~WorkerProber() { client_.set_silence_handler(nullptr); }
 
   // `probed_ids` are about to get a leadership or a placement. `down_ids` were declared down, and
   // are pinged only over existing connections. One that answers has lost only the primary, and
@@ -26,9 +33,12 @@ class WorkerProber {
     // Ticks, unlike time, do not count a pause of this process.
     int tick_count = 0;
     int silent_tick_count = 0;
+    int unanswered_tick_count = 0;  // Over all of its connections.
     int64_t last_receive_time_us = 0;
   };
 
+  void HandleSilence(NodeId node_id);
+  void UpdateWorkers();
   void Tick();
   bool HasAnsweredWithin(NodeId node_id, int64_t max_age_us) const;
   void ProbeWorker(NodeId node_id, Worker& worker);
@@ -37,11 +47,13 @@ class WorkerProber {
   void AwaitAnswers(int64_t delay_us);
 
   ShardClient& client_;
-  Function<void(std::vector<NodeId>)> report_;
+  Reporter report_;
   std::vector<NodeId> probed_ids_;
   std::vector<NodeId> down_ids_;
+  std::set<NodeId> suspected_ids_;
   std::map<NodeId, Worker> workers_;
   std::vector<NodeId> reachable_ids_;
+  std::vector<NodeId> silent_ids_;
   Timer tick_timer_;
   Timer answer_timer_;
 };

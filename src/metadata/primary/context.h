@@ -64,6 +64,7 @@ struct PrimaryContext {
     if (policy) return *policy;
     std::set<NodeId> excluded_ids = flaps.suspended_ids();
     excluded_ids.insert(suspected_ids.begin(), suspected_ids.end());
+    excluded_ids.insert(stalled_ids.begin(), stalled_ids.end());
     return policy.emplace(state(), config, std::move(excluded_ids));
   }
 
@@ -78,6 +79,9 @@ struct PrimaryContext {
   ShardIndex index;
   FlapDetector flaps;
   std::set<NodeId> suspected_ids;
+  // See rpc::HealthConfig.
+  std::set<NodeId> stalled_ids;
+  std::set<NodeId> unreachable_ids;
   ReachabilityTracker reachability;
   std::optional<PlacementPolicy> policy;  // Reset when nodes, suspensions or suspicions change.
   std::vector<int64_t> heard_at_us;       // By node id.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "metadata/observations.h"
 #include "metadata/primary/backup_reports.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr int64_t kTakeoverGraceUs = 500 * kMicrosecondsPerMillisecond;
 // How long the plain tables' shard waits for a worker in a second rack.
 constexpr int64_t kSecondRackTimeoutUs = kMicrosecondsPerSecond;
+// The primary accepts no command during a transfer, which may fail.
+constexpr int64_t kTransferRetryIntervalUs = 5 * kMicrosecondsPerSecond;
 // Smaller changes of free space are not worth a new snapshot on every coordinator.
 constexpr uint64_t kFreeDiskResolutionBytes = 8 << 20;
 
@@ -129,8 +132,25 @@ void Primary::UpdateSuspicions() {
   const SuspicionTracker::Outcome outcome =
       suspicions_.Update(!planner_ || planner_->degraded_count() > 0);
   if (outcome.is_changed) workers_.SendHealthConfigs();
+  HandleRecovery(outcome.recovered_ids);
+}
+
+void Primary::SuperviseProgress() {
+  const ProgressTracker::Outcome outcome = progress_.Update();
+  if (outcome.is_changed) workers_.SendHealthConfigs();
+  HandleRecovery(outcome.recovered_ids);
+  const int64_t now_us = context_.GetTimeUs();
+  if (now_us < next_transfer_time_us_ || !progress_.IsPrimaryIsolated()) return;
+  next_transfer_time_us_ = now_us + kTransferRetryIntervalUs;
+  if (!context_.log.TransferLeadership()) return;
+  KINTSUGI_PROBE("metadata.isolated_primary_resigns");
+  LOG_WARNING(
+      "handing over the primary's role, because most workers reach only other coordinators");
+}
+
+void Primary::HandleRecovery(const std::vector<NodeId>& worker_ids) {
   if (!planner_) return;
-  for (const NodeId id : outcome.recovered_ids) {
+  for (const NodeId id : worker_ids) {
     scheduler_->HandleRecovery(id);
     planner_->HandleRecovery(id);
   }
@@ -140,6 +160,7 @@ void Primary::Tick() {
   UpdateSuspicions();
   ExpireSessions();
   workers_.Tick();
+  SuperviseProgress();
   PlacePlainShard();
   if (!planner_) return;
   planner_->Tick();
@@ -191,7 +212,13 @@ void Primary::PlacePlainShard() {
 }
 
 void Primary::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
+  if (const Node* node = snapshot_->FindNode(channel->peer_name()))
+    progress_.HandleConnection(node->id);
   workers_.registrar().Accept(std::move(channel));
+}
+
+void Primary::HandleRedirect(const std::string& worker_name) {
+  if (const Node* node = snapshot_->FindNode(worker_name)) progress_.HandleRedirect(node->id);
 }
 
 void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
@@ -214,12 +241,14 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
   }
   HandleBackupReports(context_, node_id, message, new_observations_);
   if (message.has_faults()) {
+    rpc::WorkerFaults faults = message.faults();
+    progress_.HandleFaults(node_id, faults);
+    rpc::WorkerFaults no_faults;
+    no_faults.set_node_id(node_id);
     const rpc::WorkerFaults* known_faults = state.observations.faults.Find(node_id);
-    if (known_faults == nullptr
-            ? !message.faults().placements().empty() ||
-                  !message.faults().inactive_placements().empty()
-            : known_faults->SerializeAsString() != message.faults().SerializeAsString()) {
-      *new_observations_.add_faults() = message.faults();
+    if (faults.SerializeAsString() !=
+        (known_faults != nullptr ? *known_faults : no_faults).SerializeAsString()) {
+      *new_observations_.add_faults() = std::move(faults);
     }
   }
   const Observations::FreeDisk* known = state.observations.free_disk.Find(node_id);
@@ -233,6 +262,7 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
 }
 
 void Primary::HandleAppliedReport(NodeId from, const AppliedReport& report) {
+  progress_.HandleAppliedReport(from, report);
   AppliedReport& known = applied_reports_[from];
   if (known.session_id() == report.session_id() && known.applied_index() > report.applied_index()) {
     return;

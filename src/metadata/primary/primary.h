@@ -8,6 +8,7 @@
 #include "metadata/admin_password.h"
 #include "metadata/primary/balancer.h"
 #include "metadata/primary/context.h"
+#include "metadata/primary/progress_tracker.h"
 #include "metadata/primary/repair_planner.h"
 #include "metadata/primary/repair_scheduler.h"
 #include "metadata/primary/worker_directory.h"
@@ -47,6 +48,11 @@ class Primary {
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
   void HandleAppliedReport(NodeId from, const AppliedReport& report);
   void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
+  void HandleRedirect(const std::string& worker_name);
+  // A session must not expire despite a logged renewal, so a stalled holder's are not logged.
+  bool AcceptsRenewals(NodeId coordinator_id) const {
+    return !progress_.IsCoordinatorStalled(coordinator_id);
+  }
 
   consensus::Term term() const { return term_; }
 
@@ -55,6 +61,8 @@ class Primary {
   void UpdateClusterReport(bool is_forced);
   void SendToCoordinators(const CoordinatorMessage& message);
   void ExpireSessions();
+  void SuperviseProgress();
+  void HandleRecovery(const std::vector<NodeId>& worker_ids);
   void PlacePlainShard();
   void LogPlacementEvents(const Changes& changes);
   void UpdateGauges();
@@ -63,6 +71,7 @@ class Primary {
   const SessionClocks& session_clocks_;
   PrimaryContext context_;
   SuspicionTracker suspicions_;
+  ProgressTracker progress_{context_};
   WorkerDirectory workers_;
   // These three start once the takeover has abandoned the cutovers of earlier terms.
   std::optional<RepairPlanner> planner_;
@@ -76,6 +85,7 @@ class Primary {
   ObservationUpdate new_observations_;
   std::map<SessionId, LogIndex> expiring_sessions_;  // With the renewal that was outlived.
   int64_t first_worker_at_us_ = 0;
+  int64_t next_transfer_time_us_ = 0;
   PrimaryContext::Ticket plain_shard_ticket_ = 0;
   bool are_gauges_stale_ = true;
 };

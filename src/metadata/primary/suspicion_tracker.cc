@@ -81,6 +81,9 @@ rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
                                            context_.suspected_ids.end());
   config.mutable_confirmed_node_ids()->Add(arbiter_.confirmed_ids().begin(),
                                            arbiter_.confirmed_ids().end());
+  config.mutable_stalled_node_ids()->Add(context_.stalled_ids.begin(), context_.stalled_ids.end());
+  config.mutable_unreachable_node_ids()->Add(context_.unreachable_ids.begin(),
+                                             context_.unreachable_ids.end());
   return config;
 }
 

@@ -82,6 +82,9 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   worker.was_connected = true;
   context_.heard_at_us[id] = context_.GetTimeUs();
   ProposeStatus(id, true, worker.is_stopping, "it connected");
+  // A process that has just started may advertise an address at which nobody reaches it.
+  if (registration.incarnation() == 0)
+    context_.reachability.RequestProbes(id, context_.GetTimeUs());
 
   worker.feed = {};
   worker.updates = {};

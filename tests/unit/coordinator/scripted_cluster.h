@@ -157,6 +157,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
     return WorkerEndpoint{fmt::format("worker{}", node_id), fmt::format("worker{}:1", node_id), 1};
   }
   Incarnation GetIncarnation(NodeId /*node_id*/) const override { return 1; }
+  bool IsWorkerStalled(NodeId /*node_id*/) const override { return false; }
   size_t GetNodeCount() const override { return node_count_; }
   uint64_t GetReferenceVersion(const std::vector<TableId>* /*table_ids*/) const override {
     return 0;

@@ -11,7 +11,9 @@ using WorkerProberTest = ScriptedClusterTest;
 
 TEST_F(WorkerProberTest, PingsOnlyAWorkerThatSendsNothingElse) {
   std::vector<NodeId> reachable_ids;
-  WorkerProber prober(client_, [&](std::vector<NodeId> ids) { reachable_ids = std::move(ids); });
+  WorkerProber prober(client_, [&](std::vector<NodeId> ids, const std::vector<NodeId>&) {
+    reachable_ids = std::move(ids);
+  });
   prober.SetWorkers({1, 2}, {});
   for (int i = 0; i < 20; ++i) {
     RunForMs(100);

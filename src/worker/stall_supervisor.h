@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "io/read_monitor.h"
+#include "replication/host.h"
+#include "worker/placement_table.h"
+
+namespace kintsugi::worker {
+
+// Handles workers that answer their peers and still cannot serve. It measures whether this worker's
+// disk has stalled, and removes the peers that rpc::HealthConfig lists as stalled or unreachable.
+//
+// A seal is final, and a disk or a network that both workers share may be the cause. So it removes
+// a peer only after this worker has had the primary and a working log for a while.
+class StallSupervisor {
+ public:
+  StallSupervisor(replication::Host& host, PlacementTable& placements)
+      : host_(host), placements_(placements) {}
+
+  void Configure(const rpc::HealthConfig& config);
+  // Call it on each heartbeat.
+  void Poll(bool has_primary);
+  bool is_disk_stalled() const { return is_disk_stalled_; }
+
+ private:
+  void MeasureDiskStall();
+  bool IsListed(NodeId node_id) const;
+  bool HasFailedPeer(shard::Placement& placement) const;
+
+  replication::Host& host_;
+  PlacementTable& placements_;
+  ReadMonitor read_monitor_;
+  int64_t sync_current_at_us_ = 0;  // When no log sync was overdue.
+  bool is_disk_stalled_ = false;
+
+  std::set<NodeId> stalled_ids_;
+  std::set<NodeId> unreachable_ids_;
+  // By listed peer: since when each test sync of this worker has ended before the next poll.
+  std::map<NodeId, int64_t> tested_since_us_;
+  storage::SyncSequence test_sequence_ = 0;
+};
+
+}  // namespace kintsugi::worker
