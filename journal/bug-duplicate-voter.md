@@ -8,11 +8,18 @@ Found by a model that followed the other testers' leads independently.
 
 **Fix.** Each message has its process's incarnation. Members ignore all but the highest that they know, and tell the sender, which picks a higher one and recovers again. Recovery needs every member, so one process is accepted by all before it counts. A restarted member learns the incarnations from its peers. A disk id would not have helped with a cloned disk.
 
-**What remains.** Incarnations are in memory. If both other voters restart, or take their votes, while they can reach only the superseded process, they accept it.
+**A second split.** Incarnations are in memory. If both other voters restarted while they reached only the superseded process, they accepted it. One of them could then accept the newer process at its first message, while the other kept the older one. A voter that was added later had the same gap. Three rules close it:
 
-**Cost.** One more round trip in a voter's recovery.
+- A recovered member accepts a higher incarnation only from a recovery request, or from a member's list. Any other message makes its sender recover again.
+- A recovery request lists the incarnations that its sender knows. An answer counts only if it names the same ones, and a newly learned one voids the earlier answers.
+- The leader sends its list with each configuration.
 
-**Test.** `RaftTest.SupersededProcessOfVoterFormsNoQuorum`.
+Storing the incarnations was rejected: a disk may be old, and a hung one would have blocked the peers' recovery.
 
-What remains has no expected-failure test. It needs two processes of one voter and a partition that holds across restarts; the
-process tests have no such set-up.
+**Failed attempt.** Answers at first listed only the members of the sender's configuration. Two members with different configurations then never agreed, and seed 113 of the five-member random test made no progress.
+
+**Cost.** One more round trip in a voter's recovery, and two if all restart together.
+
+**Tests.** `RaftTest.SupersededProcessOfVoterFormsNoQuorum`, `RestartedVotersAcceptOneProcessOfTheThird`, `RecoveryRepeatsRequestsAfterLearningOfNewerProcess` and `AddedVoterRefusesSupersededProcess`. Each was seen to fail without its rule.
+
+The changed timing left no seed among 3,000 that shows the rule `raft_commits_own_term`, so a script now shows it. The script for `raft_confirms_non_member` now lets a peer hear one recovery request, because the first rule above also stopped its split.

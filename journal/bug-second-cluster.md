@@ -8,7 +8,9 @@ Found by a model that tested the control plane and the runbook independently. Th
 
 **Fix.** An empty coordinator adopts the cluster id of any node that reaches it ([D30](bug-foreign-coordinator-directory.md)). It then stays in recovery until a peer with a log has answered, and takes no part in an election among empty logs. It waits a second for such a node before it creates a cluster.
 
-**What remains.** If no node of the old cluster reaches the empty coordinators in that second, they create a new cluster. It has no workers, and the two clusters refuse each other, so the old data stays intact. Only an explicit creation step could close that.
+**What remains.** If no node of the old cluster reaches the empty coordinators in that second, they create a new cluster. It has no workers, and the two clusters refuse each other, so the old data stays intact.
+
+**No rule of the coordinators can close that.** Take two histories: a first installation, and a cluster whose coordinators have lost their disks while its other nodes are stopped. In both, the coordinators have the same settings and empty directories, and receive the same messages: none. So a rule that creates a cluster in the first also does in the second, whatever its timeout. Waiting for an empty worker does not help, since a new worker may start first in both. Only an input that differs tells them apart: a creation command, or a setting that the operator removes afterwards. That changes every installation procedure, and was not made.
 
 **Cost.** A second at a cluster's first start. To create a cluster anew, the old nodes must be stopped first.
 

@@ -1,10 +1,22 @@
-# H40: a second voter's restart stops the cluster (no safe fix)
+# H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)
 
 A documented limit, which a model reproduced independently.
 
-Voter A is dead, and B restarts. Either B's disk is current, or A and B committed an entry and B's disk was then rolled back. All surviving state is the same in both cases, so a rule that serves in the first loses the entry in the second. Commit and recovery quorums would have to share two nodes, which takes four voters. The wait stays. The error now names `declare_coordinator_lost` and `lost_coordinator`.
+**A crash.** Voter A is dead, and B restarts. Either B's disk is current, or A and B committed an entry and B's disk was then rolled back. All surviving state is the same in both cases, so a rule that serves in the first loses the entry in the second. Commit and recovery quorums would have to share two nodes, which takes four voters. The wait stays. The error names `declare_coordinator_lost` and `lost_coordinator`, and `/health` needs the end of recovery.
 
-A restarted coordinator could show as ready while it was still recovering, so a rolling restart could run into this wait. `/health` now also needs the end of recovery.
+**SIGTERM.** That argument fails if a survivor's memory differs. A stopping voter now leaves the group, waits for its last write, and sends its term and last log position to one peer. Its next process needs only that peer's answer, if its log has that position.
+
+The design notes called such a token safe. It is only with three further rules:
+
+- One peer gets it. With two, a second process could recover from A and commit with it, and a third, on the first one's disk, could recover from C.
+- The peer gives it to one process, the first that asks.
+- No quorum may exist without the voter and that peer, and the token ends when the peer's configuration changes. So every later process needs that peer's answer.
+
+**What remains.** The wait after a crash, after the peer's own restart, and if the peer was the voter that then died.
+
+**Cost.** A stop takes 5 ms longer, and up to 0.5 s with a slow disk.
+
+**Tests.** `test_voter_restarts.py`, `RaftTest.StoppedVoterRecoversFromOnePeer` and `RaftTest.StopNotice*`. `RandomRaftTest` runs each seed a second time with stops. The advisory lock fault test no longer waits for readiness before its second kill.
 
 **Expected to fail.** `test_a_voter_that_restarts_while_another_is_down_serves_again` in
 `tests/cluster/test_open_fault_issues.py`.

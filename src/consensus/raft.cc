@@ -35,6 +35,7 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
 
 void Raft::Tick(Time now) {
   now_ = now;
+  if (is_stopped_) return;
   if (role_ == Role::kLeader) return TickLeader();
   if (role_ == Role::kRecovering && now_ >= next_recovery_request_at_) RequestRecovery();
   if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
@@ -42,12 +43,18 @@ void Raft::Tick(Time now) {
 
 void Raft::Receive(const Message& message, Time now) {
   now_ = now;
-  if (message.to() != options_.id || message.from() == options_.id || message.from().empty()) {
+  if (is_stopped_ || message.to() != options_.id || message.from() == options_.id ||
+      message.from().empty()) {
     return;
   }
   if (message.has_superseding_incarnation())
     return HandleSupersession(message.superseding_incarnation());
   if (!AdmitSender(message)) return;
+  if (IsVoter(configuration(), message.from())) last_voter_id_ = message.from();
+  if (message.has_stop_notice()) {
+    peer_stops_[message.from()] = {message.stop_notice(), log_.configuration_index()};
+    return;
+  }
   if (message.has_recovery_request()) return HandleRecoveryRequest(message);
   if (message.has_recovery_response()) return HandleRecoveryResponse(message);
   const bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();

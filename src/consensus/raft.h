@@ -44,6 +44,9 @@ struct RaftOptions {
 // configuration has answered, it follows a leader but counts toward no quorum. Afterwards it
 // abstains in the highest reported term, and treats the highest reported position as its own when
 // it compares logs. That covers any vote or entry that it has forgotten.
+//
+// After Stop(), one peer knows in memory what the disk holds. If the disk still has that, the next
+// process needs only this peer's answer.
 class Raft {
  public:
   enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
@@ -62,6 +65,10 @@ class Raft {
   // While false, a member that started with an empty log recovers only from a peer that has a log,
   // and takes no part in an election among empty logs.
   void SetMayCreateGroup(bool may_create_group, Time now);
+
+  // Ends this process's part in the group. Exit once is_flushed(), after sending the messages.
+  void Stop();
+  bool is_flushed() const { return !is_writing() && !HasUnwrittenChanges(); }
 
   bool CanPropose() const;
   // Requires CanPropose(). The entry may still be lost in an election.
@@ -145,6 +152,12 @@ class Raft {
     Message message;
   };
 
+  struct PeerStop {
+    StopNotice notice;
+    Index configuration_index = 0;       // Of this member's log when the notice arrived.
+    uint64_t successor_incarnation = 0;  // Of the only process that may get the notice.
+  };
+
   Message MakeMessage(const PeerId& to) const;
   void SendWhenDurable(Message message);
   bool HasUnwrittenChanges() const;
@@ -156,9 +169,15 @@ class Raft {
   const Configuration& GetNewestConfiguration() const;
   bool IsConfirmedNonMember() const;
   void RecordIncarnation(const PeerId& id, uint64_t incarnation);
-  // Returns false, and tells the sender, if it is a superseded process.
+  void AddPeerIncarnations(Message& message) const;
+  // Whether the sender of `message` accepts the same processes of the other members as this one.
+  bool HasSameIncarnations(const Message& message) const;
+  // Returns false, and tells the sender, if it must recover again.
   bool AdmitSender(const Message& message);
   void HandleSupersession(uint64_t incarnation);
+  // Whether no quorum, and so no change of the voters, is possible without this member and `id`.
+  bool MayHoldStopNotice(const PeerId& id) const;
+  bool HasStateOf(const StopNotice& notice) const;
   void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
   void RepeatRecovery();
@@ -225,6 +244,10 @@ class Raft {
   std::set<PeerId> answered_peer_ids_;
   std::set<PeerId> intact_peer_ids_;  // Those that answered with is_log_intact.
   std::set<PeerId> lost_peer_ids_;
+  bool is_disk_confirmed_ = false;  // By the previous process's StopNotice.
+  bool is_stopped_ = false;
+  PeerId last_voter_id_;  // The voter that has sent a message most recently.
+  std::map<PeerId, PeerStop> peer_stops_;
   Configuration reported_configuration_;         // Of the most up-to-date log in the answers,
   LogPosition reported_configuration_position_;  // which ends here.
   LogPosition reported_position_;   // The highest in the voters' answers to recovery_nonce_.

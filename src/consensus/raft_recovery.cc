@@ -25,6 +25,7 @@ bool Raft::IsConfirmedNonMember() const {
 }
 
 std::vector<PeerId> Raft::ListAwaitedPeers() const {
+  if (is_disk_confirmed_) return {};
   const Configuration& newest = GetNewestConfiguration();
   std::set<PeerId> ids;
   for (const Member& member : ListMembers(newest)) {
@@ -72,9 +73,35 @@ void Raft::SetMayCreateGroup(bool may_create_group, Time now) {
 
 void Raft::RecordIncarnation(const PeerId& id, uint64_t incarnation) {
   uint64_t& known = peer_incarnations_[id];
-  if (incarnation <= known || std::exchange(known, incarnation) == 0) return;
+  if (incarnation <= known) return;
+  // The earlier answers may come from members that accept another process of `id`.
+  if (FindMember(GetNewestConfiguration(), options_.id) != nullptr &&
+      FindMember(GetNewestConfiguration(), id) != nullptr) {
+    answered_peer_ids_.clear();
+  }
+  if (std::exchange(known, incarnation) == 0) return;
   answered_peer_ids_.erase(id);
   intact_peer_ids_.erase(id);
+}
+
+void Raft::AddPeerIncarnations(Message& message) const {
+  message.clear_peer_incarnations();
+  for (const auto& [id, incarnation] : peer_incarnations_) {
+    MemberIncarnation& member = *message.add_peer_incarnations();
+    member.set_id(id);
+    member.set_incarnation(incarnation);
+  }
+}
+
+bool Raft::HasSameIncarnations(const Message& message) const {
+  const Configuration& newest = GetNewestConfiguration();
+  if (FindMember(newest, options_.id) == nullptr) return true;
+  return std::ranges::all_of(peer_incarnations_, [&](const auto& known) {
+    if (known.first == message.from() || FindMember(newest, known.first) == nullptr) return true;
+    return std::ranges::any_of(message.peer_incarnations(), [&](const MemberIncarnation& member) {
+      return member.id() == known.first && member.incarnation() == known.second;
+    });
+  });
 }
 
 // Only members hear of each other's every start, so what others know may be obsolete.
@@ -82,11 +109,20 @@ bool Raft::AdmitSender(const Message& message) {
   const Configuration& newest = GetNewestConfiguration();
   if (FindMember(newest, options_.id) == nullptr) peer_incarnations_.clear();
   if (FindMember(newest, message.from()) == nullptr) peer_incarnations_.erase(message.from());
+  const uint64_t known = peer_incarnations_[message.from()];
+  // A process that has recovered without this one may not have been accepted by the others.
+  const bool is_unannounced = known != 0 && message.incarnation() > known &&
+                              role_ != Role::kRecovering && !message.has_recovery_request();
+  if (message.incarnation() < known || is_unannounced) {
+    outbox_.emplace_back(MakeMessage(message.from()))
+        .set_superseding_incarnation(is_unannounced ? message.incarnation() + 1 : known);
+    return false;
+  }
   RecordIncarnation(message.from(), message.incarnation());
-  const uint64_t known = peer_incarnations_.at(message.from());
-  if (message.incarnation() == known) return true;
-  outbox_.emplace_back(MakeMessage(message.from())).set_superseding_incarnation(known);
-  return false;
+  for (const MemberIncarnation& member : message.peer_incarnations()) {
+    if (member.id() != options_.id) RecordIncarnation(member.id(), member.incarnation());
+  }
+  return true;
 }
 
 // The other process may have voted and stored entries, just like this one before a restart.
@@ -98,8 +134,37 @@ void Raft::HandleSupersession(uint64_t incarnation) {
   RepeatRecovery();
 }
 
+bool Raft::MayHoldStopNotice(const PeerId& id) const {
+  const Configuration& newest = GetNewestConfiguration();
+  return newest.stage() == Configuration::STABLE && IsVoter(newest, options_.id) &&
+         IsVoter(newest, id) && !HasQuorum(newest, [&](const PeerId& other) {
+           return other != options_.id && other != id;
+         });
+}
+
+// With two notices, each peer could confirm the same disk to another process.
+void Raft::Stop() {
+  if (std::exchange(is_stopped_, true)) return;
+  if (IsLogIntact() && MayHoldStopNotice(last_voter_id_)) {
+    Message message = MakeMessage(last_voter_id_);
+    StopNotice& notice = *message.mutable_stop_notice();
+    notice.set_term(term_);
+    notice.set_last_term(log_.last().term);
+    notice.set_last_index(log_.last().index);
+    SendWhenDurable(std::move(message));
+  }
+  BecomeFollower(term_, {});
+}
+
+bool Raft::HasStateOf(const StopNotice& notice) const {
+  return term_ >= notice.term() && notice.last_index() <= last_index() &&
+         (notice.last_index() < log_.base().index ||
+          log_.GetTerm(notice.last_index()) == notice.last_term());
+}
+
 void Raft::SendRecoveryRequest(const PeerId& to) {
   outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
+  AddPeerIncarnations(outbox_.back());
 }
 
 // Members that have answered are asked again, less often, because the configuration may change.
@@ -119,6 +184,7 @@ void Raft::RequestRecovery() {
 // recovered_position_. Asking again is as safe as restarting.
 void Raft::RepeatRecovery() {
   recovery_nonce_ = random_();
+  is_disk_confirmed_ = false;
   answered_peer_ids_.clear();
   intact_peer_ids_.clear();
   reported_position_ = reported_configuration_position_ = {};
@@ -135,10 +201,14 @@ void Raft::HandleRecoveryRequest(const Message& message) {
   response.set_last_index(log_.last().index);
   response.set_is_log_intact(IsLogIntact());
   *response.mutable_configuration() = configuration();
-  for (const auto& [id, incarnation] : peer_incarnations_) {
-    MemberIncarnation& member = *response.add_incarnations();
-    member.set_id(id);
-    member.set_incarnation(incarnation);
+  AddPeerIncarnations(outbox_.back());
+  if (const auto found = peer_stops_.find(message.from()); found != peer_stops_.end()) {
+    PeerStop& stop = found->second;
+    if (stop.successor_incarnation == 0) stop.successor_incarnation = message.incarnation();
+    if (stop.successor_incarnation == message.incarnation() &&
+        stop.configuration_index == log_.configuration_index()) {
+      *response.mutable_stop_notice() = stop.notice;
+    }
   }
   if (auto found = progress_.find(message.from()); found != progress_.end()) {
     found->second.match_index = 0;
@@ -148,9 +218,6 @@ void Raft::HandleRecoveryRequest(const Message& message) {
 void Raft::HandleRecoveryResponse(const Message& message) {
   const RecoveryResponse& response = message.recovery_response();
   if (response.nonce() != recovery_nonce_) return;
-  for (const MemberIncarnation& member : response.incarnations()) {
-    if (member.id() != options_.id) RecordIncarnation(member.id(), member.incarnation());
-  }
   const LogPosition position{response.last_term(), response.last_index()};
   // A non-voter's extra entries are uncommitted, and no election could ever reach its position.
   if (IsVoter(response.configuration(), message.from())) {
@@ -171,12 +238,15 @@ void Raft::HandleRecoveryResponse(const Message& message) {
       KINTSUGI_SAFETY_RULE("raft_compares_initial_voters")) {
     return;
   }
+  if (!HasSameIncarnations(message)) return SendRecoveryRequest(message.from());
   answered_peer_ids_.insert(message.from());
   if (response.is_log_intact()) intact_peer_ids_.insert(message.from());
   if (role_ == Role::kRecovering && message.term() > term_ &&
       KINTSUGI_SAFETY_RULE("raft_recovers_term")) {
     BecomeFollower(message.term(), {});
   }
+  is_disk_confirmed_ |= response.has_stop_notice() && MayHoldStopNotice(message.from()) &&
+                        HasStateOf(response.stop_notice());
   FinishRecoveryIfComplete();
 }
 
@@ -186,7 +256,7 @@ void Raft::FinishRecoveryIfComplete() {
   };
   const bool has_heard_all =
       HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
-  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog()) return;
+  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog() || is_stopped_) return;
   if (role_ != Role::kRecovering) {
     recovered_position_ = std::min(recovered_position_, reported_position_);
     return;
@@ -205,7 +275,7 @@ void Raft::RaiseGenerationIfWaived() {
     return id != options_.id && FindMember(newest, id) != nullptr &&
            !answered_peer_ids_.contains(id);
   });
-  if (!has_waived || FindMember(newest, options_.id) == nullptr) return;
+  if (!has_waived || is_disk_confirmed_ || FindMember(newest, options_.id) == nullptr) return;
   // Another member that is recovering from the same loss may have raised the term already.
   const uint64_t generation = GetGeneration(std::max(last_index(), reported_position_.index)) + 1;
   if (GetGeneration(term_) < generation) BecomeFollower(GetGenerationStart(generation), {});

@@ -52,6 +52,7 @@ void Raft::SendEntries(const PeerId& peer_id, Progress& progress) {
     while (can_send_entry() && size_bytes < options_.max_message_bytes) {
       const Entry& entry = log_.GetEntry(progress.next_index++);
       *request.add_entries() = entry;
+      if (entry.has_configuration()) AddPeerIncarnations(outbox_.back());
       size_bytes += sizeof(Entry) + entry.data().size();
     }
     if (size_bytes > 0) progress.in_flight.emplace_back(progress.next_index - 1, size_bytes);
@@ -75,6 +76,7 @@ void Raft::SendImageChunk(const PeerId& peer_id, Progress& progress) {
   chunk.set_offset(progress.image_offset);
   chunk.set_round(progress.round);
   *chunk.mutable_configuration() = progress.image.configuration;
+  AddPeerIncarnations(outbox_.back());
   progress.sent_at = now_;
 }
 

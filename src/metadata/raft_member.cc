@@ -18,6 +18,7 @@ constexpr int64_t kHeartbeatTimeoutUs = 2 * kMicrosecondsPerSecond;
 constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
 // The nodes of an existing cluster get this long to reach an empty coordinator.
 constexpr int64_t kBootstrapDelayUs = kMicrosecondsPerSecond;
+constexpr int64_t kStopTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -59,6 +60,20 @@ Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
   ticked_at_us_ = loop_.GetMonotonicTimeUs();
   tick_timer_.Start(0, [this] { Tick(); });
   return {};
+}
+
+void RaftMember::Stop(Callback done) {
+  log_->Stop();
+  WaitForFlush(loop_.GetMonotonicTimeUs() + kStopTimeoutUs, std::move(done));
+}
+
+// `done` runs one interval after the last write, so that the messages that waited for it are sent.
+void RaftMember::WaitForFlush(int64_t deadline_us, Callback done) {
+  const bool is_done = log_->raft().is_flushed() || loop_.GetMonotonicTimeUs() >= deadline_us;
+  stop_timer_.Start(
+      kElectionTickIntervalUs, [this, is_done, deadline_us, done = std::move(done)]() mutable {
+        is_done ? loop_.Post(std::move(done)) : WaitForFlush(deadline_us, std::move(done));
+      });
 }
 
 void RaftMember::WithdrawWaiver(const std::string& name) {

@@ -32,6 +32,8 @@ class RaftMember {
   Status Start(FileSystem& file_system);
   // Fails if `stored` is the log of another cluster than this node's.
   Status Start(ReplicatedLog::StoredLog stored);
+  // Leaves the group before the process exits, so that the next one recovers from a single peer.
+  void Stop(Callback done);
   // Recovery, here and on the peers, does not wait for that node until it sends a message.
   void WaiveMember(const std::string& name) { waived_names_.insert(name); }
   // Undoes one call of WaiveMember.
@@ -48,6 +50,7 @@ class RaftMember {
   };
 
   void Tick();
+  void WaitForFlush(int64_t deadline_us, Callback done);
   void OnProgress(const Changes& changes, bool was_restored);
   void ConnectToPeers();
   void SendHeartbeat();
@@ -71,6 +74,7 @@ class RaftMember {
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.
   int64_t next_heartbeat_at_us_ = 0;
   Timer tick_timer_;
+  Timer stop_timer_{loop_};
 };
 
 }  // namespace kintsugi::metadata

@@ -109,8 +109,7 @@ void Replica::ContinueShutdown() {
   bool is_done = session_->session_id() == 0 &&
                  (raft.role() != consensus::Raft::Role::kLeader || !log_->raft().CanTransfer());
   if (is_done || loop_.GetMonotonicTimeUs() >= shutdown_deadline_us_) {
-    // In a later iteration, so that the last messages are flushed first.
-    loop_.Post(std::exchange(on_shutdown_, nullptr));
+    member_->Stop(std::exchange(on_shutdown_, nullptr));
   } else if (session_->session_id() == 0 && raft.CanPropose()) {
     log_->TransferLeadership();
   }

@@ -132,6 +132,11 @@ bool ReplicatedLog::TransferLeadership() {
   return raft_.TransferLeadership(GetTime());
 }
 
+void ReplicatedLog::Stop() {
+  raft_.Stop();
+  ScheduleWork();
+}
+
 void ReplicatedLog::ScheduleWork() {
   if (std::exchange(is_work_scheduled_, true)) return;
   loop_.Defer(lifetime_.Guard([this] { DoWork(); }));

@@ -55,6 +55,7 @@ class ReplicatedLog {
   void SetLearners(std::set<std::string> learner_names);
   bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();
+  void Stop();
 
  private:
   ReplicatedLog(EventLoop& loop, MemberNetwork& network, std::shared_ptr<consensus::LogFile> file,

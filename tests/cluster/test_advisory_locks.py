@@ -122,8 +122,6 @@ def test_lock_survives_the_primary_and_ends_with_its_own_coordinator(start_clust
     (cluster.kill if is_killed else cluster.pause)(primary_name)
     assert not cluster.query_value("SELECT pg_try_advisory_lock(1)", coordinator=other_index)
     (cluster.start_node if is_killed else cluster.resume)(primary_name)
-    # Until a restarted voter is ready, the loss of another one leaves no majority.
-    wait_until(lambda: cluster.get_metrics(primary_name)["kintsugi_ready"])
     assert not cluster.query_value("SELECT pg_try_advisory_lock(1)",
                                    coordinator=names.index(primary_name))
     cluster.kill(names[holder_index])

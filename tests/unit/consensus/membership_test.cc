@@ -186,6 +186,14 @@ void RecoverFromStaleNonVoter(SimulatedGroup& group) {
   group.Crash("1");
   RestartWithDisk(group, "4");
   group.cut_links.clear();
+  // "2" accepts the new process, as after a request whose answer is lost.
+  group.drops_message = [&group](const Message& message) {
+    if (message.from() != "4" || message.to() != "2") return false;
+    Message request = message;
+    request.mutable_recovery_request()->set_nonce(0);
+    GetRaft(group, "2").Receive(request, group.now());
+    return false;
+  };
 }
 
 // "3" is a candidate under JOINT with the vote of "2", which forgets it. Only "1" has SWITCHED.
@@ -225,6 +233,27 @@ void JoinThroughEmptyMember(SimulatedGroup& group) {
   for (const char* id : {"3", "4", "5"}) RestartWithDisk(group, id);
 }
 
+// "1" copies an entry of its earlier term to "3", while "2" has a later term at that index.
+void ReplaceEntryOfEarlierTerm(SimulatedGroup& group) {
+  const Term first_term = GetRaft(group, "1").term();
+  group.drops_message = [first_term](const Message& message) {
+    return std::ranges::any_of(message.append_request().entries(),
+                               [&](const Entry& entry) { return entry.term() > first_term; });
+  };
+  group.Isolate({"1"});
+  group.Propose(std::string(RaftOptions().max_message_bytes, 'x'));
+  for (const char* id : {"3", "2"}) GetRaft(group, id).ReportDisconnected("1", group.now());
+  group.RunFor(100ms);
+  ASSERT_EQ(group.FindLeader(), "2");
+  group.cut_links.clear();
+  group.Isolate({"2"});
+  group.RunFor(4s);
+  ASSERT_EQ(group.FindLeader(), "1");
+  group.Crash("1");
+  group.cut_links.clear();
+  group.drops_message = nullptr;
+}
+
 struct RuleScript {
   const char* rule_name;
   void (*run)(SimulatedGroup&);
@@ -259,7 +288,8 @@ INSTANTIATE_TEST_SUITE_P(
                     RuleScript{"raft_ignores_recovering_member", FollowDeposedLeader},
                     RuleScript{"raft_confirms_non_member", RecoverFromStaleNonVoter},
                     RuleScript{"raft_awaits_both_voter_sets", ForgetVoteForOutgoingVoter},
-                    RuleScript{"raft_compares_initial_voters", JoinThroughEmptyMember}),
+                    RuleScript{"raft_compares_initial_voters", JoinThroughEmptyMember},
+                    RuleScript{"raft_commits_own_term", ReplaceEntryOfEarlierTerm}),
     [](const auto& info) { return info.param.rule_name; });
 
 }  // namespace

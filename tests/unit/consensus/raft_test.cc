@@ -13,6 +13,17 @@ using namespace std::chrono_literals;
 
 PeerId GetNext(const PeerId& id) { return std::to_string(std::stoi(id) % 3 + 1); }
 
+void RestartMember(SimulatedGroup& group, const PeerId& id) {
+  group.Crash(id);
+  group.Start(id);
+}
+
+void StopMember(SimulatedGroup& group, const PeerId& id) {
+  if (Raft* raft = group.GetMember(id).raft.get()) raft->Stop();
+  group.RunFor(25ms);
+  group.Crash(id);
+}
+
 TEST(RaftTest, SingleMemberCommitsAndKeepsEntriesAcrossRestart) {
   SimulatedGroup group(1, 1);
   group.RunFor(10ms);
@@ -165,6 +176,127 @@ TEST(RaftTest, SupersededProcessOfVoterFormsNoQuorum) {
   EXPECT_NE(group.GetMember("3").raft->role(), Raft::Role::kRecovering);
 }
 
+TEST(RaftTest, RestartedVotersAcceptOneProcessOfTheThird) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  SimulatedGroup::Member other_process = std::move(group.GetMember("3"));
+  group.GetMember("3") = {.initial_voter_ids = other_process.initial_voter_ids};
+  group.Start("3");
+  group.RunFor(2s);
+
+  // "1" and "2" forget the new process, and commit with the old one.
+  std::swap(group.GetMember("3"), other_process);
+  RestartMember(group, "1");
+  RestartMember(group, "2");
+  group.RunFor(3s);
+  ASSERT_NE(group.FindLeader(), "");
+
+  // The new process is on the side of "1", and the old one may be on that of "2".
+  std::swap(group.GetMember("3"), other_process);
+  group.Isolate({"2"});
+  group.RunFor(5s);
+  EXPECT_EQ(group.FindLeader(), "");
+  group.cut_links.clear();
+  group.RunFor(3s);
+  EXPECT_NE(group.FindLeader(), "");
+  EXPECT_EQ(group.violation(), "");
+}
+
+TEST(RaftTest, RecoveryRepeatsRequestsAfterLearningOfNewerProcess) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  SimulatedGroup::Member other_process = std::move(group.GetMember("3"));
+  group.GetMember("3") = {.initial_voter_ids = other_process.initial_voter_ids};
+  group.Start("3");
+  group.RunFor(2s);
+
+  // "2" recovers from the old process, and then "1" from the new one.
+  std::swap(group.GetMember("3"), other_process);
+  group.cut_links = {{"1", "3"}, {"3", "1"}};
+  RestartMember(group, "1");
+  RestartMember(group, "2");
+  group.RunFor(100ms);
+  std::swap(group.GetMember("3"), other_process);
+  group.cut_links = {{"2", "3"}, {"3", "2"}};
+  group.RunFor(200ms);
+  ASSERT_NE(group.GetMember("1").raft->role(), Raft::Role::kRecovering);
+
+  std::swap(group.GetMember("3"), other_process);
+  group.cut_links.clear();
+  group.Isolate({"1"});
+  group.RunFor(5s);
+  EXPECT_EQ(group.FindLeader(), "");
+  EXPECT_EQ(group.violation(), "");
+}
+
+TEST(RaftTest, AddedVoterRefusesSupersededProcess) {
+  SimulatedGroup group(4, 1);
+  group.RunFor(500ms);
+  std::unique_ptr<Raft> old_process = std::move(group.GetMember("3").raft);
+  group.cut_links = {{"3", "4"}, {"4", "3"}};
+  group.Start("3");
+  group.RunFor(2s);
+  ASSERT_TRUE(group.ChangeVoters({"1", "3", "4"}));
+  group.RunFor(1s);
+
+  group.GetMember("3").raft = std::move(old_process);
+  group.cut_links.clear();
+  group.Isolate({"3", "4"});
+  group.RunFor(5s);
+  EXPECT_EQ(group.FindLeader(), "");
+}
+
+TEST(RaftTest, StoppedVoterRecoversFromOnePeer) {
+  for (const PeerId id : {"1", "2"}) {
+    SimulatedGroup group(3, 1);
+    group.RunFor(500ms);
+    group.Crash("3");
+    for (const std::string data : {"first", "second"}) {
+      group.RunFor(200ms);
+      StopMember(group, id);
+      group.Start(id);
+      group.RunFor(2s);
+      ASSERT_TRUE(group.Propose(data));
+      group.RunFor(100ms);
+      EXPECT_TRUE(group.HasApplied(id, data));
+    }
+    EXPECT_EQ(GetGeneration(group.GetMember(id).raft->term()), 0);
+  }
+}
+
+TEST(RaftTest, StopNoticeConfirmsNoOldDisk) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  const PersistentState old_disk = group.GetMember("2").disk;
+  group.cut_links = {{"1", "3"}};
+  group.Propose("committed");
+  group.RunFor(20ms);
+  group.Crash("1");
+  group.RunFor(1s);
+  StopMember(group, "2");
+  group.GetMember("2").disk = old_disk;
+  group.Start("2");
+  group.RunFor(3s);
+  EXPECT_EQ(group.GetMember("2").raft->role(), Raft::Role::kRecovering);
+}
+
+TEST(RaftTest, StopNoticeServesOneProcess) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  group.Crash("3");
+  group.RunFor(200ms);
+  StopMember(group, "2");
+  const PersistentState stopped_disk = group.GetMember("2").disk;
+  group.Start("2");
+  group.RunFor(2s);
+  ASSERT_NE(group.FindLeader(), "");
+  group.Crash("2");
+  group.GetMember("2").disk = stopped_disk;
+  group.Start("2");
+  group.RunFor(3s);
+  EXPECT_EQ(group.GetMember("2").raft->role(), Raft::Role::kRecovering);
+}
+
 struct RandomRun {
   std::string violation;
   int restored_image_count = 0;
@@ -181,11 +313,14 @@ bool ChangeToRandomVoters(SimulatedGroup& group) {
 }
 
 void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>& backups,
-                       PeerId& forgetful_id, Index& forgotten_index) {
+                       PeerId& forgetful_id, Index& forgotten_index, bool stops_members) {
   PeerId id = DrawMember(group);
   if (group.Draw(2) == 0 && !group.FindLeader().empty()) id = group.FindLeader();
   SimulatedGroup::Member& member = group.GetMember(id);
-  switch (group.Draw(12)) {
+  const uint64_t fault = group.Draw(12);
+  if (stops_members && fault <= 2 && group.Draw(4) != 0) StopMember(group, id);
+  if (stops_members && fault == 0) backups[id] = member.disk;
+  switch (fault) {
     case 0:
       return group.Crash(id);
     case 1:
@@ -232,7 +367,7 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
   }
 }
 
-RandomRun RunRandomFaults(uint64_t seed, size_t member_count) {
+RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members = false) {
   SimulatedGroup group(member_count, seed,
                        {.heartbeat_interval = 5ms,
                         .election_timeout = 30ms,
@@ -248,7 +383,8 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count) {
   int voter_change_count = 0;
   if (seed % 3 == 0) group.standby_ids = {"4", "5"};
   for (int step = 0; step < 300 && group.violation().empty(); ++step) {
-    if (group.Draw(3) == 0) InjectRandomFault(group, backups, forgetful_id, forgotten_index);
+    if (group.Draw(3) == 0)
+      InjectRandomFault(group, backups, forgetful_id, forgotten_index, stops_members);
     if (member_count > 3 && group.Draw(4) == 0) voter_change_count += ChangeToRandomVoters(group);
     group.Propose(std::to_string(step));
     group.RunFor(std::chrono::milliseconds(group.Draw(25)));
@@ -283,6 +419,8 @@ TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
     ASSERT_EQ(run.violation, "") << "seed " << seed;
     restored_image_count += run.restored_image_count;
     voter_change_count += run.voter_change_count;
+    ASSERT_EQ(RunRandomFaults(seed, GetParam(), /*stops_members=*/true).violation, "")
+        << "seed " << seed << " with stops";
   }
   EXPECT_GT(restored_image_count, 0);
   EXPECT_EQ(voter_change_count > 0, GetParam() > 3);
@@ -304,8 +442,7 @@ TEST_P(RaftRuleTest, CheckerFailsWithoutRule) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, RaftRuleTest,
-                         testing::Values("raft_recovers_log_position", "raft_recovers_term",
-                                         "raft_commits_own_term"));
+                         testing::Values("raft_recovers_log_position", "raft_recovers_term"));
 
 }  // namespace
 }  // namespace kintsugi::consensus

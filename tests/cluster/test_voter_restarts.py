@@ -1,0 +1,21 @@
+"""A voter stops on SIGTERM and starts again, while another voter is down."""
+
+from harness import wait_until
+
+
+def create_reference_table(cluster):
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    wait_until(lambda: not any(cluster.get_metrics(name)["kintsugi_raft_is_recovering"]
+                               for name in cluster.get_node_names("coordinator")))
+
+
+def test_each_voter_restarts_cleanly_while_the_third_is_down(start_cluster):
+    cluster = start_cluster(workers=1)
+    create_reference_table(cluster)
+    cluster.kill("coordinator-3", "worker-1")  # No node can take the vote.
+    for number, name in enumerate(["coordinator-1", "coordinator-2"]):
+        cluster.query("INSERT INTO kinds VALUES (%s)", [number])
+        cluster.terminate(name)
+        cluster.start_node(name)
+        wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"])
+    assert cluster.query("SELECT id FROM kinds ORDER BY id") == [(0,), (1,)]
