@@ -10,8 +10,8 @@ its operator to that shard.
 **Fix.** `lag`, `lead`, `first_value`, `last_value` and `nth_value` fetch the columns of their argument, and the
 expression and the default are evaluated above the window. The subquery pins its operator.
 
-**Not fixed:** an argument that contains a correlated subquery is still evaluated for every row, because the compiler
-cannot rename the columns that a subquery reads.
+An argument with a correlated subquery was at first still evaluated for every row. `MapVariables` now renames the columns that a subquery reads, too.
+Such a subquery no longer runs beside its row on the shard, so the coordinator gathers its table.
 
 **Cost.** One window call for each column of the argument, and one more. The pinned branch is a step of its own. Not
 measured.
@@ -20,8 +20,4 @@ measured.
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs. Also "a subquery on one key runs
 on no other shard".
 
-**Expected to fail.** `test_subquery_of_lag_is_not_evaluated_for_the_last_row` in
-`tests/cluster/test_known_evaluation_differences.py`.
-
-**Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
-same comparison's failure.
+The subqueries have the script "a window call evaluates a subquery only on the rows that it returns".

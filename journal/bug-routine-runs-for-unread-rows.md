@@ -14,20 +14,21 @@ if the query keeps the rows for which the call was true. `EXISTS` drops the call
 `LIMIT` reads only a part through a join, a later branch of `UNION ALL` or another condition, the statement is refused
 with `0A000`.
 
-**Not fixed:** a cursor makes all its calls at the first fetch, and a `WITH` query with several references makes all of
-them. W34's `NOWAIT` case has another cause.
+A `WITH` query with several references gets the union of what they read: the largest limit, under any of their guards. W34's `NOWAIT` case has another cause.
 
 **Failed attempt.** The guard of a select list's subquery also applied to `UPDATE ... SET` and `FOR UPDATE`. It read and locked
 the rows before the call, so an `UPDATE` of a reference table was refused, and by reading an advisory lock came after the row
-locks. These statements now have no such guard, and make the call even if no row matches.
+locks. The guard was then dropped for these statements, and they made the call even if no row matched. It is now back, with two changes.
+A reference table's guard scans a copy of the table's scan, or is refused if that has a join, a subquery or a volatile condition. And
+`pg_advisory_xact_lock` has no guard there, so that it precedes the row locks: a needless one changes no result, and ends with the transaction.
 
 **Cost.** None for statements without such a call.
 
 **Test.** The script "a function with side effects runs only for the rows that are read" of
-`tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
+`tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs, and "a function with side effects in a subquery of a
+write or in a shared WITH query runs only if it is read".
 
-**Expected to fail.** `test_cursor_takes_only_the_locks_of_the_fetched_rows` and
-`test_update_of_no_row_makes_no_call_of_its_subquery` in `tests/cluster/test_known_evaluation_differences.py`.
+**Expected to fail.** `test_cursor_takes_only_the_locks_of_the_fetched_rows` in `tests/cluster/test_known_evaluation_differences.py`.
 
 **Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
 same comparison's failure.

@@ -18,4 +18,4 @@ depends on its plan, so the construct is refused instead.
 `test_copy_condition_needs_the_select_privilege`.
 
 **A gap in the first fix.** A model that tested it found that `set_config('TimeZone', ...)` over several rows computed all of them in the last row's zone. A computed
-column beside several changes of `TimeZone` or an output format, or a subquery beside one, is now refused too. A subquery on `pg_settings` still sees the earlier values.
+column beside several changes of `TimeZone` or an output format, or a subquery beside one, is now refused too. A subquery on `pg_settings` has [its own fix](bug-system-relation-misses-earlier-call.md).

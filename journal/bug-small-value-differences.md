@@ -18,22 +18,20 @@ PostgreSQL 15.
 | `min` and `max` of `1.0` and `1.00` | [W1](bug-moving-min-max.md) | |
 | A descending `RANGE` frame at the smallest `bigint` | [W38](bug-unexamined-sqlite-differences.md) | |
 
-**Not fixed.**
+**Captures beside an optional group.** `regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')` captured less than PostgreSQL. RE2 decides atom by atom,
+and PostgreSQL gives each group, and each run of atoms between groups, its longest text. Without optional groups the two agree, because the
+atoms' longest choices then never exclude each other. `CaptureFinder` divides RE2's whole match by PostgreSQL's rule, with one RE2 program for each part.
+Stored indexes must keep their results, so the compiler rewrites `(...)?` to `(...){0,1}`, with which captures were refused before, and only that form
+gets the new rule. The primary then rebuilds the indexes, and validates the checks, whose pattern has such a group. A non-greedy optional group, and
+a capture in a group with a fixed count beside an optional group, are refused.
 
-- `regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')` captures less than PostgreSQL, because RE2's captures are not POSIX's.
-  Refusing every optional group within a group would refuse common patterns such as `(\d+(\.\d+)?)`, which are right.
-- `power` differs in the last digit of exact ties, where ours is the correctly rounded one.
+**Not fixed.** `power` differs in the last digit of exact ties, where ours is the correctly rounded one.
 
-**Cost.** None measured.
+**Cost.** Such captures take several matches in place of one, and quadratic time at worst. Not measured.
 
-**Test.** `tests/cluster/test_value_differences.py`.
+**Test.** `tests/cluster/test_value_differences.py`, and `test_optional_groups_capture_as_in_postgres` (604 patterns) in
+`tests/cluster/test_regular_expressions.py`.
 
 **Review.** A model that did not write the change compared the 31 of the finder's 80 calls of `power` that differ with exact decimal arithmetic.
 All are exact ties, which we round away from zero, as `round` does. So that script's demand for PostgreSQL's digit is dropped. Its other demand, on
 `clock_timestamp()`, stands.
-
-**Expected to fail.** `test_group_that_ends_with_an_optional_group_captures_the_longest_text` in
-`tests/cluster/test_known_evaluation_differences.py`.
-
-**Second review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only
-the same comparison's failure.

@@ -106,7 +106,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
                           statement.write != nullptr || !statement.modifying_tables.empty());
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
-  for (Relation* root : roots) RETURN_IF_ERROR(RestrictRoutineCalls(root, context));
+  RETURN_IF_ERROR(RestrictRoutineCalls(roots, context));
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));

@@ -46,6 +46,9 @@ struct SystemFunction {
   uint32_t routine_id = 0;
   bool returns_set = false;  // Otherwise each call returns exactly one row.
   bool is_volatile = false;  // A host function that is evaluated for each row.
+  // A routine that waits for a lock which the transaction's end releases. It must precede the row
+  // locks of its statement, and a needless call changes no result.
+  bool awaits_transaction_lock = false;
   // What a routine does to the sequence in its first argument, or without arguments to any
   // sequence.
   enum class SequenceAccess { kNone, kRead, kChange };

@@ -136,6 +136,9 @@ std::string RenderHostCall(std::string_view name, std::span<const std::string> a
 inline constexpr size_t kMaxPackedColumns = 64;
 std::string RenderPackRows(std::span<const std::string> columns);
 std::string RenderUnpackRows(const std::string& packed);
+// The same two functions for RenderAggregate and RenderCall. The first has no argument types yet.
+ResolvedCall ResolvePackRows();
+ResolvedCall ResolveUnpackRows();
 
 // operands[0] `comparison` ANY or ALL of the array operands[1], as one call without a subquery.
 std::string RenderElementComparison(const ResolvedCall& comparison, bool is_any,

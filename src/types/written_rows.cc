@@ -1,10 +1,12 @@
 #include "types/written_rows.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <string>
 
+#include "types/hash.h"
 #include "types/registry/dispatchers.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
@@ -12,14 +14,31 @@
 namespace kintsugi::types {
 namespace {
 
-using IdentitySet = absl::flat_hash_set<std::string>;
+struct StatementRows {
+  absl::flat_hash_set<std::string> written_identities;
+  absl::flat_hash_map<uint64_t, int64_t> skipped_counts;  // By the hash of the key.
+};
 
 // Auxiliary data with a negative index is visible to every call of the statement, and SQLite
 // destroys it when the statement halts. SQLite's JSON functions keep their cache the same way.
-constexpr int kIdentitySetIndex = -21000;
+constexpr int kStatementRowsIndex = -21000;
 
-IdentitySet* FindIdentitySet(sqlite3_context* call) {
-  return static_cast<IdentitySet*>(sqlite3_get_auxdata(call, kIdentitySetIndex));
+// Runs `body` on the state of the statement, which the first call creates.
+template <typename Body>
+void RunOnStatementRows(sqlite3_context* call, const Body& body) {
+  RunCallback(call, [&](EvaluationContext* /*context*/) {
+    if (sqlite3_get_auxdata(call, kStatementRowsIndex) == nullptr) {
+      sqlite3_set_auxdata(call, kStatementRowsIndex, new StatementRows,
+                          [](void* rows) { delete static_cast<StatementRows*>(rows); });
+    }
+    auto* rows = static_cast<StatementRows*>(sqlite3_get_auxdata(call, kStatementRowsIndex));
+    if (rows == nullptr) return sqlite3_result_error_nomem(call);
+    body(*rows);
+  });
+}
+
+uint64_t HashKey(sqlite3_value** arguments) {
+  return HashValue(static_cast<Oid>(sqlite3_value_int64(arguments[0])), GetValue(arguments[1]));
 }
 
 std::string EncodeIdentity(int argument_count, sqlite3_value** arguments) {
@@ -31,35 +50,44 @@ std::string EncodeIdentity(int argument_count, sqlite3_value** arguments) {
 }
 
 void MarkWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
-  RunCallback(call, [&](EvaluationContext* /*context*/) {
-    if (FindIdentitySet(call) == nullptr) {
-      sqlite3_set_auxdata(call, kIdentitySetIndex, new IdentitySet,
-                          [](void* identities) { delete static_cast<IdentitySet*>(identities); });
-    }
-    IdentitySet* identities = FindIdentitySet(call);
-    if (identities == nullptr) return sqlite3_result_error_nomem(call);
-    identities->insert(EncodeIdentity(argument_count, arguments));
+  RunOnStatementRows(call, [&](StatementRows& rows) {
+    rows.written_identities.insert(EncodeIdentity(argument_count, arguments));
   });
 }
 
 void IsWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
-  RunCallback(call, [&](EvaluationContext* /*context*/) {
-    const IdentitySet* identities = FindIdentitySet(call);
+  RunOnStatementRows(call, [&](const StatementRows& rows) {
     const bool is_written =
-        identities != nullptr && identities->contains(EncodeIdentity(argument_count, arguments));
+        rows.written_identities.contains(EncodeIdentity(argument_count, arguments));
     sqlite3_result_int(call, is_written ? 1 : 0);
+  });
+}
+
+void CountSkipped(sqlite3_context* call, int /*argument_count*/, sqlite3_value** arguments) {
+  RunOnStatementRows(call, [&](StatementRows& rows) { ++rows.skipped_counts[HashKey(arguments)]; });
+}
+
+void GetSkippedCount(sqlite3_context* call, int /*argument_count*/, sqlite3_value** arguments) {
+  RunOnStatementRows(call, [&](const StatementRows& rows) {
+    const auto entry = rows.skipped_counts.find(HashKey(arguments));
+    sqlite3_result_int64(call, entry == rows.skipped_counts.end() ? 0 : entry->second);
   });
 }
 
 }  // namespace
 
 int InstallWrittenRowFunctions(sqlite3* handle, EvaluationContext* context) {
-  const auto install = [&](const char* name, auto function) {
-    return sqlite3_create_function(handle, name, -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, context,
-                                   function, nullptr, nullptr);
+  int code = SQLITE_OK;
+  const auto install = [&](const char* name, int argument_count, auto function) {
+    if (code != SQLITE_OK) return;
+    code = sqlite3_create_function(handle, name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                   context, function, nullptr, nullptr);
   };
-  const int code = install("kintsugi_mark_written", MarkWritten);
-  return code == SQLITE_OK ? install("kintsugi_is_written", IsWritten) : code;
+  install("kintsugi_mark_written", -1, MarkWritten);
+  install("kintsugi_is_written", -1, IsWritten);
+  install("kintsugi_count_skipped", 2, CountSkipped);
+  install("kintsugi_get_skipped_count", 2, GetSkippedCount);
+  return code;
 }
 
 }  // namespace kintsugi::types

@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from open_bugs import expect_fixed, mark_open_bug
-from sql_outcomes import distribute_table, get_outcome
+from sql_outcomes import get_outcome
 
 
 def expect_difference(journal_name):
@@ -23,44 +23,12 @@ def expect_same_outcome(sides, statement):
     expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
 
 
-@expect_difference("errors-from-unread-rows")
-def test_subquery_of_lag_is_not_evaluated_for_the_last_row(sides):
-    expect_same_outcome(sides, "SELECT lag((SELECT 6 / n)) OVER (ORDER BY n DESC) "
-                               "FROM generate_series(0, 2) n ORDER BY n")
-
-
-@expect_difference("returning-order")
-def test_upsert_on_an_expression_that_skips_rows_returns_the_input_order(sides):
-    for side in sides:
-        side.execute("CREATE TABLE marks (group_id int, code text);"
-                     "CREATE UNIQUE INDEX ON marks (group_id, lower(code))")
-    distribute_table(sides[0], "marks", "c", "group_id")
-    for side in sides:
-        side.execute("INSERT INTO marks VALUES (1, 'a')")
-    expect_same_outcome(sides, "INSERT INTO marks VALUES (1, 'A'), (2, 'b'), (1, 'c') ON CONFLICT "
-                               "(group_id, lower(code)) DO UPDATE SET code = 'x' WHERE false "
-                               "RETURNING *")
-
-
 @expect_difference("routine-runs-for-unread-rows")
 def test_cursor_takes_only_the_locks_of_the_fetched_rows(sides):
     for side in sides:
         side.execute("BEGIN; DECLARE jobs CURSOR FOR "
                      "SELECT pg_try_advisory_xact_lock(n) FROM generate_series(1, 5) n; FETCH jobs")
     expect_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
-
-
-@expect_difference("routine-runs-for-unread-rows")
-def test_update_of_no_row_makes_no_call_of_its_subquery(sides):
-    for side in sides:
-        side.execute("CREATE TABLE jobs (state int); CREATE SEQUENCE counter;"
-                     "UPDATE jobs SET state = (SELECT setval('counter', 7))")
-    expect_same_outcome(sides, "SELECT nextval('counter')")
-
-
-@expect_difference("small-value-differences")
-def test_group_that_ends_with_an_optional_group_captures_the_longest_text(sides):
-    expect_same_outcome(sides, "SELECT regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')")
 
 
 @expect_difference("constraints-checked-late-in-migrations")

@@ -84,6 +84,24 @@ class EvaluationShapeGenerator(ShapeGenerator):
             f"SELECT n AS k, 1 AS v FROM generate_series(1, 3 + {VOLATILE_ZERO}) n"])
         return f"({query}) {alias}", alias
 
+    def generate_shared_lookup(self, table):
+        """These are not nested further, which would exceed SQLite's parser stack."""
+        self._common_tables = []
+        source, alias = self._generate_lookup(["t"])
+        shared = (f"WITH x AS (SELECT {alias}.k + {self._random.choice([0, VOLATILE_ZERO])} AS k, "
+                  f"{alias}.v {source} ORDER BY 1, 2 LIMIT 3)")
+        self._common_tables = ["x", "x"]
+        reader, reader_alias = self._generate_lookup(["x"])
+        rows = (f"{shared} SELECT x.k, (SELECT max({reader_alias}.v) {reader}) AS v FROM x "
+                "WHERE x.k <= (SELECT max(k) FROM x)")
+        self._common_tables = []
+        join = self._random.choice(["INNER", "LEFT"])
+        return self._random.choice([
+            f"SELECT k, (SELECT sum(k + v) FROM ({rows}) s) FROM {table} t",
+            f"SELECT t.k, s.* FROM {table} t {join} JOIN LATERAL ({rows}) s ON s.k <> t.v",
+            f"SELECT k FROM {table} t WHERE (k, v) IN ({rows} ORDER BY 1, 2 LIMIT 2)",
+            f"SELECT k, lag({self._generate_scalar(['t'])}) OVER (ORDER BY k, v) FROM {table} t"])
+
     def generate_row_update(self, table):
         prefix = self._generate_with(1)
         return (f"{prefix}UPDATE {table} t SET (v, w) = {self._generate_row_subquery(['t'])}"
@@ -127,7 +145,8 @@ def generate_nested_workload(random, prefix, signatures):
     generator = EvaluationShapeGenerator(random, tables)
     for _ in range(200):
         if random.random() < 0.75:
-            sql = generator.generate_select(random.choice([1, 1, 2]))
+            sql = (generator.generate_select(random.choice([1, 1, 2])) if random.random() < 0.9
+                   else generator.generate_shared_lookup(random.choice(tables)))
             # A parameter makes the server plan the statement without a literal template.
             is_prepared = random.random() < 0.3
             yield Statement("query", sql, parameters=[(23, "0")] if is_prepared else [])

@@ -81,14 +81,15 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     }
   }
 
-  void AddRoutine(std::string_view name, SessionRoutine routine, types::Oid result_type,
-                  std::vector<sql::SystemArgument> arguments,
-                  SequenceAccess sequence_access = SequenceAccess::kNone) {
-    Add(kCatalogSchema.name, name,
-        {.arguments = std::move(arguments),
-         .result_columns = {{"", result_type}},
-         .routine_id = static_cast<uint32_t>(routine),
-         .sequence_access = sequence_access});
+  sql::SystemFunction& AddRoutine(std::string_view name, SessionRoutine routine,
+                                  types::Oid result_type,
+                                  std::vector<sql::SystemArgument> arguments,
+                                  SequenceAccess sequence_access = SequenceAccess::kNone) {
+    return Add(kCatalogSchema.name, name,
+               {.arguments = std::move(arguments),
+                .result_columns = {{"", result_type}},
+                .routine_id = static_cast<uint32_t>(routine),
+                .sequence_access = sequence_access});
   }
 
   void AddSessionRoutines() {
@@ -127,8 +128,12 @@ class BuiltInCatalog final : public sql::SystemCatalog {
           static_cast<uint32_t>(SessionRoutine::kFirstAdvisoryFunction) + flags);
       const types::Oid result_type =
           has_flag(advisory_flag::kTry | advisory_flag::kUnlock) ? oid::kBool : oid::kVoid;
-      AddRoutine(name, routine, result_type, {{"", oid::kInt8}});
-      AddRoutine(name, routine, result_type, {{"", oid::kInt4}, {"", oid::kInt4}});
+      const std::vector<sql::SystemArgument> signatures[] = {{{"", oid::kInt8}},
+                                                             {{"", oid::kInt4}, {"", oid::kInt4}}};
+      for (const std::vector<sql::SystemArgument>& arguments : signatures) {
+        AddRoutine(name, routine, result_type, arguments).awaits_transaction_lock =
+            has_flag(advisory_flag::kTransactionLevel) && !has_flag(advisory_flag::kTry);
+      }
     }
   }
 

@@ -117,6 +117,7 @@ Result<ScopeItem> Binder::BindNamedRelation(const pg_query::RangeVar& node, cons
   }
   if (const SystemRelation* relation = FindSystemRelation(node)) {
     ASSIGN_OR_RETURN(ScopeItem item, BindSystemRelation(*relation));
+    if (node.relname() == "pg_settings") setting_order_.RecordScan(item.relation);
     item.is_partial = node.schemaname() != "kintsugi";
     for (const NamedValue& column : item.columns) item.field_names.push_back(column.name);
     return item;

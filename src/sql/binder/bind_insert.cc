@@ -274,7 +274,6 @@ Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& no
       const catalog::Column* column = catalog::FindColumn(table, key.column_id());
       conflict.keys.push_back(RenderIndexKey(key));
       conflict.key_types.push_back(column ? column->type_oid() : key.expression().type_oid());
-      if (column != nullptr) conflict.key_column_ids.push_back(column->id());
     }
     conflict.predicate = index->predicate().sql();
     GetAccess(table.id()).needs_select = true;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/packed_common_tables.h"
 #include "sql/binder/select_clauses.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/binder/window_operators.h"
@@ -390,6 +391,8 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
   }
   relation = ApplyOrdering(relation, scope, &clauses);
   if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
+  ASSIGN_OR_RETURN(relation,
+                   PackCorrelatedCommonTables(relation, with_scope.common_tables, context_));
   return BoundQuery{relation, std::move(clauses.targets)};
 }
 

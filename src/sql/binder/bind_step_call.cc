@@ -180,6 +180,7 @@ RelationPtr Binder::MakeRoutine(RelationPtr child, const SystemFunction& routine
   return MakeRelation({.kind = Relation::Kind::kRoutine,
                        .children = {MakeCompute(std::move(child), std::move(definitions))},
                        .variables = std::move(results),
+                       .awaits_transaction_lock = routine.awaits_transaction_lock,
                        .child_outputs = {std::move(argument_variables)},
                        .object_id = routine.routine_id});
 }

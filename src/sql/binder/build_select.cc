@@ -43,6 +43,17 @@ ExpressionPtr GetComputedOffset(const ExpressionPtr& limit, const ExpressionPtr&
                         {MakeOperatorCall("=", limit, zero), zero, offset});
 }
 
+// Whether `value` reads state of the session or the cluster that a step call may change.
+bool ReadsSystemState(const Expression& value) {
+  const auto is_system_scan = [](const Relation& relation) {
+    return relation.kind == Kind::kInput;
+  };
+  return ContainsNode(value, [&](const Expression& node) {
+    return IsHostNode(node) ||
+           (node.relation != nullptr && ContainsRelation(*node.relation, is_system_scan));
+  });
+}
+
 }  // namespace
 
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
@@ -166,6 +177,7 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
                    [&](const OrderKey& key) { return needs_step(key.expression); });
   const bool changes_setting = setting_order_.HasChange(scope.step_calls);
   const bool orders_settings = changes_setting && HasAtMostOneRow(*relation);
+  if (changes_setting) setting_order_.RecordSource(*relation, scope.step_calls);
   for (size_t i = 0; orders_settings && i < scope.step_calls.size(); ++i) {
     for (const ExpressionPtr& argument : scope.step_calls[i].arguments) {
       setting_order_.RecordEvaluation(*argument, scope.step_calls, i);
@@ -177,11 +189,11 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
   std::vector<ExpressionPtr*> deferred_values;
   for (NamedValue& target : clauses->targets) {
     if (target.value->type.oid == oid::kUnknown) continue;
-    // A host function sees the effects of the calls before it, such as pg_sleep and set_config.
-    // Any function may depend on a setting such as TimeZone.
+    // A host function or a system relation shows the effects of the calls before it, such as
+    // pg_sleep and set_config. Any function may depend on a setting such as TimeZone.
     const bool follows_step =
         !deferred_values.empty() &&
-        (ContainsNode(*target.value, IsHostNode) ||
+        (ReadsSystemState(*target.value) ||
          (changes_setting && !ContainsSubquery(*target.value))) &&
         std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                      [&](const OrderKey& key) { return key.expression == target.value; });

@@ -29,7 +29,24 @@ Status MakeOrderError(std::string_view reader) {
                .hint = "Call set_config in a statement of its own."};
 }
 
+bool ContainsScan(const Relation& rows, const RelationPtr& scan) {
+  return ContainsRelation(
+      rows, [&](const Relation& node) { return &node == scan.get(); }, /*enters_steps=*/true);
+}
+
 }  // namespace
+
+void SettingOrder::RecordScan(const RelationPtr& scan) {
+  Scan& entry = scans_.emplace_back(Scan{.relation = scan});
+  for (const auto& change : changes_) entry.preceding_changes.insert(change.first);
+}
+
+void SettingOrder::RecordSource(const Relation& rows, std::span<const StepCall> calls) {
+  for (Scan& scan : scans_) {
+    if (!ContainsScan(rows, scan.relation)) continue;
+    for (const StepCall& call : calls) scan.ordered_changes.insert(call.variable);
+  }
+}
 
 void SettingOrder::RecordHostCall(const ExpressionPtr& call, size_t call_count) {
   if (call->text == "current_setting" || call->text == "current_user") {
@@ -45,6 +62,13 @@ bool SettingOrder::HasChange(std::span<const StepCall> calls) const {
 void SettingOrder::RecordEvaluation(const Expression& value, std::span<const StepCall> calls,
                                     size_t call_count) {
   ContainsNode(value, [&](const Expression& node) {
+    for (Scan& scan : scans_) {
+      if (node.relation == nullptr || !ContainsScan(*node.relation, scan.relation)) continue;
+      for (size_t i = 0; i < calls.size(); ++i) {
+        if (scan.preceding_changes.contains(calls[i].variable) == (i < call_count))
+          scan.ordered_changes.insert(calls[i].variable);
+      }
+    }
     if (node.kind != Expression::Kind::kHostCall) return false;
     for (Read& read : reads_) {
       if (&*read.call != &node) continue;
@@ -90,6 +114,11 @@ Status SettingOrder::CheckFormatUses(StatementContext& context) const {
 Status SettingOrder::Check(StatementContext& context) const {
   if (changes_.empty()) return {};
   RETURN_IF_ERROR(CheckFormatUses(context));
+  for (const Scan& scan : scans_) {
+    for (const auto& change : changes_) {
+      if (!scan.ordered_changes.contains(change.first)) return MakeOrderError("pg_settings");
+    }
+  }
   RETURN_IF_ERROR(CheckListSize(reads_.size(), "calls of current_setting beside set_config"));
   for (const Read& read : reads_) {
     const ExpressionList& arguments = read.call->arguments;

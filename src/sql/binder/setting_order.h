@@ -11,14 +11,19 @@
 namespace kintsugi::sql {
 
 // A step runs set_config for all its rows, apart from the expressions around it. This finds the
-// statements in which current_setting would therefore see another value than in PostgreSQL.
+// statements in which current_setting or pg_settings would therefore show another value than in
+// PostgreSQL.
 class SettingOrder {
  public:
   // For each host call. `call_count` step calls of its query precede it in the text.
   void RecordHostCall(const ExpressionPtr& call, size_t call_count);
+  // For each scan of pg_settings.
+  void RecordScan(const RelationPtr& scan);
   // For each call of set_config.
   void RecordChange(VariableId result, ExpressionPtr name) { changes_[result] = std::move(name); }
   bool HasChange(std::span<const StepCall> calls) const;
+  // `rows` are read before the first of `calls`, which their query makes.
+  void RecordSource(const Relation& rows, std::span<const StepCall> calls);
   // `value` is evaluated once, after the first `call_count` of `calls` and before the others.
   void RecordEvaluation(const Expression& value, std::span<const StepCall> calls,
                         size_t call_count);
@@ -35,6 +40,12 @@ class SettingOrder {
     VariableSet ordered_changes;
   };
 
+  struct Scan {
+    RelationPtr relation;
+    VariableSet preceding_changes;  // In the text.
+    VariableSet ordered_changes;
+  };
+
   struct FormatUse {
     std::vector<VariableId> call_results;
     size_t max_change_count = 0;  // With more changes of a format, the value may see the wrong one.
@@ -43,6 +54,7 @@ class SettingOrder {
   Status CheckFormatUses(StatementContext& context) const;
 
   std::vector<Read> reads_;
+  std::vector<Scan> scans_;
   std::vector<FormatUse> format_uses_;
   std::map<VariableId, ExpressionPtr> changes_;  // The names, by the variable of the result.
 };

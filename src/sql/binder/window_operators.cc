@@ -182,16 +182,14 @@ class WindowBuilder {
   }
 
   // Returns `value` with each variable replaced by its value in the row that `call` reads.
-  ExpressionPtr FetchVariables(const Expression& call, const ExpressionPtr& value,
-                               std::map<VariableId, ExpressionPtr>* fetched) {
-    if (value->kind != Kind::kVariable || !row_variables_.contains(value->id)) {
-      return MapArguments(value, [&](const ExpressionPtr& argument) {
-        return FetchVariables(call, argument, fetched);
-      });
-    }
-    ExpressionPtr& result = (*fetched)[value->id];
-    if (result == nullptr) result = FetchValue(call, value);
-    return result;
+  ExpressionPtr FetchVariables(const Expression& call, const ExpressionPtr& value) {
+    std::map<VariableId, ExpressionPtr> fetched;
+    return MapVariables(value, [&](const ExpressionPtr& variable) {
+      if (!row_variables_.contains(variable->id)) return variable;
+      ExpressionPtr& result = fetched[variable->id];
+      if (result == nullptr) result = FetchValue(call, variable);
+      return result;
+    });
   }
 
   // SQLite evaluates the value and the default of lag and the like for every row, and PostgreSQL
@@ -201,20 +199,14 @@ class WindowBuilder {
     const size_t count = call.clauses.argument_count;
     const ExpressionPtr& value = call.arguments[0];
     const ExpressionPtr default_value = count == 3 ? call.arguments[2] : MakeNull(call.type);
-    const auto is_correlated_subquery = [](const Expression& node) {
-      return node.relation != nullptr && IsCorrelated(*node.relation);
-    };
-    const bool defers_value =
-        IsComputedPerRow(*value) && !ContainsNode(*value, is_correlated_subquery);
-    if ((!defers_value && !IsComputedPerRow(*default_value)) ||
+    if ((!IsComputedPerRow(*value) && !IsComputedPerRow(*default_value)) ||
         (count > 1 && IsVolatile(*call.arguments[1]))) {
       return nullptr;
     }
-    std::map<VariableId, ExpressionPtr> fetched;
     return MakeExpression(
         Kind::kCase, call.type,
         {FetchValue(call, MakeBoolean(true)),
-         defers_value ? FetchVariables(call, value, &fetched) : FetchValue(call, value),
+         IsComputedPerRow(*value) ? FetchVariables(call, value) : FetchValue(call, value),
          default_value});
   }
 

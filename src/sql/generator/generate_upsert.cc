@@ -57,7 +57,17 @@ std::string RenderIdentity(const catalog::Table& table) {
   return ddl::Join(columns);
 }
 
+// Returns the arguments of the functions that count skipped rows.
+std::string RenderTypedKey(const catalog::Table& table) {
+  const catalog::Column& column = *catalog::FindColumn(table, table.distribution_column_id());
+  return fmt::format("{}, {}", column.type_oid(), catalog::GetPhysicalColumnName(column.id()));
+}
+
 }  // namespace
+
+std::string RenderSkippedCount(const catalog::Table& table) {
+  return fmt::format("kintsugi_get_skipped_count({})", RenderTypedKey(table));
+}
 
 std::string RenderWrittenRowMark(const catalog::Table& table, const std::string& returned_column) {
   return fmt::format("coalesce(kintsugi_mark_written({}), {})", RenderIdentity(table),
@@ -105,7 +115,11 @@ std::string SqlGenerator::RenderConflictClause(const Relation& write) {
   const std::string condition =
       conflict.condition == nullptr ? "1" : Render(conflict.condition, Usage::kFilter);
   if (failures.empty()) return sql + " WHERE " + condition;
-  return fmt::format("{} WHERE CASE{} WHEN {} THEN 1 END", sql, failures, condition);
+  const std::string count =
+      write_->skipped_count_variable == 0
+          ? ""
+          : fmt::format(" ELSE kintsugi_count_skipped({})", RenderTypedKey(table));
+  return fmt::format("{} WHERE CASE{} WHEN {} THEN 1{} END", sql, failures, condition, count);
 }
 
 }  // namespace kintsugi::sql

@@ -120,6 +120,10 @@ Result<std::string> SqlGenerator::GenerateWrite(const Relation& write,
       write_->command == Command::kInsert ? RenderInsert(write) : RenderUpdateOrDelete(write);
   std::vector<std::string> names;
   for (const VariableId column : columns) {
+    if (column != 0 && column == write_->skipped_count_variable) {
+      names.push_back(RenderSkippedCount(*write.table));
+      continue;
+    }
     const auto position = std::find(write.variables.begin(), write.variables.end(), column);
     names.push_back(
         column == 0 ? "NULL" : GetPhysicalName(*write.table, position - write.variables.begin()));

@@ -235,6 +235,8 @@ bool IsSamplingCondition(const Relation& relation, const Expression& condition);
 std::string ExposeSubquery(const std::string& sql);
 // Wraps a column of RETURNING, so that ON CONFLICT DO UPDATE recognizes the row as written.
 std::string RenderWrittenRowMark(const catalog::Table& table, const std::string& returned_column);
+// Returns the column of RETURNING for WriteAction::skipped_count_variable.
+std::string RenderSkippedCount(const catalog::Table& table);
 // In GROUP BY and ORDER BY, SQLite reads an integer as the position of a result column.
 std::string AvoidColumnPosition(const std::string& sql);
 

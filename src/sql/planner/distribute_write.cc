@@ -45,32 +45,29 @@ Definition* FindDefinition(Relation* source, VariableId variable) {
 // in them are on one shard, and so keep their order.
 std::vector<uint32_t> GetMatchingColumns(const catalog::Table& table, const WriteAction& action) {
   std::vector<uint32_t> column_ids = {table.distribution_column_id()};
-  const std::optional<ConflictClause>& conflict = action.conflict;
-  if (!conflict || (!conflict->assignments.empty() && conflict->condition == nullptr)) {
-    return column_ids;
-  }
-  // Some rows may be skipped. The others keep the values that the conflict clause does not assign.
-  const bool updates = !conflict->assignments.empty();
+  if (!action.conflict || !action.conflict->assignments.empty()) return column_ids;
+  // DO NOTHING may skip rows, but returns the others as they were proposed.
   for (const catalog::Column& column : table.columns()) {
-    const auto is_assigned = [&](const auto& item) { return item.first == column.id(); };
-    const bool is_kept =
-        !updates || (std::ranges::count(conflict->key_column_ids, column.id()) > 0 &&
-                     std::ranges::none_of(conflict->assignments, is_assigned));
-    if (is_kept && column.id() != column_ids[0]) column_ids.push_back(column.id());
+    if (column.id() != column_ids[0]) column_ids.push_back(column.id());
   }
   return column_ids;
 }
 
 // Adds `rows` to the UNION ALL `all`, whose last two variables are a number and a position. The
-// number counts the rows that agree in `keys`, in their order. Only proposed rows have a position.
+// number counts the rows that agree in `keys`, in their order, and the variable `skipped_count` is
+// added to it unless that is 0. Only proposed rows have a position.
 void AddNumberedRows(RelationPtr rows, ExpressionList values, const ExpressionList& keys,
-                     bool is_proposed, StatementContext* context, Relation* all) {
+                     VariableId skipped_count, bool is_proposed, StatementContext* context,
+                     Relation* all) {
   VariableId position = 0;
   VariableId number = 0;
   rows = MakeRanking("row_number", std::move(rows), {}, {}, context, &position);
   rows = MakeRanking("row_number", std::move(rows), keys, {{context->MakeReference(position)}},
                      context, &number);
   values.push_back(context->MakeReference(number));
+  if (skipped_count != 0) {
+    values.back() = MakeOperatorCall("+", values.back(), context->MakeReference(skipped_count));
+  }
   values.push_back(is_proposed ? context->MakeReference(position) : MakeNull(types::oid::kInt8));
   std::vector<Definition> definitions;
   std::vector<VariableId>& outputs = all->child_outputs.emplace_back();
@@ -174,7 +171,7 @@ void Distributor::RouteInsert(Relation* write) {
 Status Distributor::RestoreInputOrder(Relation* write) {
   InsertParent(Kind::kOrder, write);
   const RelationPtr written = write->children[0];
-  const WriteAction& action = *written->write;
+  WriteAction& action = *written->write;
   Relation all{.kind = Kind::kUnion, .variables = written->variables, .keeps_duplicates = true};
   ExpressionList written_values;
   ExpressionList proposed_values;
@@ -193,9 +190,14 @@ Status Distributor::RestoreInputOrder(Relation* write) {
     proposed_keys.push_back(proposed_values[index]);
     pair_keys.push_back(context_->MakeReference(all.variables[index]));
   }
-  AddNumberedRows(written, written_values, written_keys, /*is_proposed=*/false, context_, &all);
-  AddNumberedRows(action.partitioned_rows, proposed_values, proposed_keys, /*is_proposed=*/true,
-                  context_, &all);
+  if (action.conflict && action.conflict->condition != nullptr) {
+    action.skipped_count_variable =
+        written->variables.emplace_back(context_->AddVariable(types::oid::kInt8));
+  }
+  AddNumberedRows(written, written_values, written_keys, action.skipped_count_variable,
+                  /*is_proposed=*/false, context_, &all);
+  AddNumberedRows(action.partitioned_rows, proposed_values, proposed_keys, /*skipped_count=*/0,
+                  /*is_proposed=*/true, context_, &all);
   const auto add_column = [&] {
     return context_->MakeReference(
         all.variables.emplace_back(context_->AddVariable(types::oid::kInt8)));

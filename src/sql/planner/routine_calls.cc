@@ -23,11 +23,58 @@ bool ContainsRoutine(const Relation& relation) {
   return ContainsRelation(relation, is_routine, /*enters_steps=*/true);
 }
 
-// Whether `condition` may be evaluated in an earlier step, or twice.
-bool IsMovable(const Expression& condition) {
-  return !IsVolatile(condition) && !ContainsNode(condition, [](const Expression& node) {
+bool ContainsRoutine(const Expression& expression) {
+  return ContainsNode(expression, [](const Expression& node) {
     return node.relation != nullptr && ContainsRoutine(*node.relation);
   });
+}
+
+bool ContainsOperand(const Relation& relation, const Relation& operand) {
+  const auto is_operand = [&](const Relation& node) { return &node == &operand; };
+  return ContainsRelation(relation, is_operand, /*enters_steps=*/true);
+}
+
+// Whether `condition` may be evaluated in an earlier step, or twice.
+bool IsMovable(const Expression& condition) {
+  return !IsVolatile(condition) && !ContainsRoutine(condition);
+}
+
+// Returns EXISTS of the step `rows`.
+ExpressionPtr MakeExistenceTest(const RelationPtr& rows) {
+  // A node of its own, because the planner rewrites a subquery's relation in place.
+  const RelationPtr reference = MakeRelation({.kind = Kind::kGather, .children = {rows}});
+  return MakeExpression(
+      {.kind = Expression::Kind::kExists, .type = oid::kBool, .relation = reference});
+}
+
+// What the references to a WITH query read of it together.
+Demand MergeDemands(const std::vector<Demand>& demands) {
+  const ExpressionPtr zero = MakeInteger(oid::kInt8, 0);
+  Demand merged;
+  ExpressionList guards;
+  ExpressionList row_counts;
+  bool stops_early = false;
+  for (Demand demand : demands) {
+    // These may depend on the calls of the WITH query itself.
+    std::erase_if(demand.guards,
+                  [](const ExpressionPtr& guard) { return ContainsRoutine(*guard); });
+    if (demand.row_count != nullptr && ContainsRoutine(*demand.row_count))
+      demand.row_count = nullptr;
+    if (demand.guards.empty() && demand.row_count == nullptr) return {};
+    guards.push_back(demand.guards.empty() ? MakeBoolean(true) : MakeAnd(demand.guards));
+    ExpressionPtr row_count = MakeInteger(oid::kInt8, INT64_MAX);
+    if (demand.row_count != nullptr) {
+      row_count =
+          MakeExpression(Expression::Kind::kCoalesce, oid::kInt8, {demand.row_count, row_count});
+      stops_early = true;
+      merged.is_exact &= demand.is_exact;
+    }
+    row_counts.push_back(
+        MakeExpression(Expression::Kind::kCase, oid::kInt8, {guards.back(), row_count, zero}));
+  }
+  merged.guards = {MakeOr(std::move(guards))};
+  if (stops_early) merged.row_count = MakeFunctionCall("greatest", std::move(row_counts));
+  return merged;
 }
 
 // Skips the operators of a select list, which return one row for each.
@@ -55,7 +102,12 @@ class CallRestrictor {
     }
     RETURN_IF_ERROR(VisitSubqueries(relation, demand));
     if (const CommonTable* table = relation->common_table.get()) {
-      return Visit(table->body.get(), table->reference_count == 1 ? demand : Demand());
+      if (table->reference_count == 1) return Visit(table->body.get(), demand);
+      auto entry = std::ranges::find(shared_queries_, table->body.get(), &SharedQuery::body);
+      if (entry == shared_queries_.end())
+        entry = shared_queries_.insert(entry, {table->body.get()});
+      entry->demands.push_back(std::move(demand));
+      return {};
     }
     if (relation->kind == Kind::kFilter || relation->kind == Kind::kInnerJoin) {
       ApplyConditions(relation, &demand);
@@ -93,33 +145,99 @@ class CallRestrictor {
     return {};
   }
 
+  // Visits each WITH query with several references after all of those.
+  Status VisitSharedQueries() {
+    while (!shared_queries_.empty()) {
+      const auto next = std::ranges::find_if(shared_queries_, [&](const SharedQuery& query) {
+        return std::ranges::none_of(shared_queries_, [&](const SharedQuery& other) {
+          return other.body != query.body && ContainsOperand(*other.body, *query.body);
+        });
+      });
+      const SharedQuery query = std::move(*next);
+      shared_queries_.erase(next);
+      RETURN_IF_ERROR(Visit(query.body, MergeDemands(query.demands)));
+    }
+    return {};
+  }
+
  private:
-  // Such rows cannot be read first: a call may take an advisory lock, which must precede their
-  // locks.
-  bool LocksRows(const Relation& rows) const {
-    return ContainsRelation(rows, [&](const Relation& node) {
-      return node.kind == Kind::kTable &&
-             (node.is_locked || target_variables_.contains(node.variables[0]));
-    });
+  struct SharedQuery {
+    Relation* body = nullptr;
+    std::vector<Demand> demands;  // Of its references.
+  };
+
+  bool IsWrittenScan(const Relation& node) const {
+    return node.kind == Kind::kTable && target_variables_.contains(node.variables[0]);
+  }
+
+  // Whether the calls of `subquery`, in a select list over `rows`, must wait for the first row.
+  bool NeedsRowGuard(const Relation& subquery, const Relation& rows) const {
+    const bool locks_rows = ContainsRelation(
+        rows, [&](const Relation& node) { return node.is_locked || IsWrittenScan(node); });
+    const auto needs_guard = [&](const Relation& node) {
+      return node.kind == Kind::kRoutine && !(locks_rows && node.awaits_transaction_lock) &&
+             !ContainsOperand(rows, node);
+    };
+    return ContainsRelation(subquery, needs_guard, /*enters_steps=*/true);
+  }
+
+  // Returns a step that has a row if `*rows` has one.
+  Result<RelationPtr> AddRowGuard(RelationPtr* rows) {
+    if (IsCorrelated(**rows)) {
+      return MakeUnsupportedError("a function with side effects within a correlated subquery");
+    }
+    const auto is_reference_target = [&](const Relation& node) {
+      return IsWrittenScan(node) && !node.is_locked;
+    };
+    if (ContainsRelation(**rows, is_reference_target)) return AddReferenceRowGuard(rows);
+    if (!(*rows)->IsStep()) *rows = MakeRelation({.kind = Kind::kGather, .children = {*rows}});
+    return *rows;
+  }
+
+  // The write of a reference table scans that table itself, so the guard scans it once more.
+  Result<RelationPtr> AddReferenceRowGuard(RelationPtr* rows) {
+    const bool is_filter = (*rows)->kind == Kind::kFilter;
+    Relation scan = is_filter ? *(*rows)->children[0] : **rows;
+    if (scan.kind != Kind::kTable || IsVolatile(**rows) || !GetSubqueries(**rows).empty()) {
+      return MakeUnsupportedError(
+          "a function with side effects in SET, if the UPDATE of a reference table has a join, or "
+          "a subquery or a volatile call in WHERE,");
+    }
+    std::map<VariableId, ExpressionPtr> copies;
+    for (VariableId& variable : scan.variables) {
+      const VariableId original = variable;
+      variable = context_->AddVariable(context_->GetVariable(original));
+      copies[original] = context_->MakeReference(variable);
+    }
+    ExpressionList conditions = (*rows)->conditions;
+    for (ExpressionPtr& condition : conditions) {
+      condition = MapVariables(
+          condition, [&](const ExpressionPtr& variable) { return copies.at(variable->id); });
+    }
+    const RelationPtr first_row = MakeRelation(
+        {.kind = Kind::kOrder,
+         .children = {MakeFilter(MakeRelation(std::move(scan)), std::move(conditions))},
+         .limit = MakeInteger(oid::kInt8, 1)});
+    RelationPtr step = MakeRelation({.kind = Kind::kGather, .children = {first_row}});
+    // A row that is committed after the guard's scan must not get the result of a skipped call.
+    if (!is_filter) *rows = MakeRelation({.kind = Kind::kFilter, .children = {*rows}});
+    (*rows)->conditions.push_back(MakeExistenceTest(step));
+    return step;
   }
 
   Status VisitSubqueries(Relation* relation, const Demand& demand) {
+    RelationPtr row_guard;
     for (const Expression* subquery : GetSubqueries(*relation)) {
       if (!ContainsRoutine(*subquery->relation)) continue;
       Demand inner{.guards = demand.guards};
       if (subquery->kind == Expression::Kind::kExists) inner.row_count = MakeInteger(oid::kInt8, 1);
       // A subquery of a select list is evaluated when the first row needs it.
       if (relation->kind == Kind::kCompute && !IsEmptyRow(SkipSelectList(*relation)) &&
-          !LocksRows(*relation->children[0])) {
-        RelationPtr& rows = relation->children[0];
-        if (IsCorrelated(*rows)) {
-          return MakeUnsupportedError("a function with side effects within a correlated subquery");
+          NeedsRowGuard(*subquery->relation, *relation->children[0])) {
+        if (row_guard == nullptr) {
+          ASSIGN_OR_RETURN(row_guard, AddRowGuard(&relation->children.front()));
         }
-        if (!rows->IsStep()) rows = MakeRelation({.kind = Kind::kGather, .children = {rows}});
-        // A node of its own, because the planner rewrites a subquery's relation in place.
-        const RelationPtr reference = MakeRelation({.kind = Kind::kGather, .children = {rows}});
-        inner.guards.push_back(MakeExpression(
-            {.kind = Expression::Kind::kExists, .type = oid::kBool, .relation = reference}));
+        inner.guards.push_back(MakeExistenceTest(row_guard));
       }
       RETURN_IF_ERROR(Visit(subquery->relation.get(), std::move(inner)));
     }
@@ -202,13 +320,16 @@ class CallRestrictor {
 
   StatementContext* const context_;
   std::set<const Relation*> visited_;
-  VariableSet target_variables_;  // Of the writes above the visited relation.
+  std::vector<SharedQuery> shared_queries_;  // Not yet visited.
+  VariableSet target_variables_;             // Of the writes above the visited relation.
 };
 
 }  // namespace
 
-Status RestrictRoutineCalls(Relation* root, StatementContext* context) {
-  return CallRestrictor(context).Visit(root, {});
+Status RestrictRoutineCalls(std::span<Relation* const> roots, StatementContext* context) {
+  CallRestrictor restrictor(context);
+  for (Relation* root : roots) RETURN_IF_ERROR(restrictor.Visit(root, {}));
+  return restrictor.VisitSharedQueries();
 }
 
 }  // namespace kintsugi::sql

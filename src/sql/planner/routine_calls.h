@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "common/status.h"
 #include "sql/tree/statement_context.h"
 
@@ -8,6 +10,6 @@ namespace kintsugi::sql {
 // A routine has side effects, and its step calls it for every input row before the operators above
 // it run. This limits those rows to the ones for which PostgreSQL would make the call, or fails
 // with 0A000. Call it after PushDownConditions.
-Status RestrictRoutineCalls(Relation* root, StatementContext* context);
+Status RestrictRoutineCalls(std::span<Relation* const> roots, StatementContext* context);
 
 }  // namespace kintsugi::sql

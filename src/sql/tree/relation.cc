@@ -193,6 +193,27 @@ VariableSet GetFreeVariables(const Expression& expression) {
   return variables;
 }
 
+ExpressionPtr MapVariables(const ExpressionPtr& expression,
+                           const std::function<ExpressionPtr(const ExpressionPtr&)>& map) {
+  // A node that several slots share must stay shared.
+  std::map<ExpressionPtr, ExpressionPtr> images;
+  const std::function<ExpressionPtr(const ExpressionPtr&)> map_node =
+      [&](const ExpressionPtr& node) {
+        ExpressionPtr& image = images[node];
+        if (image != nullptr) return image;
+        return image = node->kind == Expression::Kind::kVariable ? map(node)
+                                                                 : MapArguments(node, map_node);
+      };
+  ContainsNode(*expression, [&](const Expression& node) {
+    if (node.relation == nullptr) return false;
+    for (Relation* relation : ListRelations(node.relation.get())) {
+      for (ExpressionPtr* slot : GetExpressionSlots(relation)) *slot = map_node(*slot);
+    }
+    return false;
+  });
+  return map_node(expression);
+}
+
 bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions) {
   const VariableSet variables = GetFreeVariables(expression);
   return std::any_of(definitions.begin(), definitions.end(), [&](const Definition& definition) {

@@ -69,7 +69,6 @@ struct ConflictClause {
   // The SQLite text of the arbiter index's keys and predicate. No keys means any index.
   std::vector<std::string> keys;
   std::vector<types::Oid> key_types;
-  std::vector<uint32_t> key_column_ids;  // Of the keys that are not expressions.
   std::string predicate;
   // DO UPDATE has assignments. Its expressions read these, which parallel the table's columns.
   std::vector<VariableId> existing_variables;
@@ -98,6 +97,9 @@ struct WriteAction {
   RelationPtr partitioned_rows;
   VariableId partition_variable = 0;
   bool may_meet_written_row = false;  // ON CONFLICT DO UPDATE with several proposed rows.
+  // If not 0, the last variable of the write: the number of earlier proposed rows with the same
+  // distribution key for which the condition of DO UPDATE did not hold.
+  VariableId skipped_count_variable = 0;
 };
 
 struct CommonTable {
@@ -166,6 +168,7 @@ struct Relation {
   bool is_inner_loop = false;       // A join must return its rows in order for each preceding row.
   bool is_select_item = false;      // A routine that a select list calls, and not FROM.
   bool is_in_common_table = false;  // A routine into whose WITH query no condition may move.
+  bool awaits_transaction_lock = false;  // See SystemFunction.
   RowSource source;
   std::vector<ExpressionList> rows;
   ExpressionPtr function;
@@ -227,6 +230,10 @@ VariableSet GetOutputVariables(const Relation& relation);
 // The variables that are read but not defined inside: references to outer queries.
 VariableSet GetFreeVariables(const Relation& relation);
 VariableSet GetFreeVariables(const Expression& expression);
+// Returns `expression` with each variable replaced by its image under `map`, which must keep its
+// own images. The relations of subqueries are rewritten in place.
+ExpressionPtr MapVariables(const ExpressionPtr& expression,
+                           const std::function<ExpressionPtr(const ExpressionPtr&)>& map);
 // Whether `expression` reads a variable that `definitions` define.
 bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions);
 bool IsCorrelated(const Relation& relation);

@@ -221,8 +221,9 @@ void DeclareUnsupportedOverloads(Registry& registry) {
   registry.Declare("@@", {kText, kText}, kBool);
 }
 
-// Writes \w within brackets as [:word:]. Regex takes the former for one character if it ignores
-// case or precedes a hyphen, and must go on doing so for the indexes that version 0.4 stored.
+// Writes \w within brackets as [:word:], and the ? of a group as {0,1}. For the indexes that
+// version 0.4 stored, Regex must go on taking that \w for one character if it ignores case or
+// precedes a hyphen, and giving that group RE2's captures.
 std::string NormalizePattern(std::string_view pattern) {
   std::string normalized;
   bool is_in_brackets = false;
@@ -236,6 +237,10 @@ std::string NormalizePattern(std::string_view pattern) {
       if (pattern.substr(size).starts_with(']')) ++size;
     } else if (pattern.starts_with("[:")) {
       size = std::min(pattern.find(":]", 2), pattern.size()) + 2;
+    } else if (!is_in_brackets && pattern.starts_with(")?")) {
+      normalized += "){0,1}";
+      pattern.remove_prefix(2);
+      continue;
     } else if (pattern[0] == ']') {
       is_in_brackets = false;
     }

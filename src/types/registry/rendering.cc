@@ -186,13 +186,20 @@ std::string RenderHostCall(std::string_view name, Operands arguments) {
   return RenderInternalCall("$host", all_arguments);
 }
 
+ResolvedCall ResolvePackRows() {
+  return {&Registry::Get().GetInternal("$pack_rows"), {}, oid::kBytea};
+}
+
+ResolvedCall ResolveUnpackRows() {
+  return {&Registry::Get().GetInternal("$unpack_rows"), {oid::kBytea}, oid::kRecord};
+}
+
 std::string RenderPackRows(Operands columns) {
-  return RenderDispatch(kAggregateDispatcher, columns,
-                        {&Registry::Get().GetInternal("$pack_rows")});
+  return RenderDispatch(kAggregateDispatcher, columns, {ResolvePackRows().function});
 }
 
 std::string RenderUnpackRows(const std::string& packed) {
-  return RenderInternalCall("$unpack_rows", {&packed, 1});
+  return RenderCall(ResolveUnpackRows(), {&packed, 1});
 }
 
 std::string RenderElementComparison(const ResolvedCall& comparison, bool is_any,

@@ -174,12 +174,13 @@ class Translator {
     } else {
       output_ += first;
     }
+    const bool is_optional = output_.ends_with("){0,1}");
     const bool is_lazy = Accept("?");
     if (is_lazy) output_ += '?';
     if (!is_exact)
       (is_lazy ? features_.has_lazy_quantifier : features_.has_greedy_quantifier) = true;
     if (operand_ == Operand::kGroup && !is_exact && first != '?')
-      features_.has_repeated_group = true;
+      (is_optional ? features_.has_optional_group : features_.has_repeated_group) = true;
     operand_ = Operand::kNone;
     return true;
   }
@@ -344,6 +345,20 @@ class Translator {
   std::string output_;
 };
 
+std::unique_ptr<RE2> CompileTranslation(const std::string& translated, bool finds_longest_match) {
+  ThrowIfError(AdmitMemory(translated.size() * kMemoryPerPatternByte));
+  // RE2 is not exception-safe.
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_longest_match(finds_longest_match);
+  auto compiled = std::make_unique<RE2>(translated, options);
+  if (compiled->error_code() == RE2::ErrorPatternTooLarge) FailConstruct("this much repetition");
+  if (!compiled->ok()) FailInvalid(compiled->error().substr(0, compiled->error().find(':')));
+  ChargeWork(compiled->ProgramSize() * kWorkPerInstruction);
+  return compiled;
+}
+
 bool RunMatcher(const RE2& regex, std::string_view text, size_t offset,
                 std::span<re2::StringPiece> groups) {
   const ThrowingAllocationScope scope(/*may_throw=*/false);
@@ -384,16 +399,18 @@ Regex::Regex(std::string_view pattern, bool ignores_case, CharacterRules rules) 
   const std::string translated = translator.Translate();
   const uint64_t estimated_work = translator.EstimateCompilationWork(translated.size());
   if (estimated_work > kMaxUncheckedCompilationWork) CheckWork(estimated_work);
-  ThrowIfError(AdmitMemory(translated.size() * kMemoryPerPatternByte));
-  // RE2 is not exception-safe.
-  const ThrowingAllocationScope scope(/*may_throw=*/false);
-  RE2::Options options(RE2::Quiet);
-  options.set_dot_nl(true);
-  options.set_longest_match(!features_.has_lazy_quantifier);
-  compiled_ = std::make_unique<RE2>(translated, options);
-  if (compiled_->error_code() == RE2::ErrorPatternTooLarge) FailConstruct("this much repetition");
-  if (!compiled_->ok()) FailInvalid(compiled_->error().substr(0, compiled_->error().find(':')));
-  ChargeWork(compiled_->ProgramSize() * kWorkPerInstruction);
+  compiled_ = CompileTranslation(translated, !features_.has_lazy_quantifier);
+}
+
+const CaptureFinder& Regex::GetCaptureFinder() const {
+  if (capture_finder_) return *capture_finder_;
+  std::string_view pattern = compiled_->pattern();
+  const std::string options = pattern.starts_with("(?i)") ? "(?i)" : "";
+  pattern.remove_prefix(options.size());
+  return capture_finder_.emplace(pattern, [&](const std::string& piece) {
+    CheckWork(piece.size() * kWorkPerPatternByte);
+    return CompileTranslation(options + piece, /*finds_longest_match=*/true);
+  });
 }
 
 void Regex::CheckSubject(std::string_view text) const {
@@ -415,6 +432,9 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
       (features_.has_greedy_quantifier || features_.has_alternation)) {
     FailConstruct("mixing greedy and non-greedy matching");
   }
+  if (features_.has_lazy_quantifier && features_.has_optional_group) {
+    FailConstruct("a non-greedy optional group");
+  }
   if (needs_groups && group_count() > 0 && features_.has_repeated_group) {
     FailConstruct("capturing together with a repeated group");
   }
@@ -428,6 +448,9 @@ std::vector<Regex::Match> Regex::FindMatches(std::string_view text, bool finds_a
          FindMatch(*compiled_, text, offset, groups)) {
     CheckWork(groups.size());
     CheckValueSize(matches.size() * groups.size() * sizeof(Match));
+    if (groups.size() > 1 && features_.has_optional_group) {
+      GetCaptureFinder().FindCaptures(text, groups);
+    }
     Match& match = matches.emplace_back(groups.size());
     for (size_t i = 0; i < groups.size(); ++i) {
       if (groups[i].data() != nullptr) match[i].emplace(groups[i].data(), groups[i].size());

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "types/values/character_classes.h"
+#include "types/values/regex_captures.h"
 
 namespace kintsugi::types {
 
@@ -36,14 +37,18 @@ class Regex {
     bool has_lazy_quantifier = false;
     bool has_alternation = false;
     bool has_repeated_group = false;
+    // With the bound {0,1}. One with ? keeps RE2's captures, for the indexes of version 0.4.
+    bool has_optional_group = false;
     bool has_word_boundary = false;
   };
 
  private:
   void CheckSubject(std::string_view text) const;
+  const CaptureFinder& GetCaptureFinder() const;
 
   Features features_;
   std::unique_ptr<RE2> compiled_;
+  mutable std::optional<CaptureFinder> capture_finder_;  // Built when it is first needed.
 };
 
 // Translates a SIMILAR TO pattern into a regular expression. `escape` is one character or none.

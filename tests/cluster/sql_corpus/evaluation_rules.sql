@@ -355,3 +355,95 @@ SELECT rank FROM (SELECT rank, (SELECT 1) FROM members WHERE team_id = 1 AND use
 SELECT m.rank FROM members a JOIN members m ON m.team_id = a.team_id AND m.user_id IN (a.user_id, 4)
   WHERE a.team_id = 1 AND a.user_id = 2 ORDER BY m.rank LIMIT 1;
 UPDATE members SET rank = (SELECT min(rank) FROM members WHERE team_id = 1 AND user_id IN (1, 2)) WHERE team_id = 1 RETURNING *;
+
+-- a correlated WITH query is evaluated once for all its references
+CREATE TABLE depots (depot_id int PRIMARY KEY, total int);
+CREATE TABLE jobs (depot_id int, job_id int, priority int, name text, PRIMARY KEY (depot_id, job_id));
+INSERT INTO depots VALUES (1, 0), (2, 0), (3, 0);
+INSERT INTO jobs SELECT 1 + n % 2, n, n % 3, md5(n::text) FROM generate_series(1, 60) n;
+SELECT depot_id, (WITH w AS (SELECT job_id FROM jobs j WHERE j.depot_id = d.depot_id ORDER BY random() LIMIT 5)
+  SELECT count(*) FROM w a JOIN w b USING (job_id)) FROM depots d;
+SELECT depot_id, s.* FROM depots d, LATERAL (WITH w AS (SELECT random() + d.total AS value)
+  SELECT a.value = (SELECT value FROM w) FROM w a) s;
+SELECT count(DISTINCT value) FROM depots d, LATERAL (WITH w AS (SELECT random() + d.total AS value) TABLE w UNION ALL TABLE w) s;
+SELECT depot_id, s.* FROM depots d LEFT JOIN LATERAL (WITH w AS (SELECT * FROM jobs j WHERE j.depot_id = d.depot_id ORDER BY priority LIMIT 4),
+  v AS (SELECT name FROM w LIMIT 2) SELECT count(*), (SELECT count(*) FROM (TABLE v EXCEPT SELECT name FROM w) e) AS missing
+  FROM w JOIN v USING (name)) s ON true;
+SELECT depot_id, ARRAY(WITH w AS (SELECT job_id, priority FROM jobs j WHERE j.depot_id = d.depot_id ORDER BY 1 LIMIT 6)
+  SELECT job_id FROM w WHERE priority < (SELECT max(priority) FROM w) ORDER BY 1 DESC LIMIT 3) FROM depots d;
+SELECT depot_id FROM depots d WHERE EXISTS (WITH w AS (SELECT FROM jobs j WHERE j.depot_id = d.depot_id LIMIT 2) SELECT FROM w a, w b);
+UPDATE depots d SET total = (WITH w AS (SELECT name, row_number() OVER (ORDER BY priority) FROM jobs j WHERE j.depot_id = d.depot_id)
+  SELECT count(*) FROM w a NATURAL JOIN w b) RETURNING *;
+
+-- a window call evaluates a subquery only on the rows that it returns
+CREATE TABLE parcels (parcel_id int PRIMARY KEY, weight int);
+CREATE TABLE fees (parcel_id int, fee int);
+INSERT INTO parcels VALUES (1, 2), (2, 1), (3, 0);
+INSERT INTO fees VALUES (1, 6), (2, 8), (3, 10), (3, 12);
+SELECT lag((SELECT 6 / n)) OVER (ORDER BY n DESC) FROM generate_series(0, 2) n;
+SELECT parcel_id, lag((SELECT fee / weight FROM fees f WHERE f.parcel_id = p.parcel_id)) OVER w,
+  first_value((SELECT fee FROM fees f WHERE f.parcel_id = p.parcel_id) BETWEEN 1 AND weight * 3) OVER w FROM parcels p WINDOW w AS (ORDER BY parcel_id);
+SELECT parcel_id, lead((SELECT 2 / max(weight + 0 * fee) FROM fees GROUP BY weight), 1, -1) OVER (ORDER BY parcel_id DESC) FROM parcels;
+SELECT weight, nth_value(weight IN (WITH w AS (SELECT fee - 7 + 0 / weight FROM fees) TABLE w UNION TABLE w), 2) OVER (ORDER BY weight DESC)
+  FROM parcels GROUP BY weight;
+SELECT last_value((SELECT fee FROM fees f WHERE f.parcel_id = p.parcel_id)) OVER (ORDER BY parcel_id) FROM parcels p; -- fails
+
+-- RETURNING keeps the order of the input if DO UPDATE skips rows
+CREATE TABLE marks (group_id numeric, code text, value int);
+CREATE UNIQUE INDEX ON marks (group_id, lower(code));
+INSERT INTO marks VALUES (1, 'a', 0);
+INSERT INTO marks VALUES (1.0, 'A'), (2, 'b'), (1.00, 'c') ON CONFLICT (group_id, lower(code)) DO UPDATE SET code = 'x' WHERE false RETURNING *; -- ordered
+INSERT INTO marks SELECT nullif(n % 7, 0), 'c' || n, n FROM generate_series(1, 200, 2) n;
+INSERT INTO marks SELECT nullif(n % 7, 0), 'C' || n, n FROM generate_series(200, 1, -1) n
+  ON CONFLICT (group_id, lower(code)) DO UPDATE SET code = 'x' || excluded.code WHERE nullif(marks.value % 3, 2) = 0 RETURNING *; -- ordered
+CREATE UNIQUE INDEX ON marks (group_id, code);
+INSERT INTO marks SELECT 1 + n % 6, 'xC' || n, n FROM generate_series(300, 1, -1) n
+  ON CONFLICT (group_id, code) DO UPDATE SET code = 'y' || excluded.code WHERE excluded.value % 2 = 0 RETURNING value; -- ordered
+
+-- a function with side effects in a subquery of a write or in a shared WITH query runs only if it is read
+CREATE TABLE jobs (job_id int PRIMARY KEY, state int);
+INSERT INTO jobs SELECT generate_series(1, 10);
+UPDATE jobs SET state = (SELECT pg_try_advisory_lock(5)::int) WHERE job_id > 10;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+UPDATE jobs SET state = (SELECT pg_try_advisory_lock(5)::int) + (SELECT pg_try_advisory_lock(6)::int) WHERE job_id > 8 RETURNING *;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH gate AS (SELECT pg_try_advisory_lock(5) AS is_locked) UPDATE jobs SET state = (SELECT is_locked::int FROM gate) WHERE job_id = 11;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH gate AS (SELECT pg_try_advisory_lock(5) AS is_locked) UPDATE jobs SET state = (SELECT is_locked::int FROM gate)
+  WHERE (SELECT is_locked FROM gate) RETURNING *;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH gate AS (SELECT pg_try_advisory_lock(5) AS is_locked) SELECT (TABLE gate), (TABLE gate) FROM jobs WHERE job_id > 10;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH gate AS (SELECT pg_try_advisory_lock(5) AS is_locked) SELECT (TABLE gate), (TABLE gate) FROM jobs WHERE job_id = 1;
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted)
+  SELECT (SELECT job_id FROM j LIMIT 1), ARRAY(SELECT job_id FROM j LIMIT 2 OFFSET 1), EXISTS (SELECT FROM j);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted)
+  SELECT (SELECT job_id FROM j LIMIT 1), (SELECT count(*) FROM j);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted)
+  SELECT (SELECT job_id FROM j LIMIT 1), (SELECT count(*) FROM j WHERE false);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted)
+  SELECT job_id FROM j LIMIT (SELECT count(*) / 5 FROM j);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted),
+  k AS (TABLE j LIMIT 4) SELECT (SELECT job_id FROM j LIMIT 1), ARRAY(SELECT job_id FROM k LIMIT 2), (SELECT count(*) FROM k);
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+WITH j AS (SELECT job_id, pg_try_advisory_lock(job_id) AS is_locked FROM (SELECT * FROM jobs ORDER BY 1) sorted)
+  SELECT (SELECT job_id FROM j LIMIT 1), (SELECT job_id FROM j WHERE job_id > 3 LIMIT 1); -- refused
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+
+-- a subquery of a system relation shows the calls before it
+SELECT set_config('lock_timeout', '7s', false), (SELECT setting FROM pg_settings WHERE name = 'lock_timeout');
+SELECT (SELECT setting FROM pg_settings WHERE name = 'lock_timeout'), set_config('lock_timeout', '8s', false);
+SELECT setting, set_config(name, '9s', false) FROM pg_settings WHERE name = 'lock_timeout';
+SELECT set_config('statement_timeout', (SELECT setting FROM pg_settings WHERE name = 'lock_timeout') || '0', false);
+SELECT set_config('lock_timeout', '1s', false), (SELECT setting FROM pg_settings WHERE name = 'lock_timeout'),
+  set_config('lock_timeout', '2s', false); -- refused
+SELECT * FROM set_config('lock_timeout', '1s', false), pg_settings; -- refused
+SELECT set_config('lock_timeout', n::text, false), (SELECT setting FROM pg_settings WHERE name = 'lock_timeout')
+  FROM generate_series(1, 2) n; -- refused
+SELECT pg_try_advisory_lock(5), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory');
+SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
