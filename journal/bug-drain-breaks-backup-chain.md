@@ -13,10 +13,13 @@ commit. A last increment continues until it is whole. A new leader searches eigh
 has found nothing yet.
 
 **Attempts and wrong guesses.** Delaying a swap until the leader has a position would let a hung directory block drains. The test
-first passed on 0.4.0, because a new worker gets no leadership in its first second. A gap remains possible if the worker exits, or
-loses the placement, before it has archived.
+first passed on 0.4.0, because a new worker gets no leadership in its first second.
 
-**Cost.** None measured.
+**Second fix.** A gap remained if the worker exited, or erased the placement's log, before it had archived. A removed placement now keeps its log
+until then, unless the disk is nearly full. `drain_worker` and `remove_worker` wait for it, or fail with the backup's error, and a graceful stop waits within
+`shutdown_timeout_ms`. A worker that crashes in that interval still leaves a gap, which a restore refuses with `22023`.
+
+**Cost.** A drain or a graceful stop waits for one more archive round.
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_quick_changes_of_leader_leave_no_gap`. It is a race; it failed on
-0.4.0.
+0.4.0. The second fix: `test_drain_reports_writes_that_only_its_worker_can_archive`.

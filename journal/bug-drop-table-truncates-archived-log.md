@@ -11,8 +11,11 @@
 index of the drop. Until then they fail over and resume their archive like any shard. Restore points after the drop
 omit the group, so nothing depends on the last increment any more.
 
-**Limit.** The wait ends after 5 minutes, with a warning in the primary's log. Otherwise a backup that cannot be written would
-keep `DROP TABLE` from freeing a full disk.
+**Second fix.** The wait first ended after 5 minutes in any case, and the lost interval was still listed as restorable. It now ends
+then only if a worker of the group is nearly full, or one of its shards is unavailable. The command that erases a group unarchived
+raises `min_base_index`, so that `list` shows the gap and a restore into it gets `22023`. Stopping the backup had the same effect.
 
 **Test.** `test_the_time_before_drop_table_can_be_restored` in `tests/cluster/test_dropped_groups.py` got the `XX001` with
 0.4.0. Its first versions passed with 0.4.0, because the archive kept up with 80 and 120 MB. It now hides the directory during the load.
+
+The gap: `test_time_before_a_drop_whose_writes_were_not_archived_is_refused` in `tests/cluster/test_backup_coverage.py`.

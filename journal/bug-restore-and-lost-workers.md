@@ -7,11 +7,13 @@
 
 **Cause.** A restore order named one worker for good. A restore point needs every shard's log up to that point.
 
-**Fix.** The primary gives the orders of a worker that has been down for 10 s to others. **The frozen restore point is still
-open:** the other shards' later writes are archived, but a restore past the unavailable shard's last entry needs a way to accept
-and report that shard's loss, which was not attempted yet.
+**Fix.** The primary gives the orders of a worker that has been down for 10 s to others.
+
+`restorable_until` cannot advance: it promises every acknowledged write, and those of the shard's last second exist only on its lost workers. The harm was that
+the other shards' later writes, although archived, could not be restored. A restore to such a time now names the shards that end earlier, their time and the dependent
+tables, and `confirm_shards => true` accepts that. The cut lists those shards, so a missing file of any other one still fails the restore.
 
 **Cost.** None measured.
 
-**Test.** `tests/cluster/test_backup_coverage.py`, `test_restore_outlives_a_worker_and_the_retention_of_its_backup`. The open
-part: `test_restore_point_advances_past_an_unavailable_shard`, expected to fail.
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_restore_outlives_a_worker_and_the_retention_of_its_backup`. The frozen
+point: `test_later_writes_are_restorable_while_a_shard_is_unavailable`. It replaces an expected failure that required `restorable_until` to advance, which would be a false promise.

@@ -28,7 +28,8 @@ more. These tests replace them.
 undone or dropped later. The group's schema history now decides whether a table was copied.
 A second model, which accepted the replacement of the two scripts, showed that a conversion can also violate a constraint silently, and that a
 lost backfill followed by `DROP COLUMN` loses older values. Both now need the confirmation. Lost writes that had copied rows out of a
-table that was then dropped or truncated are not detected.
+table that was then dropped or truncated were not detected either. The report now names every table, of any group, that was dropped or truncated or lost a column since,
+and needs the confirmation (`test_shard_restore_names_the_removed_sources_of_lost_rows`).
 
 **Review.** A model that did not write the change judged the replacement. With the backup stopped, as in both scripts, nothing records the lost
 writes, so their best outcome is impossible. With a running backup, moved rows could be taken from their source shard's archive; that is not built.

@@ -6,13 +6,18 @@
 
 **Cause.** The original cluster knew nothing of restores from its directory.
 
-**Fix.** The restoring coordinator and each restoring worker keep a pin file in the directory, and retention waits for them. A pin
-expires a day after its worker last rebuilt a shard, so an abandoned restore cannot fill the disk for good. A read-only directory
-takes no pin, and the restore logs that.
+**Fix.** The restoring cluster holds the archive in two ways. Each coordinator has a shared `flock` on the identity file, which needs no write access.
+Retention takes the exclusive lock from its check of the pins until its removal marker is durable, so a restore begins wholly before or after a removal.
+The primary also keeps one pin file, which outlives a restart and works without locks. Both end a day after the last rebuilt shard, so an abandoned restore
+cannot fill the disk for good.
 
-**Attempts and wrong guesses.** A pin that is created between retention's last check and its removal marker, a few milliseconds,
-is still too late. The restore then fails with XX001 as before.
+**Attempts and wrong guesses.** The first fix had only pin files, one for each worker. A read-only directory took none, one that was created between
+retention's check and its marker came too late, a dead worker's stayed for a day, and a cancelled call left no pin until a worker began.
+
+**What remains.** A restore that can neither write to the directory nor share a lock with the original cluster has no way to tell it anything. It fails with `XX001`
+if its files go. Locks on NFS were not tested.
 
 **Cost.** Old backups stay for the duration of a restore.
 
-**Test.** `tests/cluster/test_backup_coverage.py`, `test_restore_outlives_a_worker_and_the_retention_of_its_backup`.
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_restore_outlives_a_worker_and_the_retention_of_its_backup`,
+`test_restore_that_cannot_write_a_pin_keeps_its_backup` and `test_restore_that_starts_during_a_removal_is_refused`.

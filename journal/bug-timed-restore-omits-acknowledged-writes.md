@@ -24,5 +24,6 @@ write.
 `test_every_time_between_concurrent_metadata_changes_is_restorable`.
 
 **After the fix.** A model that tried to break it got 22023 for 12 of 20 times with no fault, with 200,000 reference rows and 30 updates a
-second, while `list` showed one interval. The gaps were 0.07 to 0.3 s. `list` now counts them. Closing them needs points that hold
-changes instead of all rows, which is a new format, and was not attempted.
+second, while `list` showed one interval. The gaps were 0.07 to 0.3 s. `list` now counts them. Each point had exported and
+compressed all reference rows. In format 3 it holds only their difference from the previous point, which is found by comparing the snapshots' shared
+chunks. A reader applies up to 10,000 such changes. Test: `test_changes_of_large_reference_tables_leave_no_gap`.

@@ -8,6 +8,7 @@
 
 #include "backup/archive.pb.h"
 #include "common/log.h"
+#include "common/probe.h"
 #include "storage/base/checksum.h"
 #include "types/io.h"
 
@@ -128,8 +129,11 @@ Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section 
 
 // The marker is durable first, so that no restore chooses a backup that is partly removed, or
 // whose directory a lagging node has created again.
-Status Archive::RemoveBackupsThrough(BackupId last_id) const {
+Status Archive::RemoveBackupsThrough(BackupId last_id, int64_t now_us) const {
+  ASSIGN_OR_RETURN(std::unique_ptr<File> lock, LockForRemoval(now_us));
+  KINTSUGI_PROBE("backup.removed");
   RETURN_IF_ERROR(CreateFile(fmt::format("{}/{}", GetMarkerDirectory(), last_id)).status());
+  lock = nullptr;
   ASSIGN_OR_RETURN(const std::vector<BackupId> removed_ids, ListNumbers(GetMarkerDirectory()));
   for (const BackupId removed_id : removed_ids) {
     if (removed_id >= last_id) break;
@@ -143,6 +147,24 @@ Status Archive::RemoveBackupsThrough(BackupId last_id) const {
   return {};
 }
 
+std::unique_ptr<File> Archive::LockForRestore() const {
+  Result<std::unique_ptr<File>> file = file_system_->Open(GetIdentityPath(), OpenMode::kReadOnly);
+  const Status status = file.ok() ? (*file)->Lock(FileLockMode::kShared) : file.status();
+  if (status.ok()) return *std::move(file);
+  LOG_WARNING("cannot lock the backup against retention", "error", status.ToString());
+  return nullptr;
+}
+
+// Any other failure means that the file system has no locks, so that no restore has one.
+Result<std::unique_ptr<File>> Archive::LockForRemoval(int64_t now_us) const {
+  ASSIGN_OR_RETURN(auto file, file_system_->Open(GetIdentityPath(), OpenMode::kReadWrite));
+  if (file->Lock(FileLockMode::kExclusive).HasCode(sqlstate::kObjectInUse)) {
+    return MakeError(sqlstate::kObjectInUse, "a restore has locked {}", GetIdentityPath());
+  }
+  RETURN_IF_ERROR(CheckUnpinned(now_us));
+  return file;
+}
+
 void Archive::Pin(uint64_t pin_id, int64_t expiry_time_us) const {
   RestorePin pin;
   pin.set_expiry_time_us(expiry_time_us);
@@ -150,7 +172,7 @@ void Archive::Pin(uint64_t pin_id, int64_t expiry_time_us) const {
   Status status = writer.ok() ? writer->Append(pin) : writer.status();
   if (status.ok()) status = PublishFile(GetPinPath(pin_id));
   if (!status.ok())
-    LOG_WARNING("cannot protect the backup from retention", "error", status.ToString());
+    LOG_WARNING("cannot pin the backup against retention", "error", status.ToString());
 }
 
 void Archive::Unpin(uint64_t pin_id) const {

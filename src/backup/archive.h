@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -70,15 +71,18 @@ class Archive {
   // Returns paths in the order of the file names. No `node_ids` means all nodes.
   Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
                                              std::vector<NodeId> node_ids = {}) const;
-  // Removes every backup whose id is at most `last_id`.
-  Status RemoveBackupsThrough(BackupId last_id) const;
+  // Removes every backup whose id is at most `last_id`. Fails with 55006 while a restore has the
+  // lock, or a pin that lasts beyond `now_us`.
+  Status RemoveBackupsThrough(BackupId last_id, int64_t now_us) const;
 
-  // Creates or renews a restore's pin. These two only log a failure, since a restore also works
-  // from a read-only directory.
+  // These three only log a failure, since a restore also works from a directory that is read-only
+  // or has no locks. The first returns a shared lock on the identity file, or null.
+  std::unique_ptr<File> LockForRestore() const;
+  // Creates or renews a restore's pin.
   void Pin(uint64_t pin_id, int64_t expiry_time_us) const;
   void Unpin(uint64_t pin_id) const;
-  // Fails with 55006 if a pin lasts beyond `now_us`. Removes the others.
-  Status CheckUnpinned(int64_t now_us) const;
+  // Fails like RemoveBackupsThrough(). Otherwise no restore begins while the result exists.
+  Result<std::unique_ptr<File>> LockForRemoval(int64_t now_us) const;
 
  private:
   std::string GetIdentityPath() const { return directory_ + "/identity"; }
@@ -91,6 +95,8 @@ class Archive {
   // A missing directory is empty.
   Result<std::vector<std::string>> ListNames(const std::string& directory) const;
   Result<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
+  // Fails with 55006 if a pin lasts beyond `now_us`. Removes the others.
+  Status CheckUnpinned(int64_t now_us) const;
   // Includes removed backups.
   Result<std::vector<BackupId>> ListBackupDirectories() const;
   Status RemoveBackup(BackupId backup_id) const;

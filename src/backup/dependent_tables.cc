@@ -1,6 +1,11 @@
 #include "backup/dependent_tables.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
+
+#include "catalog/catalog.h"
+#include "common/status.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -41,12 +46,24 @@ bool HasNewIndex(const catalog::Table& old_table, const catalog::Table& table) {
   });
 }
 
-// The definitions cannot tell: a conversion may keep the type, or a later one may restore it.
-bool IsCopiedSince(uint64_t schema_version, const metadata::Group& group, TableId table_id) {
-  const std::string name = catalog::GetPhysicalTableName(table_id);
-  for (; schema_version < group.schema_version; ++schema_version) {
-    for (const rpc::SchemaStep& step : group.schema_history->at(schema_version)->steps()) {
-      if (step.kind() == rpc::SchemaStep::COPY_ROWS && step.name() == name) return true;
+bool HasLostColumn(const catalog::Table& old_table, const catalog::Table& table) {
+  return std::ranges::any_of(old_table.columns(), [&](const catalog::Column& column) {
+    return FindById(table.columns(), column.id()) == nullptr;
+  });
+}
+
+// The definitions cannot tell: a conversion may keep the type, or a later one may restore it, and
+// TRUNCATE changes none.
+bool HasLaterStep(const metadata::ClusterContent& archived, const metadata::ClusterContent& current,
+                  const catalog::Table& table, rpc::SchemaStep::Kind kind) {
+  const auto* group = FindById(current.groups(), table.colocation_id());
+  const auto* old_group = FindById(archived.groups(), table.colocation_id());
+  if (group == nullptr) return false;
+  const std::string name = catalog::GetPhysicalTableName(table.id());
+  for (int version = old_group == nullptr ? 0 : old_group->schema_history_size();
+       version < group->schema_history_size(); ++version) {
+    for (const rpc::SchemaStep& step : group->schema_history(version).steps()) {
+      if (step.kind() == kind && step.name() == name) return true;
     }
   }
   return false;
@@ -54,30 +71,57 @@ bool IsCopiedSince(uint64_t schema_version, const metadata::Group& group, TableI
 
 }  // namespace
 
+std::string DependentTables::Describe() const {
+  std::string text;
+  const auto add_sentence = [&text](const std::vector<std::string>& names,
+                                    std::string_view effect) {
+    if (!names.empty()) text += fmt::format(" {}: \"{}\".", effect, absl::StrJoin(names, "\", \""));
+  };
+  add_sentence(source_names,
+               "These tables were dropped or truncated since, or lost a column, so older data that "
+               "the lost writes had copied from them is missing");
+  add_sentence(filled_names,
+               "These tables were created, distributed or copied since, or lost a column, and may "
+               "lack older data too");
+  add_sentence(constrained_names,
+               "These tables got a constraint or a conversion since, or have a reference table "
+               "that changed, and may have rows that violate a constraint");
+  add_sentence(rebuilt_names,
+               "These tables got an index or a column conversion since, and if that fails on the "
+               "restored rows, the shard serves only after the index or table is dropped");
+  return text;
+}
+
+bool DependentTables::NeedsConfirmation() const {
+  return !source_names.empty() || !filled_names.empty() || !constrained_names.empty();
+}
+
 DependentTables FindDependentTables(const metadata::ClusterContent& archived,
-                                    const metadata::Snapshot& current, ColocationId colocation_id) {
+                                    const metadata::ClusterContent& current,
+                                    const std::set<ColocationId>& colocation_ids) {
   const catalog::Catalog old_catalog(archived.catalog());
-  const bool are_references_changed = archived.reference_version() != current.reference_version;
-  const metadata::ClusterContent::Group* old_group = FindById(archived.groups(), colocation_id);
-  const uint64_t old_version = old_group == nullptr ? 0 : old_group->schema_history_size();
+  const catalog::Catalog catalog(current.catalog());
+  const bool are_references_changed = archived.reference_version() != current.reference_version();
   DependentTables tables;
-  for (const catalog::Table& table : current.catalog->data().tables()) {
-    if (table.colocation_id() != colocation_id || table.is_unwritten()) continue;
+  for (const catalog::Table& old_table : old_catalog.data().tables()) {
+    const catalog::Table* table = catalog.FindTable(old_table.id());
+    if (table == nullptr || HasLaterStep(archived, current, *table, rpc::SchemaStep::DROP_TABLE) ||
+        (!colocation_ids.contains(table->colocation_id()) && HasLostColumn(old_table, *table))) {
+      tables.source_names.push_back(old_table.name());
+    }
+  }
+  for (const catalog::Table& table : catalog.data().tables()) {
+    if (!colocation_ids.contains(table.colocation_id()) || table.is_unwritten()) continue;
     const catalog::Table* old_table = old_catalog.FindTable(table.id());
-    if (old_table == nullptr || old_table->colocation_id() != colocation_id) {
+    if (old_table == nullptr || old_table->colocation_id() != table.colocation_id()) {
       tables.filled_names.push_back(table.name());
       continue;
     }
     // The lost writes may have copied a dropped column's values into another.
-    if (std::ranges::any_of(old_table->columns(), [&](const catalog::Column& column) {
-          return FindById(table.columns(), column.id()) == nullptr;
-        })) {
-      tables.filled_names.push_back(table.name());
-    }
-    const bool is_converted =
-        IsCopiedSince(old_version, *current.FindGroup(colocation_id), table.id());
+    if (HasLostColumn(*old_table, table)) tables.filled_names.push_back(table.name());
+    const bool is_converted = HasLaterStep(archived, current, table, rpc::SchemaStep::COPY_ROWS);
     if (is_converted || HasNewConstraint(*old_table, table) ||
-        (are_references_changed && HasReferenceParent(*current.catalog, table))) {
+        (are_references_changed && HasReferenceParent(catalog, table))) {
       tables.constrained_names.push_back(table.name());
     }
     if (is_converted || HasNewIndex(*old_table, table))

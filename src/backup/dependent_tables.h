@@ -1,25 +1,36 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
-#include "metadata/snapshot.h"
+#include "common/ids.h"
+#include "metadata/command.pb.h"
 
 namespace kintsugi::backup {
 
-// The tables of a shard whose later metadata changes may depend on writes that the shard has lost.
+// The tables whose later metadata changes may depend on writes that shards have lost.
 struct DependentTables {
-  // Created in the shard's group, moved into it, copied, or short of a column since. They may lack
+  // Returns sentences for an operator, each with a leading space.
+  std::string Describe() const;
+  // Whether rows may be missing or wrong without an error.
+  bool NeedsConfirmation() const;
+
+  // Created in a shard's group, moved into it, copied, or short of a column since. They may lack
   // older data.
   std::vector<std::string> filled_names;
+  // Of any group: dropped, truncated, or short of a column since. The lost writes may have held the
+  // only copy of their rows.
+  std::vector<std::string> source_names;
   // Their rows may violate a constraint, and nothing checks them again.
   std::vector<std::string> constrained_names;
-  // The shard builds or converts them from its rows, and stops serving if that fails.
+  // A shard builds or converts them from its rows, and stops serving if that fails.
   std::vector<std::string> rebuilt_names;
 };
 
-// The shard has all writes that precede `archived`.
+// The shards, which are in `colocation_ids`, have all writes that precede `archived`.
 DependentTables FindDependentTables(const metadata::ClusterContent& archived,
-                                    const metadata::Snapshot& current, ColocationId colocation_id);
+                                    const metadata::ClusterContent& current,
+                                    const std::set<ColocationId>& colocation_ids);
 
 }  // namespace kintsugi::backup

@@ -18,6 +18,8 @@ constexpr size_t kMaxPendingSnapshotCount = 64;
 constexpr size_t kMaxPendingPointCount = 50'000;
 const ShrinkableLimit<uint64_t> kSegmentSizeBytes("backup.metadata_segment_size_bytes", 16 << 20,
                                                   1 << 10);
+// A reader applies all earlier changes of a point's segment.
+constexpr int kMaxSegmentChangeCount = 10'000;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ class MetadataArchiver::SegmentWriter {
       : archive_(std::move(archive)), node_id_(node_id) {}
 
   Status Write(const PendingPoint& pending, Incarnation incarnation) {
-    if (pending.snapshot) content_ = metadata::ExportContent(*pending.snapshot).SerializeAsString();
+    if (pending.snapshot) snapshot_ = pending.snapshot;
     if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) {
       writer_ = nullptr;
       written_file_.reset();
@@ -39,11 +41,11 @@ class MetadataArchiver::SegmentWriter {
       written_file_.reset();
     }
     RETURN_IF_ERROR(status);
-    if (!writer_ || writer_->size_bytes() >= kSegmentSizeBytes + first_content_.size()) {
+    if (!writer_ || writer_->size_bytes() >= kSegmentSizeBytes + first_payload_size_bytes_ ||
+        change_count_ == kMaxSegmentChangeCount) {
       status = StartSegment(pending.point, incarnation);
     } else {
-      status = writer_->Append(pending.point, pending.snapshot ? content_ : std::string_view(),
-                               first_content_);
+      status = pending.snapshot ? AppendChange(pending.point) : writer_->Append(pending.point);
     }
     if (status.ok()) status = WriteProgress(pending.point);
     if (status.ok()) written_file_ = *writer_;
@@ -71,8 +73,23 @@ class MetadataArchiver::SegmentWriter {
                                               MakeSegmentName(point.index(), incarnation, 0));
     ASSIGN_OR_RETURN(RecordWriter writer, archive_.CreateFile(path));
     writer_ = std::make_unique<RecordWriter>(std::move(writer));
-    first_content_ = content_;
-    return writer_->Append(point, content_);
+    std::string payload = prefix_ = metadata::ExportContent(*snapshot_).SerializeAsString();
+    written_references_ = snapshot_->references;
+    metadata::ClusterContent rows;
+    rows.set_references(written_references_->Export());
+    rows.AppendToString(&payload);
+    first_payload_size_bytes_ = payload.size();
+    change_count_ = 0;
+    return writer_->Append(point, payload);
+  }
+
+  Status AppendChange(MetadataPoint point) {
+    metadata::ClusterContent content = metadata::ExportContent(*snapshot_);
+    content.set_references(snapshot_->references->ExportChangeSince(*written_references_));
+    written_references_ = snapshot_->references;
+    ++change_count_;
+    point.set_prefix_size_bytes(prefix_.size());
+    return writer_->Append(point, content.SerializeAsString(), prefix_);
   }
 
   const Archive archive_;
@@ -81,8 +98,11 @@ class MetadataArchiver::SegmentWriter {
   uint64_t written_restorable_index_ = 0;
   std::unique_ptr<RecordWriter> writer_;
   std::optional<RecordWriter> written_file_;  // As of the last point of this backup.
-  std::string first_content_;
-  std::string content_;
+  metadata::SnapshotPtr snapshot_;            // It has the content of the last point.
+  std::string prefix_;                        // The first payload, without the reference rows.
+  uint64_t first_payload_size_bytes_ = 0;
+  int change_count_ = 0;
+  std::shared_ptr<const storage::ReferenceSnapshot> written_references_;
 };
 
 MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_system,
@@ -200,7 +220,7 @@ Task<> MetadataArchiver::WritePoints() {
     PendingPoint pending = state_.pending_points.front();
     MetadataPoint& point = pending.point;
     point.set_restorable_index(state_.restorable_index);
-    point.set_base_index(state_.base_index);
+    point.set_base_index(std::max<uint64_t>(state_.base_index, 1));
     if (state_.restorable_index > state_.imaged_index)
       point.set_complete_backup_id(state_.imaged_backup_id);
     auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };

@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "io/event_loop.h"
+#include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -70,22 +71,13 @@ int64_t MetadataHistory::GetTimeUs(uint64_t index) const {
   return next == points_.begin() ? 0 : std::prev(next)->time_us;
 }
 
-Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> time_us) const {
+Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> time_us,
+                                                       bool allows_incomplete_shards) const {
   if (first_restorable_index_ > restorable_index_ || GetTimeUs(restorable_index_) == 0) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} has no complete backup",
                      archive_.directory());
   }
-  if (!time_us) return FindLatestPoint();
-  ASSIGN_OR_RETURN(RestorePoint point, FindPointAtTime(*time_us));
-  const auto encloses_time = [&](const std::pair<uint64_t, uint64_t>& indexes) {
-    return GetTimeUs(indexes.first) <= *time_us && *time_us <= GetTimeUs(indexes.second);
-  };
-  if (std::ranges::any_of(ListCoveredIndexes(), encloses_time)) return point;
-  // A gap may begin later than the coordinators knew.
-  const Status status = CheckRestorePlans(archive_, point.ListShards(), point.cut);
-  if (status.HasCode(sqlstate::kDataCorrupted)) return MakeUncoveredError(*time_us);
-  RETURN_IF_ERROR(status);
-  return point;
+  return time_us ? FindCheckedPoint(*time_us, allows_incomplete_shards) : FindLatestPoint();
 }
 
 Result<metadata::ClusterContent> MetadataHistory::ReadContentAt(uint64_t index) const {
@@ -113,6 +105,11 @@ std::vector<int64_t> MetadataHistory::ListMetadataGapsUs() const {
     }
   }
   return gaps_us;
+}
+
+int64_t MetadataHistory::GetLegacyEndTimeUs() const {
+  const auto last = std::ranges::find_if(points_.rbegin(), points_.rend(), &Point::is_legacy);
+  return last == points_.rend() ? 0 : last->time_us;
 }
 
 std::vector<std::pair<uint64_t, uint64_t>> MetadataHistory::ListCoveredIndexes() const {
@@ -185,7 +182,7 @@ Status MetadataHistory::LoadSegment(const std::string& path) {
     if (reader.has_payload()) content_offset = reader.offset();
     points_.push_back({point.index(), point.time_us(), point.commit_time_us(),
                        point.session_lease_us(), point.clock_lead_us(), point.content_version(),
-                       shared_path, content_offset});
+                       shared_path, content_offset, point.base_index() == 0});
     NoteProgress(point);
   }
 }
@@ -199,9 +196,9 @@ Result<MetadataHistory::PointIterator> MetadataHistory::FindEnclosingPoint(int64
   // counts.
   auto after = points_.end();
   const auto get_gap_us = [](PointIterator point) { return point->time_us - point[-1].time_us; };
-  const auto end = FindPointAfter(restorable_index_);
   for (auto point = std::max(FindPointAfter(first_restorable_index_ - 1), points_.begin() + 1);
-       point < end; ++point) {
+       point < points_.end(); ++point) {
+    if (point->index > restorable_index_ && after != points_.end()) break;
     const int64_t min_time_us =
         point->index == first_restorable_index_ ? point->time_us : point[-1].time_us + 1;
     if (time_us < min_time_us || time_us > point->time_us) continue;
@@ -273,17 +270,37 @@ int64_t MetadataHistory::GetClockLeadUs(PointIterator point) const {
 
 Result<metadata::ClusterContent> MetadataHistory::ReadContent(const Point& point) const {
   ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive_.file_system(), *point.path));
+  metadata::ClusterContent content;
+  const auto parse_content = [&](const std::string& bytes) -> Status {
+    if (content.ParseFromString(bytes)) return {};
+    return MakeError(sqlstate::kDataCorrupted, "{} has malformed metadata at offset {}",
+                     *point.path, reader.offset());
+  };
   MetadataPoint message;
   RETURN_IF_ERROR(reader.ReadAt(0, message));
-  ASSIGN_OR_RETURN(std::string bytes, reader.ReadPayload());
-  if (point.content_offset != 0) {
-    RETURN_IF_ERROR(reader.ReadAt(point.content_offset, message));
-    ASSIGN_OR_RETURN(bytes, reader.ReadPayload(bytes));
+  ASSIGN_OR_RETURN(std::string first_payload, reader.ReadPayload());
+  uint64_t offset = reader.next_offset();
+  RETURN_IF_ERROR(reader.ReadAt(point.content_offset, message));
+  if (message.prefix_size_bytes() == 0) {
+    if (point.content_offset != 0) {
+      ASSIGN_OR_RETURN(first_payload, reader.ReadPayload(first_payload));
+    }
+    RETURN_IF_ERROR(parse_content(first_payload));
+    return content;
   }
-  metadata::ClusterContent content;
-  if (content.ParseFromString(bytes)) return content;
-  return MakeError(sqlstate::kDataCorrupted, "{} has malformed metadata at offset {}", *point.path,
-                   point.content_offset);
+  RETURN_IF_ERROR(parse_content(first_payload));
+  const std::string prefix =
+      std::exchange(first_payload, {}).substr(0, message.prefix_size_bytes());
+  auto references = storage::ReferenceSnapshot().Apply(content.references());
+  for (; offset <= point.content_offset; offset = reader.next_offset()) {
+    RETURN_IF_ERROR(reader.ReadAt(offset, message));
+    if (!reader.has_payload()) continue;
+    ASSIGN_OR_RETURN(const std::string payload, reader.ReadPayload(prefix));
+    RETURN_IF_ERROR(parse_content(payload));
+    references = references->Apply(content.references());
+  }
+  content.set_references(references->Export());
+  return content;
 }
 
 // A later point of the same version differs only by higher sequence values.
@@ -317,16 +334,14 @@ Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const
 
 Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us) {
   RETURN_IF_ERROR(archive.CheckIdentity());
-  RETURN_IF_ERROR(archive.CheckUnpinned(now_us));
+  RETURN_IF_ERROR(archive.LockForRemoval(now_us).status());
   ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
   const auto is_complete = [](const auto& backup) { return backup.completed_at_us != 0; };
   size_t later_count = std::ranges::count_if(history.backups(), is_complete);
   for (const MetadataHistory::Backup& backup : history.backups()) {
     if (is_complete(backup)) --later_count;
     if (later_count < retained_count) break;
-    RETURN_IF_ERROR(archive.CheckUnpinned(now_us));
-    KINTSUGI_PROBE("backup.removed");
-    RETURN_IF_ERROR(archive.RemoveBackupsThrough(backup.id));
+    RETURN_IF_ERROR(archive.RemoveBackupsThrough(backup.id, now_us));
   }
   return {};
 }

@@ -40,14 +40,17 @@ class MetadataHistory {
   // Returns the time of the latest point up to `index`, or zero.
   int64_t GetTimeUs(uint64_t index) const;
   // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered. The
-  // result has an earlier time if a clock was ahead then.
-  Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us) const;
+  // result has an earlier time if a clock was ahead then, or if its cut has incomplete shards.
+  Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us,
+                                        bool allows_incomplete_shards = false) const;
   // Of the latest point up to `index`. Empty if there is none.
   Result<metadata::ClusterContent> ReadContentAt(uint64_t index) const;
   // Returns "from TIME to TIME" for each interval in which no shard's log has a gap.
   std::string DescribeCoverage() const;
   // Returns the length of each interval before restorable_index() whose metadata was not archived.
   std::vector<int64_t> ListMetadataGapsUs() const;
+  // Returns the time of the last point of version 0.4, which recorded no gaps, or zero.
+  int64_t GetLegacyEndTimeUs() const;
 
  private:
   struct Point {
@@ -59,6 +62,7 @@ class MetadataHistory {
     uint64_t content_version = 0;
     std::shared_ptr<const std::string> path;
     uint64_t content_offset = 0;
+    bool is_legacy = false;  // Version 0.4 wrote it, and recorded neither gaps nor clock leads.
   };
   using PointIterator = std::vector<Point>::const_iterator;
 
@@ -73,7 +77,7 @@ class MetadataHistory {
   Result<RestorePoint> FindLatestPoint() const;
   PointIterator FindPointAfter(uint64_t index) const;
   Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
-  // Returns the first restorable point whose time is not before `time_us`.
+  // Returns the first point whose time is not before `time_us`. It prefers a restorable one.
   Result<PointIterator> FindEnclosingPoint(int64_t time_us) const;
   // Returns the latest point up to `last` that every coordinator had applied when it started a
   // statement after `time_us`, or end().
@@ -86,6 +90,17 @@ class MetadataHistory {
   Result<metadata::ClusterContent> FindContent(const Point& point) const;
   Result<metadata::ClusterContent> ReadContent(const Point& point) const;
 
+  // The checks against the shards' files: metadata_history_coverage.cc.
+  Result<RestorePoint> FindCheckedPoint(int64_t time_us, bool allows_incomplete_shards) const;
+  // Lowers the time of `point` if the last entries of `plan` show a clock that was ahead.
+  Status DetectClockLead(ShardId shard_id, const RestorePlan& plan, RestorePoint& point) const;
+  // Lets the shards whose archived entries end before the cut end there, and describes the loss.
+  // Fails with XX001 if one has no usable state at all.
+  Result<std::string> AddIncompleteShards(RestorePoint& point) const;
+  std::string DescribeNearestTimes(int64_t time_us, PointIterator after) const;
+  // Searches from `unrestorable` to `last`, in either direction. Returns end() if it finds none.
+  PointIterator FindNearestRestorablePoint(PointIterator unrestorable, PointIterator last) const;
+
   Archive archive_;
   std::vector<Backup> backups_;
   std::vector<Point> points_;                       // By ascending index.
@@ -97,7 +112,7 @@ class MetadataHistory {
 };
 
 // Blocking. Removes the backups before the latest `retained_count` complete ones. Fails with 55006
-// while a restore has pinned them.
+// while a restore holds them.
 Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us);
 
 }  // namespace kintsugi::backup

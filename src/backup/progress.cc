@@ -28,7 +28,8 @@ std::vector<Leaderships> CountLeaderships(const metadata::Snapshot& snapshot) {
 }  // namespace
 
 ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
-  ShardProgress progress{.closed_index = snapshot.index + 1};
+  ShardProgress progress{.closed_index = snapshot.index + 1,
+                         .base_index = snapshot.backup_settings.min_base_index()};
   const std::vector<Leaderships> workers = CountLeaderships(snapshot);
   for (NodeId node_id = 0; node_id < workers.size(); ++node_id) {
     const Leaderships& worker = workers[node_id];

@@ -25,6 +25,11 @@ struct ShardProgress {
 // O(shard count).
 ShardProgress CombineReports(const metadata::Snapshot& snapshot);
 
+// Whether a worker should erase data that it keeps only for a backup that lags.
+inline bool IsDiskNearlyFull(uint64_t free_bytes, const NodeConfig& config) {
+  return free_bytes / 2 < static_cast<uint64_t>(config.min_free_disk_bytes);
+}
+
 // What a coordinator's own part of the archive says.
 struct ArchiveProgress {
   BackupId complete_backup_id = 0;

@@ -105,13 +105,16 @@ Result<bool> RecordReader::ReadNext(google::protobuf::MessageLite& message) {
     RETURN_IF_ERROR(CheckIsTail());
     return false;
   }
-  if (header_.format_version != kFormatVersion) {
+  if (format_version_ == 0) {
+    format_version_ = std::clamp(header_.format_version, kMinFormatVersion, kFormatVersion);
+  }
+  if (header_.format_version != format_version_) {
     // No checksum covers the version, but all records of a file have the same.
     if (offset_ > 0) return MakeDamageError("a wrong format version");
     return MakeError(sqlstate::kDataCorrupted,
                      "{} is damaged or from another release: it has backup format version {}, "
-                     "expected {}",
-                     path_, header_.format_version, kFormatVersion);
+                     "expected {} to {}",
+                     path_, header_.format_version, kMinFormatVersion, kFormatVersion);
   }
   if (!message.ParseFromString(*bytes)) return MakeDamageError("a malformed message");
   next_offset_ = offset_ + sizeof(Header) + header_.message_size + header_.payload_size;

@@ -24,7 +24,9 @@
 // All calls block.
 namespace kintsugi::backup {
 
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
+// Version 2 lacks MetadataPoint.prefix_size_bytes.
+inline constexpr uint32_t kMinFormatVersion = 2;
 
 // It holds no descriptor between calls, so an event loop may destroy it: close() can block too.
 class RecordWriter {
@@ -93,6 +95,7 @@ class RecordReader {
   std::unique_ptr<File> file_;
   uint64_t size_bytes_;
   Header header_{};
+  uint32_t format_version_ = 0;  // Of the first record that was read.
   uint64_t offset_ = 0;
   uint64_t next_offset_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "backup/restore_plan.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <set>
 
@@ -131,21 +133,23 @@ class Planner {
              {path, scanner.offset(), chunk.epoch(), chunk.previous_epoch(), chunk.first_lsn(),
               last_lsn}});
       }
-      if (cut_ != nullptr && scanner.GetMaxClosedIndex() >= cut_->end_index() && AddEnds(scanner)) {
+      if (cut_ != nullptr && scanner.GetMaxClosedIndex() >= cut_->end_index() &&
+          AddEnds(scanner, /*is_segment_end=*/false)) {
         return {};
       }
     }
-    if (cut_ == nullptr) AddEnds(scanner);
+    AddEnds(scanner, /*is_segment_end=*/true);
     return has_batch.status();
   }
 
   // Returns whether all shards of the segment have an end.
-  bool AddEnds(const LogSegmentScanner& scanner) {
+  bool AddEnds(const LogSegmentScanner& scanner, bool is_segment_end) {
     bool is_done = true;
     for (const auto& [shard_id, position] : scanner.positions()) {
       if (!open_shard_ids_.contains(shard_id)) continue;
       const uint64_t closed_index = scanner.GetClosedIndex(shard_id);
-      if (cut_ != nullptr && closed_index < cut_->end_index()) {
+      const bool is_closed = cut_ != nullptr && closed_index >= cut_->end_index();
+      if (!is_closed && !(is_segment_end && MayEndEarly(shard_id))) {
         is_done = false;
         continue;
       }
@@ -153,11 +157,15 @@ class Planner {
       const auto [end, is_new] = files.ends.try_emplace({position.epoch(), position.lsn()});
       end->second = std::max(end->second, closed_index);
       // Otherwise a later segment of the previous leader may fill the gap.
-      if (cut_ != nullptr && is_new && TraceChain(files, end->first).ok()) {
+      if (is_closed && is_new && TraceChain(files, end->first).ok()) {
         open_shard_ids_.erase(shard_id);
       }
     }
     return is_done;
+  }
+
+  bool MayEndEarly(ShardId shard_id) const {
+    return cut_ == nullptr || absl::c_binary_search(cut_->incomplete_shard_ids(), shard_id);
   }
 
   // Removes the shards that get a plan from `shard_ids`.
@@ -178,12 +186,16 @@ class Planner {
   }
 
   // After a gap, the newest chain may not have its image yet.
-  static Result<RestorePlan> MakePlan(const ShardFiles& files) {
+  Result<RestorePlan> MakePlan(const ShardFiles& files) const {
     Status status;
     for (auto end = files.ends.rbegin(); end != files.ends.rend(); ++end) {
       Result<RestorePlan> plan = TraceChain(files, end->first);
       if (plan.ok()) {
         plan->closed_index = end->second;
+        // A new leader's first records have no closure yet.
+        for (; cut_ != nullptr && end != files.ends.rend(); ++end) {
+          plan->closed_index = std::max(plan->closed_index, end->second);
+        }
         return plan;
       }
       if (status.ok()) status = plan.status();
@@ -222,14 +234,42 @@ Result<RestorePlans> PlanRestore(const Archive& archive, const ShardGroups& shar
   return Planner(archive, shards, cut).Run();
 }
 
-Status CheckRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut) {
+Status VisitRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut,
+                         absl::FunctionRef<Status(ShardId, const RestorePlan&)> visit) {
   constexpr size_t kBatchShardCount = 512;
   while (!shards.empty()) {
     ShardGroups batch;
     while (!shards.empty() && batch.size() < kBatchShardCount) {
       batch.insert(shards.extract(shards.begin()));
     }
-    RETURN_IF_ERROR(PlanRestore(archive, batch, &cut).status());
+    ASSIGN_OR_RETURN(const RestorePlans plans, PlanRestore(archive, batch, &cut));
+    for (const auto& [shard_id, plan] : plans) RETURN_IF_ERROR(visit(shard_id, plan));
+  }
+  return {};
+}
+
+Status CheckRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut) {
+  return VisitRestorePlans(
+      archive, std::move(shards), cut,
+      [](ShardId /*shard_id*/, const RestorePlan& /*plan*/) { return Status(); });
+}
+
+Status VisitEntries(const Archive& archive, ShardId shard_id, const ChunkLocation& location,
+                    absl::FunctionRef<Status(Lsn, std::string_view)> visit) {
+  ASSIGN_OR_RETURN(auto reader, RecordReader::Open(archive.file_system(), *location.path));
+  LogBatch batch;
+  RETURN_IF_ERROR(reader.ReadAt(location.offset, batch));
+  ASSIGN_OR_RETURN(const std::string payload, reader.ReadPayload());
+  std::string_view remaining = payload;
+  for (const LogChunk& chunk : batch.chunks()) {
+    const bool is_needed = chunk.shard_id() == shard_id && chunk.epoch() == location.epoch;
+    Lsn lsn = chunk.first_lsn();
+    for (const uint32_t size_bytes : chunk.entry_sizes()) {
+      const std::string_view entry = remaining.substr(0, size_bytes);
+      remaining.remove_prefix(entry.size());
+      if (is_needed && lsn <= location.last_lsn) RETURN_IF_ERROR(visit(lsn, entry));
+      ++lsn;
+    }
   }
   return {};
 }

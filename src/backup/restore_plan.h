@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -38,7 +40,13 @@ using RestorePlans = std::map<ShardId, RestorePlan>;
 // every shard has a plan. If `cut` is null, a plan has all archived entries of its shard.
 Result<RestorePlans> PlanRestore(const Archive& archive, const ShardGroups& shards,
                                  const rpc::RestoreCut* cut);
-// Fails like PlanRestore, with bounded memory.
+// These two fail like PlanRestore, with bounded memory.
+Status VisitRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut,
+                         absl::FunctionRef<Status(ShardId, const RestorePlan&)> visit);
 Status CheckRestorePlans(const Archive& archive, ShardGroups shards, const rpc::RestoreCut& cut);
+
+// Blocking. Passes the chunk's serialized entries to `visit`, in order.
+Status VisitEntries(const Archive& archive, ShardId shard_id, const ChunkLocation& location,
+                    absl::FunctionRef<Status(Lsn, std::string_view)> visit);
 
 }  // namespace kintsugi::backup

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/archive_job.h"
+#include "backup/progress.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 constexpr int64_t kRoundPauseUs = 450 * kMicrosecondsPerMillisecond;
 constexpr int64_t kClosureDelayUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
+constexpr int64_t kCommitTimeSampleIntervalUs = 20 * kMicrosecondsPerMillisecond;
+// A lead is in this many reports, because a coordinator's points may skip one.
+constexpr size_t kClockLeadReportCount = 3;
 
 }  // namespace
 
@@ -52,10 +56,16 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
   for (const ShardId shard_id : unlisted_shard_ids) EndChain(shard_id, /*dropped_at_index=*/0);
 }
 
-void ShardArchiver::FillReport(rpc::BackupReport& report) const {
+void ShardArchiver::FillReport(rpc::BackupReport& report) {
   if (!is_enabled()) return;
   report.set_backup_id(settings_.backup_id());
-  report.set_commit_time_us(host_.snapshots().commit_time_us());
+  report.set_commit_time_us(
+      std::max(host_.snapshots().commit_time_us(),
+               std::ranges::max(commit_time_offsets_us_) + host_.loop().GetMonotonicTimeUs()));
+  commit_time_offsets_us_.pop_front();
+  commit_time_offsets_us_.push_back(INT64_MIN);
+  report.set_metadata_index(metadata_index_);
+  report.set_has_unarchived_leaderships(!ListUnarchivedShardIds().empty());
   // A shard that has left may need its last entries.
   uint64_t closed_index = metadata_index_;
   for (const auto& [shard_id, increment] : final_increments_) {
@@ -83,6 +93,11 @@ void ShardArchiver::FillReport(rpc::BackupReport& report) const {
   if (!status.ok()) report.set_error(status.error().message);
 }
 
+bool ShardArchiver::NeedsLog(ShardId shard_id, uint64_t free_disk_bytes) const {
+  return !IsDiskNearlyFull(free_disk_bytes, host_.config()) &&
+         ListUnarchivedShardIds().contains(shard_id);
+}
+
 void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   if (settings.backup_id() != settings_.backup_id()) {
     needs_new_segment_ = true;
@@ -96,6 +111,8 @@ void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   if (!is_enabled()) return;
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
+  commit_time_offsets_us_.assign(kClockLeadReportCount, INT64_MIN);
+  tasks_.Spawn(SampleCommitTimes());
 }
 
 void ShardArchiver::ResetChains() {
@@ -140,6 +157,25 @@ void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
 bool ShardArchiver::IsCurrent(const ChainPointer& chain) const {
   const auto found = chains_.find(chain->position().shard_id());
   return found != chains_.end() && found->second == chain;
+}
+
+std::set<ShardId> ShardArchiver::ListUnarchivedShardIds() const {
+  std::set<ShardId> shard_ids;
+  for (const ChainPointer& chain : retired_chains_) shard_ids.insert(chain->position().shard_id());
+  for (const auto& [shard_id, increment] : final_increments_) {
+    if (increment.position.lsn() < increment.last_lsn) shard_ids.insert(shard_id);
+  }
+  return shard_ids;
+}
+
+// Real time catches up with a commit time that is ahead, perhaps before the next report.
+Task<> ShardArchiver::SampleCommitTimes() {
+  while (true) {
+    co_await Sleep(host_.loop(), kCommitTimeSampleIntervalUs);
+    int64_t& offset_us = commit_time_offsets_us_.back();
+    offset_us =
+        std::max(offset_us, host_.snapshots().commit_time_us() - host_.loop().GetMonotonicTimeUs());
+  }
 }
 
 Task<> ShardArchiver::ArchiveLog() {

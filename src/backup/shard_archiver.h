@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "backup/image_file.h"
@@ -23,7 +25,11 @@ class ShardArchiver {
   // Call it after the ClusterView has taken `update`, and before the placements do.
   void HandleUpdate(const rpc::PrimaryMessage& update);
   bool is_enabled() const { return !settings_.directory().empty(); }
-  void FillReport(rpc::BackupReport& report) const;
+  void FillReport(rpc::BackupReport& report);
+  // Whether a removed placement should keep its log, because the archive lacks entries of it.
+  bool NeedsLog(ShardId shard_id, uint64_t free_disk_bytes) const;
+  // Whether it is writing entries of ended leaderships, which may be in no other leader's log.
+  bool IsHandingOver() const { return log_status_.ok() && !ListUnarchivedShardIds().empty(); }
 
  private:
   using ChainPointer = std::shared_ptr<ShardChain>;
@@ -36,6 +42,9 @@ class ShardArchiver {
   ChainPointer CreateChain(const rpc::ShardConfig& config, bool has_predecessor) const;
   void EndChain(ShardId shard_id, uint64_t dropped_at_index);
   bool IsCurrent(const ChainPointer& chain) const;
+  // Of the ended leaderships whose last entries the archive may lack.
+  std::set<ShardId> ListUnarchivedShardIds() const;
+  Task<> SampleCommitTimes();
 
   // The log: shard_archiver.cc.
   Task<> ArchiveLog();
@@ -75,6 +84,9 @@ class ShardArchiver {
   Status log_status_;
   Status image_status_;
   uint64_t copied_bytes_ = 0;  // Of the image that is being written.
+  // The highest difference of the commit time and the monotonic clock, for each of the last
+  // reports.
+  std::deque<int64_t> commit_time_offsets_us_;
   TaskScope tasks_;
 };
 

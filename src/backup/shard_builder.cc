@@ -59,23 +59,10 @@ class ShardBuilder {
   }
 
   Status ReplayChunk(const ChunkLocation& location) {
-    ASSIGN_OR_RETURN(auto reader, RecordReader::Open(build_.archive.file_system(), *location.path));
-    LogBatch batch;
-    RETURN_IF_ERROR(reader.ReadAt(location.offset, batch));
-    ASSIGN_OR_RETURN(const std::string payload, reader.ReadPayload());
-    std::string_view remaining = payload;
-    for (const LogChunk& chunk : batch.chunks()) {
-      const bool is_needed = chunk.shard_id() == build_.shard_id && chunk.epoch() == location.epoch;
-      Lsn lsn = chunk.first_lsn();
-      for (const uint32_t size_bytes : chunk.entry_sizes()) {
-        const std::string_view entry = remaining.substr(0, size_bytes);
-        remaining.remove_prefix(entry.size());
-        if (is_needed && lsn == state_.applied_lsn() + 1 && lsn <= location.last_lsn) {
-          RETURN_IF_ERROR(ReplayEntry(lsn, entry));
-        }
-        ++lsn;
-      }
-    }
+    const auto replay = [this](Lsn lsn, std::string_view entry) {
+      return lsn == state_.applied_lsn() + 1 ? ReplayEntry(lsn, entry) : Status();
+    };
+    RETURN_IF_ERROR(VisitEntries(build_.archive, build_.shard_id, location, replay));
     if (state_.applied_lsn() == location.last_lsn) return {};
     return MakeError(sqlstate::kDataCorrupted, "{} lacks the entry at LSN {} of shard {}",
                      *location.path, state_.applied_lsn() + 1, build_.shard_id);

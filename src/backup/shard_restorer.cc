@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kMinBatchSize = 16;
 constexpr size_t kPendingShardsPerBatchShard = 8;
 constexpr int kConcurrency = 4;
-// A restore that rebuilds no shard for this long no longer delays retention.
-constexpr int64_t kPinDurationUs = 86'400 * kMicrosecondsPerSecond;
-constexpr int64_t kPinRenewalIntervalUs = 60 * kMicrosecondsPerSecond;
 constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
 constexpr int64_t kPollIntervalUs = 5 * kMicrosecondsPerMillisecond;
 
@@ -61,37 +58,14 @@ void ShardRestorer::EraseEndedOrders(Epochs& epochs) const {
 }
 
 Task<> ShardRestorer::RestorePendingShards() {
-  std::optional<Archive> pinned_archive;
   while (true) {
     co_await Sleep(host_.loop(), status_.ok() ? 0 : kRetryIntervalUs);
     EraseEndedOrders(pending_epochs_);
     if (pending_epochs_.empty()) break;
-    Batch batch = SelectBatch();
-    if (!pinned_archive) {
-      pinned_archive = batch.archive;
-      pin_id_ = host_.loop().GetRandom();
-      const Future<> pinned = RenewPin(batch.archive);
-      co_await pinned;
-    }
-    status_ = co_await RestoreBatch(std::move(batch));
+    status_ = co_await RestoreBatch(SelectBatch());
     if (!status_.ok()) LOG_ERROR("cannot restore from the backup", "error", status_.ToString());
   }
   status_ = {};
-  if (!pinned_archive) co_return;
-  host_.loop().RunInBackground(
-      Lane::kArchive, [archive = *pinned_archive, id = pin_id_] { archive.Unpin(id); }, [] {});
-}
-
-Future<> ShardRestorer::RenewPin(const Archive& archive) {
-  pinned_at_us_ = host_.loop().GetMonotonicTimeUs();
-  const Promise<> promise(host_.loop());
-  host_.loop().RunInBackground(
-      Lane::kArchive,
-      [archive, id = pin_id_, now_us = host_.loop().GetWallTimeUs()] {
-        archive.Pin(id, now_us + kPinDurationUs);
-      },
-      [promise] { promise.Set(); });
-  return promise.GetFuture();
 }
 
 // All unfinished orders are the same.
@@ -136,10 +110,6 @@ Task<> ShardRestorer::RestorePlannedShards(Batch& batch) {
                      batch.cut,
                      static_cast<uint32_t>(host_.loop().GetRandom())};
     const Status status = co_await RestoreShard(std::move(build), batch.epochs.at(shard_id));
-    if (status.ok() && host_.loop().GetMonotonicTimeUs() - pinned_at_us_ >= kPinRenewalIntervalUs) {
-      const Future<> pinned = RenewPin(batch.archive);
-      co_await pinned;
-    }
     if (status.ok()) continue;
     batch.status = MakeError(status.error().sqlstate, "cannot restore shard {}: {}", shard_id,
                              status.error().message);

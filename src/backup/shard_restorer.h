@@ -37,7 +37,6 @@ class ShardRestorer {
   void EraseEndedOrders(Epochs& epochs) const;
   Task<> RestorePendingShards();
   Batch SelectBatch();
-  Future<> RenewPin(const Archive& archive);
   Task<Status> RestoreBatch(Batch batch);
   Task<> RestorePlannedShards(Batch& batch);
   Task<Status> RestoreShard(ShardBuild build, Epoch epoch);
@@ -48,8 +47,6 @@ class ShardRestorer {
   const PlacementFinder find_placement_;
   Epochs pending_epochs_;
   Epochs restored_epochs_;
-  uint64_t pin_id_ = 0;
-  int64_t pinned_at_us_ = 0;
   Status status_;
   TaskScope tasks_;
 };

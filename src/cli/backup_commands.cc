@@ -10,6 +10,8 @@ namespace kintsugi::cli {
 
 using backup::FormatTime;
 
+constexpr int64_t kMaxUsualLagUs = 5'000'000;
+
 Status ListBackups(const std::string& directory) {
   ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(GetPosixFileSystem(), directory));
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
@@ -25,6 +27,15 @@ Status ListBackups(const std::string& directory) {
     fmt::print(
         "Excepted are {} intervals of up to {} ms without metadata. A restore names their ends.\n",
         gaps_us.size(), std::ranges::max(gaps_us) / 1000);
+  }
+  if (const int64_t time_us = history.GetLegacyEndTimeUs(); time_us != 0) {
+    fmt::print("Version 0.4 recorded no gaps until {}. Check such a time with verify --time.\n",
+               FormatTime(time_us));
+  }
+  const int64_t end_time_us = history.GetTimeUs(UINT64_MAX);
+  if (end_time_us - history.GetTimeUs(history.restorable_index()) > kMaxUsualLagUs) {
+    fmt::print("Some shards may reach {}. A restore to such a time names the others.\n",
+               FormatTime(end_time_us));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backup/metadata_archiver.h"
+#include "backup/restore_pinner.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/expiry/expiry_service.h"
@@ -72,6 +73,8 @@ class Coordinator::Implementation {
     archiver_ = std::make_unique<backup::MetadataArchiver>(contexts.back()->metadata(),
                                                            resources_.file_system, backup_progress_,
                                                            config_.session_lease_ms);
+    restore_pinner_ = std::make_unique<backup::RestorePinner>(contexts.back()->metadata(),
+                                                              resources_.file_system);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
     definition_refresher_ = std::make_unique<DefinitionRefresher>(*contexts.back());
@@ -100,8 +103,9 @@ class Coordinator::Implementation {
   NodeResources resources_;
   metadata::Service metadata_;
   std::vector<std::unique_ptr<LoopContext>> contexts_;
-  // These four run on the last SQL loop, which gets sessions last.
+  // These five run on the last SQL loop, which gets sessions last.
   std::unique_ptr<backup::MetadataArchiver> archiver_;
+  std::unique_ptr<backup::RestorePinner> restore_pinner_;
   std::unique_ptr<ExpiryService> expiry_;
   std::unique_ptr<DroppedGroupCollector> group_collector_;
   std::unique_ptr<DefinitionRefresher> definition_refresher_;

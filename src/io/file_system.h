@@ -33,6 +33,11 @@ inline std::span<char> GetBytes(std::span<AlignedBlock> blocks) {
   return {reinterpret_cast<char*>(blocks.data()), blocks.size_bytes()};
 }
 
+enum class FileLockMode {
+  kShared,     // Waits for an exclusive lock.
+  kExclusive,  // Fails with 55006 instead of waiting. On NFS it needs a writable file.
+};
+
 class File {
  public:
   virtual ~File() = default;
@@ -65,6 +70,8 @@ class File {
   virtual Status Allocate(uint64_t size_bytes) = 0;
   // A `size_bytes` of 0 means up to the end of the file.
   virtual void Advise(uint64_t /*offset*/, uint64_t /*size_bytes*/, CacheAdvice /*advice*/) {}
+  // Takes an advisory lock, which lasts until this File is destroyed or the process dies.
+  virtual Status Lock(FileLockMode /*mode*/) { return {}; }
 };
 
 // Released on destruction, and when the process dies.

@@ -203,6 +203,15 @@ class PosixFile final : public File {
     return fdatasync(descriptor_.get()) == 0 ? Status() : MakeFileError("sync", path_);
   }
 
+  Status Lock(FileLockMode mode) override {
+    while (flock(descriptor_.get(), mode == FileLockMode::kShared ? LOCK_SH : LOCK_EX | LOCK_NB) !=
+           0) {
+      if (errno == EWOULDBLOCK) return MakeError(sqlstate::kObjectInUse, "\"{}\" is locked", path_);
+      if (errno != EINTR) return MakeFileError("lock", path_);
+    }
+    return {};
+  }
+
   Result<uint64_t> GetSize() override {
     struct stat attributes {};
     if (fstat(descriptor_.get(), &attributes) != 0) return MakeFileError("stat", path_);

@@ -19,7 +19,6 @@ ClusterContent ExportContent(const Snapshot& snapshot) {
   for (const catalog::ColocationGroup& group : snapshot.catalog->data().groups()) {
     if (!group.is_dropped()) *content.mutable_catalog()->add_groups() = group;
   }
-  *content.mutable_references() = snapshot.references->Export();
   content.set_reference_version(snapshot.reference_version);
   snapshot.groups.Visit([&](const Group& group) {
     if (snapshot.catalog->FindGroup(group.id)->is_dropped()) return;

@@ -8,6 +8,7 @@
 // The part of the metadata that a backup holds.
 namespace kintsugi::metadata {
 
+// Omits the reference rows.
 ClusterContent ExportContent(const Snapshot& snapshot);
 // Changes with the content, except when values of a sequence are reserved.
 uint64_t ComputeContentVersion(const Snapshot& snapshot);

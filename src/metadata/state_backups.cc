@@ -32,7 +32,9 @@ Status StateMachine::ChangeBackupSettings(const rpc::BackupSettings& settings) {
     return MakeError(sqlstate::kSerializationFailure, "the latest backup is {}, expected {}",
                      state_.backup_settings.backup_id(), settings.backup_id());
   }
+  const LogIndex min_base_index = state_.backup_settings.min_base_index();
   state_.backup_settings = settings;
+  state_.backup_settings.set_min_base_index(min_base_index);
   state_.backup_settings.set_backup_id(state_.index);
   state_.backup_settings.set_started_at_us(wall_time_us_);
   return {};

@@ -102,6 +102,8 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
     SequenceCounter& counter = state_.sequences.Edit(reset.sequence_id());
     counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
   }
+  rpc::BackupSettings& backups = state_.backup_settings;
+  backups.set_min_base_index(std::max(backups.min_base_index(), change.min_backup_base_index()));
   for (LockId id : change.released_lock_ids()) ReleaseLock(id);
   return {};
 }

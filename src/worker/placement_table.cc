@@ -264,7 +264,12 @@ PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
 
 void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
   replication::NextPoll next_poll = slot.placement.Poll();
-  if (slot.is_removed && !ContinueRemoval(shard_id, slot)) return;
+  if (slot.is_removed && !slot.is_erased && handlers_.needs_log(shard_id)) {
+    if (next_poll != replication::NextPoll::kOnTick)
+      next_poll = replication::NextPoll::kOnHeartbeat;
+  } else if (slot.is_removed && !ContinueRemoval(shard_id, slot)) {
+    return;
+  }
   if (slot.placement.config().has_repair()) {
     PollSource(shard_id, slot);
     if (slot.source) next_poll = replication::NextPoll::kOnTick;

@@ -22,6 +22,8 @@ class PlacementTable {
   struct Handlers {
     Function<std::unique_ptr<repair::Source>(shard::Placement&)> create_source;
     Function<void(const rpc::RepairReport&)> on_repair_report;
+    // Delays the erasure of a removed placement.
+    Function<bool(ShardId)> needs_log;
   };
 
   PlacementTable(replication::Host& host, Scheduler& scheduler,

@@ -47,6 +47,10 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                    .on_repair_report =
                        [this](const rpc::RepairReport& report) {
                          *control_.GetMessage().add_repair_reports() = report;
+                       },
+                   .needs_log =
+                       [this](ShardId shard_id) {
+                         return archiver_.NeedsLog(shard_id, free_disk_bytes_.value());
                        }}),
       checkpoints_(
           *this, budget_, directory_,
@@ -240,8 +244,8 @@ void WorkerNode::WaitForHandover(int64_t deadline_us) {
     can_hand_over |= placement.leader() != nullptr && placement.GetPeerNodeId() != 0;
     return false;
   });
-  const bool is_done =
-      !can_hand_over || !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
+  const bool is_done = (!can_hand_over && !archiver_.IsHandingOver()) ||
+                       !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
   shutdown_timer_.Start(kHandoverCheckIntervalUs, [this, is_done, deadline_us] {
     is_done ? shutdown_done_() : WaitForHandover(deadline_us);
   });

@@ -15,7 +15,6 @@ from psycopg import errors
 
 from clock_faults import restart_with_fast_clock
 from harness import run_kintsugi, wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from test_backup import (add_notes, create_notes, dump_tables, get_status,
                          restore_cluster, start_backup, wait_for_backup)
 
@@ -358,10 +357,7 @@ def test_restore_outlives_a_worker_and_the_retention_of_its_backup(start_cluster
             start_backup(source, tmp_path, ", retained_count => 1")
         restore.result()
     assert dump_tables(target) == dump_tables(source)
-    # The paused worker's pin remains.
-    assert first_backup.exists()
-    for path in tmp_path.glob("restores/*"):
-        path.unlink(missing_ok=True)
+    # The paused worker keeps no backup.
     wait_until(lambda: not first_backup.exists())
 
 
@@ -381,13 +377,165 @@ def test_hung_directory_does_not_block_a_backup_to_another(start_cluster, tmp_pa
     run_kintsugi("backup", "verify", tmp_path / "healthy")
 
 
-@mark_open_bug("restore-and-lost-workers")
-def test_restore_point_advances_past_an_unavailable_shard(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4)
-    create_notes(cluster, shard_count=4)
-    start_backup(cluster, tmp_path)
-    cluster.kill(*[name for name, in cluster.query(
-        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 2")])
+def test_shard_restore_names_the_removed_sources_of_lost_rows(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    create_group(cluster, {"parcels": "note text"})
+    for name in ["dropped", "truncated", "narrowed", "unchanged"]:
+        cluster.query(f"CREATE TABLE {name} (id int, note text); INSERT INTO {name} VALUES (2)")
+    call = lose_shard_after_backup(cluster, tmp_path, [
+        "INSERT INTO parcels TABLE dropped UNION ALL TABLE truncated UNION ALL TABLE narrowed",
+        "DROP TABLE dropped", "TRUNCATE truncated", "ALTER TABLE narrowed DROP note"])
+    tables = r'copied from them is missing: "dropped", "truncated", "narrowed"\.'
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match=f"confirm_tables.*{tables}"):
+        cluster.query(f"{call}, confirm => true)")
+
+
+def test_later_writes_are_restorable_while_a_shard_is_unavailable(start_cluster, tmp_path):
+    source = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    create_notes(source, shard_count=8)
+    start_backup(source, tmp_path)
+    placements = source.query("SELECT shard_id, array_agg(node_name) FROM kintsugi.placements "
+                              "GROUP BY 1 ORDER BY 1")
+    lost_names = set(placements[1][1])
+    lost_ids = [shard_id for shard_id, names in placements if set(names) == lost_names]
+    note_id = next(key for key, shard_id in source.query(
+        "SELECT n, get_shard_id_for_distribution_column('notes', n::text) "
+        "FROM generate_series(1, 100) n") if shard_id not in lost_ids)
+    expected = dict(source.query("TABLE notes")) | {note_id: "later"}
+    source.kill(*lost_names)
     failure_time = get_current_time()
-    time.sleep(6)
-    expect_fixed(get_status(cluster)["restorable_until"] > failure_time, "the point stands still")
+    source.query("UPDATE notes SET body = 'later' WHERE id = %s", [note_id])
+    target_time = get_current_time()
+    source.query("UPDATE notes SET body = 'too late' WHERE id = %s", [note_id])
+    loss = f"lacks the writes to shards? {', '.join(map(str, lost_ids))} that were"
+    wait_until(lambda: re.search(loss, verify_time(tmp_path, target_time).stderr))
+    assert get_status(source)["restorable_until"] < failure_time
+    target = start_cluster(**SMALL)
+    call = "SELECT kintsugi.restore_cluster(%s, %s, confirm => true, confirm_shards => %s)"
+    with pytest.raises(errors.InvalidParameterValue, match=loss):
+        target.query(call, [str(tmp_path), target_time, False])
+    assert target.query_value(call, [str(tmp_path), target_time, True]) < failure_time
+    assert dict(target.query("TABLE notes")) == expected
+
+
+def test_time_before_a_drop_whose_writes_were_not_archived_is_refused(start_cluster, tmp_path):
+    source = start_cluster(coordinators=1, workers=3, racks=3)
+    create_notes(source, shard_count=1)
+    shard_id = source.query_value("SELECT get_shard_id_for_distribution_column('notes', 1)")
+    names = [name for name, in source.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = %s", [shard_id])]
+    start_backup(source, tmp_path)
+    source.kill(*names)
+    time.sleep(0.1)
+    target_time = get_current_time()
+    source.query("DROP TABLE notes")
+    # This ends the wait for the archive, as a worker's full disk does after five minutes.
+    source.query("SELECT kintsugi.stop_backup()")
+    wait_until(lambda: not source.query("SELECT FROM kintsugi.shards WHERE shard_id > 1"))
+    source.start_node(*names)
+    start_backup(source, tmp_path)
+    assert ", and from " in run_kintsugi("backup", "list", tmp_path).stdout
+    with pytest.raises(errors.InvalidParameterValue, match="cannot restore to"):
+        restore_cluster(start_cluster(**SMALL), tmp_path, target_time)
+
+
+def test_drain_reports_writes_that_only_its_worker_can_archive(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL, balance_leaders=False), tmp_path / "backups"
+    create_notes(source, shard_count=1)
+    [(leader,), (follower,)] = source.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 2 ORDER BY is_leader DESC")
+    start_backup(source, directory)
+    directory.rename(tmp_path / "unmounted")
+    # These are more than one increment, which its worker selects when a leadership ends.
+    with source.connect() as connection, connection.cursor().copy("COPY notes FROM STDIN") as copy:
+        for note_id in range(-40, 0):
+            copy.write_row([note_id, os.urandom(1 << 20).hex()])
+    target_time = get_current_time()
+    for number in [3, 4]:
+        source.add_worker(f"rack-{number}")
+    for function in ["drain_worker", "remove_worker"]:
+        with pytest.raises(errors.IoError, match="has not archived their last writes"):
+            source.query(f"SELECT kintsugi.{function}(%s)", [leader])
+
+    def try_draining(name):
+        with contextlib.suppress(errors.IoError):
+            return source.query("SELECT kintsugi.drain_worker(%s)", [name])
+
+    try_draining(follower)
+    source.kill(follower)
+    (tmp_path / "unmounted").rename(directory)
+    wait_until(lambda: try_draining(leader))
+    source.kill(leader)
+    wait_for_recovered_backup(source)
+    assert verify_time(directory, target_time).returncode == 0
+
+
+def test_changes_of_large_reference_tables_leave_no_gap(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.query("CREATE TABLE rates (id int PRIMARY KEY, value int, note text)")
+    source.query("SELECT create_reference_table('rates')")
+    source.query("INSERT INTO rates SELECT n, 0, repeat(md5(n::text), 4) "
+                 "FROM generate_series(1, 150000) n")
+    start_backup(source, tmp_path)
+    with source.connect() as connection:
+        for index in range(1, 151):
+            connection.execute(f"UPDATE rates SET value = 1 WHERE id = {index * 1000}; "
+                               f"DELETE FROM rates WHERE id = {index}; "
+                               f"INSERT INTO rates VALUES (-{index}, 0, '')")
+            if index == 140:
+                target_time = get_current_time()
+            if index % 25 == 0:
+                wait_for_backup(source)
+    assert "intervals of up to" not in run_kintsugi("backup", "list", tmp_path).stdout
+    # Each change takes far less than the table's 2 MB.
+    assert sum(path.stat().st_size for path in tmp_path.glob("*/metadata/*/*")) < 8 << 20
+    target = start_cluster(**SMALL)
+    restore_cluster(target, tmp_path, target_time)
+    assert target.query("SELECT count(*), min(id), min(id) FILTER (WHERE id > 0), sum(value), "
+                        "max(id) FILTER (WHERE value = 1) FROM rates") == [
+        (150000, -140, 141, 140, 140000)]
+
+
+def test_restore_that_cannot_write_a_pin_keeps_its_backup(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source)
+    start_backup(source, tmp_path, ", retained_count => 1")
+    [first_backup] = tmp_path.glob("[0-9]*")
+    # No pin can be created below a dangling link, whatever the user id.
+    (tmp_path / "restores").symlink_to(tmp_path / "absent" / "restores")
+    target = start_cluster(coordinators=1, workers=1, racks=1)
+    target.pause("worker-1")
+    with target.connect() as connection, concurrent.futures.ThreadPoolExecutor() as executor:
+        restore = executor.submit(connection.execute, "SELECT kintsugi.restore_cluster(%s)",
+                                  [str(tmp_path)])
+        wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
+        connection.cancel()
+        assert isinstance(restore.exception(), errors.QueryCanceled)
+    start_backup(source, tmp_path, ", retained_count => 1")
+    log = Path(source.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "a restore has locked" in log.read_text() or not first_backup.exists())
+    assert first_backup.exists()
+    target.resume("worker-1")
+    wait_until(lambda: get_status(target)["restoring_shard_count"] == 0)
+    assert dump_tables(target) == dump_tables(source)
+
+
+def test_restore_that_starts_during_a_removal_is_refused(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.terminate("coordinator-1")
+    source.start_node("coordinator-1", fault="pause:backup.removed")
+    create_notes(source)
+    start_backup(source, tmp_path, ", retained_count => 1")
+    target_time = wait_for_backup(source)
+    add_notes(source, 1)
+    wait_for_backup(source)
+    target = start_cluster(**SMALL)
+    source.query("SELECT kintsugi.start_backup(%s, retained_count => 1)", [str(tmp_path)])
+    status_path = Path(f"/proc/{source.get_node('coordinator-1')['pid']}/status")
+    wait_until(lambda: "(stopped)" in status_path.read_text())
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restore = executor.submit(restore_cluster, target, tmp_path, target_time)
+        concurrent.futures.wait([restore], timeout=1)
+        source.resume("coordinator-1")
+        with pytest.raises(errors.InvalidParameterValue, match="the backups cover the time from"):
+            restore.result()

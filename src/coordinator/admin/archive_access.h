@@ -18,17 +18,22 @@ inline Result<std::string> ParseDirectory(const types::Value& argument) {
                    "directory must be an absolute path below /, and is \"{}\"", argument.bytes());
 }
 
-// Runs blocking `work` in the background. If the directory hangs, a cancellation still ends the
-// wait.
-template <typename Work>
-Task<std::invoke_result_t<Work&>> AccessArchive(AdminCall& call, Work work) {
+// If the directory hangs, a cancellation still ends the wait. Value is a Status or a Result.
+template <typename Value>
+Task<Value> WaitForArchiveJob(AdminCall& call, Future<Value> future) {
   constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
-  const auto future = RunInBackground(call.context.loop(), Lane::kArchive, std::move(work));
   while (true) {
-    auto result = co_await future.WaitFor(kCancellationPollIntervalUs);
-    if (result) co_return *std::move(result);
+    std::optional<Value> value = co_await future.WaitFor(kCancellationPollIntervalUs);
+    if (value) co_return *std::move(value);
     CO_RETURN_IF_ERROR(GetCancellationStatus(call.cancellation));
   }
+}
+
+// Runs blocking `work`, which returns a Result, in the background.
+template <typename Work>
+Task<std::invoke_result_t<Work&>> AccessArchive(AdminCall& call, Work work) {
+  return WaitForArchiveJob(call,
+                           RunInBackground(call.context.loop(), Lane::kArchive, std::move(work)));
 }
 
 }  // namespace kintsugi::coordinator::admin

@@ -33,6 +33,27 @@ size_t CountActivePlacements(const metadata::Snapshot& snapshot, NodeId id) {
   return count;
 }
 
+// The next leader of a shard may be a new placement, which lacks the entries before its copy.
+Task<Status> WaitUntilLastWritesArchived(AdminCall& call, NodeId id) {
+  for (const metadata::LogIndex index = call.context.snapshot()->index;;) {
+    const metadata::SnapshotPtr snapshot = call.context.snapshot();
+    const rpc::BackupReport* report = snapshot->observations.backups.Find(id);
+    if (snapshot->backup_settings.directory().empty() || !snapshot->FindNode(id)->is_up ||
+        report == nullptr) {
+      co_return Status();
+    }
+    const bool is_current = report->metadata_index() >= index;
+    if (is_current && !report->has_unarchived_leaderships()) co_return Status();
+    if (is_current && !report->error().empty()) {
+      co_return MakeError(sqlstate::kIoError,
+                          "{} has no active placement left, but has not archived their last "
+                          "writes: {}. Keep it running, and call this function again",
+                          snapshot->GetNodeName(id), report->error());
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
+  }
+}
+
 Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
   int remaining_count = 0;
@@ -55,6 +76,7 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
     }
     CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
   }
+  if (waits) CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
 }
@@ -62,6 +84,10 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
 template <metadata::Membership NewMembership>
 Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
+  if (NewMembership == metadata::REMOVED &&
+      CountActivePlacements(*call.context.snapshot(), node.id) == 0) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
+  }
   metadata::Command command = MakeMembershipChange(node.id, NewMembership);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   co_return MakeVoidResult();

@@ -7,10 +7,12 @@
 #include "backup/dependent_tables.h"
 #include "backup/metadata_history.h"
 #include "backup/progress.h"
+#include "backup/restore_pinner.h"
 #include "common/log.h"
 #include "common/shrinkable_limit.h"
 #include "coordinator/admin/archive_access.h"
 #include "coordinator/execution/shard_requests.h"
+#include "metadata/cluster_content.h"
 #include "metadata/placement.h"
 #include "metadata/state_machine.h"
 #include "types/context.h"
@@ -21,8 +23,10 @@ namespace {
 namespace oid = types::oid;
 
 constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
-// The pin of a coordinator that dies. By then the workers have their own.
+// The pin of a call whose coordinator dies. By then the backup::RestorePinner has its own.
 constexpr int64_t kPinDurationUs = 3600 * kMicrosecondsPerSecond;
+// A restore outlives its call, whose hold then lasts until the RestorePinner has one.
+constexpr int64_t kHoldHandoverDelayUs = 10 * kMicrosecondsPerSecond;
 const ShrinkableLimit<size_t> kRestorePartSizeBytes("backup.restore_part_size_bytes", 4 << 20,
                                                     4096);
 
@@ -48,9 +52,11 @@ struct PreparedRestore {
 
 // Blocking.
 Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
-                                              std::optional<int64_t> time_us) {
+                                              std::optional<int64_t> time_us,
+                                              bool allows_incomplete_shards) {
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
-  ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
+  ASSIGN_OR_RETURN(backup::RestorePoint point,
+                   history.FindRestorePoint(time_us, allows_incomplete_shards));
   PreparedRestore prepared{.time_us = point.time_us};
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);
@@ -90,6 +96,11 @@ Task<Status> UploadContent(AdminCall& call, uint64_t upload_id, std::string_view
   co_return Status();
 }
 
+Task<> ReleaseHold(EventLoop& loop, std::shared_ptr<backup::ArchiveHold> hold, int64_t delay_us) {
+  co_await Sleep(loop, delay_us);
+  hold->Release();
+}
+
 Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const std::string directory, ParseDirectory(call.arguments[0]));
   CO_RETURN_IF_ERROR(metadata::CheckClusterIsNew(*call.context.snapshot()));
@@ -102,23 +113,26 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const backup::Archive archive, co_await AccessArchive(call, std::move(open)));
   EventLoop& loop = call.context.loop();
   const uint64_t restore_id = loop.GetRandom() | 1U;
-  auto prepare = [archive, time_us, restore_id, now_us = loop.GetWallTimeUs()] {
-    archive.Pin(restore_id, now_us + kPinDurationUs);
-    return PrepareClusterRestore(archive, time_us);
+  const auto hold = std::make_shared<backup::ArchiveHold>(loop, archive, restore_id);
+  int64_t release_delay_us = 0;
+  const absl::Cleanup release = [&] {
+    call.context.background_tasks().Spawn(ReleaseHold(loop, hold, release_delay_us));
   };
-  const absl::Cleanup unpin = [&loop, archive, restore_id] {
-    loop.RunInBackground(
-        Lane::kArchive, [archive, restore_id] { archive.Unpin(restore_id); }, [] {});
+  CO_RETURN_IF_ERROR(co_await WaitForArchiveJob(call, hold->Renew(kPinDurationUs)));
+  auto prepare = [archive, time_us, allows_incomplete_shards = call.arguments[3].integer() != 0] {
+    return PrepareClusterRestore(archive, time_us, allows_incomplete_shards);
   };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
-  if (time_us && prepared.time_us < *time_us && call.arguments[2].integer() == 0) {
+  metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
+  const auto& incomplete_shard_ids = restore.order().cut().incomplete_shard_ids();
+  if (time_us && prepared.time_us < *time_us && call.arguments[2].integer() == 0 &&
+      incomplete_shard_ids.empty()) {
     co_return MakeError(sqlstate::kInvalidParameterValue,
                         "cannot restore exactly to {}: a node's clock was ahead then. With confirm "
                         "=> true, the restore has every write that was acknowledged before {}, and "
                         "only some of the later ones",
                         backup::FormatTime(*time_us), backup::FormatTime(prepared.time_us));
   }
-  metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   CO_RETURN_IF_ERROR(CheckAdminName(*snapshot->catalog, prepared.content.catalog()));
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
@@ -127,12 +141,15 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
                         policy.PlaceGroup(*snapshot, group.id(), group.shard_count()));
   }
   LOG_INFO("restoring the cluster", "directory", directory, "time",
-           backup::FormatTime(prepared.time_us));
+           backup::FormatTime(prepared.time_us), "incomplete_shard_ids",
+           absl::StrJoin(incomplete_shard_ids, ","));
   restore.set_upload_id(restore_id);
   CO_RETURN_IF_ERROR(
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
+  release_delay_us = kHoldHandoverDelayUs;
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
+  release_delay_us = 0;
   RowBatch batch;
   AppendRow({types::ValueView::Integer(types::ConvertUnixToTimestamp(prepared.time_us))}, batch);
   co_return batch;
@@ -185,24 +202,6 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
   return MakeError(sqlstate::kInsufficientResources, "no worker can receive shard {}", shard.id);
 }
 
-std::string DescribeDependentTables(const backup::DependentTables& tables) {
-  std::string text;
-  const auto add_sentence = [&text](const std::vector<std::string>& names,
-                                    std::string_view effect) {
-    if (!names.empty()) text += fmt::format(" {}: \"{}\".", effect, absl::StrJoin(names, "\", \""));
-  };
-  add_sentence(tables.filled_names,
-               "These tables were created, distributed or copied since, or lost a column, and may "
-               "lack older data too");
-  add_sentence(tables.constrained_names,
-               "These tables got a constraint or a conversion since, or have a reference table "
-               "that changed, and may have rows that violate a constraint");
-  add_sentence(tables.rebuilt_names,
-               "These tables got an index or a column conversion since, and if that fails on the "
-               "restored rows, the shard serves only after the index or table is dropped");
-  return text;
-}
-
 // A restored shard applies the later schema changes before its first request.
 Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id) {
   rpc::Request request;
@@ -234,17 +233,16 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   const std::string undecided_text = co_await DescribeUndecidedTransactions(call, shard.id);
   // A placement may have returned meanwhile.
   CO_ASSIGN_OR_RETURN(const NodeId node_id, ChooseRestoreTarget(call, shard));
-  const backup::DependentTables tables =
-      backup::FindDependentTables(prepared.content, *call.context.snapshot(), shard.colocation_id);
+  const backup::DependentTables tables = backup::FindDependentTables(
+      prepared.content, metadata::ExportContent(*call.context.snapshot()), {shard.colocation_id});
   const std::string loss = fmt::format(
       "{} rebuilds shard {} from the backup, which has every write acknowledged before {}. Later "
       "writes to this shard may be lost, also those of transactions that stay committed on other "
       "shards.{}{}",
       call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
-      DescribeDependentTables(tables), undecided_text);
+      tables.Describe(), undecided_text);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
-  if (call.arguments[3].integer() == 0 &&
-      (!tables.filled_names.empty() || !tables.constrained_names.empty())) {
+  if (call.arguments[3].integer() == 0 && tables.NeedsConfirmation()) {
     co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                         "the restore needs confirm_tables => true as well. {}", loss);
   }
@@ -272,7 +270,8 @@ void AddRestoreFunctions(std::vector<AdminFunction>& functions) {
   functions.push_back(DeclareFunction("restore_cluster",
                                       {{"directory", oid::kText},
                                        {"target_time", oid::kTimestamptz, "NULL"},
-                                       {"confirm", oid::kBool, "false"}},
+                                       {"confirm", oid::kBool, "false"},
+                                       {"confirm_shards", oid::kBool, "false"}},
                                       oid::kTimestamptz, RestoreCluster));
   functions.push_back(DeclareFunction("restore_shard",
                                       {{"shard_id", oid::kInt8},

@@ -17,7 +17,8 @@ namespace {
 // The delay doubles after each attempt to erase a group.
 constexpr int64_t kMinRetryDelayUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxRetryDelayUs = 5 * kMicrosecondsPerSecond;
-// A backup that cannot be written must not keep a dropped table's disk space forever.
+// After this, a backup that cannot be written no longer keeps disk space that a worker needs, and
+// an unavailable shard no longer holds the restore point back.
 constexpr int64_t kArchiveTimeoutUs = 300 * kMicrosecondsPerSecond;
 constexpr int64_t kArchivePollIntervalUs = 250 * kMicrosecondsPerMillisecond;
 
@@ -29,6 +30,18 @@ bool IsGroupDropped(const metadata::Snapshot& snapshot, ColocationId group_id) {
 bool AreShardsAvailable(const metadata::Snapshot& snapshot, const std::vector<ShardId>& shard_ids) {
   return std::ranges::all_of(shard_ids, [&](ShardId id) {
     return snapshot.DescribeUnavailability(*snapshot.FindShard(id)).empty();
+  });
+}
+
+bool IsDiskSpaceNeeded(const metadata::Snapshot& snapshot, const std::vector<ShardId>& shard_ids,
+                       const NodeConfig& config) {
+  const auto is_nearly_full = [&](const metadata::Placement& placement) {
+    const auto* disk = snapshot.observations.free_disk.Find(placement.node_id);
+    return disk != nullptr && backup::IsDiskNearlyFull(disk->free_bytes, config);
+  };
+  return std::ranges::any_of(shard_ids, [&](ShardId id) {
+    const metadata::Shard& shard = *snapshot.FindShard(id);
+    return is_nearly_full(shard.leader) || is_nearly_full(shard.follower);
   });
 }
 
@@ -60,14 +73,15 @@ Task<> DroppedGroupCollector::WatchCatalog() {
 }
 
 Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
-  co_await WaitUntilArchived();
+  const metadata::LogIndex index = context_.snapshot()->index;
+  const bool is_archived = co_await WaitUntilArchived(group_id, index);
   for (int64_t delay_us = kMinRetryDelayUs;; delay_us = std::min(2 * delay_us, kMaxRetryDelayUs)) {
     co_await Sleep(context_.loop(), delay_us);
     if (!IsGroupDropped(*context_.snapshot(), group_id)) continue;
     const metadata::Group group = *context_.snapshot()->FindGroup(group_id);
     const Result<bool> is_needed = co_await MayDecideCommits(group);
     Status status = is_needed.status();
-    if (status.ok() && !*is_needed) status = co_await EraseGroup(group);
+    if (status.ok() && !*is_needed) status = co_await EraseGroup(group, is_archived ? 0 : index);
     if (!status.ok() && delay_us == kMaxRetryDelayUs) {
       LOG_WARNING("dropped shards not erased", "colocation_id", group_id, "reason",
                   status.ToString());
@@ -75,17 +89,24 @@ Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
   }
 }
 
-Task<> DroppedGroupCollector::WaitUntilArchived() {
-  const metadata::LogIndex index = context_.snapshot()->index;
+Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
+                                                    metadata::LogIndex index) {
   const int64_t deadline_us = context_.loop().GetMonotonicTimeUs() + kArchiveTimeoutUs;
-  while (!context_.snapshot()->backup_settings.directory().empty() &&
-         backup::CombineReports(*context_.snapshot()).closed_index < index) {
-    if (context_.loop().GetMonotonicTimeUs() >= deadline_us) {
-      LOG_WARNING("the backup may lack the last writes of dropped tables", "waited_s",
-                  kArchiveTimeoutUs / kMicrosecondsPerSecond);
-      break;
+  for (;; co_await Sleep(context_.loop(), kArchivePollIntervalUs)) {
+    const metadata::SnapshotPtr snapshot = context_.snapshot();
+    if (snapshot->backup_settings.directory().empty()) co_return false;
+    if (backup::CombineReports(*snapshot).closed_index >= index) co_return true;
+    if (context_.loop().GetMonotonicTimeUs() < deadline_us ||
+        !IsGroupDropped(*snapshot, group_id)) {
+      continue;
     }
-    co_await Sleep(context_.loop(), kArchivePollIntervalUs);
+    const std::vector<ShardId> shard_ids = snapshot->FindGroup(group_id)->ListShardIds();
+    if (AreShardsAvailable(*snapshot, shard_ids) &&
+        !IsDiskSpaceNeeded(*snapshot, shard_ids, context_.config())) {
+      continue;
+    }
+    LOG_WARNING("the backup may lack the last writes of dropped tables", "colocation_id", group_id);
+    co_return false;
   }
 }
 
@@ -125,7 +146,8 @@ Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Grou
   co_return !shard_ids.empty();
 }
 
-Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group) {
+Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group,
+                                               metadata::LogIndex min_backup_base_index) {
   while (true) {
     const metadata::SnapshotPtr snapshot = context_.snapshot();
     if (!IsGroupDropped(*snapshot, group.id) ||
@@ -135,6 +157,7 @@ Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group) {
     metadata::Command command;
     metadata::SchemaChange& change = *command.mutable_schema_change();
     change.set_expected_catalog_version(snapshot->catalog->version());
+    change.set_min_backup_base_index(min_backup_base_index);
     *change.mutable_catalog() = snapshot->catalog->data();
     sql::ddl::RemoveIf(change.mutable_catalog()->mutable_groups(),
                        [&](const auto& entry) { return entry.id() == group.id; });

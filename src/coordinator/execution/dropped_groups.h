@@ -13,8 +13,8 @@ bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& s
 
 // Erases the co-location groups that are marked as dropped, on the primary. A request to an erased
 // shard counts as answered without a commit decision, so a group stays until no other shard can
-// need one of its decisions. It also stays, for a limited time, until the backup has its last
-// writes.
+// need one of its decisions. It also stays until the backup has its last writes, unless that
+// takes long and a worker needs the disk space, or one of its shards is unavailable.
 class DroppedGroupCollector {
  public:
   explicit DroppedGroupCollector(LoopContext& context);
@@ -22,13 +22,14 @@ class DroppedGroupCollector {
  private:
   Task<> WatchCatalog();
   Task<> CollectGroup(ColocationId group_id);
-  Task<> WaitUntilArchived();
+  // Returns whether the backup has all writes before `index`.
+  Task<bool> WaitUntilArchived(ColocationId group_id, metadata::LogIndex index);
   // Whether a transaction on another shard may depend on a decision of `group`, now or later.
   Task<Result<bool>> MayDecideCommits(metadata::Group group);
   // The same for a group with unavailable shards, found by asking all other shards.
   Task<Result<bool>> HasPreparedParticipants(metadata::Group group);
   // Does nothing if `group` has been used again since it had this schema version.
-  Task<Status> EraseGroup(metadata::Group group);
+  Task<Status> EraseGroup(metadata::Group group, metadata::LogIndex min_backup_base_index);
 
   LoopContext& context_;
   std::map<ColocationId, TaskScope> group_tasks_;

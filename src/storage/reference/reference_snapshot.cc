@@ -5,6 +5,22 @@
 #include "storage/reference/reference_table.h"
 
 namespace kintsugi::storage {
+namespace {
+
+// Returns the rows in the chunks of `table` that `other` does not share. Either may be null.
+std::vector<const RowView*> ListUnsharedRows(const ReferenceTable* table,
+                                             const ReferenceTable* other) {
+  std::vector<const RowView*> rows;
+  if (table == nullptr || table == other) return rows;
+  for (const auto& chunk : table->chunks()) {
+    const RowView& first_row = chunk->rows.front();
+    if (other != nullptr && other->FindRow(first_row.row_id) == &first_row) continue;
+    for (const RowView& row : chunk->rows) rows.push_back(&row);
+  }
+  return rows;
+}
+
+}  // namespace
 
 std::shared_ptr<const ReferenceSnapshot> ReferenceSnapshot::Apply(
     const ReferenceChangeView& change) const {
@@ -40,6 +56,27 @@ std::string ReferenceSnapshot::Export() const {
     change.reserve(change.size() + table->size_bytes() +
                    table->row_count() * kTypicalRowOverheadBytes);
     VisitRows(table_id, [&change](const RowView& row) { AppendUpsertedRow(row, &change); });
+  }
+  return change;
+}
+
+std::string ReferenceSnapshot::ExportChangeSince(const ReferenceSnapshot& base) const {
+  std::string change;
+  for (const auto& [table_id, old_table] : base.tables_) {
+    const ReferenceTable* table = FindTable(table_id);
+    if (table == nullptr) {
+      AppendClearedTable(table_id, &change);
+      continue;
+    }
+    for (const RowView* row : ListUnsharedRows(old_table.get(), table)) {
+      if (table->FindRow(row->row_id) == nullptr) AppendDeletedRow(*row, &change);
+    }
+  }
+  for (const auto& [table_id, table] : tables_) {
+    for (const RowView* row : ListUnsharedRows(table.get(), base.FindTable(table_id))) {
+      const RowView* old_row = base.FindRow(table_id, row->row_id);
+      if (old_row == nullptr || old_row->values != row->values) AppendUpsertedRow(*row, &change);
+    }
   }
   return change;
 }

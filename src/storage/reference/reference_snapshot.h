@@ -24,6 +24,8 @@ class ReferenceSnapshot {
   }
   // Returns the serialized change that turns an empty snapshot into this one.
   std::string Export() const;
+  // The same for `base`. It reads only the rows that the two snapshots do not share.
+  std::string ExportChangeSince(const ReferenceSnapshot& base) const;
 
   // Returns null if there is no such row. The row lives as long as this snapshot.
   const RowView* FindRow(TableId table_id, uint64_t row_id) const;

@@ -1,0 +1,108 @@
+#include "backup/restore_pinner.h"
+
+#include <mutex>
+#include <optional>
+
+#include "backup/progress.h"
+#include "io/future.h"
+
+namespace kintsugi::backup {
+namespace {
+
+constexpr int64_t kPollIntervalUs = 500 * kMicrosecondsPerMillisecond;
+// A restore that rebuilds no shard for this long no longer delays retention.
+constexpr int64_t kStallTimeoutUs = 86'400 * kMicrosecondsPerSecond;
+constexpr int64_t kRenewalIntervalUs = 60 * kMicrosecondsPerSecond;
+
+uint64_t CountRestoringShards(const metadata::Snapshot& snapshot) {
+  if (snapshot.restore_order.directory().empty()) return 0;
+  return CombineReports(snapshot).restoring_shard_count;
+}
+
+}  // namespace
+
+// Only background jobs use the mutex, and they may run in any order.
+struct ArchiveHold::State {
+  const Archive archive;
+  const uint64_t pin_id;
+  std::mutex mutex;
+  std::unique_ptr<File> lock;
+  bool is_released = false;
+};
+
+ArchiveHold::ArchiveHold(EventLoop& loop, Archive archive, uint64_t pin_id)
+    : loop_(loop), state_(new State{.archive = std::move(archive), .pin_id = pin_id}) {}
+
+// Closing a file can block.
+ArchiveHold::~ArchiveHold() {
+  loop_.RunInBackground(
+      Lane::kArchive, [state = std::move(state_)]() mutable { state = nullptr; }, [] {});
+}
+
+Future<Status> ArchiveHold::Renew(int64_t pin_duration_us) {
+  auto renew = [state = state_, pin_duration_us, now_us = loop_.GetWallTimeUs()]() mutable {
+    const std::shared_ptr<State> hold = std::move(state);
+    const std::lock_guard guard(hold->mutex);
+    Status status = hold->archive.CheckIdentity();
+    if (!status.ok() || hold->is_released) return status;
+    if (!hold->lock) hold->lock = hold->archive.LockForRestore();
+    if (pin_duration_us != 0) hold->archive.Pin(hold->pin_id, now_us + pin_duration_us);
+    return status;
+  };
+  return RunInBackground(loop_, Lane::kArchive, std::move(renew));
+}
+
+void ArchiveHold::Release() {
+  auto release = [state = state_] {
+    const std::lock_guard guard(state->mutex);
+    state->is_released = true;
+    state->archive.Unpin(state->pin_id);
+    state->lock = nullptr;
+  };
+  loop_.RunInBackground(Lane::kArchive, std::move(release), [] {});
+}
+
+RestorePinner::RestorePinner(metadata::Client& metadata, FileSystem& file_system)
+    : metadata_(metadata), file_system_(file_system) {
+  tasks_.Spawn(WatchRestores());
+}
+
+Task<> RestorePinner::WatchRestores() {
+  while (true) {
+    co_await Sleep(metadata_.loop(), kPollIntervalUs);
+    // Without a session, this coordinator may be replaying old entries.
+    if (metadata_.session_id() == 0 || CountRestoringShards(*metadata_.snapshot()) == 0) continue;
+    co_await HoldArchive();
+  }
+}
+
+Task<> RestorePinner::HoldArchive() {
+  EventLoop& loop = metadata_.loop();
+  const rpc::RestoreOrder order = metadata_.snapshot()->restore_order;
+  const Archive archive(file_system_, order.directory(), order.cluster_id());
+  std::optional<ArchiveHold> hold;
+  uint64_t previous_count = 0;
+  int64_t deadline_us = 0;
+  int64_t renewal_time_us = 0;
+  for (bool was_primary = false;; co_await Sleep(loop, kPollIntervalUs)) {
+    const metadata::SnapshotPtr snapshot = metadata_.snapshot();
+    const uint64_t count = CountRestoringShards(*snapshot);
+    if (count == 0 || snapshot->restore_order.directory() != order.directory()) break;
+    const int64_t now_us = loop.GetMonotonicTimeUs();
+    if (std::exchange(previous_count, count) != count) deadline_us = now_us + kStallTimeoutUs;
+    if (now_us >= deadline_us) {
+      hold.reset();
+      continue;
+    }
+    const bool is_primary = snapshot->primary_node_id == metadata_.node_id();
+    if (std::exchange(was_primary, is_primary) == is_primary && now_us < renewal_time_us) continue;
+    renewal_time_us = now_us + kRenewalIntervalUs;
+    if (!hold) hold.emplace(loop, archive, /*pin_id=*/snapshot->cluster_id);
+    const Future<Status> renewed = hold->Renew(is_primary ? deadline_us - now_us : 0);
+    const Status status = co_await renewed;
+    if (!status.ok()) renewal_time_us = 0;
+  }
+  if (hold) hold->Release();
+}
+
+}  // namespace kintsugi::backup

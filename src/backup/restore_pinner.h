@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "backup/archive.h"
+#include "io/future.h"
+#include "io/task.h"
+#include "metadata/client.h"
+
+namespace kintsugi::backup {
+
+// Protects an archive from retention for as long as it exists. The lock needs no write access,
+// and orders this against a removal that has begun. The pin file also works without locks, and
+// outlives a crash. It uses Lane::kArchive of `loop`.
+class ArchiveHold {
+ public:
+  ArchiveHold(EventLoop& loop, Archive archive, uint64_t pin_id);
+  ArchiveHold(const ArchiveHold&) = delete;
+  ArchiveHold& operator=(const ArchiveHold&) = delete;
+  // Releases the lock, but leaves the pin file.
+  ~ArchiveHold();
+
+  // Takes the lock unless it is held. Writes the pin file unless `pin_duration_us` is zero. Fails
+  // only if the directory does not hold the archive.
+  Future<Status> Renew(int64_t pin_duration_us);
+  // Releases the lock and removes the pin file, once a running Renew() has ended.
+  void Release();
+
+ private:
+  struct State;
+
+  EventLoop& loop_;
+  std::shared_ptr<State> state_;
+};
+
+// Holds the archive from which this cluster restores shards, until the last one is rebuilt. Every
+// coordinator has the lock, and the primary writes the pin file.
+class RestorePinner {
+ public:
+  // It runs on the loop of `metadata`. The references outlive it.
+  RestorePinner(metadata::Client& metadata, FileSystem& file_system);
+
+ private:
+  Task<> WatchRestores();
+  Task<> HoldArchive();
+
+  metadata::Client& metadata_;
+  FileSystem& file_system_;
+  TaskScope tasks_;
+};
+
+}  // namespace kintsugi::backup
