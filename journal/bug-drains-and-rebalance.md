@@ -1,13 +1,15 @@
-# H29: drains and rebalances that do not end right (open)
+# H29: drains and rebalances that do not end right
 
 **Found by:** models that tested membership, known issues and leads.
 
-**How it shows.** Two concurrent drains can leave one worker. One broken link between a coordinator and a target blocks a drain.
-`rebalance()` gives a new worker nothing if its rack is the larger of two.
+**A rebalance gave a new worker nothing** if its rack was the larger of two. Only workers above the whole cluster's mean gave placements, and the
+small rack held that mean up. When those have nothing more to give, any worker now gives to one with two fewer.
 
-**Cause.** The check for two remaining workers reads the coordinator's snapshot. A move is abandoned while any coordinator cannot
-reach its target. Only workers above the whole cluster's mean give placements.
+**One broken link blocked a drain.** A move was abandoned while any coordinator could not reach its target. A drain's move now ends after the
+timeout, as a repair does. That alone passed the tester's script, but not the first version of our test: there the unreachable worker was already the
+follower of a drained leader, so the swap waited for good. Swapping anyway would cut that coordinator off from the shard. Instead the follower
+moves to a reachable worker first, which costs one more copy. If no such worker exists, the drain waits for the link.
 
-**Status.** No fix has been attempted yet. The first needs a new field in the command, so that old entries replay alike.
+**Two concurrent drains could leave one worker** (open). The check for two remaining workers reads the coordinator's snapshot.
 
-**Test.** `tests/cluster/test_open_outages.py`, expected to fail: the three tests of drains and of a rebalance.
+**Tests.** The tests of drains and of the larger rack in `tests/cluster/test_placement_choice.py`.

@@ -2,15 +2,13 @@
 
 import contextlib
 import os
-import time
 from pathlib import Path
 
 import psycopg
 
 from harness import POSTGRES_BINARIES, run_command, wait_until
-from node_proxy import NodeProxy
 from open_bugs import expect_fixed, mark_open_bug
-from test_shard_files import create_shard, list_active_nodes
+from test_shard_files import create_shard
 
 # A fix may take up to five failure timeouts, and the primary's 3 s.
 RECOVERY_TIMEOUT_SECONDS = 10
@@ -44,17 +42,6 @@ def test_copy_into_many_shards_deactivates_no_placement(start_cluster):
     expect_fixed(count == 0, f"{count} placements were deactivated")
 
 
-@mark_open_bug("placement-stays-in-peer-rack")
-def test_placement_that_is_rebuilt_in_the_rack_of_its_peer_moves_on(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=3, racks=2)
-    shard_id, *_ = create_shard(cluster, row_count=1)
-    time.sleep(3)  # The primary checks the racks after the workers have joined.
-    cluster.query("SELECT kintsugi.deactivate_placement(%s, 'worker-2')", [shard_id])
-    cluster.wait_for_redundancy()
-    expect_fixed(does_hold_soon(lambda: "worker-2" in list_active_nodes(cluster, shard_id)),
-                 "both placements stay in rack-1")
-
-
 @mark_open_bug("drains-and-rebalance")
 def test_concurrent_drains_leave_two_workers(start_cluster):
     cluster = start_cluster(workers=3)
@@ -68,34 +55,6 @@ def test_concurrent_drains_leave_two_workers(start_cluster):
         connection.close()
     count = cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE membership = 'draining'")
     expect_fixed(count == 1, f"{count} of 3 workers are draining")
-
-
-@mark_open_bug("drains-and-rebalance")
-def test_drain_ends_although_one_coordinator_cannot_reach_a_target(start_cluster):
-    cluster = start_cluster(workers=3)
-    proxy = NodeProxy(cluster, "worker-3")
-    cluster.query("SELECT kintsugi.drain_worker('worker-3')")
-    create_shard(cluster, row_count=1)
-    primary = cluster.get_primary_name()
-    proxy.blocked_names.add(min(set(cluster.get_node_names("coordinator")) - {primary}))
-    proxy.close_open_connections()
-    cluster.query("SELECT kintsugi.undrain_worker('worker-3')", coordinator=primary)
-    expect_fixed(does_succeed(cluster, "SELECT kintsugi.drain_worker('worker-1')", primary),
-                 "the drain does not end")
-
-
-@mark_open_bug("drains-and-rebalance")
-def test_rebalance_fills_a_new_worker_of_the_larger_rack(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2)
-    for _ in range(2):
-        cluster.add_worker("rack-2")
-    cluster.query("CREATE TABLE items (id int); "
-                  "SELECT create_distributed_table('items', 'id', shard_count => 48)")
-    name = cluster.add_worker("rack-2")
-    cluster.query("SELECT kintsugi.rebalance()")
-    count = cluster.query_value("SELECT count(*) FROM kintsugi.placements WHERE node_name = %s",
-                                [name])
-    expect_fixed(count >= 6, f"the new worker has {count} placements")
 
 
 @mark_open_bug("expiry-off-after-partial-restore")

@@ -1,11 +1,13 @@
 #include "metadata/primary/balancer.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "common/log.h"
 #include "common/probe.h"
 #include "metadata/primary/repair_planner.h"
+#include "metadata/primary/repair_scheduler.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -31,7 +33,6 @@ void Balancer::OnApplied(const Changes& changes) {
   has_changes_ |=
       !changes.shard_ids.empty() || !changes.node_ids.empty() || context_.state().is_rebalancing;
   may_have_returned_workers_ |= !changes.node_ids.empty();
-  may_share_racks_ |= !changes.node_ids.empty();
   for (NodeId id : changes.node_ids) {
     const Node& node = *context_.state().FindNode(id);
     if (node.role == NodeRole::kWorker && !node.is_up) absent_worker_ids_.insert(id);
@@ -159,6 +160,23 @@ void Balancer::RequestSwap(const Shard& shard) {
   ProposeSwap(shard);
 }
 
+bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
+  const NodeId follower_id = shard.follower.node_id;
+  if (context_.CheckReachable(follower_id)) {
+    unreachable_since_us_.erase(follower_id);
+    return false;
+  }
+  const int64_t now_us = context_.GetTimeUs();
+  const int64_t since_us = unreachable_since_us_.try_emplace(follower_id, now_us).first->second;
+  if (now_us - since_us < GetReachabilityTimeoutUs(context_.config)) return false;
+  const NodeId target_id = context_.GetPolicy().ChooseTarget(
+      context_.state(), loads_, {.shard = shard, .source_id = shard.leader.node_id});
+  if (target_id == 0 || !context_.CheckReachable(target_id)) return false;
+  RequestMove(shard, target_id);
+  has_postponed_swap_ = true;
+  return true;
+}
+
 void Balancer::ProposeSwap(const Shard& shard) {
   Command command;
   command.mutable_swap_request()->set_shard_id(shard.id);
@@ -195,6 +213,9 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     sharing_->AddPair(staying_id, target_id, +1);
     if (!swaps_leaders) {
       RequestMove(shard, target_id);
+      continue;
+    }
+    if (state.FindNode(node_id)->membership == DRAINING && ReplaceUnreachableFollower(shard)) {
       continue;
     }
     RequestSwap(shard);
@@ -249,22 +270,25 @@ bool Balancer::ReturnDisplacedPlacements() {
   return !pending_by_worker.empty();
 }
 
+// Runs in every round, because free space and suspensions change without a change of the state.
 bool Balancer::SeparateRacks() {
   const State& state = context_.state();
-  std::set<std::string_view> racks;
-  for (NodeId id : ListUsableWorkers()) racks.insert(state.FindNode(id)->rack);
-  if (!may_share_racks_) return false;
   const PlacementPolicy& policy = context_.GetPolicy();
+  std::set<std::string_view> receiving_racks;
+  for (NodeId id : policy.worker_ids()) {
+    if (policy.CanReceive(state, id, 0)) receiving_racks.insert(state.FindNode(id)->rack);
+  }
   uint64_t pending_count = 0;
-  bool has_unsettled_shards = false;
   state.shards.Visit([&](const Shard& shard) {
     if (pending_count >= kMaxRackMoves || shard.GetActiveCount() < 2) return;
     const Node& leader = *state.FindNode(shard.leader.node_id);
     const Node& follower = *state.FindNode(shard.follower.node_id);
     const bool shares_machine = !policy.CanShareShard(state, leader.id, follower.id);
-    if (!shares_machine && (racks.size() < 2 || leader.rack != follower.rack)) return;
+    if (!shares_machine && (leader.rack != follower.rack ||
+                            receiving_racks.size() == receiving_racks.count(leader.rack))) {
+      return;
+    }
     if (!IsSettled(shard)) {
-      has_unsettled_shards = true;
       pending_count += shard.repair_id != 0;
       return;
     }
@@ -275,7 +299,6 @@ bool Balancer::SeparateRacks() {
     RequestMove(shard, target_id);
     ++pending_count;
   });
-  may_share_racks_ = pending_count > 0 || has_unsettled_shards;
   return pending_count > 0;
 }
 
@@ -284,18 +307,22 @@ bool Balancer::BalancePlacements(bool are_moves_pending) {
   if (ids.empty()) return false;
   int64_t min_count = INT64_MAX;
   for (NodeId id : ids) min_count = std::min(min_count, loads_[id].placement_count);
-  const int64_t mean_count = ComputeMeanPlacementCount();
-  // Workers above the mean give to workers with at least two fewer.
-  auto move_excess = [&](bool swaps_leaders) {
+  // Workers above `kept_count` give to workers with at least two fewer.
+  auto move_excess = [&](int64_t kept_count, bool swaps_leaders) {
     bool is_moving = false;
     for (NodeId id : ids) {
       const int64_t count = loads_[id].placement_count;
-      if (count <= mean_count || count < min_count + 2) continue;
+      if (count <= kept_count || count < min_count + 2) continue;
       is_moving |= MoveAway(id, 2, swaps_leaders);
     }
     return is_moving;
   };
-  return move_excess(false) || are_moves_pending || move_excess(true);
+  // Starting with the workers above the mean avoids moving a placement twice. The workers of a
+  // small rack may have to stay above it, and then the others even out among themselves.
+  return std::ranges::any_of(
+      std::array{ComputeMeanPlacementCount(), min_count}, [&](int64_t count) {
+        return move_excess(count, false) || are_moves_pending || move_excess(count, true);
+      });
 }
 
 void Balancer::BalanceLeaders() {
@@ -358,7 +385,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   }
   const State& state = context_.state();
   ran_at_us_ = now_us;
-  has_postponed_swap_ = false;
+  if (!std::exchange(has_postponed_swap_, false)) unreachable_since_us_.clear();
   loads_ = context_.index.loads();
   sharing_.reset();
   decided_shard_ids_.clear();

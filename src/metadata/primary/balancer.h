@@ -57,6 +57,9 @@ class Balancer {
   // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
   // received its share of leaderships in this round.
   void RequestSwap(const Shard& shard);
+  // For a leader that must leave: replaces a follower that a coordinator has not reached for too
+  // long, and which therefore cannot lead. Returns whether it requested that move.
+  bool ReplaceUnreachableFollower(const Shard& shard);
   void ProposeSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 
@@ -66,13 +69,13 @@ class Balancer {
   std::set<ShardId> decided_shard_ids_;         // In this round.
   std::map<NodeId, int64_t> promotion_counts_;  // In this round.
   std::set<NodeId> absent_worker_ids_;          // Down or suspended since the last check.
+  std::map<NodeId, int64_t> unreachable_since_us_;  // Of followers, while swaps are postponed.
   LoadModel load_model_;
   int64_t shed_at_us_ = 0;
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
   bool has_postponed_swap_ = false;
   bool may_have_returned_workers_ = true;
-  bool may_share_racks_ = true;
   int64_t ran_at_us_ = 0;
   int64_t repairing_at_us_ = 0;
 };

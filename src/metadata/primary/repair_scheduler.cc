@@ -30,6 +30,10 @@ const ShrinkableLimit<int64_t> kRedirectionMargin("repair.redirection_margin", 2
 
 }  // namespace
 
+int64_t GetReachabilityTimeoutUs(const NodeConfig& config) {
+  return (config.session_lease_ms + kUnreachableTargetTimeoutMs) * kMicrosecondsPerMillisecond;
+}
+
 RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {
   context.state().repairs.Visit([this](const Repair& repair) {
     if (!repair.has_ended()) UpdateTask(repair.id);
@@ -320,12 +324,13 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
 bool RepairScheduler::TryStartCutover(RepairId id, int64_t ready_at_us) {
   Task& task = tasks_.at(id);
   if (!context_.CheckReachable(task.target_id)) {
-    const int64_t timeout_ms = context_.config.session_lease_ms + kUnreachableTargetTimeoutMs;
-    if (context_.GetTimeUs() - ready_at_us < timeout_ms * kMicrosecondsPerMillisecond) return false;
-    // Only a move gives up: a second placement matters more than the read confirmations that one
-    // coordinator will miss. The target still gets no leadership.
+    if (context_.GetTimeUs() - ready_at_us < GetReachabilityTimeoutUs(context_.config))
+      return false;
+    // Only an optional move gives up: a second placement or a drain matters more than the read
+    // confirmations that one coordinator will miss. The target still gets no leadership.
     const Repair* repair = context_.state().repairs.Find(id);
-    if (repair != nullptr && repair->replaced_node_id != 0) {
+    if (repair != nullptr && repair->replaced_node_id != 0 &&
+        context_.state().FindNode(repair->replaced_node_id)->membership != DRAINING) {
       Abandon(id, task,
               "a coordinator cannot reach " + context_.state().FindNode(task.target_id)->name);
       return true;

@@ -8,6 +8,9 @@
 
 namespace kintsugi::metadata {
 
+// How long a move or a drain waits for every coordinator to reach a worker.
+int64_t GetReachabilityTimeoutUs(const NodeConfig& config);
+
 // Ends a rejoin through no fault of its target.
 inline constexpr const char* kLongCatchUpReason =
     "the catch-up is long, and must continue without the cutover lock";
