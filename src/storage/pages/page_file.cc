@@ -74,6 +74,10 @@ Status PageFile::Remove(FileSystem* file_system, const ShardPaths& paths,
 
 Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
                          const std::string& source_path) {
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system, source_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(checksums.StoreOwner(paths.GetDatabase()));
+  RETURN_IF_ERROR(checksums.Sync());
   // No redo file of the old content may be left to be applied to the new content.
   ASSIGN_OR_RETURN(bool has_redo, file_system->Exists(paths.GetRedo()));
   if (has_redo) {
@@ -85,10 +89,6 @@ Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
       RETURN_IF_ERROR(Remove(file_system, paths, ""));
     }
   }
-  ASSIGN_OR_RETURN(ChecksumFile checksums,
-                   ChecksumFile::Open(file_system, source_path, OpenMode::kCreate));
-  RETURN_IF_ERROR(checksums.StoreOwner(paths.GetDatabase()));
-  RETURN_IF_ERROR(checksums.Sync());
   // A crash may leave either content without checksums, but never with those of the other.
   const std::string checksum_path = ChecksumFile::FormatPath(paths.GetDatabase());
   RETURN_IF_ERROR(file_system->Remove(checksum_path));

@@ -519,6 +519,26 @@ TEST_F(ShardFileTest, InstallAbandonsAnUnfinishedCheckpoint) {
   }
 }
 
+TEST_F(ShardFileTest, InstallKeepsAnUnreadableFileUntilTheImageIsDurable) {
+  ASSERT_OK(shard_.Checkpoint());
+  auto image = CopyImage(*shard_.CreateSnapshot(), *node_.directory);
+  shard_.Close();
+  ASSERT_OK(node_.file_system.Open("/shards/1.redo", OpenMode::kCreate).status());
+  // One read of the old file fails, and from then on each access to the image's checksums.
+  bool has_failed = false;
+  node_.file_system.set_wait_observer([&](const std::string& path) {
+    const bool fails = path == "/shards/1.db" ? !std::exchange(has_failed, true)
+                                              : has_failed && path.ends_with(".tmp-checksums");
+    node_.file_system.set_error_percent(fails ? 100 : 0);
+  });
+  std::ignore = shard_.Install(std::move(image));
+  node_.file_system.set_wait_observer(nullptr);
+  node_.file_system.set_error_percent(0);
+  ASSERT_TRUE(has_failed);
+  ASSERT_OK(shard_.Open());
+  EXPECT_TRUE(HoldsRound(shard_.database(), 0));
+}
+
 // Crashes at random disk operations of checkpoints, installs and recoveries. Returns false if the
 // shard ever reopens at anything but one whole commit that includes the last checkpoint.
 bool SurvivesCrashes(uint64_t seed) {
