@@ -39,16 +39,18 @@ class BackgroundClient {
   }
 
   // Reports `violation` if the query returns a row.
-  void StartQuery(std::string sql, std::string_view violation = "unexpected row") {
+  void StartQuery(std::string sql, std::string_view violation = "unexpected row",
+                  std::vector<std::string_view> allowed_sqlstates = {}) {
     result_.reset();
-    tasks_.Spawn(RunQuery(std::move(sql), violation));
+    tasks_.Spawn(RunQuery(std::move(sql), violation, std::move(allowed_sqlstates)));
   }
   bool is_finished() const { return result_.has_value(); }
   bool has_succeeded() const { return result_.has_value() && result_->ok(); }
 
  private:
-  Task<> RunQuery(std::string sql, std::string_view violation) {
-    auto query = session_.Query(sql);
+  Task<> RunQuery(std::string sql, std::string_view violation,
+                  std::vector<std::string_view> allowed_sqlstates) {
+    auto query = session_.QueryAllowingErrors(sql, std::move(allowed_sqlstates));
     const QueryResult result = co_await query;
     if (result.ok() && !result.rows.empty()) {
       verdict_->ReportViolation(fmt::format("{}: {}", violation, sql));
@@ -125,7 +127,11 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   if (!WaitForProbe("metadata.schema_lock_granted", cast.primary, kSecondUs)) return;
   Cut(cast.primary, cast.secondary);
   RunFor(random_.DrawBetween(10, 50) * kMillisecondUs);
-  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id));
+  // The granted lock may have been another client's, and then the tariff does not exist yet.
+  std::vector<std::string_view> allowed_sqlstates;
+  if (!primary_client.has_succeeded()) allowed_sqlstates.push_back(sqlstate::kForeignKeyViolation);
+  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id),
+                    "unexpected row", allowed_sqlstates);
   if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
   // current_setting() makes the coordinator read the reference table.
   client.StartQuery(
