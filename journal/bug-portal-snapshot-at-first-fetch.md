@@ -10,13 +10,20 @@ Found by a model that tested clients and access control independently.
 first message after Bind that is neither a Describe nor that portal's Execute or Close, so ordinary statements still stream. Errors in the
 data wait for the fetch.
 
-**Remains.** A query with side effects, such as `nextval` or `FOR UPDATE`, must not run unless it is executed, and still starts at its Execute.
+**Queries with side effects** at first still started at their Execute. Their plan is now split at its first call of `nextval` or of a routine
+(`sql/plan_split.cc`). The reads run at Bind or `DECLARE`, and the rest at each fetch, with the spooled rows as constants. A query that reads a table after such a
+call cannot be split, and is refused. `FOR UPDATE` counts as a read, so it takes its locks at Bind.
+
+**Remains.** A cursor with `FOR UPDATE` returns a row that its own transaction has changed since it was opened, which PostgreSQL skips. The spool holds
+result values and no row identities, so a fetch cannot look the row up again. Refusing fetches after a write of the table would break the usual loop, which fetches a row and
+updates it. Starting such a portal at its Execute, as before, only trades this for rows that were inserted after Bind. Nothing else was tried.
 
 **Cost.** A query that is bound in a transaction and never executed now runs.
 
-**Test.** `test_portal_has_the_snapshot_of_its_bind` in `tests/cluster/test_portals.py`.
+**Test.** `test_portal_has_the_snapshot_of_its_bind` and `test_portal_with_side_effects_has_the_snapshot_of_its_bind` in `tests/cluster/test_portals.py`.
 
 **A regression of the fix.** A model that tested it found that a `SET TimeZone` between Bind and Execute no longer affected the rows. The old snapshot and
-the new settings cannot both be had, so that now gives `0A000`: see `test_portal_gives_no_rows_of_earlier_settings`.
+the new settings cannot both be had, so that now gives `0A000`: see `test_portal_gives_no_rows_of_earlier_settings`. The check now covers
+`DECLARE` and later fetches too, and only the parameters that the query may use.
 
-**Expected to fail.** `test_portal_with_side_effects_has_the_snapshot_of_its_bind` in `tests/cluster/test_portals.py`.
+**Expected to fail.** `test_locking_cursor_skips_a_row_that_its_transaction_has_deleted` in `tests/cluster/test_known_evaluation_differences.py`.

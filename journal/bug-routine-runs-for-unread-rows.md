@@ -16,6 +16,10 @@ with `0A000`.
 
 A `WITH` query with several references gets the union of what they read: the largest limit, under any of their guards. W34's `NOWAIT` case has another cause.
 
+A cursor or portal made all its calls at once. It now [defers them](bug-portal-snapshot-at-first-fetch.md), and if the operators above them map one row to at most one,
+it makes them for as many input rows as a fetch still needs. Below a sort or an ungrouped aggregate PostgreSQL makes them all too. In any other position a partial fetch is refused,
+after the calls, because only then is it known that rows remain.
+
 **Failed attempt.** The guard of a select list's subquery also applied to `UPDATE ... SET` and `FOR UPDATE`. It read and locked
 the rows before the call, so an `UPDATE` of a reference table was refused, and by reading an advisory lock came after the row
 locks. The guard was then dropped for these statements, and they made the call even if no row matched. It is now back, with two changes.
@@ -28,7 +32,5 @@ A reference table's guard scans a copy of the table's scan, or is refused if tha
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs, and "a function with side effects in a subquery of a
 write or in a shared WITH query runs only if it is read".
 
-**Expected to fail.** `test_cursor_takes_only_the_locks_of_the_fetched_rows` in `tests/cluster/test_known_evaluation_differences.py`.
-
-**Review.** A model that did not write the change accepted the expected failure's new marker, which is still strict and accepts only the
-same comparison's failure.
+Cursors have the script "a cursor reads its tables when it is declared, and makes its calls when it is fetched", and
+`test_portal_takes_only_the_locks_of_the_fetched_rows` in `tests/cluster/test_portals.py`.

@@ -4,6 +4,7 @@
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
 #include "sql/planner/normalize.h"
+#include "sql/planner/read_settings.h"
 #include "sql/planner/routine_calls.h"
 #include "sql/planner/step_builder.h"
 #include "sql/statement_compiler.h"
@@ -107,6 +108,10 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
   RETURN_IF_ERROR(RestrictRoutineCalls(roots, context));
+  if (statement.command == Command::kSelect) {
+    plan.call_order = FindCallOrder(*result);
+    plan.setting_names = ListReadSettings(result);
+  }
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -162,6 +163,15 @@ struct SelectCheck {
 
 enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
 
+// When PostgreSQL makes a query's calls of nextval and of routines.
+enum class CallOrder {
+  kAtOnce,  // Before its first row, apart from draws that only leave a gap.
+  // For each row in turn. The steps from the first call on return at most one row for each input
+  // row of that call, and may run on any part of these.
+  kPerRow,
+  kIrregular,  // Between its rows in another way.
+};
+
 struct Analysis;
 
 struct Plan {
@@ -178,6 +188,10 @@ struct Plan {
   std::vector<uint32_t> checked_sequence_ids;
   // Each run converts a literal whose value depends on the time or the time zone.
   bool has_unconverted_literals = false;
+  // Set for a SELECT.
+  CallOrder call_order = CallOrder::kAtOnce;
+  // The parameters on which its rows may depend. An empty name stands for any.
+  std::set<std::string> setting_names;
   // A relation that the statement names without its schema, public. Empty if there is none.
   std::string unqualified_relation_name;
   std::vector<SelectCheck> select_checks;

@@ -23,12 +23,16 @@ def expect_same_outcome(sides, statement):
     expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
 
 
-@expect_difference("routine-runs-for-unread-rows")
-def test_cursor_takes_only_the_locks_of_the_fetched_rows(sides):
+@expect_difference("portal-snapshot-at-first-fetch")
+def test_locking_cursor_skips_a_row_that_its_transaction_has_deleted(sides):
     for side in sides:
-        side.execute("BEGIN; DECLARE jobs CURSOR FOR "
-                     "SELECT pg_try_advisory_xact_lock(n) FROM generate_series(1, 5) n; FETCH jobs")
-    expect_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
+        side.execute("CREATE TABLE jobs (job_id int); INSERT INTO jobs VALUES (1)")
+        side.execute("BEGIN; DECLARE pending CURSOR FOR SELECT * FROM jobs FOR UPDATE;"
+                     "DELETE FROM jobs")
+    try:
+        expect_same_outcome(sides, "FETCH pending")
+    finally:
+        sides[0].execute("ROLLBACK")
 
 
 @expect_difference("constraints-checked-late-in-migrations")

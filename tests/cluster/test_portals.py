@@ -9,7 +9,6 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes, read_stat_fields
 from wire_client import (FLUSH, SYNC, WireClient, encode_bind, encode_close, encode_describe,
                          encode_execute, encode_message, encode_parse, encode_query,
@@ -59,20 +58,56 @@ def test_portal_has_the_snapshot_of_its_bind(module_cluster, postgres_url):
         assert run_script(module_cluster.url, script) == run_script(postgres_url, script)
 
 
-@mark_open_bug("portal-snapshot-at-first-fetch", is_strict=True)
-def test_portal_with_side_effects_has_the_snapshot_of_its_bind(module_cluster, postgres_url):
-    def fetch_after_delete(url):
+@pytest.mark.parametrize("query", [
+    "SELECT nextval('tickets_id_seq') FROM tickets", "SELECT id FROM tickets FOR UPDATE",
+    "SELECT count(*) FROM (SELECT pg_try_advisory_xact_lock(id) held FROM tickets) t WHERE held"])
+def test_portal_with_side_effects_has_the_snapshot_of_its_bind(module_cluster, postgres_url, query):
+    def fetch_after_changes(url):
         with psycopg.connect(url, autocommit=True) as other, WireClient(url) as client:
-            other.execute("CREATE TABLE tickets (id serial); INSERT INTO tickets DEFAULT VALUES")
+            other.execute("DROP TABLE IF EXISTS tickets; CREATE TABLE tickets (id serial);"
+                          "INSERT INTO tickets DEFAULT VALUES")
             client.log_in()
             client.exchange(encode_query("BEGIN"))
-            assert get_sqlstates(client.exchange(
-                encode_cursor("SELECT nextval('tickets_id_seq') > 0 FROM tickets") + SYNC)) == []
-            other.execute("DELETE FROM tickets")
-            return client.exchange(encode_execute("rows") + SYNC)
+            assert get_sqlstates(client.exchange(encode_cursor(query) + SYNC)) == []
+            if "FOR UPDATE" not in query:
+                other.execute("DELETE FROM tickets")
+            client.exchange(encode_query("INSERT INTO tickets VALUES (DEFAULT), (DEFAULT)"))
+            replies = client.exchange(encode_execute("rows") + SYNC)
+            client.exchange(encode_query("ROLLBACK"))
+            return replies
 
-    actual, expected = map(fetch_after_delete, (module_cluster.url, postgres_url))
-    expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
+    assert fetch_after_changes(module_cluster.url) == fetch_after_changes(postgres_url)
+
+
+def test_portal_takes_only_the_locks_of_the_fetched_rows(module_cluster, postgres_url):
+    begin = encode_query("BEGIN")
+    count = encode_query("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' "
+                         "AND pid = pg_backend_pid()")
+    locks = "SELECT n, pg_try_advisory_lock(n) AS is_locked FROM generate_series(1, 6) n"
+    fetch_two = encode_execute("rows", 2)
+    scripts = [
+        [encode_cursor(locks) + fetch_two + SYNC, count],
+        [encode_cursor(locks) + fetch_two + fetch_two + SYNC, count],
+        [begin, encode_cursor(locks) + SYNC, count, fetch_two + SYNC, count, FETCH, count, FETCH],
+        [begin, encode_cursor(f"SELECT n FROM ({locks}) s WHERE is_locked = (n % 2 = 0)") +
+         fetch_two + SYNC, count, fetch_two + SYNC, count],
+        [begin, encode_cursor(f"{locks} ORDER BY 2, 1") + fetch_two + SYNC, count, FETCH],
+        [begin, encode_cursor(f"{locks} OFFSET 4") + fetch_two + SYNC, count, FETCH],
+        [begin, encode_cursor("INSERT INTO claims " + locks + " RETURNING n") + fetch_two + SYNC,
+         count, FETCH]]
+
+    def run_script(url, script):
+        with WireClient(url) as client:
+            client.log_in()
+            client.exchange(encode_query("CREATE TABLE IF NOT EXISTS claims (n int, held bool)"))
+            replies = [client.exchange(step) for step in script]
+            client.exchange(encode_query("ROLLBACK; SELECT pg_advisory_unlock_all()"))
+            return replies
+
+    for script in scripts:
+        assert run_script(module_cluster.url, script) == run_script(postgres_url, script)
+    refused = run_script(module_cluster.url, [encode_cursor(f"{locks} OFFSET 1") + FETCH])
+    assert get_sqlstates(refused[0]) == ["0A000"]
 
 
 @pytest.mark.parametrize("column, assignment, sqlstates", [

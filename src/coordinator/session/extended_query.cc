@@ -1,5 +1,8 @@
+#include <algorithm>
+
 #include "coordinator/session/compilation.h"
 #include "coordinator/session/cursor_commands.h"
+#include "coordinator/session/deferred_calls.h"
 #include "coordinator/session/session.h"
 #include "coordinator/session/statement_runner.h"
 
@@ -20,29 +23,12 @@ bool MustCommitByItself(const CompiledStatement& statement) {
          node.drop_stmt().concurrent();
 }
 
-// Whether the statement reads tables, and running it early changes nothing but its snapshot.
-bool IsPureRead(const CompiledStatement& statement) {
+// PostgreSQL runs a portal that writes as a whole at its first Execute, and any other row by row.
+bool IsQuery(const CompiledStatement& statement) {
   const sql::Plan& plan = statement.plan();
-  return statement.kind == CompiledStatement::Kind::kPlan && statement.write_name.empty() &&
-         !statement.calls_routine && plan.command == sql::Command::kSelect && !plan.tables.empty();
-}
-
-// PostgreSQL evaluates a portal's query under the settings of its Execute.
-Status CheckSameResult(const sql::Plan& plan, const Settings& settings,
-                       const Settings::Savepoint& old_settings) {
-  if (settings.CreateSavepoint() == old_settings) return {};
-  const auto has_changed = [&](std::string_view name) {
-    return settings.GetAt(old_settings, name) != *settings.Get(name);
-  };
-  const auto reads_settings = [](const sql::Step& step) {
-    return step.sql.find("'current_") != std::string::npos;  // A host call's name.
-  };
-  if (!has_changed("TimeZone") && !has_changed("IntervalStyle") &&
-      !has_changed("extra_float_digits") && std::ranges::none_of(plan.steps, reads_settings)) {
-    return {};
-  }
-  return sql::MakeUnsupportedError(
-      "changing a parameter that a portal's query may use between its Bind and its first Execute");
+  return statement.kind == CompiledStatement::Kind::kPlan &&
+         plan.command == sql::Command::kSelect &&
+         std::ranges::none_of(plan.steps, &sql::Step::IsWrite);
 }
 
 }  // namespace
@@ -102,7 +88,8 @@ Status Session::HandleBind(std::string_view payload) {
     state_.portals.Close(bind_.portal_name);
     return status;
   }
-  if (IsPureRead(*portal->statement->compiled)) unstarted_portal_name_ = bind_.portal_name;
+  if (!plan.tables.empty() && IsQuery(*portal->statement->compiled))
+    unstarted_portal_name_ = bind_.portal_name;
   pgwire::AppendSignal(pgwire::Signal::kBindComplete, state_.stream.output());
   return {};
 }
@@ -186,6 +173,13 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Find(message.portal_name, "portal"));
   if (portal->statement != nullptr) state_.activity.statement = portal->statement;
   const uint64_t max_row_count = message.max_row_count == 0 ? kNoRowLimit : message.max_row_count;
+  if (portal->state == Portal::State::kReady && max_row_count != kNoRowLimit &&
+      portal->statement->compiled->plan().call_order == sql::CallOrder::kPerRow &&
+      IsQuery(*portal->statement->compiled)) {
+    CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
+    unstarted_portal_name_ = message.portal_name;
+    CO_RETURN_IF_ERROR(co_await StartPortal());
+  }
   if (portal->state != Portal::State::kReady)
     co_return co_await ResumePortal(portal, max_row_count);
   PreparedStatement& prepared = *portal->statement;
@@ -228,9 +222,12 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
       SendCommandTag(*tag);
       co_return Status();
     }
-    portal->pending_rows = writer.TakeExcessRows();
-    if (portal->pending_rows != nullptr) {
-      portal->state = Portal::State::kSuspended;
+    const sql::Plan& plan = prepared.compiled->plan();
+    const bool is_query = IsQuery(*prepared.compiled);
+    if (is_query && tag->row_count > max_row_count) CO_RETURN_IF_ERROR(CheckPartialFetch(plan));
+    if (auto rows = writer.TakeExcessRows()) {
+      SuspendPortal(state_, plan, std::move(rows), *portal);
+      if (!is_query) portal->start_settings = nullptr;
       CO_RETURN_IF_ERROR(co_await RetainRows(state_, *portal->pending_rows));
     }
     pgwire::AppendSignal(pgwire::Signal::kPortalSuspended, state_.stream.output());
@@ -267,12 +264,10 @@ Task<Status> Session::StartPortal() {
     state_.PrepareForStatement();
     CO_RETURN_IF_ERROR(co_await Revalidate(state_, prepared));
     const CompiledStatementPtr statement = prepared.compiled;
-    if (!IsPureRead(*statement)) co_return Status();
-    auto rows = co_await SpoolQuery(state_, *statement, portal->parameters, /*defers_errors=*/true);
+    auto rows = co_await SpoolQuery(state_, *statement, portal->parameters, /*is_lazy=*/true);
     if (rows.status().HasCode(kCatalogChanged)) continue;
-    CO_ASSIGN_OR_RETURN(portal->pending_rows, std::move(rows));
-    portal->start_settings = state_.settings.CreateSavepoint();
-    portal->state = Portal::State::kSuspended;
+    CO_RETURN_IF_ERROR(rows.status());
+    SuspendPortal(state_, statement->plan(), *std::move(rows), *portal);
     co_return Status();
   }
   co_return MakeCatalogContentionError();
@@ -282,9 +277,6 @@ Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(nullptr));
   const sql::Plan* plan = nullptr;
   if (portal->statement != nullptr) plan = &portal->statement->compiled->plan();
-  if (const Settings::Savepoint old_settings = std::exchange(portal->start_settings, nullptr)) {
-    CO_RETURN_IF_ERROR(CheckSameResult(*plan, state_.settings, old_settings));
-  }
   uint64_t row_count = 0;
   if (portal->pending_rows != nullptr) {
     CO_RETURN_IF_ERROR(cancel_reason_);
@@ -292,7 +284,7 @@ Task<Status> Session::ResumePortal(std::shared_ptr<Portal> portal, uint64_t max_
     ResultWriter writer(state_.context, state_.stream, state_.evaluation,
                         {.formats = pgwire::FormatCodes(portal->result_formats)});
     CO_RETURN_IF_ERROR(writer.Start(portal->pending_rows->columns));
-    CO_ASSIGN_OR_RETURN(row_count, co_await FetchRows(state_, portal->pending_rows, max_row_count,
+    CO_ASSIGN_OR_RETURN(row_count, co_await FetchRows(state_, *portal, max_row_count,
                                                       /*skips_rows=*/false, writer));
   } else if (plan == nullptr || !plan->returns_rows) {
     co_return MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,8 +37,9 @@ struct Portal {
   std::string result_formats;                 // As pgwire::FormatCodes encodes them.
   std::shared_ptr<PendingRows> pending_rows;  // Set while suspended.
   SessionMemory::Charge charge;               // For a named portal, without its rows.
-  // The settings under which the query ran before its first Execute, until that Execute.
+  // The settings under which `pending_rows` were computed. Null if they depend on none.
   Settings::Savepoint start_settings;
+  std::set<std::string> setting_names;  // Of the plan.
   // The number of savepoints at creation, less those released since.
   size_t savepoint_count = 0;
   bool is_holdable = false;

@@ -23,6 +23,18 @@ Result<RowBatchView> TakeRows(uint64_t row_count, RowBatchView& batch) {
   return taken;
 }
 
+Task<Result<RowBatchView>> PendingRows::Take(uint64_t max_row_count) {
+  while (unread.row_count == 0) {
+    if (!HasUnreadRows()) {
+      CO_RETURN_IF_ERROR(error);
+      co_return RowBatchView();
+    }
+    CO_ASSIGN_OR_RETURN(batch, co_await spool.ReadBatch(next_batch_index++));
+    unread = batch.view();
+  }
+  co_return TakeRows(std::min(unread.row_count, max_row_count), unread);
+}
+
 void DescribeColumns(std::span<const sql::ResultColumn> columns, pgwire::FormatCodes formats,
                      std::string& output) {
   absl::InlinedVector<pgwire::FieldDescription, 16> fields;
@@ -110,19 +122,14 @@ Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows
                                                      Cancellation& cancellation) {
   uint64_t moved_row_count = 0;
   while (moved_row_count < max_row_count) {
-    if (rows->unread.row_count == 0) {
-      if (rows->next_batch_index == rows->spool.GetBatchCount()) {
-        CO_RETURN_IF_ERROR(rows->error);
-        break;
-      }
+    if (rows->unread.row_count == 0 && rows->HasUnreadRows()) {
       if (moved_row_count > 0) co_await Sleep(loop_context_.loop(), 0);
       CO_RETURN_IF_ERROR(cancellation.reason());
-      CO_ASSIGN_OR_RETURN(rows->batch, co_await rows->spool.ReadBatch(rows->next_batch_index++));
-      rows->unread = rows->batch.view();
     }
-    const uint64_t count = std::min(rows->unread.row_count, max_row_count - moved_row_count);
-    CO_ASSIGN_OR_RETURN(const RowBatchView taken, TakeRows(count, rows->unread));
-    moved_row_count += count;
+    CO_ASSIGN_OR_RETURN(const RowBatchView taken,
+                        co_await rows->Take(max_row_count - moved_row_count));
+    if (taken.row_count == 0) break;
+    moved_row_count += taken.row_count;
     if (skips_rows) continue;
     CO_RETURN_IF_ERROR(AppendRows(taken));
     if (IsFull()) CO_RETURN_IF_ERROR(co_await WaitUntilWritable(&cancellation));

@@ -28,10 +28,19 @@ void DescribeColumns(std::span<const sql::ResultColumn> columns, pgwire::FormatC
 // Fails with 08P01 unless `formats` fits the number of columns.
 Status CheckResultFormats(pgwire::FormatCodes formats, size_t column_count);
 
+struct DeferredCalls;
+
 // The rows of a suspended portal or of a cursor that the client has not fetched.
 struct PendingRows {
   PendingRows(LoopContext& context, std::span<const sql::ResultColumn> result_columns)
       : columns(result_columns.begin(), result_columns.end()), spool(context) {}
+
+  bool HasUnreadRows() const {
+    return unread.row_count > 0 || next_batch_index < spool.GetBatchCount();
+  }
+  // Removes up to `max_row_count` rows of one batch, which are valid until the next call. Returns
+  // none, or `error`, after the last row.
+  Task<Result<RowBatchView>> Take(uint64_t max_row_count);
 
   std::vector<sql::ResultColumn> columns;
   RowSpool spool;
@@ -39,6 +48,8 @@ struct PendingRows {
   RowBatch batch;
   RowBatchView unread;  // The rest of `batch`.
   Status error;         // The result of fetching beyond these rows.
+  // If set, `spool` is empty, and the rows are computed when they are fetched.
+  std::shared_ptr<DeferredCalls> calls;
   SessionMemory::Charge charge;
 };
 

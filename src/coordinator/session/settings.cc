@@ -110,6 +110,11 @@ Result<std::string> Settings::Get(std::string_view name) const {
   return MakeError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
 }
 
+bool Settings::HasChangedSince(const Savepoint& savepoint, std::string_view name) const {
+  const Result<std::string> key = GetKey(name, FindSettingDefinition(name));
+  return key.ok() && Find(*savepoint, *key) != Find(*current_, *key);
+}
+
 Status Settings::Set(std::string_view name, std::optional<std::string_view> value, Scope scope,
                      const catalog::Catalog& catalog, bool is_authorized) {
   const SettingDefinition* definition = FindSettingDefinition(name);

@@ -50,6 +50,7 @@ class Settings {
 
   // Fails with 42704 for an unknown name, and with 0A000 for one that only PostgreSQL has.
   Result<std::string> Get(std::string_view name) const;
+  bool HasChangedSince(const Savepoint& savepoint, std::string_view name) const;
   // Requires a defined `name`.
   std::string GetAt(const Savepoint& savepoint, std::string_view name) const {
     return std::string(Find(*savepoint, name).value_or(""));

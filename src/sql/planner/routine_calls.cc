@@ -84,6 +84,12 @@ const Relation& SkipSelectList(const Relation& relation) {
   return is_skipped ? SkipSelectList(*relation.children[0]) : relation;
 }
 
+bool CallsInLaterBranch(const Relation& relation) {
+  return relation.kind == Kind::kUnion && relation.keeps_duplicates &&
+         std::any_of(relation.children.begin() + 1, relation.children.end(),
+                     [](const RelationPtr& child) { return ContainsRoutine(*child); });
+}
+
 Status MakeLimitError() {
   return MakeUnsupportedError(
       "a function with side effects in a subquery that this LIMIT or EXISTS reads only in part");
@@ -130,11 +136,7 @@ class CallRestrictor {
         break;
       case Kind::kUnion:
         if (relation->keeps_duplicates) {
-          const auto has_routine = [](const RelationPtr& child) { return ContainsRoutine(*child); };
-          if (demand.row_count != nullptr &&
-              std::any_of(relation->children.begin() + 1, relation->children.end(), has_routine)) {
-            return MakeLimitError();
-          }
+          if (demand.row_count != nullptr && CallsInLaterBranch(*relation)) return MakeLimitError();
           break;
         }
         [[fallthrough]];
@@ -324,7 +326,45 @@ class CallRestrictor {
   VariableSet target_variables_;             // Of the writes above the visited relation.
 };
 
+bool IsCall(const Relation& node) {
+  return node.kind == Kind::kRoutine || node.kind == Kind::kSequence;
+}
+
+bool HasSeveralInputRows(const Relation& call) {
+  return !HasAtMostOneRow(SkipSelectList(*call.children[0]));
+}
+
+// Whether all calls are in a chain of operators that each map one row to at most one.
+bool CallsPerRow(const Relation& relation) {
+  const bool maps_rows = relation.kind == Kind::kCompute || relation.kind == Kind::kFilter ||
+                         relation.kind == Kind::kSequence ||
+                         (relation.is_select_item && relation.limit == nullptr);
+  if (!maps_rows || !GetSubqueries(relation).empty()) return false;
+  const Relation& child = *relation.children[0];
+  if (ContainsRelation(child, IsCall, /*enters_steps=*/true)) return CallsPerRow(child);
+  return HasSeveralInputRows(relation);
+}
+
+// Whether PostgreSQL may call a routine after the first row of `relation`.
+bool MayCallBetweenRows(const Relation& relation, std::set<const Relation*>* visited) {
+  const bool reads_all_rows_first =
+      (relation.kind == Kind::kAggregate && relation.keys.empty()) || !relation.order_keys.empty();
+  if (reads_all_rows_first || !visited->insert(&relation).second) return false;
+  if (relation.kind == Kind::kRoutine && HasSeveralInputRows(relation)) return true;
+  return CallsInLaterBranch(relation) ||
+         std::ranges::any_of(GetOperands(relation), [&](const Relation* operand) {
+           return MayCallBetweenRows(*operand, visited);
+         });
+}
+
 }  // namespace
+
+CallOrder FindCallOrder(const Relation& query) {
+  if (!ContainsRelation(query, IsCall, /*enters_steps=*/true)) return CallOrder::kAtOnce;
+  if (CallsPerRow(query)) return CallOrder::kPerRow;
+  std::set<const Relation*> visited;
+  return MayCallBetweenRows(query, &visited) ? CallOrder::kIrregular : CallOrder::kAtOnce;
+}
 
 Status RestrictRoutineCalls(std::span<Relation* const> roots, StatementContext* context) {
   CallRestrictor restrictor(context);

@@ -12,4 +12,7 @@ namespace kintsugi::sql {
 // with 0A000. Call it after PushDownConditions.
 Status RestrictRoutineCalls(std::span<Relation* const> roots, StatementContext* context);
 
+// Call it after RestrictRoutineCalls.
+CallOrder FindCallOrder(const Relation& query);
+
 }  // namespace kintsugi::sql

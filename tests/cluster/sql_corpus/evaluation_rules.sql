@@ -447,3 +447,47 @@ SELECT set_config('lock_timeout', n::text, false), (SELECT setting FROM pg_setti
   FROM generate_series(1, 2) n; -- refused
 SELECT pg_try_advisory_lock(5), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory');
 SELECT count(*), pg_advisory_unlock_all() FROM pg_locks WHERE locktype = 'advisory';
+
+-- a cursor reads its tables when it is declared, and makes its calls when it is fetched
+CREATE TABLE jobs (job_id int PRIMARY KEY, at timestamptz);
+CREATE SEQUENCE counter;
+INSERT INTO jobs SELECT generate_series(1, 10), '2027-01-01 20:00Z';
+BEGIN;
+DECLARE locks CURSOR FOR SELECT job_id, pg_try_advisory_xact_lock(job_id), nextval('counter') + 1 FROM jobs ORDER BY 1;
+DECLARE total CURSOR FOR SELECT count(*) FROM (SELECT pg_try_advisory_xact_lock(-job_id) AS is_locked FROM jobs) j WHERE is_locked;
+DECLARE failing CURSOR FOR SELECT 6 / (setval('counter', job_id) - 3) FROM jobs ORDER BY job_id;
+DECLARE unused CURSOR FOR SELECT setval('counter', 100);
+DELETE FROM jobs WHERE job_id < 4;
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory';
+SELECT nextval('counter');
+FETCH 2 FROM locks; -- ordered
+MOVE 3 FROM locks;
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory';
+SELECT nextval('counter');
+FETCH total;
+FETCH ALL FROM locks; -- ordered
+FETCH locks;
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory';
+FETCH 2 FROM failing; -- ordered
+SAVEPOINT attempt;
+FETCH failing; -- fails
+ROLLBACK TO attempt;
+FETCH failing; -- fails
+ROLLBACK;
+BEGIN;
+DECLARE many CURSOR FOR SELECT nextval('counter'), n, repeat('x', 100) FROM generate_series(1, 120000) n;
+MOVE 110000 FROM many;
+FETCH 2 FROM many; -- ordered
+DECLARE plain CURSOR FOR SELECT job_id, at, current_user = session_user FROM jobs ORDER BY 1;
+DECLARE days CURSOR FOR SELECT at::date FROM jobs;
+SET LOCAL TimeZone = 'Asia/Tokyo';
+FETCH plain;
+FETCH days; -- refused
+ROLLBACK;
+BEGIN;
+DECLARE gated CURSOR FOR SELECT * FROM pg_try_advisory_xact_lock(1), jobs; -- refused
+ROLLBACK;
+BEGIN;
+DECLARE held CURSOR WITH HOLD FOR SELECT pg_try_advisory_lock(job_id) FROM jobs; -- refused
+ROLLBACK;
+DROP SEQUENCE counter;
