@@ -8,8 +8,10 @@ Found by a model that followed the other testers' leads independently.
 
 Resetting a member on a conflict with its committed entries was considered and dropped: a running coordinator's state, and the logical time, would have gone backward.
 
-**What remains.** Ids of 32 bits skip a fixed number (docs/operations.md). A second loss that also loses the first one's image repeats its generation. By reading: if one of two placements returns with an empty disk before they have compared their logs, the other loads as after `accept_data_loss`, and would skip an entry that fails to replay.
+A second loss that also lost the first one's image repeated its generation, and so its ids. A worker's [position](bug-sole-coordinator-old-disk.md) from the lost generation now marks the repeated one as outdated, and the declaration that is in effect starts the next. If one of two placements returned with an empty disk before they had compared their logs, the other loaded as after `accept_data_loss`; it now loads as after a restart.
 
-**Cost.** Every recovery without a voter pays this, also with a current disk: sessions end, a backup begins, and a shard with two placements needs both workers.
+**What remains.** Ids of 32 bits skip a fixed number (docs/operations.md).
 
-**Tests.** `test_metadata_loss.py::test_lost_schema_changes_and_reference_writes_have_no_later_effect`, `RaftTest.RecoveryDoesNotWaitForLostPeer`.
+**Cost.** Every recovery without a voter pays this, also with a current disk: sessions end, a backup begins, and shards pause until the workers have reported.
+
+**Tests.** `test_metadata_loss.py::test_lost_schema_changes_and_reference_writes_have_no_later_effect`, `test_an_operator_accepts_the_old_disk_of_a_sole_coordinator`, `GenerationTest`, `RaftTest.RecoveryDoesNotWaitForLostPeer`.

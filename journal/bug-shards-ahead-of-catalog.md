@@ -1,11 +1,11 @@
-# D47: shards ahead of the catalog refused everything, then answered wrongly (partly fixed)
+# D47: shards ahead of the catalog refused everything, then answered wrongly
 
 Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
 
-A generation appends 256 empty schema changes to each group, and skips OIDs and column ids. Such a shard then serves, runs the next change, and no new column or table meets a lost one.
+A generation appends 256 empty schema changes to each group, and skips OIDs and column ids, so no new column or table meets a lost one. At first the shard kept the physical effect of the lost change, and enforced a constraint that the catalog lacked.
 
-**Open.** It keeps the physical effect of the lost change: a constraint, a trigger, a dropped table or column, or truncated rows. It is not shown as unavailable. By reading, a placement that replays the lost change from its log finds an empty one in its place, and may fail on later entries. Refusing shards at a skipped version is easy, but had no way out that keeps their rows.
+**Fix.** The skipped versions are marked. A leader at such a version builds the catalog's schema in memory, compares it with its file (`PlanSchemaReversal`), and logs the difference with its next migration. It restores triggers, indexes and primary keys, and drops unknown tables. A table with a converted or missing column is renamed, and a dropped one stays absent, so neither is served with wrong or no rows. `TRUNCATE` and `DROP TABLE` accept both.
 
-**Test.** `test_metadata_loss.py::test_lost_schema_changes_and_reference_writes_have_no_later_effect`.
+**What remains.** Truncated rows stay gone. A conversion within one SQLite storage class leaves no trace in the file, so the converted values are read under the old type. Restored checks and foreign keys are not validated against the rows of the lost interval. With 256 or more lost changes of one group, the skipped versions do not suffice.
 
-**Expected to fail.** `test_a_shard_does_not_enforce_a_lost_constraint` in `tests/cluster/test_metadata_loss.py`.
+**Tests.** In `test_metadata_loss.py`: `test_a_shard_undoes_lost_schema_changes` and `test_lost_schema_changes_and_reference_writes_have_no_later_effect`.

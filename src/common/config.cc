@@ -144,7 +144,9 @@ const std::vector<Setting>& GetSettings() {
        ParseCoordinators, FormatCoordinators},
       DefineText("lost_coordinator", &C::lost_coordinator,
                  "The name of a coordinator that is gone for good. A restarting coordinator does "
-                 "not wait for it, which loses metadata changes if its own disk is old or empty."),
+                 "not wait for it, which loses metadata changes if its own disk is old or empty. "
+                 "Any name, also its own, makes it accept metadata that is older than other nodes "
+                 "have seen."),
       DefineText("cluster_secret", &C::cluster_secret,
                  "The secret with which nodes authenticate each other, at least 16 characters. "
                  "Required."),

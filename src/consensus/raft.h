@@ -79,6 +79,8 @@ class Raft {
   // `data` is the state after the entry at `index`, which TakeCommittedEntry has returned.
   void Compact(Index index, std::shared_ptr<const std::string> data);
 
+  // Causes an election in a term of the next generation, unless one is pending.
+  void RequestGeneration();
   // A leader whose term is of a later generation than its log accepts no proposal. Once it has
   // applied its whole log, this returns the index at which the owner must call StartGeneration.
   std::optional<Index> GetPendingGenerationIndex() const;

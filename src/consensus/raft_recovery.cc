@@ -281,6 +281,12 @@ void Raft::RaiseGenerationIfWaived() {
   if (GetGeneration(term_) < generation) BecomeFollower(GetGenerationStart(generation), {});
 }
 
+void Raft::RequestGeneration() {
+  if (role_ == Role::kRecovering || is_stopped_ || IsGenerationPending()) return;
+  BecomeFollower(GetGenerationStart(GetGeneration(term_) + 1), {});
+  ScheduleFastElection({});
+}
+
 std::optional<Index> Raft::GetPendingGenerationIndex() const {
   if (role_ != Role::kLeader || !IsGenerationPending() || applied_index_ < last_index()) {
     return std::nullopt;

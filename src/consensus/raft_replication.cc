@@ -153,7 +153,11 @@ void Raft::HandleAppendRequest(const Message& message) {
     if (index <= last_index()) {
       if (log_.GetTerm(index) == entry.term()) continue;
       // This member has applied lost entries. The image that starts the generation replaces them.
-      if (index <= commit_index_ && IsGenerationPending()) return;
+      // A learner can have seen them even if all voters have forgotten them, and so start none.
+      if (index <= commit_index_ &&
+          (IsGenerationPending() || !IsVoter(configuration(), options_.id))) {
+        return;
+      }
       KINTSUGI_CHECK(index > commit_index_);
       log_.TruncateFrom(index);
       durable_index_ = std::min(durable_index_, index - 1);

@@ -34,6 +34,7 @@ void SkipSchemaVersions(Group& group) {
     rpc::SchemaChange change;
     change.set_colocation_id(group.id);
     change.set_version(++group.schema_version);
+    change.set_is_skipped(count + 1 < kSkippedSchemaVersionCount);  // Requests use the last one.
     AppendToHistory(std::move(change), *history);
   }
   group.schema_history = std::move(history);
@@ -44,11 +45,20 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.repair_id = 0;
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
-  // Either may have been removed by a lost entry, so they compare their logs as after a restart.
-  if (shard.GetActiveCount() == 2) shard.leader.incarnation = shard.follower.incarnation = 0;
+  shard.is_unconfirmed = true;
 }
 
 }  // namespace
+
+void MarkEntriesLost(State& state) {
+  state.loss_recovery.set_has_lost_entries(true);
+  const IdTable<SequenceCounter> counters = state.sequences;
+  counters.Visit([&](const SequenceCounter& counter) {
+    SequenceCounter& edited = state.sequences.Edit(counter.id);
+    edited.needs_reset = true;
+    ++edited.reset_count;
+  });
+}
 
 State MakeNextGeneration(const State& previous, LogIndex index) {
   State state = previous;
@@ -72,6 +82,11 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
   previous.sequences.Visit([&](const SequenceCounter& counter) {
     state.sequences.Edit(counter.id).reset_count = index;
   });
+  LossRecovery& recovery = state.loss_recovery;
+  if (!recovery.is_confirming_shards()) recovery.Clear();
+  recovery.clear_later_node_name();
+  recovery.set_is_confirming_shards(true);
+  if (previous.IsOutdated()) MarkEntriesLost(state);
   if (!state.backup_settings.directory().empty()) {
     state.backup_settings.set_backup_id(index);
     state.backup_settings.set_started_at_us(state.wall_time_us);

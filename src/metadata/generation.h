@@ -9,4 +9,7 @@ namespace kintsugi::metadata {
 // and assumes nothing that they could have changed. Deterministic.
 State MakeNextGeneration(const State& previous, LogIndex index);
 
+// Call it once it is known that the current generation lacks committed entries.
+void MarkEntriesLost(State& state);
+
 }  // namespace kintsugi::metadata

@@ -110,6 +110,7 @@ void RaftMember::Tick() {
                   fmt::format("{:016x}", network_.cluster().id()));
     }
     UpdateLostPeers();
+    StartGenerationIfOutdated();
     UpdateVoters();
     UpdateLearners();
   }
@@ -144,7 +145,10 @@ void RaftMember::SendHeartbeat() {
   Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_needs_log(config_.role == NodeRole::kCoordinator ||
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
-  heartbeat.mutable_lost_node_names()->Add(waived_names_.begin(), waived_names_.end());
+  *heartbeat.mutable_history_position() = log_->state().history_position;
+  for (const std::string& name : waived_names_) {
+    if (name != config_.name) heartbeat.add_lost_node_names(name);
+  }
   // A recovering member's state may be old enough to predate the coordinator's replacement.
   if (log_->raft().role() != Role::kRecovering) {
     log_->state().nodes.Visit([&](const Node& node) {
@@ -164,6 +168,18 @@ void RaftMember::UpdateLostPeers() {
                       peer.heartbeat.lost_node_names().end());
   }
   log_->SetLostPeers(std::move(lost_names));
+}
+
+void RaftMember::StartGenerationIfOutdated() {
+  const State& state = log_->state();
+  if (!state.IsOutdated() || consensus::GetGeneration(state.index) !=
+                                 consensus::GetGeneration(log_->raft().last_index())) {
+    return;
+  }
+  if (!waived_names_.empty()) return log_->RequestGeneration();
+  if (std::exchange(is_outdated_state_logged_, true)) return;
+  LOG_ERROR("the metadata is outdated; see the setting lost_coordinator", "later_node",
+            state.loss_recovery.later_node_name());
 }
 
 void RaftMember::UpdateVoters() {
@@ -192,6 +208,11 @@ void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& mess
     if (message.raft().from() == from) log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
+    if (!log_->raft().IsReadyLeader()) return;
+    LostPositionReport report;
+    *report.mutable_position() = message.heartbeat().history_position();
+    report.set_node_name(from);
+    log_->ReportPosition(report);
   } else if (handlers_.on_message) {
     handlers_.on_message(from, message);
   }

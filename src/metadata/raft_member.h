@@ -55,6 +55,7 @@ class RaftMember {
   void ConnectToPeers();
   void SendHeartbeat();
   void UpdateLostPeers();
+  void StartGenerationIfOutdated();
   void UpdateVoters();
   void UpdateLearners();
   void HandleMessage(const std::string& from, CoordinatorMessage& message);
@@ -70,6 +71,7 @@ class RaftMember {
   std::multiset<std::string> waived_names_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
+  bool is_outdated_state_logged_ = false;
   int64_t ticked_at_us_ = 0;
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.
   int64_t next_heartbeat_at_us_ = 0;

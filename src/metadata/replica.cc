@@ -131,6 +131,12 @@ void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& bat
       primary_ == nullptr || primary_->AcceptsRenewals(FindCoordinatorId(from));
   for (Command& command : *batch.mutable_commands()) {
     if (IsPrimaryCommand(command) || log_->IsBacklogged()) continue;
+    const bool opens_session =
+        command.has_session_renewal() && command.session_renewal().session_id() == 0;
+    if (opens_session &&
+        (primary_ == nullptr || !primary_->MayOpenSessions() || log_->state().IsOutdated())) {
+      continue;
+    }
     if (command.has_session_renewal() && !accepts_renewals) continue;
     if (command.session_renewal().session_id() != 0 && !is_from_voter) {
       batched_renewals_.push_back(std::move(command));
@@ -322,6 +328,13 @@ std::string Replica::DescribeUnavailability() const {
   if (shutdown_deadline_us_ != 0) return "it is shutting down";
   if (session_->node_id() == 0 && snapshot_->FindNode(config_.name) != nullptr) {
     return fmt::format("its name \"{}\" belongs to a worker", config_.name);
+  }
+  if (snapshot_->IsOutdated()) {
+    return fmt::format(
+        "its metadata is older than what {} has seen; start the coordinators with their current "
+        "data_directory, or to accept the loss of the later changes, start this one with "
+        "lost_coordinator = \"{}\"",
+        snapshot_->loss_recovery.later_node_name(), config_.name);
   }
   const consensus::Raft& raft = log_->raft();
   const uint64_t cluster_id = member_->network().cluster().id();

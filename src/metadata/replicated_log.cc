@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "metadata/generation.h"
+#include "metadata/history.h"
 #include "metadata/image.pb.h"
 
 namespace kintsugi::metadata {
@@ -72,6 +73,7 @@ ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,
     : loop_(loop),
       network_(network),
       file_(std::move(file)),
+      random_seed_(options.random_seed),
       raft_(std::move(options), std::move(state), GetTime()),
       on_progress_(std::move(on_progress)),
       write_retry_timer_(loop) {}
@@ -137,6 +139,22 @@ void ReplicatedLog::Stop() {
   ScheduleWork();
 }
 
+void ReplicatedLog::RequestGeneration() {
+  raft_.RequestGeneration();
+  ScheduleWork();
+}
+
+// A deposed leader may lack the position, but then its entry never commits.
+bool ReplicatedLog::ReportPosition(const LostPositionReport& report) {
+  if (!IsReportNew(state(), report)) return false;
+  LOG_WARNING("a node has seen metadata that this log lacks", "peer", report.node_name(), "index",
+              report.position().index());
+  Command command;
+  *command.mutable_lost_position() = report;
+  Append(std::move(command));
+  return true;
+}
+
 void ReplicatedLog::ScheduleWork() {
   if (std::exchange(is_work_scheduled_, true)) return;
   loop_.Defer(lifetime_.Guard([this] { DoWork(); }));
@@ -181,6 +199,7 @@ void ReplicatedLog::StartGenerationIfDue() {
 void ReplicatedLog::ProposeBatches() {
   while (!waiting_commands_.empty() && waiting_term_ == raft_.term() && raft_.CanPropose()) {
     CommandBatch batch;
+    batch.set_segment_id((random_seed_ + raft_.term()) << 1 | 1);
     batch.set_wall_time_us(loop_.GetWallTimeUs());
     if (const Node* node = state().FindNode(raft_.leader_id()))
       batch.set_wall_time_node_id(node->id);

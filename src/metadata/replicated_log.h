@@ -56,6 +56,9 @@ class ReplicatedLog {
   bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();
   void Stop();
+  void RequestGeneration();
+  // Appends `report` if it would change the state, and returns whether it would.
+  bool ReportPosition(const LostPositionReport& report);
 
  private:
   ReplicatedLog(EventLoop& loop, MemberNetwork& network, std::shared_ptr<consensus::LogFile> file,
@@ -75,6 +78,7 @@ class ReplicatedLog {
   EventLoop& loop_;
   MemberNetwork& network_;
   std::shared_ptr<consensus::LogFile> file_;
+  const uint64_t random_seed_;
   consensus::Raft raft_;
   StateMachine state_machine_;
   ProgressHandler on_progress_;

@@ -121,6 +121,9 @@ const rpc::InactivePlacement* Snapshot::FindInactivePlacement(ShardId shard_id,
 std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement& placement) const {
   const Node& node = *FindNode(placement.node_id);
   if (!node.is_up) return node.name + " is down";
+  if (shard.is_unconfirmed) {
+    return node.name + " waits for other workers, which may hold newer copies after a recovery";
+  }
   if (shard.is_restoring) return node.name + " is restoring it from a backup";
   if (shard.is_distrusted) return node.name + " came back with an old or empty disk";
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {

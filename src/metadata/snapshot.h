@@ -66,6 +66,9 @@ struct Shard {
     return node_id != 0 && (node_id == leader.node_id || node_id == follower.node_id);
   }
 
+  // Whether its placements may neither serve nor propose.
+  bool IsBlocked() const { return is_distrusted || is_unconfirmed; }
+
   ShardId id = 0;
   ColocationId colocation_id = 0;
   Epoch epoch = 0;
@@ -84,6 +87,8 @@ struct Shard {
   bool is_distrusted = false;  // The shard serves nothing until an operator accepts the loss.
   bool is_restoring =
       false;  // It is distrusted until its leader has carried out the restore order.
+  // From the start of a generation until the workers have reported who holds the newest log.
+  bool is_unconfirmed = false;
 };
 
 // A co-location group. Its shards have consecutive ids and split the hash space evenly.
@@ -168,6 +173,7 @@ struct SequenceCounter {
   bool is_called = false;
   // Raised by setval and RESTART. Values reserved under an older count should be dropped.
   uint64_t reset_count = 0;
+  bool needs_reset = false;  // Lost entries may have reserved values after last_value.
 };
 
 // A row of kintsugi.repairs.
@@ -225,6 +231,9 @@ struct Snapshot {
   const Session* FindSession(SessionId id) const;
   const Lock* FindLock(LockId id) const;
 
+  // See LossRecovery.later_node_name.
+  bool IsOutdated() const { return !loss_recovery.later_node_name().empty(); }
+
   // Whether a granted lock of `mode` includes the table.
   bool IsTableLocked(TableId table_id, LockMode mode) const;
   // repair_mode = 'block_writes': a write to such a table waits for a newer snapshot.
@@ -280,6 +289,9 @@ struct Snapshot {
   bool is_rebalancing = false;
   rpc::BackupSettings backup_settings;
   rpc::RestoreOrder restore_order;  // Of the shards that are restoring.
+
+  rpc::HistoryPosition history_position;  // Of the last entry that has a segment id.
+  LossRecovery loss_recovery;
 
   Observations observations;
   // From Raft's configuration. During a change, both the old and the new voters.

@@ -56,6 +56,7 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_is_swap_requested(shard.is_swap_requested);
   output.set_is_distrusted(shard.is_distrusted);
   output.set_is_restoring(shard.is_restoring);
+  output.set_is_unconfirmed(shard.is_unconfirmed);
   for (NodeId id : shard.former_node_ids) {
     if (id != 0) output.add_former_node_ids(id);
   }
@@ -74,7 +75,8 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .evicted_node_id = input.evicted_node_id(),
               .is_swap_requested = input.is_swap_requested(),
               .is_distrusted = input.is_distrusted(),
-              .is_restoring = input.is_restoring()};
+              .is_restoring = input.is_restoring(),
+              .is_unconfirmed = input.is_unconfirmed()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
               shard.former_node_ids.begin());
@@ -167,13 +169,15 @@ void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {
   output.set_last_value(counter.last_value);
   output.set_is_called(counter.is_called);
   output.set_reset_count(counter.reset_count);
+  output.set_needs_reset(counter.needs_reset);
 }
 
 SequenceCounter Decode(const image::SequenceCounter& input) {
   return {.id = input.id(),
           .last_value = input.last_value(),
           .is_called = input.is_called(),
-          .reset_count = input.reset_count()};
+          .reset_count = input.reset_count(),
+          .needs_reset = input.needs_reset()};
 }
 
 void EncodeGroup(const State& state, const Group& group, image::Group& output) {
@@ -220,6 +224,9 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_repair_settings() = state.repair_settings;
   *output.mutable_backup_settings() = state.backup_settings;
   *output.mutable_restore_order() = state.restore_order;
+  *output.mutable_history_position() = state.history_position;
+  output.mutable_ended_segments()->Add(state.ended_segments->begin(), state.ended_segments->end());
+  *output.mutable_loss_recovery() = state.loss_recovery;
   output.set_wall_time_us(state.wall_time_us);
   output.set_commit_time_us(state.commit_time_us);
   for (const auto& part : state.restore_parts) *output.add_restore_parts() = *part;
@@ -256,6 +263,10 @@ Status StateMachine::Restore(const std::string& image) {
   state_.repair_settings = input.repair_settings();
   state_.backup_settings = input.backup_settings();
   state_.restore_order = input.restore_order();
+  state_.history_position = input.history_position();
+  state_.ended_segments = std::make_shared<const HistorySegments>(input.ended_segments().begin(),
+                                                                  input.ended_segments().end());
+  state_.loss_recovery = input.loss_recovery();
   state_.wall_time_us = input.wall_time_us();
   state_.commit_time_us = input.commit_time_us();
   for (RestorePart& part : *input.mutable_restore_parts()) {

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "metadata/history.h"
+
 namespace kintsugi::metadata {
 namespace {
 
@@ -25,7 +27,7 @@ bool MayChangeContent(const Command& command) {
 
 bool IsPrimaryCommand(const Command& command) {
   return command.session_id() == 0 && !command.has_session_renewal() &&
-         !command.has_session_expiry();
+         !command.has_session_expiry() && !command.has_lost_position();
 }
 
 StateMachine::StateMachine() {
@@ -47,12 +49,14 @@ void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
     state_.wall_time_node_id = batch.wall_time_node_id();
   }
   for (const Command& command : batch.commands()) ApplyCommand(command);
+  if (batch.segment_id() != 0) ExtendHistory(batch.segment_id(), state_);
   if (std::exchange(are_locks_changed_, false)) GrantLocks();
   record_snapshot();
 }
 
 void StateMachine::ApplyCommand(const Command& command) {
   if (IsPrimaryCommand(command)) ++changes_.primary_command_count;
+  if (state_.IsOutdated()) return;
   if (command.session_id() != 0) {
     auto session = std::find_if(state_.sessions.begin(), state_.sessions.end(),
                                 [&](const Session& s) { return s.id == command.session_id(); });
@@ -144,6 +148,10 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
                            Stage::kCutoverGranted);
     case Command::kSwapRequest:
       return RequestSwap(command.swap_request());
+    case Command::kLostPosition:
+      return ApplyLostPosition(command.lost_position());
+    case Command::kShardConfirmations:
+      return ConfirmShards(command.shard_confirmations());
     case Command::BODY_NOT_SET:
       break;
   }

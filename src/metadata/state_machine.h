@@ -11,12 +11,16 @@
 
 namespace kintsugi::metadata {
 
+// The last position of each segment, oldest first.
+using HistorySegments = std::vector<rpc::HistoryPosition>;
+
 // The snapshot, and the counters that only the state machine needs.
 struct State : Snapshot {
   SessionId last_session_id = 0;
   NodeId last_node_id = kFirstWorkerId - 1;
   ShardId last_shard_id = 0;
   RepairId last_repair_id = 0;
+  std::shared_ptr<const HistorySegments> ended_segments = std::make_shared<HistorySegments>();
   std::vector<std::shared_ptr<const RestorePart>> restore_parts;  // Of one upload.
 };
 
@@ -121,7 +125,14 @@ class StateMachine {
   void SetPlacements(ShardId id, Placement leader, Placement follower, const std::string& reason);
   // With `is_only_displacement`, the placements stay listed, but are not moved back.
   void ForgetFormerPlacements(NodeId node_id, bool is_only_displacement = false);
+  // Makes it the newest inactive placement, unless it is active.
+  void ListFormerPlacement(ShardId id, NodeId node_id);
   Shard& EditShard(ShardId id);
+
+  // state_recovery.cc
+  Status ApplyLostPosition(const LostPositionReport& report);
+  Status ConfirmShards(const ShardConfirmations& confirmations);
+  void ConfirmShard(const ShardConfirmation& confirmation);
 
   // state_backups.cc
   Status ChangeBackupSettings(const rpc::BackupSettings& settings);

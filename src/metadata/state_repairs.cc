@@ -78,7 +78,7 @@ Status StateMachine::RequestRepair(const RepairRequest& request, CommandResult& 
   const Shard* shard = state_.FindShard(request.shard_id());
   const Node* target = state_.FindNode(request.target_node_id());
   if (shard == nullptr || shard->epoch != request.expected_epoch() || shard->epoch == 0 ||
-      shard->is_distrusted || shard->follower.node_id != request.replaced_node_id() ||
+      shard->IsBlocked() || shard->follower.node_id != request.replaced_node_id() ||
       !MayBeTarget(target, *shard)) {
     return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
                      request.shard_id());

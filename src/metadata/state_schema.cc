@@ -191,6 +191,12 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
   const catalog::Sequence* sequence = state_.catalog->FindSequence(reservation.sequence_id());
   if (sequence == nullptr) return MakeUndefinedSequenceError(reservation.sequence_id());
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
+  if (counter.needs_reset) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "sequence \"{}\" may have returned values after {} in metadata that was lost; "
+                     "call setval with the highest value in use",
+                     sequence->name(), counter.last_value);
+  }
   const __int128_t increment = sequence->increment();
   const __int128_t limit = increment > 0 ? sequence->maximum() : sequence->minimum();
   ASSIGN_OR_RETURN(const __int128_t first,

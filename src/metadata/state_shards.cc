@@ -50,7 +50,7 @@ Status MakeUndefinedShardError(ShardId id) {
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
                      const rpc::ShardProposal& proposal) {
   const Shard* shard = state.FindShard(proposal.shard_id());
-  if (shard == nullptr || shard->is_distrusted) return false;
+  if (shard == nullptr || shard->IsBlocked()) return false;
   if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return proposal.leader_node_id() != 0;
   if (shard->epoch != proposal.expected_epoch() || !shard->IsActiveOn(proposer_id) ||
       !shard->IsActiveOn(proposal.leader_node_id()) ||
@@ -145,6 +145,8 @@ void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason)
   });
   for (const Shard& shard : shards) {
     Placement peer = shard.leader.node_id == node_id ? shard.follower : shard.leader;
+    // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
+    if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
     SetPlacements(shard.id, peer.node_id != 0 ? peer : shard.leader, {}, reason);
     if (peer.node_id != 0) continue;
     EditShard(shard.id).is_distrusted = true;
@@ -166,6 +168,13 @@ void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacem
     if (!is_only_displacement) RemoveFormerNode(shard, node_id);
     if (shard.displaced_node_id == node_id) shard.displaced_node_id = 0;
   }
+}
+
+void StateMachine::ListFormerPlacement(ShardId id, NodeId node_id) {
+  if (state_.FindShard(id)->IsActiveOn(node_id) || state_.FindNode(node_id)->IsForgotten()) return;
+  Shard& shard = EditShard(id);
+  RemoveFormerNode(shard, node_id);
+  AddFormerNode(shard, node_id);
 }
 
 Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
@@ -242,6 +251,7 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
   SetPlacements(acceptance.shard_id(), {node->id, 0}, {}, "an operator accepted the loss of data");
   EditShard(acceptance.shard_id()).is_distrusted = false;
   EditShard(acceptance.shard_id()).is_restoring = false;
+  EditShard(acceptance.shard_id()).is_unconfirmed = false;
   return {};
 }
 

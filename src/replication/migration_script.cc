@@ -65,6 +65,19 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
   return script;
 }
 
+std::optional<rpc::SchemaSteps> BuildReversalHistory(const ClusterView& cluster,
+                                                     ColocationId colocation_id, uint64_t version) {
+  const rpc::SchemaChange* last_change = cluster.FindSchemaChange(colocation_id, version);
+  if (last_change == nullptr || !last_change->is_skipped()) return std::nullopt;
+  std::vector<const SchemaStep*> steps;
+  for (uint64_t number = 1; number < version; ++number) {
+    for (const SchemaStep& step : cluster.FindSchemaChange(colocation_id, number)->steps()) {
+      steps.push_back(&step);
+    }
+  }
+  return JoinMigrations(std::move(steps));
+}
+
 bool MayFreePages(const rpc::SchemaChange& change) {
   return std::any_of(change.steps().begin(), change.steps().end(), [](const SchemaStep& step) {
     return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_REBUILT_TABLE ||

@@ -28,6 +28,11 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version);
 
+// Returns nothing unless a shard at `version` has applied lost changes. Otherwise the result is the
+// script from version 0 to the schema that it should have. Requires that `version` has arrived.
+std::optional<rpc::SchemaSteps> BuildReversalHistory(const ClusterView& cluster,
+                                                     ColocationId colocation_id, uint64_t version);
+
 // Whether `change` drops, truncates or rebuilds a table, or drops an index.
 bool MayFreePages(const rpc::SchemaChange& change);
 

@@ -4,6 +4,7 @@
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
 #include "replication/replay.h"
+#include "storage/execution/schema_reversal.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -12,6 +13,17 @@ namespace {
 constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
 constexpr uint64_t kMinLongMigrationShardBytes = 16 << 20;
 constexpr uint64_t kJobGroupId = UINT64_MAX - 1;
+
+// The steps are joined, so that a later DROP cancels a step of the reversal that fails on the rows.
+Status PrependReversal(storage::Database& database, const rpc::SchemaSteps& history,
+                       rpc::SchemaSteps& steps) {
+  ASSIGN_OR_RETURN(const rpc::SchemaSteps reversal, storage::PlanSchemaReversal(database, history));
+  std::vector<const rpc::SchemaStep*> all_steps;
+  for (const rpc::SchemaStep& step : reversal) all_steps.push_back(&step);
+  for (const rpc::SchemaStep& step : steps) all_steps.push_back(&step);
+  steps = replication::JoinMigrations(std::move(all_steps));
+  return {};
+}
 
 }  // namespace
 
@@ -91,8 +103,11 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
   std::optional<replication::MigrationScript> script = replication::BuildMigrationScript(
       host_.cluster(), context_.colocation_id, store_.state().schema_version(), version);
   if (!script) return Step::kBlocked;
+  std::optional<rpc::SchemaSteps> reversal_history = replication::BuildReversalHistory(
+      host_.cluster(), context_.colocation_id, store_.state().schema_version());
   for (const auto& [key, prepared] : store_.state().prepared()) {
-    if (!replication::CanSurviveMigration(prepared, script->rebuilt_table_names)) {
+    if (reversal_history ||
+        !replication::CanSurviveMigration(prepared, script->rebuilt_table_names)) {
       return request == nullptr ? Step::kBlocked : WaitForOutcome(*request, prepared.header);
     }
   }
@@ -106,12 +121,17 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
       entry->add_dropped_table_names(name);
   }
   entry->add_statements()->mutable_schema_steps()->Swap(&script->steps);
-  const bool is_long =
-      store_.GetSizeBytes() >= kMinLongMigrationShardBytes && !script->rebuilt_table_names.empty();
+  const bool is_long = store_.GetSizeBytes() >= kMinLongMigrationShardBytes &&
+                       (reversal_history || !script->rebuilt_table_names.empty());
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
-      [entry, status](auto& connection) {
-        *status = replication::ReplaySchemaChange(connection, entry->statements(0));
+      [entry, status, history = std::move(reversal_history)](auto& connection) {
+        if (history) {
+          *status = PrependReversal(connection, *history,
+                                    *entry->mutable_statements(0)->mutable_schema_steps());
+        }
+        if (status->ok())
+          *status = replication::ReplaySchemaChange(connection, entry->statements(0));
       },
       lifetime_.Guard([this, entry, status] {
         if (!status->ok()) return store_.ReportFault(*status);

@@ -57,6 +57,12 @@ void ControlClient::Connect() {
   registration.set_incarnation(host_.cluster().own_incarnation);
   registration.set_reference_version(host_.cluster().reference_version);
   registration.set_sqlite_version(sqlite3_libversion());
+  if (const auto range = host_.log().GetRange(kHistoryShardId);
+      range && history_position_.index() == 0) {
+    history_position_.set_segment_id(range->last_epoch);
+    history_position_.set_index(range->last_lsn);
+  }
+  *registration.mutable_history_position() = history_position_;
   message.set_durable_position(registration.durable_position());
   channel_->Send(message);
 }
@@ -148,6 +154,25 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
   if (!update.coordinators().empty()) UpdateCoordinators(update);
   metadata_index_ = std::max(metadata_index_, update.metadata_index());
   handlers_.on_update(update);
+  RecordHistoryPosition(update);
+}
+
+// The record precedes whatever `update` makes this worker store or delete. The position also rises
+// in an idle cluster, whose disks should stay idle.
+void ControlClient::RecordHistoryPosition(const rpc::PrimaryMessage& update) {
+  if (host_.cluster().own_incarnation == 0) return;
+  if (update.history_position().index() > history_position_.index()) {
+    history_position_ = update.history_position();
+  }
+  storage::StatementLog& log = host_.log();
+  const bool has_changes = !update.shards().empty() || !update.removed_shard_ids().empty() ||
+                           !update.schema_changes().empty() || !update.reference_changes().empty();
+  if ((has_changes || log.GetLastSequence() != history_sequence_) &&
+      log.GetRange(kHistoryShardId).value_or(storage::LogRange()).last_lsn !=
+          history_position_.index()) {
+    history_sequence_ =
+        log.Reset(kHistoryShardId, history_position_.index(), history_position_.segment_id());
+  }
 }
 
 const CoordinatorAddress& ControlClient::GetCoordinator() const {

@@ -11,6 +11,9 @@
 
 namespace kintsugi::worker {
 
+// No shard has this id. The end of its empty log holds the worker's rpc::HistoryPosition.
+inline constexpr ShardId kHistoryShardId = 0;
+
 // A worker's connection to the primary. It finds the primary, registers, passes on updates, and
 // repeats the worker's proposals until they are obsolete.
 class ControlClient {
@@ -46,6 +49,7 @@ class ControlClient {
  private:
   void HandleMessage(std::string_view message, std::string_view payload);
   const CoordinatorAddress& GetCoordinator() const;
+  void RecordHistoryPosition(const rpc::PrimaryMessage& update);
   void HandleNotPrimary(const rpc::PrimaryMessage& reply);
   void UpdateCoordinators(const rpc::PrimaryMessage& update);
   void HandleClose(const Status& reason);
@@ -74,6 +78,8 @@ class ControlClient {
   bool is_synchronized_ = false;
   bool is_stopping_ = false;
   uint64_t metadata_index_ = 0;
+  rpc::HistoryPosition history_position_;
+  storage::SyncSequence history_sequence_ = 0;  // Of the log's last record of that position.
   uint64_t term_ = 0;  // The highest that a primary or a candidate has announced.
   uint64_t requested_position_ = 0;
   int64_t connect_time_us_ = 0;

@@ -4,6 +4,7 @@
 
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
+#include "worker/control_client.h"
 
 namespace kintsugi::worker {
 namespace {
@@ -61,7 +62,13 @@ shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
   const ShardId shard_id = config.shard_id();
   Slot& slot = GetSlot(shard_id);
   slot.is_removed = slot.is_erased = false;
+  unlisted_shard_ids_.erase(shard_id);
   slot.placement.Configure(config);
+  // An empty log distinguishes a shard that was never written from a deleted copy.
+  if (slot.placement.is_active() && !config.is_distrusted() && slot.placement.store().is_loaded() &&
+      !host_.log().GetRange(shard_id)) {
+    host_.log().Reset(shard_id, /*lsn=*/0, /*epoch=*/0);
+  }
   if (slot.source && slot.source->repair_id() != config.repair().repair_id()) {
     slot.source->Stop();
     slot.source = nullptr;
@@ -81,13 +88,34 @@ void PlacementTable::Remove(ShardId shard_id) {
   FindSlot(shard_id)->is_removed = true;
 }
 
-void PlacementTable::RemoveAllExcept(const std::set<ShardId>& shard_ids) {
+void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
   std::vector<ShardId> stored_shard_ids = host_.log().ListShards();
   stored_shard_ids.insert(stored_shard_ids.end(), unclaimed_file_shard_ids_.begin(),
                           unclaimed_file_shard_ids_.end());
-  for (const ShardId shard_id : stored_shard_ids) GetSlot(shard_id);
+  for (const ShardId shard_id : stored_shard_ids) {
+    if (shard_id != kHistoryShardId) GetSlot(shard_id);
+  }
   for (const auto& [shard_id, slot] : slots_) {
-    if (!shard_ids.contains(shard_id)) Remove(shard_id);
+    if (shard_ids.contains(shard_id) || slot->is_removed) continue;
+    rpc::ShardConfig config;
+    config.set_shard_id(shard_id);
+    Configure(config);
+    unlisted_shard_ids_.insert(shard_id);
+  }
+}
+
+void PlacementTable::RemoveUnlisted() {
+  for (const ShardId shard_id : std::exchange(unlisted_shard_ids_, {})) Remove(shard_id);
+}
+
+void PlacementTable::FillInventory(rpc::Inventory& inventory) const {
+  for (const auto& [shard_id, slot] : slots_) {
+    const std::optional<storage::LogRange> range = host_.log().GetRange(shard_id);
+    if (slot->is_removed || !range) continue;
+    rpc::Inventory::Log& log = *inventory.add_logs();
+    log.set_shard_id(shard_id);
+    log.set_last_epoch(range->last_epoch);
+    log.set_last_lsn(range->last_lsn);
   }
 }
 

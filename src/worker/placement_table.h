@@ -50,8 +50,10 @@ class PlacementTable {
   shard::Placement& Configure(const rpc::ShardConfig& config);
   // Ends the placement's role, and deletes its file and log records.
   void Remove(ShardId shard_id);
-  // Removes the placements, files and log records of all other shards.
-  void RemoveAllExcept(const std::set<ShardId>& shard_ids);
+  // Ends the roles of all other shards, and keeps their files and logs until RemoveUnlisted().
+  void UnlistAllExcept(const std::set<ShardId>& shard_ids);
+  // Removes those of them that have not been configured since.
+  void RemoveUnlisted();
 
   // Ends the placements' roles, destroys them, and leaves their data alone.
   void Clear();
@@ -72,6 +74,7 @@ class PlacementTable {
   // Schedules the placements that returned NextPoll::kOnHeartbeat.
   void ScheduleDeferredPolls();
 
+  void FillInventory(rpc::Inventory& inventory) const;
   void AddRepairReports(rpc::WorkerMessage& message) const;
   void AddFaults(rpc::WorkerFaults& faults) const;
   // Adds the sizes of led shards that may have changed since the last call.
@@ -123,6 +126,7 @@ class PlacementTable {
   std::map<ShardId, std::unique_ptr<Slot>> slots_;
   absl::flat_hash_map<ShardId, Slot*> slot_index_;
   std::set<ShardId> unclaimed_file_shard_ids_;
+  std::set<ShardId> unlisted_shard_ids_;
 
   std::deque<ShardId> poll_queue_;
   std::deque<ShardId> scan_queue_;

@@ -187,9 +187,11 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
       !update.schema_changes().empty()) {
     placements_.Tick();
   }
+  if (update.is_complete()) placements_.UnlistAllExcept(shard_ids);
+  if (update.metadata_index() != 0) is_confirming_shards_ = update.is_confirming_shards();
+  if (!is_confirming_shards_) placements_.RemoveUnlisted();
   if (!update.is_complete()) return;
   control_.DropProposalsExcept(shard_ids);
-  placements_.RemoveAllExcept(shard_ids);
   peers_.RenewLinks();
   SendHeartbeat();
 }
@@ -228,6 +230,7 @@ void WorkerNode::SendHeartbeat() {
   control_.RepeatProposals();
   rpc::WorkerMessage& message = control_.GetMessage();
   message.set_free_disk_bytes(free_disk_bytes_.value());
+  if (is_confirming_shards_) placements_.FillInventory(*message.mutable_inventory());
   placements_.AddRepairReports(message);
   placements_.AddShardSizes(message);
   message.mutable_load()->set_loop_delay_us(load_monitor_.TakeMeanDelayUs());
@@ -247,7 +250,10 @@ void WorkerNode::WaitForHandover(int64_t deadline_us) {
   const bool is_done = (!can_hand_over && !archiver_.IsHandingOver()) ||
                        !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
   shutdown_timer_.Start(kHandoverCheckIntervalUs, [this, is_done, deadline_us] {
-    is_done ? shutdown_done_() : WaitForHandover(deadline_us);
+    if (!is_done) return WaitForHandover(deadline_us);
+    standby_voter_.Stop([&loop = loop_, done = shutdown_lifetime_.Guard([this] {
+      shutdown_done_();
+    })]() mutable { loop.Post(std::move(done)); });
   });
 }
 

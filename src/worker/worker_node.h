@@ -85,6 +85,7 @@ class WorkerNode : public replication::Host {
   const std::shared_ptr<storage::ShardDirectory> directory_;
   Function<void(Status)> fatal_handler_;
   bool has_failed_ = false;
+  bool is_confirming_shards_ = false;  // See PrimaryMessage.
   int64_t next_migration_time_us_ = 0;
   OffloadPolicy offload_policy_{config_.loop_utilization_percent};
 
@@ -121,6 +122,7 @@ class WorkerNode : public replication::Host {
   Timer heartbeat_timer_;
   Timer shutdown_timer_;
   Callback shutdown_done_;
+  Lifetime shutdown_lifetime_;
 };
 
 }  // namespace kintsugi::worker

@@ -3,13 +3,16 @@
 import contextlib
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
+from process_status import has_exited
 
 
 def create_table(cluster, name, columns="", colocate_with="default"):
@@ -22,15 +25,18 @@ def get_log_path(cluster, name):
     return Path(cluster.get_node(name)["data_directory"]) / "metadata.log"
 
 
-def lose_metadata(cluster, *statements):
-    """Runs `statements`, and then rolls two voters back and declares coordinator-3 lost."""
+def lose_metadata(cluster, *statements, stopped_names=()):
+    """Runs `statements`, and then rolls two voters back and declares coordinator-3 lost.
+
+    A statement may be a function. The workers `stopped_names` are killed with the voters.
+    """
     cluster.wait_for_redundancy()
     cluster.query("SELECT kintsugi.stop_rebalance()")
     names = ["coordinator-1", "coordinator-2"]
     old_logs = [get_log_path(cluster, name).read_bytes() for name in names]
     for statement in statements:
-        cluster.query(statement)
-    cluster.kill(*names, "coordinator-3")
+        statement() if callable(statement) else cluster.query(statement)
+    cluster.kill(*names, "coordinator-3", *stopped_names)
     for name, old_log in zip(names, old_logs):
         get_log_path(cluster, name).write_bytes(old_log)
     cluster.start_node(*names, lost_coordinator="coordinator-3")
@@ -150,38 +156,207 @@ def try_query(cluster, sql):
         return cluster.query(sql)
 
 
-@mark_open_bug("lost-move-empties-shards")
-def test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty(start_cluster):
-    cluster = start_cluster(workers=4, racks=4, request_timeout_ms=10000)
+def list_active_names(cluster):
+    return [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1")]
+
+
+def start_plain_shard(start_cluster, workers):
+    """Returns the cluster, and the statements that move both placements of its only shard."""
+    cluster = start_cluster(workers=workers, racks=workers)
     cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
     cluster.wait_for_redundancy()
-    names = [name for name, in cluster.query("SELECT node_name FROM kintsugi.placements")]
-    lose_metadata(cluster, *(f"SELECT kintsugi.drain_worker('{name}')" for name in names))
-    expect_fixed(try_query(cluster, "SELECT id FROM items") != [], "the shard is empty")
+    return cluster, [f"SELECT kintsugi.drain_worker('{name}')"
+                     for name in list_active_names(cluster)]
 
 
-@mark_open_bug("shards-ahead-of-catalog")
-def test_a_shard_does_not_enforce_a_lost_constraint(start_cluster):
-    cluster = start_cluster(workers=2, request_timeout_ms=10000)
-    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
-    lose_metadata(cluster, "ALTER TABLE items ADD UNIQUE (id)", "INSERT INTO items VALUES (2)")
-    try:
-        try_query(cluster, "INSERT INTO items VALUES (1)")
-    except (psycopg.IntegrityError, psycopg.InternalError) as error:
-        expect_fixed(False, str(error))
+def wait_for_deletion(cluster, names):
+    """The gauge may still have its first value, so this awaits a later heartbeat."""
+    time.sleep(0.5)
+    wait_until(lambda: not any(cluster.get_metrics(name)["kintsugi_worker_placements"]
+                               for name in names))
 
 
-@mark_open_bug("sole-coordinator-old-disk")
-def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, request_timeout_ms=10000)
+def assert_unavailable(cluster):
+    """Waits for longer than the primary does for absent workers."""
+    with cluster.connect(options="-c statement_timeout=4000") as connection:
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT id FROM items")
+
+
+def test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=4)
+    lose_metadata(cluster, *moves, "INSERT INTO items VALUES (2)")
+    assert cluster.query("SELECT id FROM items ORDER BY id") == [(1,), (2,)]
+    cluster.query("INSERT INTO items VALUES (3)")
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+def test_a_shard_waits_for_the_workers_that_it_may_have_moved_to(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=4)
+    workers = cluster.get_node_names("worker")
+    old_names = list_active_names(cluster)
+
+    lose_metadata(cluster, *moves, lambda: wait_for_deletion(cluster, old_names),
+                  stopped_names=workers)
+    cluster.start_node(*old_names)
+    assert_unavailable(cluster)
+    assert "waits for other workers" in cluster.query_value(
+        "SELECT unavailable_reason FROM kintsugi.shards")
+    cluster.start_node(*set(workers) - set(old_names))
+    assert cluster.query("SELECT id FROM items") == [(1,)]
+
+
+def test_workers_that_joined_in_the_lost_entries_bring_their_shards_back(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=2)
+    old_names = list_active_names(cluster)
+    new_names = []
+
+    def add_workers():
+        new_names.extend(cluster.add_worker(rack) for rack in ("rack-x", "rack-y"))
+        wait_until(lambda: cluster.query_value(
+            "SELECT count(*) FROM kintsugi.nodes WHERE role = 'worker' AND is_up") == 4)
+
+    lose_metadata(cluster, add_workers, *moves, lambda: wait_for_deletion(cluster, old_names),
+                  lambda: cluster.kill(new_names[0]))
+    wait_until(lambda: has_exited(cluster.get_node(new_names[1])["pid"]))
+    assert_unavailable(cluster)
+    cluster.start_node(*new_names)
+    assert cluster.query("SELECT id FROM items") == [(1,)]
+
+
+def test_a_lost_failover_does_not_promote_the_removed_placement(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=2)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    lose_metadata(cluster, "SELECT kintsugi.deactivate_placement(1, 'worker-1')",
+                  "INSERT INTO items VALUES (2)", stopped_names=["worker-2"])
+    assert_unavailable(cluster)
+    assert "newer copy" in cluster.query_value("SELECT kintsugi.accept_data_loss(1, 'worker-1')")
+    cluster.start_node("worker-2")
+    assert cluster.query("SELECT id FROM items ORDER BY id") == [(1,), (2,)]
+
+
+def test_a_shard_undoes_lost_schema_changes(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int, size int CHECK (size > 0), note text);"
+                  "CREATE TABLE pairs (a int PRIMARY KEY, b int);"
+                  "CREATE UNIQUE INDEX u ON pairs (b);"
+                  "CREATE TABLE codes (code int); CREATE TABLE dropped (id int);"
+                  "INSERT INTO items VALUES (1, 1); INSERT INTO pairs VALUES (1, 1);"
+                  "INSERT INTO codes VALUES (1); CREATE INDEX ON codes (code)")
+    lose_metadata(cluster, "ALTER TABLE items ADD UNIQUE (id), DROP CONSTRAINT items_size_check",
+                  "ALTER TABLE items ADD weight int NOT NULL DEFAULT 1",
+                  "ALTER TABLE items ADD CHECK (note <> 'x')", "DROP INDEX u",
+                  "ALTER TABLE pairs DROP CONSTRAINT pairs_pkey, ADD PRIMARY KEY (a, b)",
+                  "ALTER TABLE codes ALTER code TYPE text", "DROP TABLE dropped",
+                  "CREATE TABLE lost (id int REFERENCES items (id))", "INSERT INTO lost VALUES (1)")
+    cluster.query("INSERT INTO items VALUES (1, 1, 'x')")
+    cluster.query("DELETE FROM items WHERE note IS NULL")
+    assert cluster.query("SELECT * FROM items, pairs") == [(1, 1, "x", 1, 1)]
+    for statement in ("INSERT INTO items VALUES (2, 0)", "INSERT INTO pairs VALUES (1, 2)",
+                      "INSERT INTO pairs VALUES (2, 1)"):
+        with pytest.raises(psycopg.IntegrityError):
+            cluster.query(statement)
+    for name in ("codes", "dropped"):
+        with pytest.raises(psycopg.DatabaseError, match="no such table"):
+            cluster.query(f"SELECT * FROM {name}")
+        cluster.query(f"TRUNCATE {name}")
+        assert cluster.query(f"INSERT INTO {name} VALUES (5) RETURNING *") == [(5,)]
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def test_a_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.query("CREATE TABLE events (id serial); INSERT INTO events DEFAULT VALUES")
+    insert = "INSERT INTO events SELECT FROM generate_series(1, 100)"
+    # The workers hear of a reference write at once, and of other entries within 400 ms.
+    lose_metadata(cluster, insert, "INSERT INTO kinds VALUES (1)", "SELECT * FROM kinds, events")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
+        cluster.query(insert)
+    cluster.query("SELECT setval('events_id_seq', (SELECT max(id) FROM events))")
+    cluster.query(insert)
+    assert cluster.query("SELECT count(*), count(DISTINCT id) FROM events") == [(201, 201)]
+
+
+def wait_for_refusal(cluster, coordinator=0):
+    def is_refused():
+        try:
+            assert cluster.query("SELECT id FROM kinds", coordinator=coordinator) is None
+        except psycopg.OperationalError as error:
+            return "its metadata is older than what" in str(error)
+
+    wait_until(is_refused)
+
+
+@pytest.mark.parametrize("restarts_workers", [False, True])
+def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster, restarts_workers):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.query("CREATE TABLE items (id int)")
     path = get_log_path(cluster, "coordinator-1")
     old_log = path.read_bytes()
     cluster.query("INSERT INTO kinds VALUES (1)")
-    cluster.terminate("coordinator-1")
-    path.write_bytes(old_log)
-    cluster.start_node("coordinator-1")
-    expect_fixed(try_query(cluster, "SELECT id FROM kinds") != [], "the row is missing")
+    cluster.query("INSERT INTO items SELECT id FROM kinds")
+    cluster.kill("coordinator-1")
+    if restarts_workers:
+        cluster.restart("worker-1", "worker-2")
+    current_log = path.read_bytes()
+
+    def restart_coordinator(log=None, **settings):
+        cluster.kill("coordinator-1")
+        if log:
+            path.write_bytes(log)
+        cluster.start_node("coordinator-1", request_timeout_ms=1000, **settings)
+
+    restart_coordinator(old_log)
+    wait_for_refusal(cluster)
+    restart_coordinator(current_log)
+    assert wait_until(lambda: try_query(cluster, "SELECT * FROM kinds, items")) == [(1, 1)]
+
+
+def test_an_operator_accepts_the_old_disk_of_a_sole_coordinator(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    path = get_log_path(cluster, "coordinator-1")
+    cluster.query("CREATE TABLE items (id int)")
+    old_log = path.read_bytes()
+    for version in (1, 2):
+        # The second time, the disk also lacks the generation that the first one has started.
+        cluster.query("CREATE TABLE lost (id int PRIMARY KEY)")
+        cluster.query("SELECT create_distributed_table('lost', 'id', shard_count => 1)")
+        cluster.query("INSERT INTO lost VALUES (1)")
+        cluster.query("INSERT INTO kinds VALUES (1)")
+        cluster.query("INSERT INTO items SELECT %s FROM kinds", [version])
+        shard_id = cluster.query_value("SELECT max(shard_id) FROM kintsugi.shards")
+        cluster.kill("coordinator-1")
+        path.write_bytes(old_log)
+        cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
+        wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+        assert cluster.query("SELECT count(*), (SELECT count(*) FROM kinds) FROM items") == [
+            (version, 0)]
+    create_table(cluster, "fresh")
+    assert cluster.query_value("SELECT min(shard_id) FROM kintsugi.shards WHERE shard_id > 1") > (
+        shard_id)
+    assert cluster.query("TABLE fresh") == []
+
+
+def test_a_coordinator_that_does_not_vote_reveals_old_disks_of_all_voters(start_cluster):
+    cluster = start_cluster(workers=1)
+    learner_name = cluster.add_coordinator()
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill("worker-1")
+    names = ["coordinator-1", "coordinator-2", "coordinator-3"]
+    old_logs = [get_log_path(cluster, name).read_bytes() for name in names]
+    cluster.query("INSERT INTO kinds VALUES (1)", coordinator=learner_name)
+    cluster.kill(*names)
+    for name, old_log in zip(names, old_logs):
+        get_log_path(cluster, name).write_bytes(old_log)
+    cluster.start_node(*names, request_timeout_ms=1000)
+    wait_for_refusal(cluster)
 
 
 @mark_open_bug("second-cluster")
@@ -193,7 +368,6 @@ def test_an_empty_coordinator_that_starts_first_creates_no_second_cluster(start_
     expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
 
 
-@mark_open_bug("generation-blocks-failover")
 def test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter(start_cluster):
     cluster = start_cluster(workers=3, default_shard_count=6)
     create_table(cluster, "items")
@@ -202,8 +376,7 @@ def test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter(start_cluster)
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "worker-3")
     cluster.start_node("coordinator-1", "coordinator-2", lost_coordinator="coordinator-3")
     wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
-    with cluster.connect(options="-c statement_timeout=5000") as connection:
-        try:
-            assert connection.execute("SELECT count(*) FROM items").fetchone() == (100,)
-        except (psycopg.errors.QueryCanceled, psycopg.errors.SerializationFailure):
-            expect_fixed(False, "the shards of worker-3 are unavailable")
+    assert cluster.query_value("SELECT count(*) FROM items") == 100
+    cluster.query("INSERT INTO items SELECT generate_series(101, 200)")
+    cluster.wait_for_redundancy("worker-3")
+    cluster.assert_placements_match()

@@ -13,24 +13,13 @@ from background_session import open_sessions
 from harness import wait_until
 from limit_checks import MIB, create_table
 from open_bugs import expect_fixed, mark_open_bug
-from test_metadata_loss import lose_metadata, try_query
+from test_metadata_loss import try_query
 from test_open_outages import does_hold_soon, does_succeed
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, list_active_nodes,
                               read_page, start_pair, wait_for_file)
 from test_worker_resources import reset_peak_memory, restart_with_limit
 
 INDEX_LEAF_PAGE_TYPE = 10
-
-
-@mark_open_bug("metadata-loss-forgets-inserts")
-def test_a_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
-    cluster = start_cluster(workers=2, racks=2)
-    cluster.query("CREATE TABLE events (id serial); INSERT INTO events DEFAULT VALUES")
-    insert = "INSERT INTO events SELECT FROM generate_series(1, 100)"
-    lose_metadata(cluster, insert)
-    cluster.query(insert)
-    count = cluster.query_value("SELECT count(*) - count(DISTINCT id) FROM events")
-    expect_fixed(count == 0, f"{count} values were repeated")
 
 
 @mark_open_bug("rollback-of-both-disks-and-coordinators")

@@ -19,3 +19,16 @@ def test_each_voter_restarts_cleanly_while_the_third_is_down(start_cluster):
         cluster.start_node(name)
         wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"])
     assert cluster.query("SELECT id FROM kinds ORDER BY id") == [(0,), (1,)]
+
+
+def test_a_voting_worker_restarts_cleanly_while_a_coordinator_is_down(start_cluster):
+    cluster = start_cluster(coordinators=2, workers=1)
+    create_reference_table(cluster)
+    wait_until(lambda: cluster.query_value(
+        "SELECT bool_and(is_voter) FROM kintsugi.nodes"))
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.kill("coordinator-2")
+    cluster.query("INSERT INTO kinds VALUES (2)")
+    cluster.terminate("worker-1")
+    cluster.start_node("worker-1")
+    cluster.query("INSERT INTO kinds VALUES (3)")

@@ -60,7 +60,7 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
                                             NodeId target_id) {
   const Snapshot& snapshot = *call.context.snapshot();
   const Node& source = *snapshot.FindNode(shard.leader.node_id);
-  if (shard.is_distrusted ||
+  if (shard.IsBlocked() ||
       (shard.GetActiveCount() == 1 &&
        (!source.is_up || !snapshot.GetPlacementFault(shard.id, source.id).empty()))) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
@@ -179,7 +179,7 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   }
   for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
     const Node* holder = snapshot.FindNode(placement.node_id);
-    if (holder == nullptr || !holder->is_up || shard.is_distrusted ||
+    if (holder == nullptr || !holder->is_up || shard.IsBlocked() ||
         !snapshot.GetPlacementFault(shard.id, holder->id).empty()) {
       continue;
     }
@@ -198,6 +198,8 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     loss = "its disk is old or empty, so every acknowledged write that the disk lacks is lost";
   } else if (shard.IsActiveOn(node.id) && !snapshot.GetPlacementFault(shard.id, node.id).empty()) {
     loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";
+  } else if (shard.is_unconfirmed && (shard.IsActiveOn(node.id) || inactive != nullptr)) {
+    loss = "if a worker that is down holds a newer copy, the writes that only that has are lost";
   } else if (shard.IsActiveOn(node.id)) {
     loss = "it has restarted, so if its disk is old, every write that the disk lacks is lost";
   } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0 &&

@@ -91,8 +91,9 @@ std::vector<NodeId> Balancer::ListUsableWorkers() {
 }
 
 bool Balancer::IsSettled(const Shard& shard) const {
-  if (shard.GetActiveCount() < 2 || shard.repair_id != 0 || shard.is_swap_requested ||
-      shard.evicted_node_id != 0 || decided_shard_ids_.contains(shard.id)) {
+  if (shard.GetActiveCount() < 2 || shard.is_unconfirmed || shard.repair_id != 0 ||
+      shard.is_swap_requested || shard.evicted_node_id != 0 ||
+      decided_shard_ids_.contains(shard.id)) {
     return false;
   }
   auto is_serving = [&](const Placement& placement) {

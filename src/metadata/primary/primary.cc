@@ -160,6 +160,7 @@ void Primary::Tick() {
   UpdateSuspicions();
   ExpireSessions();
   workers_.Tick();
+  confirmer_.Tick();
   SuperviseProgress();
   PlacePlainShard();
   if (!planner_) return;
@@ -227,6 +228,7 @@ void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
 
 void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message) {
   const State& state = context_.state();
+  if (message.has_inventory()) confirmer_.HandleInventory(node_id, message.inventory());
   if (planner_) planner_->HandleWorkerMessage(node_id);
   if (balancer_ && message.has_load()) balancer_->HandleLoadReport(node_id, message.load());
   for (const rpc::ShardSize& size : message.shard_sizes()) {

@@ -11,6 +11,7 @@
 #include "metadata/primary/progress_tracker.h"
 #include "metadata/primary/repair_planner.h"
 #include "metadata/primary/repair_scheduler.h"
+#include "metadata/primary/shard_confirmer.h"
 #include "metadata/primary/worker_directory.h"
 
 namespace kintsugi::metadata {
@@ -54,6 +55,8 @@ class Primary {
     return !progress_.IsCoordinatorStalled(coordinator_id);
   }
 
+  // A coordinator must not serve before the workers could show that the state is outdated.
+  bool MayOpenSessions() { return workers_.registrar().HasCheckedHistory(); }
   consensus::Term term() const { return term_; }
 
  private:
@@ -73,6 +76,7 @@ class Primary {
   SuspicionTracker suspicions_;
   ProgressTracker progress_{context_};
   WorkerDirectory workers_;
+  ShardConfirmer confirmer_{context_};
   // These three start once the takeover has abandoned the cutovers of earlier terms.
   std::optional<RepairPlanner> planner_;
   std::optional<RepairScheduler> scheduler_;

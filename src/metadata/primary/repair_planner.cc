@@ -149,7 +149,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   const int64_t now_us = context_.GetTimeUs();
   const Node& source = *state.FindNode(shard.leader.node_id);
   // A restarted source first confirms its placement, which changes the shard.
-  if (!source.is_up || source.incarnation != shard.leader.incarnation || shard.is_distrusted) {
+  if (!source.is_up || source.incarnation != shard.leader.incarnation || shard.IsBlocked()) {
     parked_shard_ids_.insert(shard.id);
     return;
   }

@@ -16,7 +16,7 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   config.set_follower_incarnation(shard.follower.incarnation);
   config.set_evicted_node_id(shard.evicted_node_id);
   config.set_is_swap_requested(shard.is_swap_requested);
-  config.set_is_distrusted(shard.is_distrusted);
+  config.set_is_distrusted(shard.IsBlocked());
   if (shard.is_restoring) *config.mutable_restore() = snapshot.restore_order;
   for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
@@ -108,6 +108,8 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
     *message_.mutable_backup_settings() = backup_settings;
   }
   message_.set_stored_position(stored_position);
+  *message_.mutable_history_position() = snapshot.history_position;
+  message_.set_is_confirming_shards(snapshot.loss_recovery.is_confirming_shards());
   message_.set_metadata_index(snapshot.index);
   message_.set_reference_version(snapshot.reference_version);
   message_.set_repair_bytes_per_second(repair_bytes_per_second);

@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include "common/log.h"
+#include "metadata/history.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -11,6 +12,8 @@ constexpr int64_t kQueryIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRegistrationTimeoutUs = 15 * kMicrosecondsPerSecond;
 // See storage::StatementLog::GetDurablePosition.
 constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
+// A running worker tries a coordinator every 100 ms.
+constexpr int64_t kHistoryCheckTimeoutUs = kMicrosecondsPerSecond;
 constexpr size_t kMaxCandidateCount = 8192;
 
 bool IsUpElsewhere(const Node* node, const rpc::Registration& registration) {
@@ -87,8 +90,18 @@ std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
   if (name.empty() || (node != nullptr && node->role != NodeRole::kWorker)) {
     return fmt::format("the name \"{}\" is empty or belongs to a coordinator", name);
   }
-  if (node == nullptr && (registration.incarnation() != 0 ||
-                          registration.durable_position() >= kFirstRegisteredPosition)) {
+  const bool has_lost_position = IsPositionLost(context_.state(), registration.history_position());
+  if (has_lost_position && registration.incarnation() != 0 &&
+      (node == nullptr || node->process_id != registration.process_id())) {
+    return fmt::format("the registration of this process was lost with metadata; start {} again",
+                       name);
+  }
+  // A worker that joined in lost entries may hold the only copies of shards.
+  const bool may_rejoin =
+      has_lost_position && context_.state().loss_recovery.is_confirming_shards();
+  if (node == nullptr && !may_rejoin &&
+      (registration.incarnation() != 0 ||
+       registration.durable_position() >= kFirstRegisteredPosition)) {
     return fmt::format(
         "{} has data but is not a member of this cluster, or was removed from it; to add it as a "
         "new worker, empty its data_directory",
@@ -145,11 +158,41 @@ void WorkerRegistrar::HandlePositionAnswer(NodeId from, const PositionQuery& ans
   context_.loop.Defer(lifetime_.Guard([this, id = found->first] { Advance(id); }));
 }
 
+bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
+  LostPositionReport report;
+  *report.mutable_position() = candidate.registration->history_position();
+  report.set_node_name(candidate.registration->node_name());
+  report.set_is_worker(true);
+  if (!std::exchange(candidate.has_reported_position, true)) context_.log.ReportPosition(report);
+  if (context_.state().IsOutdated() || IsReportNew(context_.state(), report)) return false;
+  if (context_.GetTimeUs() - context_.started_at_us < kHistoryCheckTimeoutUs) {
+    checked_names_.insert(report.node_name());
+  }
+  return true;
+}
+
+bool WorkerRegistrar::HasCheckedHistory() const {
+  if (context_.GetTimeUs() - context_.started_at_us >= kHistoryCheckTimeoutUs) return true;
+  bool has_checked_all = true;
+  context_.state().nodes.Visit([&](const Node& node) {
+    has_checked_all &=
+        node.role != NodeRole::kWorker || node.IsForgotten() || checked_names_.contains(node.name);
+  });
+  return has_checked_all;
+}
+
+void WorkerRegistrar::SendKeepAlive(Candidate& candidate) {
+  if (context_.GetTimeUs() - candidate.queried_at_us < kQueryIntervalUs) return;
+  candidate.queried_at_us = context_.GetTimeUs();
+  candidate.link->channel->Send(rpc::PrimaryMessage());
+}
+
 void WorkerRegistrar::Advance(uint64_t id) {
   auto found = candidates_.find(id);
   if (found == candidates_.end()) return;
   Candidate& candidate = found->second;
   if (!candidate.registration || !context_.IsApplied(candidate.ticket)) return;
+  if (!CheckHistory(candidate)) return SendKeepAlive(candidate);
   const rpc::Registration registration = *candidate.registration;
   const Node* node = context_.state().FindNode(registration.node_name());
 
@@ -172,9 +215,7 @@ void WorkerRegistrar::Advance(uint64_t id) {
     on_registered_(node->id, std::move(link), registration);
   } else if (IsUpElsewhere(node, registration)) {
     // The registered worker will either connect to this primary or be marked down.
-    if (context_.GetTimeUs() - candidate.queried_at_us < kQueryIntervalUs) return;
-    candidate.queried_at_us = context_.GetTimeUs();
-    candidate.link->channel->Send(rpc::PrimaryMessage());
+    SendKeepAlive(candidate);
   } else {
     candidate.query.set_query_id(id);
     if (node != nullptr && !CollectPositions(candidate, *node)) return;

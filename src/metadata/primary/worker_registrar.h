@@ -33,6 +33,8 @@ class WorkerRegistrar {
   void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
   void OnApplied();
   void RedirectCandidates();
+  // Whether every worker has had the time to show that the state lacks committed entries.
+  bool HasCheckedHistory() const;
   // Repeats unanswered queries, and closes connections that take too long.
   void Tick();
 
@@ -44,11 +46,16 @@ class WorkerRegistrar {
     PositionQuery query;
     int64_t queried_at_us = 0;
     std::set<NodeId> answered_node_ids;
+    bool has_reported_position = false;
     PrimaryContext::Ticket ticket = 0;  // Of the registration, or of a barrier before a refusal.
   };
 
   void HandleMessage(uint64_t id, rpc::WorkerMessage& message);
   void Advance(uint64_t id);
+  // Returns false while the state is outdated, or has to record what the worker's position proves.
+  bool CheckHistory(Candidate& candidate);
+  // Keeps the worker from trying another coordinator.
+  void SendKeepAlive(Candidate& candidate);
   // Returns "" if the worker may register or reconnect.
   std::string FindRefusal(const rpc::Registration& registration, const Node* node) const;
   // Returns whether every coordinator with a live session has answered.
@@ -58,6 +65,7 @@ class WorkerRegistrar {
   PositionSource get_position_;
   RegisteredHandler on_registered_;
   std::map<uint64_t, Candidate> candidates_;
+  std::set<std::string> checked_names_;  // Of the workers that have passed CheckHistory().
   uint64_t last_id_;
   Lifetime lifetime_;
 };

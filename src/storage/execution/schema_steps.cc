@@ -9,6 +9,7 @@
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/internal_sql.h"
 #include "storage/execution/pending_triggers.h"
+#include "storage/execution/schema_reversal.h"
 #include "storage/execution/sqlite_connection.h"
 
 namespace kintsugi::storage {
@@ -68,6 +69,25 @@ Status DropTableOrIndex(Database& database, const SchemaStep& step) {
   return is_detached ? Status() : RunSql(database, step);
 }
 
+// After PlanSchemaReversal, a table and its indexes may be absent, and its rows under another name.
+Status DropIfPresent(Database& database, const SchemaStep& step) {
+  std::string name;
+  {
+    const SqliteConnection::Use use(database.connection());
+    RETURN_IF_ERROR(database.connection().RunInternally([&](sqlite3* handle) {
+      return RunStatement(
+          handle, "SELECT name FROM sqlite_schema WHERE name IN (?, ?) ORDER BY length(name)",
+          {step.name(), GetLostTableName(step.name())}, &name);
+    }));
+  }
+  if (name.empty()) return {};
+  if (name == step.name()) return DropTableOrIndex(database, step);
+  SchemaStep lost_step = step;
+  lost_step.set_name(name);
+  lost_step.set_sql("DROP TABLE " + name);
+  return DropTableOrIndex(database, lost_step);
+}
+
 Status AddEntries(Database& database, const SchemaStep& step) {
   ExecuteResult selected;
   if (!step.sql().empty()) {
@@ -112,7 +132,7 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
       return DropTrigger(database, step);
     case SchemaStep::DROP_TABLE:
     case SchemaStep::DROP_INDEX:
-      return DropTableOrIndex(database, step);
+      return DropIfPresent(database, step);
     case SchemaStep::DECLARE_HIDDEN_INDEX:
       return {};
     case SchemaStep::CREATE_HIDDEN_INDEX:

@@ -1,0 +1,52 @@
+#include "metadata/history.h"
+
+#include <algorithm>
+
+#include "consensus/generation.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr size_t kMaxEndedSegmentCount = 1024;
+
+}  // namespace
+
+void ExtendHistory(uint64_t segment_id, State& state) {
+  rpc::HistoryPosition& position = state.history_position;
+  if (position.segment_id() != segment_id && position.index() != 0) {
+    auto segments = std::make_shared<HistorySegments>(*state.ended_segments);
+    if (segments->size() == kMaxEndedSegmentCount) segments->erase(segments->begin());
+    segments->push_back(position);
+    state.ended_segments = std::move(segments);
+  }
+  position.set_segment_id(segment_id);
+  position.set_index(state.index);
+}
+
+bool IsPositionLost(const State& state, const rpc::HistoryPosition& position) {
+  const HistorySegments& segments = *state.ended_segments;
+  if (position.index() == 0 ||
+      (segments.size() == kMaxEndedSegmentCount && position.index() < segments.front().index())) {
+    return false;
+  }
+  const auto includes_position = [&](const rpc::HistoryPosition& end) {
+    return end.segment_id() == position.segment_id() && end.index() >= position.index();
+  };
+  return !includes_position(state.history_position) &&
+         std::none_of(segments.rbegin(), segments.rend(), includes_position);
+}
+
+bool IsReportNew(const State& state, const LostPositionReport& report) {
+  const LossRecovery& recovery = state.loss_recovery;
+  if (state.IsOutdated() || !IsPositionLost(state, report.position())) return false;
+  if (consensus::GetGeneration(report.position().index()) >=
+      consensus::GetGeneration(state.index)) {
+    return true;
+  }
+  if (!recovery.is_confirming_shards()) return false;
+  return !recovery.has_lost_entries() ||
+         (report.is_worker() && state.FindNode(report.node_name()) == nullptr &&
+          std::ranges::count(recovery.unknown_worker_names(), report.node_name()) == 0);
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/state_machine.h"
+
+// Workers and coordinators remember the last rpc::HistoryPosition that they have seen. One that the
+// state does not include proves that committed entries were lost.
+namespace kintsugi::metadata {
+
+// Records that the entry at state.index, which belongs to `segment_id`, has been applied.
+void ExtendHistory(uint64_t segment_id, State& state);
+
+// Conclusive only if `state` has every entry that was committed before `position` was reported.
+bool IsPositionLost(const State& state, const rpc::HistoryPosition& position);
+
+// Whether applying `report` would change `state`.
+bool IsReportNew(const State& state, const LostPositionReport& report);
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,162 @@
+#include "metadata/primary/shard_confirmer.h"
+
+#include <algorithm>
+
+namespace kintsugi::metadata {
+namespace {
+
+using LogEnd = std::pair<Epoch, Lsn>;
+
+// A running worker may first wait for a silent former primary.
+constexpr int64_t kReportTimeoutUs = 3 * kMicrosecondsPerSecond;
+constexpr int64_t kDecisionIntervalUs = 200 * kMicrosecondsPerMillisecond;
+constexpr size_t kMaxHolderCount = 2;
+
+// Returns nothing, which is less than any end, if the worker has no copy.
+std::optional<LogEnd> FindLogEnd(const Inventories::Inventory& inventory, ShardId shard_id) {
+  const auto found = inventory.log_ends.find(shard_id);
+  if (found == inventory.log_ends.end()) return std::nullopt;
+  return found->second;
+}
+
+// What the workers of a shard's active placements have reported.
+struct ActiveReports {
+  std::optional<LogEnd> newest_end;
+  bool is_any_absent = false;
+  bool is_any_deleted = false;
+  bool is_any_unrestarted = false;
+};
+
+ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inventories) {
+  ActiveReports reports;
+  for (const Placement& placement : {shard.leader, shard.follower}) {
+    if (placement.node_id == 0) continue;
+    const auto found = inventories.by_node_id.find(placement.node_id);
+    if (found == inventories.by_node_id.end()) {
+      reports.is_any_absent = true;
+      continue;
+    }
+    const std::optional<LogEnd> end = FindLogEnd(found->second, shard.id);
+    reports.newest_end = std::max(reports.newest_end, end);
+    reports.is_any_deleted |= !end;
+    reports.is_any_unrestarted |= found->second.incarnation == placement.incarnation;
+  }
+  return reports;
+}
+
+bool HasUnlistedCopy(const Shard& shard, const Inventories& inventories) {
+  return std::ranges::any_of(inventories.by_node_id, [&](const auto& entry) {
+    return !shard.IsActiveOn(entry.first) && entry.second.log_ends.contains(shard.id);
+  });
+}
+
+// Returns the workers whose logs end after `min_end`, newest first.
+std::vector<NodeId> ListNewerHolders(ShardId shard_id, const std::optional<LogEnd>& min_end,
+                                     const Inventories& inventories) {
+  std::vector<std::pair<LogEnd, NodeId>> holders;
+  for (const auto& [node_id, inventory] : inventories.by_node_id) {
+    const std::optional<LogEnd> end = FindLogEnd(inventory, shard_id);
+    if (end > min_end) holders.emplace_back(*end, node_id);
+  }
+  std::ranges::sort(holders, std::greater());
+  holders.resize(std::min(holders.size(), kMaxHolderCount));
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(holders.size());
+  for (const auto& [end, node_id] : holders) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+}  // namespace
+
+std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const Shard& shard,
+                                                    const Inventories& inventories) {
+  const bool has_lost_entries = state.loss_recovery.has_lost_entries();
+  const ActiveReports active = SummarizeActiveReports(shard, inventories);
+  const std::vector<NodeId> holder_ids =
+      has_lost_entries ? ListNewerHolders(shard.id, active.newest_end, inventories)
+                       : std::vector<NodeId>();
+  ShardConfirmation confirmation;
+  confirmation.set_shard_id(shard.id);
+  confirmation.set_expected_epoch(shard.epoch);
+  confirmation.mutable_holder_node_ids()->Add(holder_ids.begin(), holder_ids.end());
+
+  // A worker deletes its copy only once two others are active, and both may be absent.
+  const bool may_have_moved = active.is_any_deleted && (inventories.absent_worker_count >= 2 ||
+                                                        !HasUnlistedCopy(shard, inventories));
+  // A placement that has restarted waits for its peer anyway, whose position may prove a loss.
+  const bool must_wait = has_lost_entries ? active.is_any_absent || may_have_moved
+                                          : active.is_any_absent && !active.is_any_unrestarted;
+  const bool is_chosen_by_operator =
+      shard.is_distrusted || (shard.GetActiveCount() == 1 && shard.leader.incarnation == 0);
+  if (is_chosen_by_operator) {
+    confirmation.set_outcome(ShardConfirmation::KEEP);
+  } else if (must_wait) {
+    const auto is_listed = [&](NodeId id) {
+      return std::ranges::count(shard.former_node_ids, id) != 0;
+    };
+    if (std::ranges::all_of(holder_ids, is_listed)) return std::nullopt;
+    confirmation.set_outcome(ShardConfirmation::WAIT);
+  } else if (!holder_ids.empty()) {
+    confirmation.set_outcome(ShardConfirmation::ADOPT);
+    confirmation.set_holder_incarnation(inventories.by_node_id.at(holder_ids[0]).incarnation);
+  } else {
+    const bool has_two_reports = shard.GetActiveCount() == 2 && !active.is_any_absent;
+    confirmation.set_outcome(has_two_reports ? ShardConfirmation::COMPARE
+                                             : ShardConfirmation::KEEP);
+  }
+  return confirmation;
+}
+
+void ShardConfirmer::HandleInventory(NodeId node_id, const rpc::Inventory& inventory) {
+  if (!inventories_.by_node_id.contains(node_id)) reported_at_us_ = context_.GetTimeUs();
+  Inventories::Inventory& known = inventories_.by_node_id[node_id];
+  known = {.incarnation = context_.state().FindNode(node_id)->incarnation};
+  for (const rpc::Inventory::Log& log : inventory.logs()) {
+    known.log_ends[log.shard_id()] = {log.last_epoch(), log.last_lsn()};
+  }
+}
+
+void ShardConfirmer::CountAbsentWorkers() {
+  const State& state = context_.state();
+  std::erase_if(inventories_.by_node_id, [&](const auto& entry) {
+    const Node& node = *state.FindNode(entry.first);
+    return node.IsForgotten() || node.incarnation != entry.second.incarnation;
+  });
+  int& count = inventories_.absent_worker_count = 0;
+  state.nodes.Visit([&](const Node& node) {
+    count += node.role == NodeRole::kWorker && !node.IsForgotten() &&
+             !inventories_.by_node_id.contains(node.id);
+  });
+  for (const std::string& name : state.loss_recovery.unknown_worker_names()) {
+    count += state.FindNode(name) == nullptr;
+  }
+}
+
+void ShardConfirmer::Tick() {
+  const State& state = context_.state();
+  if (!state.loss_recovery.is_confirming_shards()) return inventories_.by_node_id.clear();
+  const int64_t now_us = context_.GetTimeUs();
+  if (state.IsOutdated() || !context_.IsApplied(ticket_) || now_us < next_decision_at_us_) return;
+  CountAbsentWorkers();
+  // Workers may have joined in lost entries.
+  const bool expects_reports =
+      inventories_.absent_worker_count > 0 || state.loss_recovery.has_lost_entries();
+  if (expects_reports && now_us - reported_at_us_ < kReportTimeoutUs) return;
+  next_decision_at_us_ = now_us + kDecisionIntervalUs;
+
+  Command command;
+  ShardConfirmations& confirmations = *command.mutable_shard_confirmations();
+  bool has_unconfirmed_shards = false;
+  state.shards.Visit([&](const Shard& shard) {
+    if (!shard.is_unconfirmed) return;
+    has_unconfirmed_shards = true;
+    if (auto confirmation = DecideConfirmation(state, shard, inventories_)) {
+      *confirmations.add_shards() = *std::move(confirmation);
+    }
+  });
+  // An empty command ends the confirmation, after an operator has resolved the last shard.
+  if (has_unconfirmed_shards && confirmations.shards().empty()) return;
+  ticket_ = context_.Propose(std::move(command));
+}
+
+}  // namespace kintsugi::metadata

@@ -1,0 +1,66 @@
+// Evidence of lost entries, and the confirmation of shards at the start of a generation.
+#include "consensus/generation.h"
+#include "metadata/generation.h"
+#include "metadata/history.h"
+#include "metadata/state_machine.h"
+
+namespace kintsugi::metadata {
+
+Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
+  if (!IsReportNew(state_, report)) return {};
+  LossRecovery& recovery = state_.loss_recovery;
+  if (consensus::GetGeneration(report.position().index()) <
+      consensus::GetGeneration(state_.index)) {
+    if (!recovery.has_lost_entries()) MarkEntriesLost(state_);
+    if (report.is_worker() && state_.FindNode(report.node_name()) == nullptr) {
+      recovery.add_unknown_worker_names(report.node_name());
+    }
+    return {};
+  }
+  recovery.set_later_node_name(report.node_name());
+  while (!state_.sessions.empty()) {
+    SessionExpiry expiry;
+    expiry.set_session_id(state_.sessions.back().id);
+    RETURN_IF_ERROR(ExpireSession(expiry));
+  }
+  return {};
+}
+
+Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {
+  for (const ShardConfirmation& confirmation : confirmations.shards()) {
+    const Shard* shard = state_.FindShard(confirmation.shard_id());
+    if (shard != nullptr && shard->is_unconfirmed &&
+        shard->epoch == confirmation.expected_epoch()) {
+      ConfirmShard(confirmation);
+    }
+  }
+  bool is_complete = true;
+  state_.shards.Visit([&](const Shard& shard) { is_complete &= !shard.is_unconfirmed; });
+  if (is_complete) state_.loss_recovery.clear_is_confirming_shards();
+  return {};
+}
+
+void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
+  const ShardId id = confirmation.shard_id();
+  Placement leader = state_.FindShard(id)->leader;
+  Placement follower = state_.FindShard(id)->follower;
+  if (confirmation.outcome() == ShardConfirmation::COMPARE) {
+    leader.incarnation = follower.incarnation = 0;
+  } else if (confirmation.outcome() == ShardConfirmation::ADOPT) {
+    leader = {confirmation.holder_node_ids(0), confirmation.holder_incarnation()};
+    follower = {};
+  }
+  if (confirmation.outcome() != ShardConfirmation::WAIT) {
+    // The epoch of a restore identifies its order.
+    if (!state_.FindShard(id)->is_distrusted) {
+      SetPlacements(id, leader, follower, "the workers reported their copies after a recovery");
+    }
+    EditShard(id).is_unconfirmed = false;
+  }
+  const auto& holder_ids = confirmation.holder_node_ids();
+  for (auto holder = holder_ids.rbegin(); holder != holder_ids.rend(); ++holder) {
+    ListFormerPlacement(id, *holder);
+  }
+}
+
+}  // namespace kintsugi::metadata

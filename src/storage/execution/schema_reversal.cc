@@ -1,0 +1,185 @@
+#include "storage/execution/schema_reversal.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "storage/execution/hidden_index.h"
+#include "storage/execution/pending_triggers.h"
+#include "storage/execution/schema_steps.h"
+#include "storage/execution/sqlite_connection.h"
+
+namespace kintsugi::storage {
+namespace {
+
+using rpc::AddSchemaStep;
+using rpc::SchemaStep;
+using Rows = std::vector<std::vector<std::string>>;
+
+struct TableDefinition {
+  std::string sql;
+  std::map<std::string, std::string> column_types;  // With their collations.
+  std::vector<std::string> key_names;
+};
+
+// An index or a trigger.
+struct TableObject {
+  std::string name;
+  std::string table_name;
+  std::string sql;
+  bool operator==(const TableObject&) const = default;
+};
+
+struct Schema {
+  std::map<std::string, TableDefinition> tables;
+  std::vector<TableObject> indexes;
+  std::vector<TableObject> triggers;  // In the order of their creation, which decides their firing.
+  std::set<std::string> hidden_index_names;
+};
+
+int AppendRows(sqlite3* handle, const std::string& sql, Rows& rows) {
+  const auto append_row = [](void* output, int column_count, char** values, char** /*names*/) {
+    std::vector<std::string>& row = static_cast<Rows*>(output)->emplace_back();
+    for (int i = 0; i < column_count; ++i) row.emplace_back(values[i] != nullptr ? values[i] : "");
+    return 0;
+  };
+  return sqlite3_exec(handle, sql.c_str(), append_row, &rows, nullptr);
+}
+
+int ReadColumns(sqlite3* handle, const std::string& name, TableDefinition& table) {
+  Rows columns;
+  int code = AppendRows(
+      handle, fmt::format("SELECT name, pk FROM pragma_table_info('{}') ORDER BY pk", name),
+      columns);
+  for (const auto& column : columns) {
+    const char* type = nullptr;
+    const char* collation = nullptr;
+    code = sqlite3_table_column_metadata(handle, "main", name.c_str(), column[0].c_str(), &type,
+                                         &collation, nullptr, nullptr, nullptr);
+    if (code != SQLITE_OK) break;
+    table.column_types[column[0]] = fmt::format("{} {}", type != nullptr ? type : "", collation);
+    if (column[1] != "0") table.key_names.push_back(column[0]);
+  }
+  return code;
+}
+
+int ReadObjects(sqlite3* handle, Schema& schema) {
+  Rows objects;
+  int code = AppendRows(
+      handle,
+      fmt::format("SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE sql NOT NULL AND NOT "
+                  "(tbl_name GLOB 'kintsugi_*' OR tbl_name GLOB 'sqlite_*' OR tbl_name GLOB '{}')",
+                  GetLostTableName("*")),
+      objects);
+  if (code == SQLITE_OK && HasPendingTriggers(handle)) {
+    code = AppendRows(handle,
+                      fmt::format("SELECT 'trigger', name, '', sql FROM {}", kPendingTriggerTable),
+                      objects);
+  }
+  for (const auto& object : objects) {
+    if (code != SQLITE_OK) break;
+    if (object[0] == "table") {
+      schema.tables[object[1]].sql = object[3];
+      code = ReadColumns(handle, object[1], schema.tables[object[1]]);
+    } else {
+      (object[0] == "index" ? schema.indexes : schema.triggers)
+          .push_back({object[1], object[2], object[3]});
+    }
+  }
+  return code;
+}
+
+Result<Schema> ReadSchema(Database& database) {
+  Schema schema;
+  {
+    const SqliteConnection::Use use(database.connection());
+    RETURN_IF_ERROR(database.connection().RunInternally(
+        [&](sqlite3* handle) { return ReadObjects(handle, schema); }));
+  }
+  for (const TableObject& index : schema.indexes) {
+    ASSIGN_OR_RETURN(const HiddenIndexState state, ReadHiddenIndexState(database, index.name));
+    if (state != HiddenIndexState::kAbsent) schema.hidden_index_names.insert(index.name);
+  }
+  return schema;
+}
+
+void AddRebuild(const std::string& name, const TableDefinition& expected,
+                const std::vector<std::string>& column_names, rpc::SchemaSteps& steps) {
+  AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
+                fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
+  AddSchemaStep(steps, SchemaStep::CREATE_TABLE, name, expected.sql);
+  AddSchemaStep(steps, SchemaStep::COPY_ROWS, name,
+                fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {0}_old NOT INDEXED", name,
+                            fmt::join(column_names, ", ")));
+  AddSchemaStep(steps, SchemaStep::DROP_REBUILT_TABLE, name,
+                fmt::format("DROP TABLE {}_old", name));
+}
+
+// Returns false if the table cannot be reverted.
+bool AddTableReversal(const std::string& name, const TableDefinition& actual,
+                      const TableDefinition& expected, rpc::SchemaSteps& steps) {
+  std::vector<std::string> column_names;
+  for (const auto& [column_name, type] : expected.column_types) {
+    const auto found = actual.column_types.find(column_name);
+    if (found == actual.column_types.end() || found->second != type) {
+      AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
+                    fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
+      return false;
+    }
+    column_names.push_back(column_name);
+  }
+  if (actual.key_names != expected.key_names) AddRebuild(name, expected, column_names, steps);
+  return true;
+}
+
+}  // namespace
+
+Result<rpc::SchemaSteps> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<Database> model, Database::OpenLocal());
+  RETURN_IF_ERROR(ApplySchemaSteps(*model, history));
+  ASSIGN_OR_RETURN(const Schema expected, ReadSchema(*model));
+  ASSIGN_OR_RETURN(const Schema actual, ReadSchema(database));
+
+  rpc::SchemaSteps table_steps;
+  std::set<std::string> usable_names;
+  std::set<std::string> unchanged_names;
+  for (const auto& [name, table] : actual.tables) {
+    const int step_count = table_steps.size();
+    const auto found = expected.tables.find(name);
+    if (found == expected.tables.end()) {
+      AddSchemaStep(table_steps, SchemaStep::DROP_TABLE, name, "DROP TABLE " + name);
+    } else if (AddTableReversal(name, table, found->second, table_steps)) {
+      usable_names.insert(name);
+    }
+    if (table_steps.size() == step_count) unchanged_names.insert(name);
+  }
+  const auto is_kept = [&](const TableObject& index, const Schema& other) {
+    return unchanged_names.contains(index.table_name) &&
+           std::ranges::count(other.indexes, index) != 0;
+  };
+
+  rpc::SchemaSteps steps;
+  for (const TableObject& trigger : actual.triggers) rpc::AddTriggerDrop(steps, trigger.name);
+  for (const TableObject& index : actual.indexes) {
+    if (actual.hidden_index_names.contains(index.name)) {
+      AddSchemaStep(steps, SchemaStep::DROP_HIDDEN_INDEX, index.name);
+    } else if (!is_kept(index, expected)) {
+      AddSchemaStep(steps, SchemaStep::DROP_INDEX, index.name, "DROP INDEX " + index.name);
+    }
+  }
+  steps.MergeFrom(table_steps);
+  for (const TableObject& index : expected.indexes) {
+    if (!usable_names.contains(index.table_name) || is_kept(index, actual)) continue;
+    AddSchemaStep(steps, SchemaStep::CREATE_INDEX, index.name, index.sql);
+  }
+  for (const TableObject& trigger : expected.triggers) {
+    if (!usable_names.contains(trigger.table_name)) continue;
+    AddSchemaStep(steps, SchemaStep::CREATE_TRIGGER, trigger.name, trigger.sql);
+  }
+  return steps;
+}
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,129 @@
+#include "metadata/generation.h"
+
+#include "consensus/generation.h"
+#include "metadata/history.h"
+#include "metadata/primary/shard_confirmer.h"
+#include "unit/metadata/state_fixture.h"
+
+namespace kintsugi::metadata {
+namespace {
+
+constexpr ShardId kShardId = 2;
+
+class GenerationTest : public StateFixture {
+ protected:
+  GenerationTest() {
+    AddWorkers(2, 2);
+    CreateParcelSchema(1);
+    spare_id_ = RegisterWorker("spare", "r0");
+    ApplyInSegment(1);
+  }
+
+  rpc::HistoryPosition ApplyInSegment(uint64_t segment_id) {
+    CommandBatch batch;
+    batch.set_segment_id(segment_id);
+    machine_.Apply(state().index + 1, batch);
+    return state().history_position;
+  }
+
+  void StartGeneration() {
+    const LogIndex index =
+        consensus::GetGenerationStart(consensus::GetGeneration(state().index) + 1);
+    ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(MakeNextGeneration(state(), index))).ok());
+  }
+
+  void ReportPosition(const rpc::HistoryPosition& position) {
+    Command command;
+    *command.mutable_lost_position()->mutable_position() = position;
+    command.mutable_lost_position()->set_node_name("w0");
+    Apply(command);
+  }
+
+  // Returns a position that follows the state's in the same segment.
+  rpc::HistoryPosition MakeLostPosition() const {
+    rpc::HistoryPosition position = state().history_position;
+    position.set_index(position.index() + 1);
+    return position;
+  }
+
+  void AddInventory(NodeId node_id, Lsn last_lsn) {
+    inventories_.by_node_id[node_id] = {state().FindNode(node_id)->incarnation,
+                                        {{kShardId, {1, last_lsn}}}};
+  }
+
+  void ConfirmShard() {
+    Command command;
+    if (auto confirmation = DecideConfirmation(state(), GetShard(kShardId), inventories_)) {
+      *command.mutable_shard_confirmations()->add_shards() = *confirmation;
+      Apply(command);
+    }
+  }
+
+  NodeId spare_id_ = 0;
+  Inventories inventories_;
+};
+
+TEST_F(GenerationTest, PositionStaysLostAfterTheLogHasPassedItsIndex) {
+  const rpc::HistoryPosition kept_position = state().history_position;
+  const rpc::HistoryPosition lost_position = MakeLostPosition();
+  ApplyInSegment(3);
+  const rpc::HistoryPosition later_position = ApplyInSegment(3);
+  ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(state())).ok());
+  ReportPosition(kept_position);
+  ReportPosition(later_position);
+  EXPECT_FALSE(state().IsOutdated());
+  ReportPosition(lost_position);
+  EXPECT_TRUE(state().IsOutdated());
+  OpenSession(1);
+  EXPECT_TRUE(state().sessions.empty());
+  StartGeneration();
+  EXPECT_FALSE(state().IsOutdated());
+  EXPECT_TRUE(state().sequences.Find(kSequenceId)->needs_reset);
+}
+
+TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
+  const rpc::HistoryPosition position = state().history_position;
+  for (uint64_t segment_id = 2; segment_id < 2000; ++segment_id) ApplyInSegment(segment_id);
+  EXPECT_FALSE(IsPositionLost(state(), position));
+}
+
+TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
+  const rpc::HistoryPosition lost_position = MakeLostPosition();
+  AddInventory(GetShard(kShardId).leader.node_id, 5);
+  AddInventory(GetShard(kShardId).follower.node_id, 5);
+  AddInventory(spare_id_, 6);
+  StartGeneration();
+  ConfirmShard();
+  EXPECT_FALSE(GetShard(kShardId).IsActiveOn(spare_id_));
+  EXPECT_FALSE(state().sequences.Find(kSequenceId)->needs_reset);
+  StartGeneration();
+  ReportPosition(lost_position);
+  ConfirmShard();
+  EXPECT_EQ(GetShard(kShardId).leader.node_id, spare_id_);
+  EXPECT_FALSE(GetShard(kShardId).is_unconfirmed);
+}
+
+TEST_F(GenerationTest, WaitingShardListsNewerCopies) {
+  const rpc::HistoryPosition lost_position = MakeLostPosition();
+  AddInventory(GetShard(kShardId).leader.node_id, 5);
+  AddInventory(spare_id_, 6);
+  StartGeneration();
+  ReportPosition(lost_position);
+  ConfirmShard();
+  EXPECT_TRUE(GetShard(kShardId).is_unconfirmed);
+  EXPECT_EQ(state().ListInactiveNodeIds(GetShard(kShardId)), std::vector<NodeId>{spare_id_});
+}
+
+TEST_F(GenerationTest, PeerOfReplacedDiskIsNotSalvaged) {
+  const Shard shard = GetShard(kShardId);
+  AddInventory(shard.leader.node_id, 5);
+  AddInventory(shard.follower.node_id, 5);
+  StartGeneration();
+  ConfirmShard();
+  RegisterWorker(state().FindNode(shard.leader.node_id)->name, "r0", /*disk_id=*/2);
+  EXPECT_EQ(GetShard(kShardId).leader.node_id, shard.follower.node_id);
+  EXPECT_NE(GetShard(kShardId).leader.incarnation, 0);
+}
+
+}  // namespace
+}  // namespace kintsugi::metadata
