@@ -1,5 +1,6 @@
 #include "worker/shard_client.h"
 
+#include <utility>
 #include <vector>
 
 #include "replication/responses.h"
@@ -8,7 +9,8 @@
 namespace kintsugi::worker {
 namespace {
 
-constexpr int64_t kCallTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
+constexpr int64_t kCheckIntervalUs = 500 * kMicrosecondsPerMillisecond;
+constexpr int kMaxSilentCheckCount = 3;
 constexpr int64_t kRouteRefreshIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kIdleTimeoutUs = 10 * kMicrosecondsPerSecond;
 
@@ -19,17 +21,40 @@ void ShardClient::Send(rpc::Request request, ResponseHandler done) {
   request.set_sequence(sequence);
   const ShardId shard_id = request.shard_id();
   Call& call = calls_
-                   .emplace(sequence, Call{std::move(request), std::move(done), 0,
-                                           Timer(host_.loop()), Timer(host_.loop())})
+                   .emplace(sequence, Call{std::move(request), std::move(done), Timer(host_.loop()),
+                                           Timer(host_.loop())})
                    .first->second;
-  call.timer.Start(kCallTimeoutUs, [this, sequence] {
-    HandleClose(calls_.at(sequence).node_id);
-    Finish(replication::MakeResponse(sequence, rpc::WRONG_LEADER));
-  });
+  call.timer.Start(kCheckIntervalUs, [this, &call] { CheckCall(call); });
   const auto route = routes_.find(shard_id);
   if (route == routes_.end()) return RequestRoute(call);
   call.route_timer.Start(kRouteRefreshIntervalUs, [this, &call] { RequestRoute(call); });
   SendCall(call, route->second);
+}
+
+// The answer may wait for a long write or a slow sync, and a new attempt would wait as long again.
+void ShardClient::CheckCall(Call& call) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  const auto found = connections_.find(call.node_id);
+  if (found != connections_.end() && found->second.sequence == call.connection_sequence) {
+    Connection& connection = found->second;
+    const int64_t receive_time_us = connection.last_response_time_us;
+    if (std::exchange(call.last_response_time_us, receive_time_us) != receive_time_us) {
+      call.silent_check_count = 0;
+    }
+    if (now_us - connection.last_ping_time_us >= kCheckIntervalUs / 2) {
+      connection.last_ping_time_us = now_us;
+      rpc::RequestBatch ping = MakeBatch(connection);
+      ping.set_is_ping(true);
+      connection.channel->Send(ping);
+    }
+  }
+  if (++call.silent_check_count < kMaxSilentCheckCount) {
+    return call.timer.Start(kCheckIntervalUs, [this, &call] { CheckCall(call); });
+  }
+  if (found == connections_.end() || found->second.sequence == call.connection_sequence) {
+    HandleClose(call.node_id);
+  }
+  Finish(replication::MakeResponse(call.request.sequence(), rpc::WRONG_LEADER));
 }
 
 void ShardClient::RequestRoute(Call& call) {
@@ -63,21 +88,30 @@ void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
     connection.sequence = DrawSequence();
     connection.channel = rpc::Channel::Connect(
         host_.loop(), credentials_, route.address(), route.node_name(), rpc::Service::kData,
-        {.on_message = [this](auto message, auto /*payload*/) { HandleResponses(message); },
+        {.on_message = [this, node_id](auto message,
+                                       auto /*payload*/) { HandleResponses(node_id, message); },
          .on_close = [this, node_id](const Status& /*reason*/) { HandleClose(node_id); }});
   }
   call.request.set_epoch(route.epoch());
-  rpc::RequestBatch batch;
-  batch.set_origin(host_.cluster().own_node_id << 8);
-  batch.set_connection_sequence(connection.sequence);
-  host_.snapshots().clock().CopyTo(batch.mutable_clock());
+  call.connection_sequence = connection.sequence;
+  call.last_response_time_us = connection.last_response_time_us;
+  rpc::RequestBatch batch = MakeBatch(connection);
   *batch.add_requests() = call.request;
   connection.channel->Send(batch);
 }
 
-void ShardClient::HandleResponses(std::string_view message) {
+rpc::RequestBatch ShardClient::MakeBatch(const Connection& connection) const {
+  rpc::RequestBatch batch;
+  batch.set_origin(host_.cluster().own_node_id << 8);
+  batch.set_connection_sequence(connection.sequence);
+  host_.snapshots().clock().CopyTo(batch.mutable_clock());
+  return batch;
+}
+
+void ShardClient::HandleResponses(NodeId node_id, std::string_view message) {
   rpc::ResponseBatch batch;
   if (!rpc::ParseMessage(message, batch)) return;
+  connections_.at(node_id).last_response_time_us = host_.loop().GetMonotonicTimeUs();
   host_.snapshots().RaiseClock(LogicalTime::FromMessage(batch.clock()));
   for (const rpc::Response& response : batch.responses()) Finish(response);
 }

@@ -19,7 +19,8 @@ class ShardClient {
   ShardClient(replication::Host& host, const rpc::Credentials& credentials, ControlClient& control)
       : host_(host), credentials_(credentials), control_(control), idle_timer_(host.loop()) {}
 
-  // `done` gets WRONG_LEADER if there is no answer in time, and OK if the shard no longer exists.
+  // `done` gets WRONG_LEADER once the leader's worker has not answered pings for about 1.5 s, and
+  // OK if the shard no longer exists.
   void Send(rpc::Request request, ResponseHandler done);
   void HandleRoute(const rpc::ShardRoute& route);
 
@@ -27,20 +28,27 @@ class ShardClient {
   struct Call {
     rpc::Request request;
     ResponseHandler done;
-    NodeId node_id = 0;  // Zero until it is sent.
     Timer timer;
     Timer route_timer;
+    NodeId node_id = 0;  // Zero until it is sent.
+    uint64_t connection_sequence = 0;
+    int64_t last_response_time_us = 0;  // Of that connection, at the last CheckCall().
+    int silent_check_count = 0;
   };
   struct Connection {
     std::unique_ptr<rpc::Channel> channel;
     uint64_t sequence = 0;
+    int64_t last_response_time_us = 0;
+    int64_t last_ping_time_us = 0;
   };
 
   uint64_t DrawSequence();
+  void CheckCall(Call& call);
   // Asks the primary now, and again at intervals while the call has no answer.
   void RequestRoute(Call& call);
   void SendCall(Call& call, const rpc::ShardRoute& route);
-  void HandleResponses(std::string_view message);
+  rpc::RequestBatch MakeBatch(const Connection& connection) const;
+  void HandleResponses(NodeId node_id, std::string_view message);
   void HandleClose(NodeId node_id);
   void Finish(const rpc::Response& response);
 

@@ -1,6 +1,7 @@
 // A library for LD_PRELOAD that delays a node's calls while a file exists in SLOW_CALLS_DIRECTORY.
 //
 //   fdatasync       blocks fdatasync
+//   slow-fdatasync  delays each fdatasync by 2 s
 //   pread           blocks the reads of shard files
 //   getaddrinfo     delays each lookup of ADDRESS.test, which is always ADDRESS, by 5.5 s
 //   recv-ADDRESS    discards what TCP peers at that IPv4 address send
@@ -34,6 +35,7 @@ static int IsShardFile(int descriptor) {
 
 int fdatasync(int descriptor) {
   while (HasFault("", "fdatasync")) usleep(10000);
+  for (int i = 0; i < 200 && HasFault("slow-", "fdatasync"); ++i) usleep(10000);
   return (int)syscall(SYS_fdatasync, descriptor);
 }
 
