@@ -1,4 +1,4 @@
-# H41: healthy workers are suspected, and a starved worker flaps (open)
+# H41: healthy workers are suspected, and a starved worker flaps (partly fixed)
 
 **Found by** the project's own benchmarks on virtual machines.
 
@@ -14,12 +14,26 @@
 copy's disk is destroyed then, the writes since the removal are lost. On twelve workers, shards spent
 [0 to 0.03%](failure-detection.md#false-suspicion-with-two-timeouts) of their time like that.
 
-The five machines may really have been slow, since their network was a tunnel on their own busy cores. Nobody has established
-whether a rule of the detector was wrong. The starved worker flaps because the detector watches only its main loop, which has
+The five machines may really have been slow, since their network was a tunnel on their own busy cores. The starved worker flaps because the detector watches only its main loop, which has
 real-time priority and so still gets a core.
 
-**Status.** No fix has been attempted in 0.5.0. Watching a thread of normal priority too might end the flapping.
+**Wrong rules that were found and fixed.**
 
-**Why it has no test.** Both cases are timings of separate, overloaded machines, and neither has been reproduced on one machine. There,
-workers with a loopback address take no real-time priority, and nodes that share an overloaded machine
-[detect only silence](../docs/failure-detection.md#limits).
+| rule | how it was found | fix | test |
+|---|---|---|---|
+| A peer's stall was compared with the observer's stall at that instant, which is often zero on an equally busy node. | Six workers on one overloaded core, in a build that treated them as separate machines. | It is compared with the observer's longest stall of the last 2 to 4 s. Eight runs of each build, side by side, had 51 suspicions before and 23 after. | `ObserverTest.ToleratesAStallLikeItsOwnRecentOneAndNoLaterOne` |
+| A machine counted as busy only by its whole run queue. | The same load, [on some of the cores](bug-copy-into-many-shards-fails-over.md). | The observer's own wait for a core counts too. | See there. |
+| A suspected leader that receives nothing removed its healthy follower, and became the shard's only placement. The follower defers its takeover for 3 s while a transaction is open, but the primary held the leader's proposal for only 0.7 s. | The slow-worker scenario, once it slowed leaders again: 2 of 300 seeds. | The primary holds a suspect's proposal until the suspicion can be confirmed, unless the accused worker is down or has restarted. | `SuspectedLeaderTest.LeaderThatReceivesNothingDoesNotRemoveItsFollower` |
+
+**The eased scenario.** `detect_slow_worker` had been changed to slow only the shard's follower, and to write five times. It now slows the leader in
+half of the seeds, and writes once; 500 seeds pass. A slow disk is still imposed only on the follower. A leader's write may wait for a page or a long job before
+it reaches the log, and then nothing shows the disk: 3 of 60 seeds failed like that. On a real disk a read of over 3 s now [counts](bug-hung-disk-blocks-shard.md), but the simulator does not model
+reads in progress. The other changes were read and kept. The wait for a confirmation is the documented rule for open transactions, the longer pauses follow the longer
+timeouts, and "read outlives its statement" still requires that every read ends.
+
+**Still open.** Neither original observation was reproduced. The first rule above concerns `STALL`, not the network delay of the five machines, and a
+worker that gets no core for 100 ms at the start of an overload is still suspected. Nothing was changed for the flapping worker. Watching a thread of
+normal priority might end that, but would also remove a worker whose requests are served on time, and its effect on false suspicions needs separate, quiet machines to measure.
+
+**Why those two have no test.** Both are timings of separate, overloaded machines. On one machine, workers with a loopback address take no real-time priority, and
+nodes that share an overloaded machine [detect only silence](../docs/failure-detection.md#limits).

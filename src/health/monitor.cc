@@ -24,6 +24,8 @@ constexpr int64_t kMaxCoordinatorJitter = 4;
 constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
 constexpr double kMaxMachineLoad = 0.8;
+// In intervals. A loop that may use an idle core never waits this long.
+constexpr int64_t kMaxCoreWait = 2;
 
 int64_t GetFailureTimeoutUs(const NodeConfig& config) {
   return std::max(config.failure_timeout_ms, kMinFailureTimeoutMs) * kMicrosecondsPerMillisecond;
@@ -182,15 +184,17 @@ void Monitor::PublishReports() {
 }
 
 // A machine without idle cores delays any of its processes, and a failover among them gains
-// nothing.
+// nothing. The run queue does not show it if the nodes may use only some of the cores.
 Report Monitor::MakeReport() {
+  const bool is_machine_busy = machine_load_ > kMaxMachineLoad ||
+                               stall_meter_.GetPeakCoreWaitUs() > kMaxCoreWait * interval_us_;
   Report report;
   for (const Endpoint& peer : topology_.peers) {
     const Symptom symptom = observer_.GetSymptom(peer.node_id);
     if (symptom == HEALTHY) continue;
     if (std::ranges::count(own_report_.findings(), uint32_t{peer.node_id}, &Finding::node_id) ==
         0) {
-      if (machine_load_ > kMaxMachineLoad && IsOnThisMachine(peer)) continue;
+      if (is_machine_busy && IsOnThisMachine(peer)) continue;
       finding_count_.Add();
     }
     Finding& finding = *report.add_findings();

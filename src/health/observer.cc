@@ -59,6 +59,7 @@ void Observer::Tick(int64_t own_stall_us) {
   ++tick_count_;
   ticked_at_us_ = now_us_;
   own_stall_us_ = own_stall_us;
+  peak_own_stall_.Record(now_us_, own_stall_us);
   UpdateMean(mean_own_stall_us_, own_stall_us);
   for (auto& [node_id, link] : links_) {
     link.network.DecayJitter();
@@ -121,7 +122,7 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
 }
 
 // A peer is compared with this node and its healthy peers, because a failover gains nothing if
-// their disks or cores are as busy.
+// their disks or cores are as busy. Equally busy nodes do not stall at the same moment.
 void Observer::RecordStall(Link& link, int64_t stall_us) {
   UpdateMean(link.mean_stall_us, stall_us);
   int64_t sum_us = mean_own_stall_us_;
@@ -136,7 +137,7 @@ void Observer::RecordStall(Link& link, int64_t stall_us) {
   link.stall.RecordSample(stall_us,
                           {.normal_us = ScaleToUs(link, kNormalDelayMs) +
                                         3 * std::max(sum_us / node_count, mean_own_stall_us_),
-                           .timeout_us = timeout_us + 2 * own_stall_us_,
+                           .timeout_us = timeout_us + 2 * peak_own_stall_.GetDurationUs(),
                            .max_jitter_us = ScaleToUs(link, kMaxJitterMs)});
 }
 

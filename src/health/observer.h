@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "health/datagram.pb.h"
 #include "health/delay_signal.h"
+#include "health/recent_peak.h"
 
 namespace kintsugi::health {
 
@@ -89,6 +90,7 @@ class Observer {
   int64_t ticked_at_us_ = 0;
   int64_t resumed_at_us_ = 0;  // The end of this node's last pause.
   int64_t own_stall_us_ = 0;
+  RecentPeak peak_own_stall_;
   int64_t mean_own_stall_us_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "health/recent_peak.h"
 #include "io/event_loop.h"
 
 namespace kintsugi::health {
@@ -17,6 +18,8 @@ class StallMeter {
   void NoteActivity() { is_active_.store(true, std::memory_order_relaxed); }
   // Call it periodically on `loop`.
   int64_t MeasureStallUs(EventLoop& loop);
+  // The longest recent wait for a core that those calls have seen.
+  int64_t GetPeakCoreWaitUs() const { return peak_core_wait_.GetDurationUs(); }
 
  private:
   EventLoop& measured_loop_;
@@ -24,6 +27,7 @@ class StallMeter {
   std::atomic<bool> is_callback_pending_ = false;
   int64_t posted_at_us_ = 0;
   int64_t posted_cpu_time_us_ = 0;
+  RecentPeak peak_core_wait_;
   Lifetime lifetime_;
 };
 

@@ -84,6 +84,8 @@ class EventLoop {
 
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
+  // That load, as this loop's own recent waits for a core show it, or 0 if they are not measured.
+  virtual double MeasureCoreContention() { return 0; }
   // The CPU time of all threads of the process, or 0 if it is unknown.
   virtual int64_t GetProcessCpuTimeUs() { return 0; }
 

@@ -7,12 +7,14 @@
 #include <chrono>
 #include <fstream>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <thread>
 
 #include "io/address_cache.h"
 #include "io/background_pool.h"
 #include "io/busy_poll_policy.h"
+#include "io/contention_meter.h"
 #include "io/epoll_driver.h"
 #include "io/tcp_listener.h"
 #include "io/timer_queue.h"
@@ -83,6 +85,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     KINTSUGI_CHECK(wake_event_.is_open());
     // Edge-triggered: every write wakes the loop, and the counter never has to be read.
     poller_.Add(wake_event_.get(), EPOLLIN | EPOLLET, nullptr);
+    if (options.measures_contention) contention_.emplace();
     std::random_device device;
     random_.seed(uint64_t{device()} << 32 | device());
   }
@@ -205,6 +208,10 @@ class LinuxEventLoop final : public SystemEventLoop {
     int runnable_count = 0;
     std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable_count;
     return runnable_count / kCoreCount;
+  }
+
+  double MeasureCoreContention() override {
+    return contention_ ? contention_->MeasureThreadsPerCore(GetMonotonicTimeUs()) : 0;
   }
 
   MetricRegistry& metrics() override { return *metrics_; }
@@ -342,6 +349,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     // Timers run against the time at which input was collected. A timeout that expires during a
     // slow iteration therefore waits for the input that arrived meanwhile.
     const int64_t start_us = GetMonotonicTimeUs();
+    if (contention_) contention_->Advance(start_us);
     TakePostedCallbacks();
     driver_->Dispatch();
     RunBatch();
@@ -361,6 +369,7 @@ class LinuxEventLoop final : public SystemEventLoop {
   Metric& stall_count_;
   WakeCoalescer coalescer_;
   BusyPollPolicy busy_poll_policy_;
+  std::optional<ContentionMeter> contention_;
   const bool polls_on_suggestion_;
   uint32_t polling_suggestions_ = 0;  // One bit for each of the last 32.
   // Each connection holds a reference, which counts them.

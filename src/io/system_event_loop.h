@@ -21,6 +21,7 @@ class SystemEventLoop : public EventLoop {
     int64_t busy_poll_us = 0;       // See BusyPollPolicy.
     // Whether suggestions, and not the number of its connections, decide if the loop polls.
     bool polls_on_suggestion = false;
+    bool measures_contention = false;  // See MeasureCoreContention().
   };
 
   // Creates an epoll loop, and aborts if that fails.

@@ -17,9 +17,9 @@ constexpr double GetTimeoutFactor(double runnable_threads_per_core) {
 }
 
 inline bool HasPeerTimedOut(EventLoop& loop, int64_t elapsed_us, int64_t timeout_us) {
-  // The first comparison saves the system call.
-  return elapsed_us >= timeout_us &&
-         elapsed_us >= timeout_us * GetTimeoutFactor(loop.GetRunnableThreadsPerCore());
+  if (elapsed_us < timeout_us) return false;  // This saves the system calls.
+  const double load = std::max(loop.GetRunnableThreadsPerCore(), loop.MeasureCoreContention());
+  return elapsed_us >= timeout_us * GetTimeoutFactor(load);
 }
 
 }  // namespace kintsugi::replication

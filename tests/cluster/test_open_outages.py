@@ -1,8 +1,6 @@
 """Open bugs in which a node makes no progress and keeps its role, or a move does not happen."""
 
 import contextlib
-import os
-from pathlib import Path
 
 import psycopg
 
@@ -26,20 +24,6 @@ def does_hold_soon(condition):
     with contextlib.suppress(TimeoutError):
         return wait_until(condition, RECOVERY_TIMEOUT_SECONDS)
     return False
-
-
-@mark_open_bug("copy-into-many-shards-fails-over")
-def test_copy_into_many_shards_deactivates_no_placement(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=6, cache_size_bytes=128 << 20)
-    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY); "
-                  "SELECT create_distributed_table('parcels', 'id', shard_count => 8000)")
-    for node in cluster.nodes:
-        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread.name), [max(os.sched_getaffinity(0))])
-    does_succeed(cluster, "INSERT INTO parcels SELECT generate_series(1, 30000)")
-    count = cluster.get_metrics("coordinator-1")["kintsugi_placements_deactivated_total"]
-    expect_fixed(count == 0, f"{count} placements were deactivated")
 
 
 @mark_open_bug("drains-and-rebalance")

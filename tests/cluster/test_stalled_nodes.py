@@ -1,6 +1,8 @@
 """A node that answers but makes no progress loses its lease or role, or shows as unavailable."""
 
 import contextlib
+import os
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -187,3 +189,17 @@ def test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accept
     assert list_active_nodes(cluster, shard_id) == [leader, follower]
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, leader])
     assert cluster.query_value(SCAN) == 6000
+
+
+def test_write_to_many_shards_on_one_core_deactivates_no_placement(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=6, cache_size_bytes=128 << 20)
+    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY); "
+                  "SELECT create_distributed_table('parcels', 'id', shard_count => 8000)")
+    for node in cluster.nodes:
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), [max(os.sched_getaffinity(0))])
+    with cluster.connect(options="-c statement_timeout=10s") as connection:
+        with contextlib.suppress(psycopg.OperationalError):
+            connection.execute("INSERT INTO parcels SELECT generate_series(1, 30000)")
+    assert cluster.get_metrics("coordinator-1")["kintsugi_placements_deactivated_total"] == 0

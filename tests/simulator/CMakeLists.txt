@@ -28,7 +28,8 @@ if(NOT KINTSUGI_SANITIZERS)
     add_test(NAME simulator_mutations_${part}
              COMMAND simulator mutate --seeds 300 --jobs 8 --part-count 4 --part-index ${part})
   endforeach()
-  foreach(failure silent_rack slow_worker slow_primary no_failure short_pauses general_slowness)
+  foreach(failure silent_rack slow_worker slow_primary no_failure short_pauses general_slowness
+                  stalled_leader isolated_primary)
     add_test(NAME simulator_detect_${failure}
              COMMAND simulator run --seeds 12 --scenario detect_${failure})
   endforeach()

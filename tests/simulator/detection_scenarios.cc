@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
 constexpr int64_t kSettlingTimeUs = 2 * kSecondUs;
+constexpr int64_t kStallFailoverTimeoutUs = 7 * kSecondUs;
 
 // Counts the hits of a probe since its construction.
 class HitCounter {
@@ -41,9 +42,10 @@ bool Simulation::HasActivePlacement(const Machine& worker, const Machine& coordi
   return !result.ok() || !result.rows.empty();
 }
 
-void Simulation::SlowDownMachine(Machine& victim) {
-  const auto condition =
-      random_.DrawElement<std::string_view>({"delay", "packet_loss", "input_cut", "slow_disk"});
+void Simulation::SlowDownMachine(Machine& victim, bool may_slow_disk) {
+  std::vector<std::string_view> conditions = {"delay", "packet_loss", "input_cut"};
+  if (may_slow_disk) conditions.emplace_back("slow_disk");
+  const std::string_view condition = random_.DrawElement(conditions);
   LOG_INFO("machine becomes slow", "victim", victim.name(), "condition", condition);
   if (condition == "delay") {
     cluster_.network().SetExtraDelay(victim.name(), 150 * kMillisecondUs);
@@ -83,19 +85,21 @@ void Simulation::DetectSlowWorker(const Cast& cast) {
   }
   RunFor(kSettlingTimeUs);
   const HitCounter deferrals("placement.defers_takeover");
-  SlowDownMachine(cast.follower);
-  // Only log syncs show a slow disk, and a simulated one may end early in its job's duration.
-  for (int write_count = 0; write_count < 5; ++write_count) WriteThrough(cast.primary, kSecondUs);
+  // Only a log sync shows a slow disk, and a leader's write may wait for other jobs before that.
+  const bool is_leader = random_.DrawPercent(50);
+  Machine& victim = is_leader ? cast.leader : cast.follower;
+  SlowDownMachine(victim, /*may_slow_disk=*/!is_leader);
+  WriteThrough(cast.primary, kSecondUs);
   RunFor(kSecondUs);
   // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.
   const int deferred_check_count = deferrals.GetCount() == 0 ? 0 : 10;
   for (int check_count = 0; check_count < deferred_check_count; ++check_count) {
-    RequireDetection(!HasActivePlacement(cast.follower, cast.primary, is_follower_or_idle_sql),
+    RequireDetection(!HasActivePlacement(victim, cast.primary, is_follower_or_idle_sql),
                      "a slow worker has an active follower, or leads a shard without transactions");
     RunFor(250 * kMillisecondUs);
   }
   for (int check_count = 0; check_count < 10; ++check_count) {
-    RequireDetection(!HasActivePlacement(cast.follower, cast.primary),
+    RequireDetection(!HasActivePlacement(victim, cast.primary),
                      "a slow worker has an active placement");
     RunFor(400 * kMillisecondUs);
   }
@@ -149,6 +153,49 @@ void Simulation::DetectGeneralSlowness(const Cast& cast) {
            cast.primary.process().loop().metrics().GetValue("kintsugi_workers_suspected") > 2;
   };
   RequireDetection(!RunUntil(is_over_limit, 2 * kSecondUs), "more than one rack is suspected");
+}
+
+// The leader answers its peers, but has no working log, no primary or no coordinator.
+void Simulation::DetectStalledLeader(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  const auto condition = random_.DrawElement<std::string_view>({"hung_log", "primary", "all"});
+  LOG_INFO("leader stalls", "victim", cast.leader.name(), "condition", condition);
+  if (condition == "hung_log" && cast.leader.is_running()) {
+    cast.leader.process().set_is_log_hung(true);
+    remedies_.emplace_back([&leader = cast.leader] {
+      if (leader.is_running()) leader.process().set_is_log_hung(false);
+    });
+  }
+  for (const Machine* coordinator : cluster_.coordinators()) {
+    if (condition != "all" && (condition != "primary" || coordinator != &cast.primary)) continue;
+    Cut(cast.leader, *coordinator);
+    Cut(*coordinator, cast.leader);
+  }
+  const int64_t deadline_us = scheduler_.now_us() + kStallFailoverTimeoutUs;
+  while (scheduler_.now_us() < deadline_us && !is_ended()) {
+    WriteThrough(cast.secondary, 500 * kMillisecondUs);
+    ReadThrough(cast.secondary, 500 * kMillisecondUs);
+    RunFor(200 * kMillisecondUs);
+  }
+  const std::vector<Machine*> machines = ListActiveMachines(cast.shard_id, cast.primary);
+  RequireDetection(!machines.empty() && machines.front() != &cast.leader,
+                   "a stalled leader keeps its role");
+}
+
+void Simulation::DetectIsolatedPrimary(const Cast& cast) {
+  RunFor(kSettlingTimeUs);
+  const HitCounter takeovers("placement.replaces_unreachable_leader");
+  for (const Machine* worker : cluster_.workers()) {
+    if (worker == &cast.follower && cluster_.workers().size() > 2) continue;
+    Cut(*worker, cast.primary);
+    Cut(cast.primary, *worker);
+  }
+  RunFor(kStallFailoverTimeoutUs);
+  RequireDetection(cast.primary.is_running() &&
+                       cast.primary.process().loop().metrics().GetValue("kintsugi_is_primary") == 0,
+                   "a primary that most workers cannot reach keeps its role");
+  RequireDetection(takeovers.GetCount() == 0,
+                   "a worker that reaches the primary removes the others");
 }
 
 }  // namespace kintsugi::simulator

@@ -177,6 +177,20 @@ TEST_F(SuspectedLeaderTest, SlowLeaderIsRemovedAsSoonAsItsTransactionHasCommitte
               testing::Contains(testing::ElementsAre(follower_->name(), "t")));
 }
 
+TEST_F(SuspectedLeaderTest, LeaderThatReceivesNothingDoesNotRemoveItsFollower) {
+  // The leader then awaits an acknowledgment, and times the follower out.
+  cluster_.network().CutLink(follower_->name(), leader_->name());
+  session_.set_timeout_us(20 * kMicrosecondsPerMillisecond);
+  session_.QueryBlocking("SELECT * FROM kintsugi.verify_placements()");
+  for (const Machine* machine : cluster_.machines()) {
+    if (machine != leader_) cluster_.network().CutLink(machine->name(), leader_->name());
+  }
+  scheduler_.RunFor(12 * leader_->config().failure_timeout_ms * kMicrosecondsPerMillisecond);
+  session_.set_timeout_us(kMicrosecondsPerSecond);
+  EXPECT_THAT(ListActivePlacements().rows,
+              testing::Contains(testing::ElementsAre(follower_->name(), "t")));
+}
+
 TEST_F(SuspectedLeaderTest, IdleTransactionDoesNotKeepASlowLeader) {
   cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
   RunUntilSuspected();

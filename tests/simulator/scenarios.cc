@@ -62,6 +62,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_no_failure", &Simulation::DetectNoFailure},
       {"detect_short_pauses", &Simulation::DetectShortPauses},
       {"detect_general_slowness", &Simulation::DetectGeneralSlowness},
+      {"detect_stalled_leader", &Simulation::DetectStalledLeader},
+      {"detect_isolated_primary", &Simulation::DetectIsolatedPrimary},
       {"interrupt_migrations", &Simulation::InterruptMigrations},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
       {"stall_commits_during_backup", &Simulation::StallCommitsDuringBackup},

@@ -142,11 +142,13 @@ class Simulation {
   void DetectNoFailure(const Cast& cast);
   void DetectShortPauses(const Cast& cast);
   void DetectGeneralSlowness(const Cast& cast);
+  void DetectStalledLeader(const Cast& cast);
+  void DetectIsolatedPrimary(const Cast& cast);
   void RequireDetection(bool condition, std::string_view violation);
   bool HasActivePlacement(const Machine& worker, const Machine& coordinator,
                           std::string_view condition_sql = "true");
   // Imposes a random kind of slowness until Heal().
-  void SlowDownMachine(Machine& victim);
+  void SlowDownMachine(Machine& victim, bool may_slow_disk = true);
 
   // In voter_scenarios.cc.
   void RestartWhileVoterIsDead(const Cast& cast);

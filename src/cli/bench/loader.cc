@@ -7,9 +7,7 @@
 #include <algorithm>
 #include <future>
 #include <random>
-#include <utility>
 
-#include "cli/bench/shard_map.h"
 #include "cli/bench/workload.h"
 #include "cli/bench/workload_sql.h"
 #include "cli/client/sql_client.h"
@@ -18,9 +16,9 @@ namespace kintsugi::cli {
 namespace {
 
 constexpr int64_t kStreamCount = 8;
-constexpr size_t kParcelsPerCopy = 10000;
+constexpr int64_t kMinParcelsPerCopy = 10000;
 // Each shard that a COPY writes takes part in its two-phase commit.
-constexpr uint32_t kMaxShardsPerCopy = 256;
+constexpr int64_t kMinParcelsPerShardAndCopy = 16;
 constexpr int64_t kTimeoutUs = 600 * kMicrosecondsPerSecond;
 constexpr int kMaxCopyAttemptCount = 10;
 constexpr std::string_view kUndefinedFunction = "42883";
@@ -45,10 +43,10 @@ Status CopyWithRetries(SqlClient& client, std::string_view target, const std::st
   }
 }
 
-Status LoadBatch(SqlClient& client, const std::vector<uint32_t>& parcel_ids) {
-  std::mt19937 random(parcel_ids.front());
+Status LoadRange(SqlClient& client, int64_t first_id, int64_t last_id) {
+  std::mt19937 random(first_id);
   std::string parcels, events;
-  for (const int64_t id : parcel_ids) {
+  for (int64_t id = first_id; id <= last_id; ++id) {
     fmt::format_to(std::back_inserter(parcels), "{},{},created,{},{:.3f}\n", id,
                    id * 7919 % 1000003, 1 + id % kDepotCount, 0.1 + id % 30000 / 1000.0);
     for (int64_t event_id = 1; event_id <= kLoadedEventsPerParcel; ++event_id) {
@@ -64,27 +62,15 @@ Status LoadBatch(SqlClient& client, const std::vector<uint32_t>& parcel_ids) {
   return CopyWithRetries(client, "parcel_events", events);
 }
 
-// Returns the parcel ids of each COPY.
-std::vector<std::vector<uint32_t>> DivideParcels(int64_t parcel_count, const ShardMap& shard_map) {
-  std::vector<std::vector<uint32_t>> batches;
-  std::vector<std::vector<uint32_t>> open_batches(
-      (shard_map.shard_count() - 1) / kMaxShardsPerCopy + 1);
-  for (uint32_t id = 1; id <= parcel_count; ++id) {
-    std::vector<uint32_t>& batch = open_batches[shard_map.GetShardIndex(id) / kMaxShardsPerCopy];
-    batch.push_back(id);
-    if (batch.size() == kParcelsPerCopy) batches.push_back(std::exchange(batch, {}));
-  }
-  for (std::vector<uint32_t>& batch : open_batches) {
-    if (!batch.empty()) batches.push_back(std::move(batch));
-  }
-  return batches;
-}
-
-Status LoadStream(const DatabaseUrl& url, size_t stream_index,
-                  const std::vector<std::vector<uint32_t>>& batches) {
+Status LoadStream(const DatabaseUrl& url, int64_t stream_index, const LoadOptions& options) {
+  const int64_t parcel_count = options.parcel_count;
+  const int64_t parcels_per_copy =
+      std::max(kMinParcelsPerCopy, kMinParcelsPerShardAndCopy * options.shard_count);
   SqlClient client({url}, kTimeoutUs);
-  for (size_t index = stream_index; index < batches.size(); index += kStreamCount) {
-    RETURN_IF_ERROR(LoadBatch(client, batches[index]));
+  for (int64_t first_id = 1 + stream_index * parcels_per_copy; first_id <= parcel_count;
+       first_id += kStreamCount * parcels_per_copy) {
+    RETURN_IF_ERROR(
+        LoadRange(client, first_id, std::min(first_id + parcels_per_copy - 1, parcel_count)));
   }
   return {};
 }
@@ -100,12 +86,9 @@ Status LoadParcels(const std::vector<DatabaseUrl>& urls, const LoadOptions& opti
   }
   RETURN_IF_ERROR(CopyWithRetries(client, "depots", depots));
 
-  ASSIGN_OR_RETURN(const ShardMap shard_map, ShardMap::Fetch(client));
-  const auto batches = DivideParcels(options.parcel_count, shard_map);
   std::vector<std::future<Status>> streams(kStreamCount);
   for (size_t i = 0; i < streams.size(); ++i) {
-    streams[i] =
-        std::async(std::launch::async, LoadStream, urls[i % urls.size()], i, std::cref(batches));
+    streams[i] = std::async(std::launch::async, LoadStream, urls[i % urls.size()], i, options);
   }
   for (std::future<Status>& stream : streams) RETURN_IF_ERROR(stream.get());
   // A server that plans from statistics needs this, and another may refuse it.

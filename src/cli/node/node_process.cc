@@ -97,7 +97,8 @@ Result<EventLoops> CreateEventLoops(const NodeConfig& config) {
       std::make_shared<MetricRegistry>(),
       config.batch_interval_us,
       config.busy_poll_us,
-      /*polls_on_suggestion=*/config.role == NodeRole::kWorker};
+      /*polls_on_suggestion=*/config.role == NodeRole::kWorker,
+      /*measures_contention=*/config.role == NodeRole::kWorker};
   EventLoops loops(config.role == NodeRole::kWorker ? 1 : 1 + config.sql_thread_count);
   for (size_t index = 0; index < loops.size(); ++index) {
     SystemEventLoop::Options loop_options = options;

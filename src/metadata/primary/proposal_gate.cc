@@ -1,6 +1,7 @@
 #include "metadata/primary/proposal_gate.h"
 
 #include "common/probe.h"
+#include "health/stall_timeout.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -15,8 +16,11 @@ constexpr int64_t kAccusationWindowUs = 3 * kMicrosecondsPerSecond;
 NodeId ProposalGate::FindAccused(const rpc::ShardProposal& proposal) const {
   const Shard* shard = context_.state().FindShard(proposal.shard_id());
   if (shard == nullptr || proposal.is_cooperative() || proposal.follower_node_id() != 0) return 0;
-  return shard->leader.node_id == proposal.leader_node_id() ? shard->follower.node_id
-                                                            : shard->leader.node_id;
+  const Placement& accused =
+      shard->leader.node_id == proposal.leader_node_id() ? shard->follower : shard->leader;
+  // A placement whose worker has restarted cannot take over instead.
+  const Node* node = context_.state().FindNode(accused.node_id);
+  return node != nullptr && node->incarnation == accused.incarnation ? node->id : NodeId();
 }
 
 bool ProposalGate::SeemsAlive(NodeId id) const {
@@ -25,8 +29,12 @@ bool ProposalGate::SeemsAlive(NodeId id) const {
 }
 
 bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
-  if (context_.GetTimeUs() - accuser.first_accusation_at_us >= kMaxHoldUs) return false;
-  if (context_.suspected_ids.contains(accuser.event.node_id())) return true;
+  const int64_t held_us = context_.GetTimeUs() - accuser.first_accusation_at_us;
+  // While a transaction is open, the accused follower waits until the suspicion is confirmed.
+  if (context_.suspected_ids.contains(accuser.event.node_id())) {
+    return held_us < health::GetStallTimeoutUs(context_.config) + kMaxHoldUs;
+  }
+  if (held_us >= kMaxHoldUs) return false;
   const State& state = context_.state();
   const std::string& own_rack = state.FindNode(accuser.event.node_id())->rack;
   // The accuser's own rack has not failed, so each peer in it counts as a separate failure.
@@ -108,7 +116,9 @@ void ProposalGate::Tick() {
       accuser.held_proposals.clear();
       Propose(std::move(event));
     }
-    bool has_expired = context_.GetTimeUs() - accuser.first_accusation_at_us > kAccusationWindowUs;
+    const bool has_expired =
+        context_.GetTimeUs() - accuser.first_accusation_at_us > kAccusationWindowUs &&
+        !IsSuspicious(accuser);
     next = has_expired ? accusers_.erase(next) : std::next(next);
   }
 }

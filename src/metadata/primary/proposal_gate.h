@@ -13,7 +13,8 @@ namespace kintsugi::metadata {
 //
 // A worker that is cut off from its peers, but not from the primary, proposes to remove all of
 // them, while each of them proposes to remove only it. So the gate delays a worker that accuses
-// peers in several racks while they still send heartbeats, which lets their proposals win.
+// peers in several racks while they still send heartbeats, which lets their proposals win. It
+// delays a suspected worker until that suspicion can be confirmed.
 //
 // A placement that an operator has chosen serves only after its own proposal. The replaced leader
 // may still answer a coordinator that has not seen the choice, so that proposal waits for them all.

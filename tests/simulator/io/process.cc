@@ -150,13 +150,18 @@ void SimulatedEventLoop::RunInBackground(Lane lane, Callback work, Callback done
   const int64_t min_delay_us =
       lane == Lane::kLogSync ? duration_us - duration_us / process_->disk_slowdown_ : 0;
   const int64_t start_delay_us = random.DrawBetween(min_delay_us, duration_us);
-  jobs_[++last_id_] = {std::move(work), std::move(done), slowdown > 1};
+  jobs_[++last_id_] = {std::move(work), std::move(done), slowdown > 1, lane == Lane::kLogSync};
   process_->Schedule(start_delay_us, [this, id = last_id_, rest_us = duration_us - start_delay_us] {
     RunBackgroundJob(id, rest_us);
   });
 }
 
 void SimulatedEventLoop::RunBackgroundJob(uint64_t id, int64_t completion_delay_us) {
+  if (jobs_[id].is_log_sync && process_->is_log_hung_) {
+    constexpr int64_t kRetryIntervalUs = 20'000;
+    return process_->Schedule(kRetryIntervalUs,
+                              [=, this] { RunBackgroundJob(id, completion_delay_us); });
+  }
   Callback work = std::move(jobs_[id].work);
   work();
   jobs_[id].work = std::move(work);

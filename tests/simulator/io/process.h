@@ -55,6 +55,7 @@ class SimulatedEventLoop : public EventLoop {
     Callback work;
     Callback done;
     bool is_slowed = false;
+    bool is_log_sync = false;
   };
 
   void RequestIteration();
@@ -103,6 +104,8 @@ class Process {
   void ShiftWallClock(int64_t shift_us) { wall_clock_offset_us_ += shift_us; }
   // Multiplies the duration of background jobs.
   void set_disk_slowdown(int64_t factor) { disk_slowdown_ = factor; }
+  // Keeps log syncs from taking effect.
+  void set_is_log_hung(bool is_hung) { is_log_hung_ = is_hung; }
   // Counts the unfinished background jobs whose duration set_disk_slowdown() has multiplied.
   int64_t CountSlowedJobs() const;
 
@@ -122,6 +125,7 @@ class Process {
   int64_t monotonic_clock_offset_us_;
   int64_t wall_clock_offset_us_;
   int64_t disk_slowdown_ = 1;
+  bool is_log_hung_ = false;
   bool is_alive_ = true;
   bool is_paused_ = false;
   std::vector<Callback> paused_callbacks_;

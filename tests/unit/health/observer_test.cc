@@ -148,6 +148,24 @@ TEST_F(ObserverTest, ReportsAStallUnlessItStallsToo) {
   EXPECT_EQ(GetSymptom(), STALL);
 }
 
+TEST_F(ObserverTest, ToleratesAStallLikeItsOwnRecentOneAndNoLaterOne) {
+  const auto run_stall = [this](NodeId node_id) {
+    for (stalls_us_[node_id] = 0; stalls_us_[node_id] < 160'000;
+         stalls_us_[node_id] += kIntervalUs) {
+      RunFor(10);
+    }
+    const Symptom symptom = GetSymptom();
+    stalls_us_[node_id] = 0;
+    return symptom;
+  };
+  RunFor(2000);
+  run_stall(kObserverId);
+  RunFor(500);
+  EXPECT_EQ(run_stall(kSubjectId), HEALTHY);
+  RunFor(600'000);
+  EXPECT_EQ(run_stall(kSubjectId), STALL);
+}
+
 TEST(DatagramCodecTest, ReusedHmacContextKeepsItsKey) {
   HmacContext context("key");
   for (const char* data : {"first", "", "third"}) {
