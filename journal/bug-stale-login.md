@@ -14,7 +14,10 @@ Then its role and defaults are compared with the current catalog, and a differen
 `RunStatement`, because the executor has its own wait for the lease, which prepared statements reach directly. `SET ROLE` and
 parameters for superusers wait for the lease in every session.
 
-**Remains.** `declare_coordinator_lost` is authorized by the stale catalog: without a majority there is no other.
+**The declaration.** `declare_coordinator_lost` is authorized by the stale catalog, because no majority can confirm it. But other members may know
+better. Heartbeats now carry a digest of the roles, a recovering voter's also that of the last catalog in its log. A member ignores a declaration
+if it knows later roles that differ from the caller's. Only a change that no running member has stored still goes unnoticed, and the declaration loses
+that change anyway. `test_a_revoked_superuser_declares_no_voter_lost` in `test_metadata_loss.py` shows it.
 
 **Cost.** A role that is no superuser cannot connect to a coordinator without a lease. It could run no query there before.
 

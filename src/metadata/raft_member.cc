@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/log.h"
+#include "metadata/role_digest.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -54,6 +55,7 @@ Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
                      "{} belongs to cluster {:016x}, expected {:016x}",
                      ReplicatedLog::GetPath(config_), stored.cluster_id, network_.cluster().id());
   }
+  stored_roles_ = stored.roles;
   log_ = ReplicatedLog::Open(
       loop_, config_, std::move(stored), network_,
       [this](const Changes& changes, bool was_restored) { OnProgress(changes, was_restored); });
@@ -147,8 +149,16 @@ void RaftMember::SendHeartbeat() {
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
   *heartbeat.mutable_history_position() = log_->state().history_position;
   for (const std::string& name : waived_names_) {
-    if (name != config_.name) heartbeat.add_lost_node_names(name);
+    if (name == config_.name) continue;
+    name == config_.lost_coordinator ? heartbeat.add_lost_node_names(name)
+                                     : heartbeat.add_declared_node_names(name);
   }
+  const catalog::CatalogData& catalog = log_->state().catalog->data();
+  *heartbeat.mutable_applied_roles() =
+      sent_heartbeat_.applied_roles().catalog_version() == catalog.version()
+          ? sent_heartbeat_.applied_roles()
+          : ComputeRoleDigest(catalog);
+  if (log_->raft().role() == Role::kRecovering) *heartbeat.mutable_stored_roles() = stored_roles_;
   // A recovering member's state may be old enough to predate the coordinator's replacement.
   if (log_->raft().role() != Role::kRecovering) {
     log_->state().nodes.Visit([&](const Node& node) {
@@ -157,15 +167,30 @@ void RaftMember::SendHeartbeat() {
       }
     });
   }
+  sent_heartbeat_ = heartbeat;
   network_.Broadcast(message);
 }
 
 void RaftMember::UpdateLostPeers() {
   if (running_time_us_ < kLostPeerWaitUs) return;
-  std::set<std::string> lost_names(waived_names_.begin(), waived_names_.end());
-  for (const auto& [name, peer] : heartbeats_) {
-    lost_names.insert(peer.heartbeat.lost_node_names().begin(),
-                      peer.heartbeat.lost_node_names().end());
+  std::vector<const Heartbeat*> heartbeats = {&sent_heartbeat_};
+  for (const auto& [name, peer] : heartbeats_) heartbeats.push_back(&peer.heartbeat);
+  const RoleDigest* newest_roles = &sent_heartbeat_.applied_roles();
+  for (const Heartbeat* heartbeat : heartbeats) {
+    for (const RoleDigest* roles : {&heartbeat->applied_roles(), &heartbeat->stored_roles()}) {
+      if (roles->catalog_version() > newest_roles->catalog_version()) newest_roles = roles;
+    }
+  }
+  std::set<std::string> lost_names;
+  for (const Heartbeat* heartbeat : heartbeats) {
+    lost_names.insert(heartbeat->lost_node_names().begin(), heartbeat->lost_node_names().end());
+    const auto& declared_names = heartbeat->declared_node_names();
+    if (heartbeat->applied_roles().digest() == newest_roles->digest()) {
+      lost_names.insert(declared_names.begin(), declared_names.end());
+    } else if (!declared_names.empty() && log_->raft().role() == Role::kRecovering) {
+      LOG_WARNING("ignoring a declaration from a coordinator that has missed a change of roles",
+                  "declared_node", declared_names[0]);
+    }
   }
   log_->SetLostPeers(std::move(lost_names));
 }

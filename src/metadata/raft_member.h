@@ -69,6 +69,8 @@ class RaftMember {
   std::map<std::string, std::string> configured_addresses_;
   std::set<std::string> learner_names_;
   std::multiset<std::string> waived_names_;
+  RoleDigest stored_roles_;
+  Heartbeat sent_heartbeat_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
   bool is_outdated_state_logged_ = false;

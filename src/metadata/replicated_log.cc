@@ -6,6 +6,7 @@
 #include "metadata/generation.h"
 #include "metadata/history.h"
 #include "metadata/image.pb.h"
+#include "metadata/role_digest.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -48,7 +49,8 @@ Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& confi
     LOG_ERROR("metadata.log was damaged; the other coordinators will restore it");
   }
   const uint64_t cluster_id = FindClusterId(content.state);
-  return StoredLog{std::move(file), std::move(content.state), cluster_id};
+  RoleDigest roles = FindStoredRoleDigest(content.state);
+  return StoredLog{std::move(file), std::move(content.state), cluster_id, std::move(roles)};
 }
 
 std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeConfig& config,

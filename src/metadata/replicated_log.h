@@ -25,6 +25,7 @@ class ReplicatedLog {
     std::shared_ptr<consensus::LogFile> file;
     consensus::PersistentState state;
     uint64_t cluster_id = 0;  // 0 unless `state` shows that a Bootstrap has committed.
+    RoleDigest roles;         // See FindStoredRoleDigest.
   };
 
   // Blocking, and for any thread.

@@ -27,6 +27,7 @@ ControlClient::ControlClient(replication::Host& host, Scheduler& scheduler,
       credentials_(credentials),
       handlers_(std::move(handlers)),
       process_id_(host.loop().GetRandom()),
+      has_identity_(credentials.cluster->id() != 0),
       coordinators_(host.config().coordinators),
       timer_(host.loop()) {}
 
@@ -58,7 +59,7 @@ void ControlClient::Connect() {
   registration.set_reference_version(host_.cluster().reference_version);
   registration.set_sqlite_version(sqlite3_libversion());
   if (const auto range = host_.log().GetRange(kHistoryShardId);
-      range && history_position_.index() == 0) {
+      range && history_position_.index() == 0 && has_identity_) {
     history_position_.set_segment_id(range->last_epoch);
     history_position_.set_index(range->last_lsn);
   }

@@ -63,6 +63,8 @@ class ControlClient {
   const rpc::Credentials& credentials_;
   Handlers handlers_;
   const uint64_t process_id_;
+  // Without an identity file, the log's position may be another cluster's, and would stop this one.
+  const bool has_identity_;
 
   std::unique_ptr<rpc::Channel> channel_;
   std::vector<CoordinatorAddress> coordinators_;

@@ -380,3 +380,39 @@ def test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter(start_cluster)
     cluster.query("INSERT INTO items SELECT generate_series(101, 200)")
     cluster.wait_for_redundancy("worker-3")
     cluster.assert_placements_match()
+
+
+def test_a_worker_with_the_log_of_another_cluster_does_not_stop_this_one(start_cluster):
+    cluster, other = (start_cluster(coordinators=1, workers=1) for _ in range(2))
+    other.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    for each in (cluster, other):
+        each.terminate("worker-1")
+    source, target = (Path(each.get_node("worker-1")["data_directory"])
+                      for each in (other, cluster))
+    shutil.rmtree(target)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("identity"))
+    cluster.start_node("worker-1")
+    wait_until(lambda: cluster.query_value(
+        "SELECT incarnation FROM kintsugi.nodes WHERE role = 'worker'") == 2)
+
+
+def test_a_revoked_superuser_declares_no_voter_lost(start_cluster):
+    cluster = start_cluster(workers=1, session_lease_ms=1000)
+    stale_name = cluster.add_coordinator()
+    cluster.query("CREATE ROLE revoked LOGIN SUPERUSER PASSWORD 'p'; CREATE TABLE items (id int)")
+    declaration = "SELECT kintsugi.declare_coordinator_lost('coordinator-3', confirm => true)"
+    cluster.query("SELECT 1", coordinator=stale_name)
+    cluster.pause(stale_name)
+    # The comment keeps the change from fitting in the paused coordinator's socket buffer.
+    cluster.query(f"ALTER ROLE revoked NOSUPERUSER; COMMENT ON TABLE items IS '{'x' * 2**24}'")
+    cluster.kill("coordinator-2", "coordinator-3")
+    cluster.start_node("coordinator-2")
+    wait_until(lambda: not cluster.get_metrics("coordinator-1")["kintsugi_is_primary"])
+    cluster.resume(stale_name)
+    wait_until(lambda: not cluster.get_metrics(stale_name)["kintsugi_ready"])
+    with cluster.connect(stale_name, user="revoked", password="p",
+                         options="-c statement_timeout=3000") as connection:
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(declaration)
+    assert cluster.get_metrics("coordinator-2")["kintsugi_raft_is_recovering"]
+    cluster.query(declaration)
