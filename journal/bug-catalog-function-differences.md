@@ -8,16 +8,23 @@ and an interval ignored `IntervalStyle`, so Active Record read both as nil. `\d`
 **Cause.** The functions covered only the common arguments, and printed the stored text of an expression as it is.
 
 **Fix.** They take those arguments. The stored text is adapted when it is printed, so existing definitions benefit too.
-The pretty form drops the parentheses of an index key and of the operands of `AND` and `OR`. The missing function is
-refused with `0A000`.
+The pretty form drops the parentheses of an index key and of the operands of `AND` and `OR`.
 
-**Not fixed:** the pretty form keeps the parentheses of nested arithmetic and casts. JDBC's `getPrimaryKeys` still needs
-composite values. `pg_proc`, `pg_operator` and `pg_cast` are empty, an unlogged table shows as permanent,
-`information_schema` lacks `NOT NULL` constraints and the tables of `pg_catalog`, `relacl` is `text[]`, and `pg_locks`
-has no table locks. None of these was attempted.
+| missing or wrong | second fix |
+|---|---|
+| `pg_proc`, `pg_operator` and `pg_cast` were empty. | They list the registry's entries. A refusal was no option, because `pg_dump` reads them whole. |
+| `information_schema` lacked `NOT NULL` constraints and the system relations. | It has them, except for the schema `kintsugi`, which tools would take for the user's. |
+| `relacl` was `text[]`. | It is `aclitem[]`. That type cannot be named in SQL. |
+| JDBC's `getPrimaryKeys`, `getIndexInfo` and `getBestRowIdentifier` were refused. | `_pg_expandarray` of an `int2vector` gives a pair, of which a query may only select the fields. |
+| `pg_locks` had no table locks. | A condition that asks for them is refused. |
+
+**Not fixed.** `pg_locks` without such a condition still shows only advisory locks. Requiring `locktype = 'advisory'` would refuse `WHERE NOT granted`, and table
+locks are counters in each coordinator's threads that name no session. The pretty form of an expression keeps the parentheses of nested arithmetic and
+casts, which does not change its meaning; that was not attempted. An unlogged table shows as permanent.
 
 **Cost.** None.
 
-**Test.** `test_catalog_functions_give_the_outcomes_of_postgres` in `tests/cluster/test_value_differences.py`.
+**Test.** `test_catalog_functions_give_the_outcomes_of_postgres` in `tests/cluster/test_value_differences.py`, and `test_jdbc` in
+`tests/cluster/test_clients.py`.
 
 **Expected to fail.** `test_catalog_query_has_the_rows_of_postgres` in `tests/cluster/test_known_evaluation_differences.py`.

@@ -76,6 +76,9 @@ Result<ResolvedCall> ResolveOperator(std::string_view symbol, std::span<const Oi
 // The overloads of a function name or operator symbol; empty if there are none.
 std::span<const Function* const> FindFunctions(std::string_view name);
 
+// Every function and operator that a name resolves to and that is not refused.
+std::vector<const Function*> ListSupportedFunctions();
+
 // The result type of UNION, CASE, COALESCE, VALUES and the like; all-unknown input gives text.
 // `construct` names the construct in the 42804 error.
 Result<Oid> SelectCommonType(std::span<const Oid> types, std::string_view construct);
@@ -93,6 +96,8 @@ struct Cast {
 
 // Covers equal types, unknown to any type, arrays and conversions through text.
 std::optional<Cast> FindCast(Oid source, Oid target);
+// Covers only the casts that pg_cast lists.
+std::optional<Cast> FindDeclaredCast(Oid source, Oid target);
 bool CanCoerce(Oid source, Oid target, CoercionContext context);
 // Whether the cast follows extra_float_digits although it is immutable, as it is in PostgreSQL.
 bool PrintsFloat(Oid source, Oid target);

@@ -40,6 +40,7 @@ std::vector<TypeInfo> ListTypes() {
       {oid::kFloat4, "float4", "real", 4, kNumeric, false, 0, 1021, kReal},
       {oid::kFloat8, "float8", "double precision", 8, kNumeric, true, 0, 1022, kReal},
       {oid::kUnknown, "unknown", "unknown", -2, kUnknown, false, 0, 0, kText},
+      {oid::kAclItem, "aclitem", "aclitem", 12, kUser, false, 0, 1034, kText},
       {oid::kBpchar, "bpchar", "character", -1, kString, false, 0, 1014, kText, "RTRIM"},
       {oid::kVarchar, "varchar", "character varying", -1, kString, false, 0, 1015, kText},
       {oid::kDate, "date", "date", 4, kDateTime, false, 0, 1182, kInteger},

@@ -17,7 +17,7 @@
 //   real, double precision         real; NaN is the text 'NaN', which sorts above every number
 //   numeric                        text in output format ("-1.50", "NaN"), collation "numeric"
 //   text, varchar, name, "char",
-//   json, unknown, void            text
+//   json, aclitem, unknown, void   text
 //   char(n)                        text with its padding, collation RTRIM
 //   bytea, uuid                    blob
 //   date                           integer days since 2000-01-01; int32 limits are the infinities
@@ -54,6 +54,7 @@ inline constexpr Oid kPgNodeTree = 194;
 inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
 inline constexpr Oid kUnknown = 705;
+inline constexpr Oid kAclItem = 1033;
 inline constexpr Oid kBpchar = 1042;
 inline constexpr Oid kVarchar = 1043;
 inline constexpr Oid kDate = 1082;

@@ -113,6 +113,7 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
                      is_array ? "[]" : "");
   }
   if (type == nullptr || (type->category == Category::kPseudo && type->oid != oid::kVoid) ||
+      type->oid == oid::kAclItem || type->element_type == oid::kAclItem ||
       (is_array && type->array_type == oid::kInvalid)) {
     return MakeError(sqlstate::kFeatureNotSupported, "type {}{} is not supported", name,
                      is_array ? "[]" : "");

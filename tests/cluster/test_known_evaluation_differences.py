@@ -49,14 +49,8 @@ def test_alter_table_with_pending_checks_is_refused(sides):
 
 @expect_difference("catalog-function-differences")
 @pytest.mark.parametrize("query", [
-    "SELECT count(*) > 0 FROM pg_proc",
-    "SELECT count(*) > 0 FROM pg_operator",
-    "SELECT castcontext::text FROM pg_cast WHERE castsource = 23 AND casttarget = 20",
+    "SELECT count(*) > 0 FROM pg_locks",
     "SELECT relpersistence::text FROM pg_class WHERE relname = 'drafts'",
-    "SELECT count(*) FROM information_schema.table_constraints WHERE table_name = 'drafts'",
-    "SELECT count(*) > 0 FROM information_schema.tables WHERE table_schema = 'pg_catalog'",
-    "SELECT pg_typeof(relacl)::text FROM pg_class WHERE relname = 'drafts'",
-    "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'relation'",
     "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname = 'drafts_id_check'"])
 def test_catalog_query_has_the_rows_of_postgres(sides, query):
     for side in sides:

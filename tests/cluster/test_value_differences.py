@@ -86,6 +86,28 @@ CATALOG_QUERIES = [
     "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'items'::regclass",
     "SELECT pg_get_indexdef('items_next'::regclass, n, true) FROM generate_series(0, 2) n",
     "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conrelid = 'items'::regclass",
+    "SELECT pg_get_indexdef('items_next'::regclass, 1, false)",
+    "SELECT count(*) > 0 FROM pg_proc", "SELECT count(*) > 0 FROM pg_operator",
+    "SELECT count(*) FROM pg_proc WHERE oid >= 16384 OR pronamespace = 2200",
+    "SELECT castsource, casttarget, castcontext, castmethod FROM pg_cast "
+    "WHERE castsource IN (20, 21, 23, 25) AND casttarget IN (20, 23, 701, 1043) "
+    "AND castsource <> casttarget",
+    "SELECT constraint_type::text, count(*), sum((constraint_name ~ '^2200_.*_not_null$')::int) "
+    "FROM information_schema.table_constraints WHERE table_name = 'items' GROUP BY 1",
+    "SELECT table_schema::text, table_type::text FROM information_schema.tables "
+    "WHERE table_name IN ('pg_class', 'columns', 'items')",
+    "SELECT data_type::text FROM information_schema.columns WHERE column_name = 'relname' "
+    "AND table_name = 'pg_class'",
+    "SELECT pg_typeof(relacl), cardinality(relacl) FROM pg_class WHERE relname = 'items'",
+    "SELECT (k).x, (k).n FROM (SELECT information_schema._pg_expandarray(indkey) k FROM pg_index "
+    "WHERE indexrelid = 'items_next'::regclass OR indrelid = 'items'::regclass) keys",
+]
+REFUSED_CATALOG_QUERIES = [
+    "SELECT count(*) FROM pg_locks WHERE locktype = 'relation'",
+    "SELECT count(*) FROM pg_locks WHERE locktype <> 'advisory'",
+    "SELECT count(*) FROM pg_locks l JOIN pg_class c ON c.oid = l.relation",
+    "SELECT information_schema._pg_expandarray(indkey) FROM pg_index",
+    "SELECT to_json(information_schema._pg_expandarray(indkey)) FROM pg_index",
 ]
 
 
@@ -98,3 +120,5 @@ def test_catalog_functions_give_the_outcomes_of_postgres(module_cluster, postgre
             assert get_outcome(kintsugi, query) == get_outcome(postgres, query), query
         outcome, _ = get_outcome(kintsugi, "SELECT information_schema._pg_expandarray(ARRAY[1])")
         assert outcome == b"0A000"
+        for query in REFUSED_CATALOG_QUERIES:
+            assert get_outcome(kintsugi, query)[0] == b"0A000", query

@@ -70,14 +70,14 @@ Value FormatAccessList(const catalog::Catalog& catalog, const catalog::AccessCon
     }
     items.push_back(FormatItem(catalog, grant.role_id(), codes, access.owner_role_id()));
   }
-  return types::MakeArray(types::oid::kText, items);
+  return types::MakeArray(types::oid::kAclItem, items);
 }
 
 Result<Value> FormatDefaultAccessList(const catalog::Catalog& catalog, std::string_view object_type,
                                       catalog::RoleId owner_id) {
   ASSIGN_OR_RETURN(const std::vector<Value> items,
                    ListDefaultItems(catalog, object_type, owner_id));
-  return types::MakeArray(types::oid::kText, items);
+  return types::MakeArray(types::oid::kAclItem, items);
 }
 
 }  // namespace kintsugi::coordinator

@@ -6,7 +6,7 @@
 #include "common/status.h"
 #include "types/value.h"
 
-// Privileges as PostgreSQL's arrays of aclitem, here of type text[].
+// Privileges as PostgreSQL's arrays of aclitem.
 namespace kintsugi::coordinator {
 
 // The owner of the schema public in pg_namespace. With any other, pg_dump would set the owner.

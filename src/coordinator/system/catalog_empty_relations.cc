@@ -8,46 +8,38 @@ namespace {
 constexpr RelationDefinition kRelations[] = {
     {2602, "pg_amop", "oid oid, amopfamily oid"},
     {2603, "pg_amproc", "oid oid, amprocfamily oid"},
-    {2605, "pg_cast",
-     "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"},
     {2607, "pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"},
     {826, "pg_default_acl",
-     "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text"},
+     "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem"},
     {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
     {3466, "pg_event_trigger",
      "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags "
      "_text"},
     {2328, "pg_foreign_data_wrapper",
-     "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _text, "
+     "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _aclitem, "
      "fdwoptions _text"},
     {1417, "pg_foreign_server",
      "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl "
-     "_text, srvoptions _text"},
+     "_aclitem, srvoptions _text"},
     {3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text"},
     {2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {3394, "pg_init_privs",
-     "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text"},
+     "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem"},
     {2612, "pg_language",
      "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "
-     "laninline oid, lanvalidator oid, lanacl _text"},
-    {2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _text"},
+     "laninline oid, lanvalidator oid, lanacl _aclitem"},
+    {2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem"},
     {12038, "pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
     {2616, "pg_opclass",
      "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcdefault bool"},
-    {2617, "pg_operator",
-     "oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright "
-     "oid, oprcode regproc"},
     {2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"},
-    {6243, "pg_parameter_acl", "oid oid, parname text, paracl _text"},
+    {6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"},
     {3350, "pg_partitioned_table",
      "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
      "partclass oidvector"},
     {3256, "pg_policy",
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
      "polqual pg_node_tree, polwithcheck pg_node_tree"},
-    {1255, "pg_proc",
-     "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, pronargs "
-     "int2, prorettype oid, proargtypes oidvector, proacl _text"},
     {6104, "pg_publication",
      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
      "pubdelete bool, pubtruncate bool, pubviaroot bool"},

@@ -352,7 +352,7 @@ Result<Value> ConvertToRegtype(Arguments arguments, Context context) {
 
 // GetNull and GetFalse answer for the kinds of object that cannot exist.
 constexpr CatalogFunction kFunctions[] = {
-    {"acldefault", "_text char oid", GetDefaultAccessList},
+    {"acldefault", "_aclitem char oid", GetDefaultAccessList},
     {"col_description", "text oid int4", GetColumnDescription},
     {"current_database", "name", GetCurrentDatabase},
     {"current_schema", "name", GetCurrentSchema},

@@ -254,7 +254,7 @@ constexpr RelationDefinition kRelations[] = {
      "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
      "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity "
      "bool=f, relispopulated bool=t, relreplident char, relispartition bool=f, relrewrite oid=0, "
-     "relfrozenxid xid=0, relminmxid xid=0, relacl _text, reloptions _text, relpartbound "
+     "relfrozenxid xid=0, relminmxid xid=0, relacl _aclitem, reloptions _text, relpartbound "
      "pg_node_tree=null",
      ReadClasses},
     {1249, "pg_attribute",
@@ -262,7 +262,7 @@ constexpr RelationDefinition kRelations[] = {
      "attndims int4, atttypmod int4, attalign char, attstorage char, attcompression char=, "
      "attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char, attgenerated char=, "
      "attisdropped bool, attislocal bool=t, attinhcount int4=0, attcollation oid, attacl "
-     "_text=null, attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
+     "_aclitem=null, attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
      ReadAttributes},
     {2610, "pg_index",
      "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "

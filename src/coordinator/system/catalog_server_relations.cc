@@ -117,13 +117,13 @@ void ReadAdvisoryLocks(const SystemContext&, const metadata::Snapshot& snapshot,
 void ReadTablespaces(const SystemContext&, RowBuilder& rows) { rows.Add({}); }
 
 constexpr RelationDefinition kRelations[] = {
-    {2615, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _text", ReadNamespaces},
+    {2615, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _aclitem", ReadNamespaces},
     {1247, "pg_type",
      "oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool, "
      "typtype char, typcategory char, typispreferred bool, typisdefined bool=t, typdelim char=,, "
      "typrelid oid=0, typelem oid, typarray oid, typinput regproc, typstorage char, "
      "typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, "
-     "typdefault text=null, typacl _text=null",
+     "typdefault text=null, typacl _aclitem=null",
      ReadTypes},
     {2601, "pg_am", "oid oid, amname name, amhandler regproc=null, amtype char", ReadAccessMethods},
     {3456, "pg_collation",
@@ -133,7 +133,8 @@ constexpr RelationDefinition kRelations[] = {
     {1262, "pg_database",
      "oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, "
      "datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, "
-     "datcollate text=C.UTF-8, datctype text=C.UTF-8, daticulocale text=null, datacl _text=null, "
+     "datcollate text=C.UTF-8, datctype text=C.UTF-8, daticulocale text=null, datacl "
+     "_aclitem=null, "
      "datfrozenxid xid=0, datminmxid xid=0, datcollversion text=null",
      ReadDatabases},
     {1213, "pg_tablespace", "oid oid=1663, spcname name=pg_default, spcowner oid=10",

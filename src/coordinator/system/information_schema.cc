@@ -1,5 +1,5 @@
-// The views of information_schema. They list the objects of the schema public that the current role
-// may use.
+// The views of information_schema. They list the objects that the current role may use, apart from
+// those of the schema kintsugi.
 
 #include <algorithm>
 
@@ -76,8 +76,13 @@ void ReadSchemata(const SystemContext& context, RowBuilder& rows) {
 
 void ReadTables(const SystemContext& context, RowBuilder& rows) {
   for (const Table* table : ListVisibleTables(context)) {
-    rows.Add({context.config.database_name, table->name(),
+    rows.Add({context.config.database_name, kPublicSchema.name, table->name(),
               table->has_query() ? "VIEW" : "BASE TABLE", table->has_query() ? "NO" : "YES"});
+  }
+  for (const Relation& relation : GetSystemRelations()) {
+    if (relation.schema.oid == kKintsugiSchema.oid) continue;
+    rows.Add({context.config.database_name, relation.schema.name, relation.definition.name,
+              relation.schema.oid == kCatalogSchema.oid ? "BASE TABLE" : "VIEW", "NO"});
   }
 }
 
@@ -91,24 +96,40 @@ void ReadViews(const SystemContext& context, RowBuilder& rows) {
   }
 }
 
+void AddColumn(const std::string& database, std::string_view schema, std::string_view table_name,
+               const catalog::Column& column, bool is_updatable, RowBuilder& rows) {
+  const types::Type type = sql::GetColumnType(column);
+  const types::TypeInfo& info = types::GetTypeInfo(type.oid);
+  const NumericTraits numeric = GetNumericTraits(type);
+  const bool has_length = info.category == types::Category::kString && type.typmod >= 0;
+  const bool is_identity = column.identity() != catalog::IDENTITY_NONE;
+  rows.Add(
+      {database, schema, table_name, column.name(), column.id(),
+       KeepIfNotEmpty(GetDefaultSource(column)), column.is_not_null() ? "NO" : "YES",
+       info.category == types::Category::kArray ? "ARRAY" : info.display_name.c_str(),
+       KeepIf(has_length, type.typmod - kModifierOffset), numeric.precision, numeric.radix,
+       numeric.scale, GetDatetimePrecision(type), database, info.name, is_identity ? "YES" : "NO",
+       KeepIf(is_identity, column.identity() == catalog::IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT"),
+       is_updatable ? "YES" : "NO"});
+}
+
 void ReadColumns(const SystemContext& context, RowBuilder& rows) {
   const std::string& database = context.config.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const catalog::Column& column : table->columns()) {
-      const types::Type type = sql::GetColumnType(column);
-      const types::TypeInfo& info = types::GetTypeInfo(type.oid);
-      const NumericTraits numeric = GetNumericTraits(type);
-      const bool has_length = info.category == types::Category::kString && type.typmod >= 0;
-      const bool is_identity = column.identity() != catalog::IDENTITY_NONE;
-      rows.Add({database, table->name(), column.name(), column.id(),
-                KeepIfNotEmpty(GetDefaultSource(column)), column.is_not_null() ? "NO" : "YES",
-                info.category == types::Category::kArray ? "ARRAY" : info.display_name.c_str(),
-                KeepIf(has_length, type.typmod - kModifierOffset), numeric.precision, numeric.radix,
-                numeric.scale, GetDatetimePrecision(type), database, info.name,
-                is_identity ? "YES" : "NO",
-                KeepIf(is_identity,
-                       column.identity() == catalog::IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT"),
-                table->has_query() ? "NO" : "YES"});
+      AddColumn(database, kPublicSchema.name, table->name(), column, !table->has_query(), rows);
+    }
+  }
+  for (const Relation& relation : GetSystemRelations()) {
+    if (relation.schema.oid == kKintsugiSchema.oid) continue;
+    catalog::Column column;
+    for (const sql::SystemColumn& declared : relation.declaration.columns) {
+      column.set_id(column.id() + 1);
+      column.set_name(declared.name);
+      column.set_type_oid(declared.type.oid);
+      column.set_type_modifier(declared.type.typmod);
+      AddColumn(database, relation.schema.name, relation.definition.name, column,
+                /*is_updatable=*/false, rows);
     }
   }
 }
@@ -122,6 +143,12 @@ void ReadTableConstraints(const SystemContext& context, RowBuilder& rows) {
       rows.Add({database, constraint.name(), database, table->name(), kKindNames[constraint.kind()],
                 constraint.is_deferrable() ? "YES" : "NO",
                 constraint.is_initially_deferred() ? "YES" : "NO"});
+    }
+    for (const catalog::Column& column : table->columns()) {
+      if (!column.is_not_null() || table->has_query()) continue;
+      rows.Add({database,
+                fmt::format("{}_{}_{}_not_null", kPublicSchema.oid, table->id(), column.id()),
+                database, table->name(), "CHECK", "NO", "NO"});
     }
   }
 }
@@ -194,11 +221,11 @@ void ReadSequences(const SystemContext& context, RowBuilder& rows) {
 constexpr RelationDefinition kRelations[] = {
     {13200, "schemata", "catalog_name name, schema_name name, schema_owner name", ReadSchemata},
     {13201, "tables",
-     "table_catalog name, table_schema name=public, table_name name, "
+     "table_catalog name, table_schema name, table_name name, "
      "table_type varchar, is_insertable_into varchar, is_typed varchar=NO",
      ReadTables},
     {13202, "columns",
-     "table_catalog name, table_schema name=public, table_name name, column_name name, "
+     "table_catalog name, table_schema name, table_name name, column_name name, "
      "ordinal_position int4, column_default varchar, is_nullable varchar, data_type varchar, "
      "character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, "
      "numeric_scale int4, datetime_precision int4, collation_name name=null, "

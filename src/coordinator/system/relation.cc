@@ -38,6 +38,7 @@ std::vector<Relation> BuildRelations() {
   add(GetCatalogObjectRelations(), kCatalogSchema);
   add(GetCatalogServerRelations(), kCatalogSchema);
   add(GetCatalogDependencyRelations(), kCatalogSchema);
+  add(GetCatalogFunctionRelations(), kCatalogSchema);
   add(GetEmptyCatalogRelations(), kCatalogSchema);
   add(GetInformationSchemaRelations(), kInformationSchema);
   add(GetClusterRelations(), kKintsugiSchema);

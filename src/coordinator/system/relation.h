@@ -59,6 +59,7 @@ struct RelationDefinition {
 
 std::span<const RelationDefinition> GetCatalogDependencyRelations();
 std::span<const RelationDefinition> GetEmptyCatalogRelations();
+std::span<const RelationDefinition> GetCatalogFunctionRelations();
 std::span<const RelationDefinition> GetCatalogObjectRelations();
 std::span<const RelationDefinition> GetCatalogServerRelations();
 std::span<const RelationDefinition> GetInformationSchemaRelations();

@@ -56,6 +56,9 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     return overloads;
   }
 
+  // By qualified name.
+  const std::multimap<std::string, sql::SystemFunction>& functions() const { return functions_; }
+
  private:
   sql::SystemFunction& Add(std::string_view schema, std::string_view name,
                            sql::SystemFunction function) {
@@ -140,11 +143,23 @@ class BuiltInCatalog final : public sql::SystemCatalog {
   std::multimap<std::string, sql::SystemFunction> functions_;
 };
 
-}  // namespace
-
-const sql::SystemCatalog& GetSystemCatalog() {
+const BuiltInCatalog& GetBuiltInCatalog() {
   static const BuiltInCatalog catalog;
   return catalog;
+}
+
+}  // namespace
+
+const sql::SystemCatalog& GetSystemCatalog() { return GetBuiltInCatalog(); }
+
+std::vector<std::pair<std::string_view, const sql::SystemFunction*>> ListCatalogSchemaFunctions() {
+  const std::string prefix = fmt::format("{}.", kCatalogSchema.name);
+  std::vector<std::pair<std::string_view, const sql::SystemFunction*>> functions;
+  for (const auto& [name, function] : GetBuiltInCatalog().functions()) {
+    if (!name.starts_with(prefix)) continue;
+    functions.emplace_back(std::string_view(name).substr(prefix.size()), &function);
+  }
+  return functions;
 }
 
 const AdminFunction* FindAdminRoutine(uint32_t routine_id) {

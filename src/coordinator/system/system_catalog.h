@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "coordinator/admin/functions.h"
 #include "coordinator/execution/loop_context.h"
@@ -40,6 +42,9 @@ inline constexpr uint32_t kUnlock = 8;
 
 // Immutable and thread-safe.
 const sql::SystemCatalog& GetSystemCatalog();
+
+// Each overload that GetSystemCatalog() has in pg_catalog, with its name.
+std::vector<std::pair<std::string_view, const sql::SystemFunction*>> ListCatalogSchemaFunctions();
 
 // Returns null for a SessionRoutine.
 const AdminFunction* FindAdminRoutine(uint32_t routine_id);

@@ -44,8 +44,12 @@ Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& cla
     return MakeError(sqlstate::kStatementTooComplex, "statement has more than {} expression nodes",
                      kMaxBoundNodeCount);
   }
+  const bool may_be_composite = &node == composite_operand_;
   Result<ExpressionPtr> expression = BindNode(node, clause);
   if (!expression.ok()) return AddLocation(expression.status(), GetLocation(node));
+  if ((*expression)->type.oid == oid::kRecord && !may_be_composite) {
+    return MakeUnsupportedError("a composite value in this position");
+  }
   if ((*expression)->weight > kMaxExpressionWeight) {
     return MakeError(sqlstate::kStatementTooComplex, "expression has more than {} nodes",
                      kMaxExpressionWeight);
@@ -57,7 +61,25 @@ Result<ExpressionPtr> Binder::BindCondition(const Node& node, const Clause& clau
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
   Result<ExpressionPtr> condition = CoerceArgument(
       std::move(value), oid::kBool, clause.name == "check constraints" ? "CHECK" : clause.name);
-  return condition.ok() ? condition : AddLocation(condition, GetLocation(node));
+  if (!condition.ok()) return AddLocation(condition, GetLocation(node));
+  if (!lock_type_variables_.empty()) RETURN_IF_ERROR(CheckLockTypes(**condition));
+  return condition;
+}
+
+Status Binder::CheckLockTypes(const Expression& condition) {
+  const auto is_lock_type = [&](const ExpressionPtr& value) {
+    return value->kind == Kind::kVariable && lock_type_variables_.contains(value->id);
+  };
+  const auto is_other_type = [&](const ExpressionPtr& value) {
+    return value->kind == Kind::kConstant && context_->ReadConstant(*value).bytes() != "advisory";
+  };
+  const bool has_other_type = ContainsNode(condition, [&](const Expression& node) {
+    return std::ranges::any_of(node.arguments, is_lock_type) &&
+           (!(IsNativeEquality(node) || node.kind == Kind::kIn) ||
+            std::ranges::any_of(node.arguments, is_other_type));
+  });
+  if (!has_other_type) return {};
+  return MakeUnsupportedError("a search of pg_locks for another locktype than 'advisory'");
 }
 
 Result<ExpressionList> Binder::BindList(const NodeList& nodes, const Clause& clause) {
@@ -412,7 +434,9 @@ Result<ExpressionPtr> Binder::BindJsonSubscripts(ExpressionPtr value, const Node
 
 Result<ExpressionPtr> Binder::BindSubscript(const pg_query::A_Indirection& node,
                                             const Clause& clause) {
+  composite_operand_ = &node.arg();
   ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node.arg(), clause));
+  if (value->type.oid == oid::kRecord) return BindPairField(*value, node.indirection());
   if (value->type.oid == oid::kJsonb) return BindJsonSubscripts(value, node.indirection(), clause);
   for (const Node& step : node.indirection()) {
     if (!step.has_a_indices())

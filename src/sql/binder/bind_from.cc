@@ -12,6 +12,8 @@ using pg_query::Node;
 namespace oid = types::oid;
 
 constexpr size_t kMaxFromItemCount = 64;
+constexpr std::string_view kUnsearchableColumns[] = {
+    "proname", "oprname", "relation", "page", "tuple", "virtualxid", "transactionid"};
 
 Status CheckItemCount(const std::vector<ScopeItem>& items) {
   const auto is_table = [](const ScopeItem& item) { return item.relation != nullptr; };
@@ -163,9 +165,10 @@ Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
     const VariableId variable = context_->AddVariable(column.type);
     item.relation->variables.push_back(variable);
     item.columns.push_back({column.name, context_->MakeReference(variable)});
-    if (column.name == "proname" || column.name == "oprname") {
+    if (std::ranges::count(kUnsearchableColumns, column.name) > 0) {
       unsearchable_variables_.insert(variable);
     }
+    if (column.name == "locktype") lock_type_variables_.insert(variable);
   }
   std::vector<Definition> definitions;
   item.table_oid = context_->MakeReference(

@@ -185,6 +185,8 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
     return ApplySystemFunction(*function, name, std::move(arguments), clause);
   }
   if (names[0] == "information_schema" && names.size() == 2 && name.starts_with("_pg_")) {
+    RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
+    if (name == "_pg_expandarray") return BindExpandedArray(arguments, clause);
     return MakeUnsupportedError("the function information_schema." + name);
   }
   if (!is_builtin) {

@@ -126,6 +126,7 @@ Result<std::vector<NamedValue>> Binder::BindTargets(const NodeList& nodes, const
     if (IsStar(target.val())) {
       RETURN_IF_ERROR(ExpandStar(target.val().column_ref(), *clause.scope, &targets));
     } else {
+      composite_operand_ = &target.val();
       ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(target.val(), clause));
       targets.push_back({target.name().empty() ? GetResultColumnName(target.val(), subquery_names_)
                                                : target.name(),

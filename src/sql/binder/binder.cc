@@ -129,6 +129,10 @@ Result<BoundStatement> Binder::BindCopyTo(const pg_query::CopyStmt& statement) {
 
 Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*statement.query.relation)));
+  for (const NamedValue& output : statement.query.outputs) {
+    if (output.value->type.oid != types::oid::kRecord) continue;
+    return MakeUnsupportedError("a composite value as a result column");
+  }
   for (const types::Oid type : parameter_types_) {
     statement.parameter_types.emplace_back(type);
     if (type != types::oid::kUnknown) continue;

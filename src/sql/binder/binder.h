@@ -140,6 +140,8 @@ class Binder {
 
   // bind_expression.cc
   Result<ExpressionPtr> BindNode(const pg_query::Node& node, const Clause& clause);
+  // Fails if `condition` may ask pg_locks for another kind of lock than advisory ones.
+  Status CheckLockTypes(const Expression& condition);
   Result<ExpressionList> BindList(const NodeList& nodes, const Clause& clause);
   Result<ExpressionPtr> BindConstant(const pg_query::A_Const& node);
   void MatchLiteral(int location, std::string_view text, Expression* constant);
@@ -217,6 +219,10 @@ class Binder {
   // Returns null unless the call takes a whole row, as in row_to_json(t).
   Result<ExpressionPtr> BindWholeRowCall(const pg_query::FuncCall& node, std::string_view name,
                                          const Clause& clause);
+
+  // bind_expanded_array.cc
+  Result<ExpressionPtr> BindExpandedArray(const ExpressionList& arguments, const Clause& clause);
+  Result<ExpressionPtr> BindPairField(const Expression& pair, const NodeList& indirection);
 
   // bind_system_function.cc
   // Returns null if no system function matches. Otherwise `*arguments` is completed and converted.
@@ -336,9 +342,12 @@ class Binder {
   std::vector<RelationPtr> view_scans_;
   VariableSet view_scan_variables_;
   ExpressionList log_count_columns_;  // Placeholders for the column log_cnt of sequences.
-  // The name columns of pg_proc and pg_operator. These list no built-in object, so a search by name
-  // would report that an existing one is missing.
+  // The columns of system relations by which a search would miss objects: names in pg_proc and
+  // pg_operator, which lack the refused built-ins, and what identifies table and row locks.
   VariableSet unsearchable_variables_;
+  VariableSet lock_type_variables_;  // Of pg_locks.
+  // The one expression that may have a composite value: a target, or the operand of a field.
+  const pg_query::Node* composite_operand_ = nullptr;
   std::set<uint32_t> checked_sequence_ids_;
   std::vector<StepCallList> step_call_lists_;
   SettingOrder setting_order_;

@@ -134,6 +134,11 @@ std::span<const Function* const> FindFunctions(std::string_view name) {
   return Registry::Get().FindOverloads(name);
 }
 
+std::optional<Cast> FindDeclaredCast(Oid source, Oid target) {
+  const CastEntry* entry = Registry::Get().FindCast(source, target);
+  return entry == nullptr ? std::nullopt : std::optional(entry->cast);
+}
+
 Result<Value> EvaluateCall(const ResolvedCall& call, std::span<const ValueView> arguments,
                            EvaluationContext* context) {
   return CatchFailure([&] {

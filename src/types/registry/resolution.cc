@@ -231,6 +231,17 @@ Result<ResolvedCall> Resolve(std::string_view name, Types arguments, bool is_ope
 
 }  // namespace
 
+std::vector<const Function*> ListSupportedFunctions() {
+  std::vector<const Function*> functions;
+  for (const Entry& entry : Registry::Get().entries()) {
+    const std::span<const Function* const> overloads = FindFunctions(entry.function.name);
+    if (IsImplemented(entry.function) && std::ranges::count(overloads, &entry.function) > 0) {
+      functions.push_back(&entry.function);
+    }
+  }
+  return functions;
+}
+
 Result<ResolvedCall> ResolveFunction(std::string_view name, std::span<const Oid> argument_types) {
   return Resolve(name, argument_types, false);
 }

@@ -79,6 +79,18 @@ public class JdbcClient {
             "TABLE_NAME"));
     assertEquals(List.of("int8", "text", "numeric", "timestamptz", "bytea", "int4"),
         readColumn(metadata.getColumns(null, "public", "jdbc_items", "%"), "TYPE_NAME"));
+    connection.createStatement().execute(
+        "CREATE TABLE pairs (a int, b int, c int, PRIMARY KEY (c, a));"
+        + "CREATE INDEX pairs_sum ON pairs ((a + b), b DESC)");
+    assertEquals(List.of("c", "a"),
+        readColumn(metadata.getPrimaryKeys(null, "public", "pairs"), "COLUMN_NAME"));
+    assertEquals(List.of("1", "2"),
+        readColumn(metadata.getPrimaryKeys(null, "public", "pairs"), "KEY_SEQ"));
+    assertEquals(List.of("c", "a", "((a + b))", "b"),
+        readColumn(metadata.getIndexInfo(null, "public", "pairs", false, false), "COLUMN_NAME"));
+    assertEquals(List.of("id"), readColumn(
+        metadata.getBestRowIdentifier(null, "public", "jdbc_items", 0, false), "COLUMN_NAME"));
+    connection.createStatement().execute("DROP TABLE pairs");
     PreparedStatement select = connection.prepareStatement(
         "SELECT array_agg(id ORDER BY id) FROM jdbc_items WHERE id = ANY(?)");
     select.setArray(1, connection.createArrayOf("int8", new Long[] {1L, 2L, 3L}));
