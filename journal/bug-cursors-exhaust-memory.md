@@ -10,7 +10,7 @@ Found by two models that tested clients and storage independently.
 What an open cursor keeps besides, a named portal's parameters and an estimate for each named statement are charged to the session,
 and give `53200`. Sessions that share a plan each pay a part of it.
 
-**Remains.** The unnamed statement and portal are not charged; one message of 64 MiB bounds each. A step's result counts twice toward the node's limit.
+**Remains.** The unnamed statement is not charged; one message of 64 MiB bounds it. A step's result counts twice toward the node's limit.
 
 **Test.** `test_cursors_statements_and_parameters_stay_within_the_memory_limits` in `tests/cluster/test_portals.py`.
 

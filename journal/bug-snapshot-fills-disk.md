@@ -18,7 +18,8 @@ Fix:
 
 Wrong guess: a lowest limit of 1 MiB. One of 600 simulator seeds then failed a short read with `72000`. It is now 16 MiB.
 
-Left: only a leader refuses for its own disk. A follower in that state exits, and its leader goes on alone.
+At first only a leader refused for its own disk, and a follower in that state exited. A worker now reports that state to its peers in place of its available
+space, and their leaders refuse too. Only the unit test covers that; no process test reaches the state on a follower.
 
 Cost: a snapshot ends after about half of the space that was free at its start.
 

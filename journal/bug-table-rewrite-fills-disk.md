@@ -11,7 +11,7 @@ builds checked the space.
 **Fix.** Before the commit, the coordinator estimates what each shard's migration adds: a rewritten table, and the
 indexes that the migration builds, which includes those of a table that is distributed with its rows. It adds this up
 for each worker, with two temporary copies of the largest shard's part, and gives `53100` unless that leaves
-`min_free_disk_bytes`. It scans the shards only if eight times their files would not fit. A first attempt always
+`min_free_disk_bytes`. It scans the shards unless a [bound from their files' sizes](bug-growing-migration-stops-shard.md) fits. A first attempt always
 scanned, and so made `DROP CONSTRAINT` wait for an unavailable shard, which an existing test forbids.
 
 **What remains.** The space is checked against the workers' latest reports, and is not reserved. Rows that were loaded

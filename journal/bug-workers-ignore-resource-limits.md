@@ -9,10 +9,12 @@ postpones a checkpoint, and makes the opening of a shard try again for 5 s.
 
 Opening a shard leaves the last quarter of the descriptors. Without that, a burst of writes used them all for closed shards, whose checkpoints then could not start.
 
-Failed attempt: trying again without a bound. One query over 300 shards with 256 descriptors then never ended. So a statement that needs more shards open at once than the limit allows still faults
-placements, after those 5 s. It no longer quarantines their files on a repair to the same worker.
+Failed attempt: trying again without a bound. One query over 300 shards with 256 descriptors then never ended.
 
-Tests: `test_worker_resources.py`.
+A statement that needed more shards open at once than the limit allows then faulted placements, after those 5 s. Now the shortage is never a fault, also when a shard reopens its
+file after a rollback. While it lasts, a leader without requests evicts its resident transaction, so that its file can close. If no waiting shard
+gets a descriptor for 5 s, as when a snapshot holds them all, the waiting reads and writes of transactions get `53000`, which releases what they hold.
 
-**Expected to fail.** `test_one_statement_over_more_shards_than_descriptors_succeeds` in
-`tests/cluster/test_open_fault_issues.py`.
+Not changed: a shortage while a placement is first loaded, or its file is replaced, is still a fault.
+
+Tests: `test_worker_resources.py` and `test_descriptor_shortage.py`.

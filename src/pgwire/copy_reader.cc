@@ -19,6 +19,13 @@ Status MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... a
   return MakeError(sqlstate::kBadCopyFileFormat, format, std::forward<Arguments>(arguments)...);
 }
 
+// Returns whether the limits allow a row of `size_bytes`, which is copied when it is unescaped,
+// converted and sent.
+bool ChargeRow(MemoryAccount& memory, size_t size_bytes) {
+  constexpr int64_t kCopyCount = 3;
+  return memory.SetUsage(kCopyCount * static_cast<int64_t>(size_bytes));
+}
+
 // Returns `: "text"`, shortened at a character boundary, for the context of an error.
 std::string QuoteForContext(std::string_view text) {
   if (!types::ValidateUtf8(text).ok()) return {};
@@ -82,11 +89,7 @@ Result<bool> CopyReader::ReadRow() {
     return AddContext(has_row.status(), line_.data() == nullptr ? "" : QuoteForContext(line_));
   }
   if (!*has_row) {
-    // A row is copied when it is unescaped, converted and sent.
-    constexpr int64_t kCopyCount = 3;
-    if (!memory_.SetUsage(kCopyCount * static_cast<int64_t>(buffer_.capacity()))) {
-      return AddContext(memory_.failure(), "");
-    }
+    if (!ChargeRow(memory_, buffer_.capacity())) return AddContext(memory_.failure(), "");
     if (has_seen_end_marker_ || GetUnreadInput().size() <= kMaxCopyRowBytes) return false;
     return AddContext(MakeError(sqlstate::kProgramLimitExceeded,
                                 "COPY row exceeds the limit of {} bytes", kMaxCopyRowBytes),
@@ -285,6 +288,7 @@ Result<bool> CopyReader::ReadBinaryFields() {
 
 Status CopyReader::ParseFields() {
   const types::Format format = options_.GetValueFormat();
+  size_t converted_bytes = 0;
   for (size_t i = 0; i < row_.size(); ++i) {
     const CopyColumn& column = options_.columns[i];
     if (i == fields_.size()) {
@@ -297,6 +301,11 @@ Status CopyReader::ParseFields() {
     }
     const Status status =
         types::ParseValue(column.type, format, *fields_[i], context_, &value_buffers_[i], &row_[i]);
+    // A short field can convert to a large value.
+    converted_bytes += value_buffers_[i].capacity();
+    if (converted_bytes > buffer_.capacity() && !ChargeRow(memory_, converted_bytes)) {
+      return AddContext(memory_.failure(), "");
+    }
     if (status.ok()) continue;
     const std::string value = format == types::Format::kText ? QuoteForContext(*fields_[i]) : "";
     return AddContext(status, fmt::format(", column {}{}", column.name, value));

@@ -27,6 +27,7 @@ constexpr int64_t kFirstUseTimeoutUs = 2 * kMicrosecondsPerSecond;
 // While the process has no free descriptor. The waiting request may hold the others itself.
 constexpr int kMaxOpenRetryCount = 50;
 constexpr int64_t kOpenRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kDescriptorShortageDurationUs = 3 * kOpenRetryIntervalUs;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 constexpr uint64_t kTypicalEntryBytes = 1024;
@@ -152,7 +153,7 @@ void ShardStore::PinLog(Lsn lsn) {
 }
 
 storage::Database* ShardStore::GetDatabase() {
-  if (is_busy() || !fault_.ok()) return nullptr;
+  if (is_busy() || !fault_.ok() || is_open_postponed_) return nullptr;
   if (needs_revert_) {
     StartRevert();
     return nullptr;
@@ -177,18 +178,42 @@ void ShardStore::StartOpen() {
   if (is_busy() || needs_revert_) return;
   RunJob([lsn = file_lsn_](Core& core) { return core.Reopen(lsn); },
          [this](const Status& status) {
-           if (status.HasCode(sqlstate::kInsufficientResources) &&
-               ++open_retry_count_ <= kMaxOpenRetryCount) {
-             is_open_requested_ = true;
-             return open_timer_.Start(kOpenRetryIntervalUs, [this] { StartOpen(); });
-           }
-           open_retry_count_ = 0;
+           if (PostponeOpen(status)) return;
            if (!status.ok()) return ReportFault(status);
            is_open_ = true;
            first_use_deadline_us_ = host_.GetRunningTimeUs() + kFirstUseTimeoutUs;
            PlanReclamation();
            host_.NoteFileOpened(shard_id_);
          });
+}
+
+bool ShardStore::PostponeOpen(const Status& status) {
+  auto& shortage = directory_->descriptor_shortage();
+  if (!status.HasCode(sqlstate::kInsufficientResources)) {
+    if (std::exchange(open_retry_count_, 0) != 0) ++shortage.successful_retry_count;
+    return false;
+  }
+  // While other shards get descriptors, this one waits for its turn.
+  const uint64_t count = shortage.successful_retry_count;
+  if (std::exchange(seen_successful_retry_count_, count) != count) open_retry_count_ = 0;
+  ++open_retry_count_;
+  shortage.end_time_us = host_.GetRunningTimeUs() + kDescriptorShortageDurationUs;
+  is_open_postponed_ = true;
+  open_timer_.Start(kOpenRetryIntervalUs, [this] {
+    is_open_postponed_ = false;
+    host_.SchedulePoll(shard_id_);
+  });
+  return true;
+}
+
+bool ShardStore::IsShortOfDescriptors() const {
+  return host_.GetRunningTimeUs() < directory_->descriptor_shortage().end_time_us;
+}
+
+bool ShardStore::TakeOpenTimeout() {
+  if (open_retry_count_ < kMaxOpenRetryCount) return false;
+  open_retry_count_ = 0;
+  return true;
 }
 
 std::atomic<int64_t>& ShardStore::GetRowIdCounter() {
@@ -574,6 +599,7 @@ void ShardStore::StartRevert() {
   is_open_ = false;
   RunJob([](Core& core) { return core.Reload({}); },
          [this](const Status& status) {
+           if (PostponeOpen(status)) return;
            if (!status.ok()) return ReportRecoveryFault(status, /*failed_lsn=*/0);
            needs_revert_ = false;
            if (failed_lsn_ == 0) recovery_fault_ = {};

@@ -182,6 +182,10 @@ class ShardStore {
   // Closes the connection unless it is in use, or was used since the last call. Otherwise its
   // commit is no longer deferred.
   bool TryClose();
+  // Whether some shard of the worker has just failed to open its file for lack of a descriptor.
+  bool IsShortOfDescriptors() const;
+  // Returns true once for every few seconds in which this shard and all that wait have failed.
+  bool TakeOpenTimeout();
 
   // These discard the log, and what the file has not committed. They require !is_busy(). All but
   // Erase() keep the log if they fail.
@@ -245,6 +249,9 @@ class ShardStore {
   // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
   void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
   void StartOpen();
+  // Returns whether `status` is a shortage of descriptors, which is no fault. The store is then
+  // polled again after a delay.
+  bool PostponeOpen(const Status& status);
   void StartRevert();
   void StartCommitInterval();
   // Pins it for the snapshots that were opened since the last call. Call it before any commit.
@@ -309,6 +316,8 @@ class ShardStore {
   int64_t first_uncheckpointed_time_us_ = 0;
   int64_t last_commit_time_us_ = 0;
   int open_retry_count_ = 0;
+  uint64_t seen_successful_retry_count_ = 0;
+  bool is_open_postponed_ = false;
   Timer open_timer_{host_.loop()};
   Lifetime lifetime_;
   // Expires when the file is replaced, which makes a running checkpoint meaningless.

@@ -66,9 +66,12 @@ bool ConnectionScheduler::CommitFile() {
   return !store_.is_busy() && store_.file_lsn() == store_.applied_lsn();
 }
 
-void ConnectionScheduler::Poll() {
+void ConnectionScheduler::Poll(bool has_requests) {
   if (store_.is_busy()) return;
-  if (resident_ && resident_->has_ended && !Evict()) return;
+  if (resident_ && (resident_->has_ended || (!has_requests && store_.IsShortOfDescriptors())) &&
+      !Evict()) {
+    return;
+  }
   if (!holds_writes_ && IsOccupied()) {
     // A transaction that has just become long must not keep reads from a current snapshot.
     if (store_.has_uncommitted_rows()) CommitFile();
@@ -154,7 +157,9 @@ bool ConnectionScheduler::FinishRepeat(Transaction& transaction, const Status& s
   if (status.ok() || transaction.writes.size() == 0) return CheckStatus(status);
   // Only a schema change can get past the transaction's locks.
   KINTSUGI_PROBE("transaction.repeat_failed");
-  transactions_.End(transaction);
+  transactions_.Abort(transaction, status.HasCode(sqlstate::kDiskFull)
+                                       ? "the disk became full while its writes were repeated"
+                                       : "its writes could not be repeated after a schema change");
   Revert();
   return false;
 }

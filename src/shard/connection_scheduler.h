@@ -62,8 +62,9 @@ class ConnectionScheduler {
   // Makes a commit due, but not overdue, so that it holds no write.
   void RequestCommit() { requested_commit_lsn_ = store_.applied_lsn(); }
   bool holds_writes() const { return holds_writes_; }
-  // Evicts a transaction that has ended, and commits the file when that is due.
-  void Poll();
+  // Evicts a transaction that has ended, and commits the file when that is due. Without
+  // `has_requests`, a shortage of descriptors evicts any transaction, so that the file can close.
+  void Poll(bool has_requests);
 
  private:
   bool Evict();

@@ -159,6 +159,7 @@ NextPoll Leader::Poll() {
   CheckConnectionOwner();
   replicator_.ReleaseResponses();
   writer_.Poll();
+  if (store_.TakeOpenTimeout()) FailRequestsWithoutDescriptor();
   bool needs_tick = !PrepareState();
   bool is_resolving = false;
   bool may_have_pending_drop = false;
@@ -218,7 +219,7 @@ void Leader::PollScheduler() {
   }
   // Not earlier, because the answer to a cancelled repetition of a hidden write would reveal it.
   if (has_cancellations_) AnswerCancelledRequests();
-  scheduler_.Poll();
+  scheduler_.Poll(/*has_requests=*/queues_.GetRequestCount() != 0);
 }
 
 void Leader::PollWithoutState() {
@@ -396,6 +397,21 @@ void Leader::AnswerCancelledRequests() {
     return true;
   };
   queues_.EraseWaitingRequests(answer);
+}
+
+// Their statements may hold all descriptors on other shards. A write that commits by itself holds
+// none, and only the shard's state knows whether it is a repetition, so it keeps waiting.
+void Leader::FailRequestsWithoutDescriptor() {
+  const Status status = MakeError(sqlstate::kInsufficientResources,
+                                  "too many open files: the worker of shard {} has reached its "
+                                  "limit on file descriptors (RLIMIT_NOFILE)",
+                                  store_.shard_id());
+  queues_.EraseWaitingRequests([&](const RequestPointer& request) {
+    if (request->request.operation() > rpc::WRITE || request->IsExactlyOnce()) return false;
+    host_.clients().Respond(request->connection_id,
+                            MakeErrorResponse(request->request.sequence(), status));
+    return true;
+  });
 }
 
 size_t Leader::GetRequestCount() const {

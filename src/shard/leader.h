@@ -77,6 +77,7 @@ class Leader {
   bool MayRunWrites() const;
   void WakeBlockedRequests();
   void AnswerCancelledRequests();
+  void FailRequestsWithoutDescriptor();
   size_t GetRequestCount() const;
   bool HasCapacityFor(const rpc::Request& request) const;
 

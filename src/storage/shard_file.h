@@ -35,6 +35,13 @@ class ShardDirectory {
     DiskLimits disk_limits;
   };
 
+  // The shards' attempts to open their files while the process has no free descriptor.
+  struct DescriptorShortage {
+    // Until this running time, idle transactions give up their connections.
+    int64_t end_time_us = 0;
+    uint64_t successful_retry_count = 0;
+  };
+
   // Blocking. Creates the directory if needed, and deletes temporary files.
   static Result<std::shared_ptr<ShardDirectory>> Open(FileSystem* file_system, std::string path,
                                                       const Options& options);
@@ -51,6 +58,8 @@ class ShardDirectory {
 
   const std::shared_ptr<PagePool>& pool() const { return pool_; }
   int64_t GetOpenShardCount() const { return open_shard_count_; }
+  // For the event loop only.
+  DescriptorShortage& descriptor_shortage() { return descriptor_shortage_; }
   // Checkpoint sooner when the first nears the second.
   uint64_t GetPoolUsedBytes() const { return pool_->GetUsedBytes(); }
   uint64_t GetPoolLimitBytes() const { return pool_->GetMemoryLimitBytes(); }
@@ -67,6 +76,7 @@ class ShardDirectory {
   std::set<ShardId> damaged_shard_ids_;
   std::atomic<uint64_t> image_count_ = 0;
   std::atomic<int64_t> open_shard_count_ = 0;
+  DescriptorShortage descriptor_shortage_;
 };
 
 // One placement's data. Keep one object per shard, in a shared_ptr that background jobs hold too;

@@ -90,7 +90,7 @@ void PeerNetwork::Flush() {
     const auto found = incoming_.find(id);
     if (found == incoming_.end()) continue;
     Incoming& incoming = found->second;
-    incoming.reply.set_available_disk_bytes(disk_budget_.GetAvailableBytes());
+    incoming.reply.set_available_disk_bytes(disk_budget_.GetReportedBytes());
     incoming.reply.set_honors_lease(host_.config().read_proof == ReadProof::kLease);
     if (!incoming.reply.results().empty()) {
       incoming.reply.set_durable_position(host_.log().GetDurablePosition());

@@ -261,6 +261,16 @@ Task<Result<RowBatch>> FanOut::ReadInput(size_t index) {
     batch_index = input.GetBatchCount(partition);
     co_return std::move(prefetched.mapped());
   }
+  if (!statement_.splits_input) {
+    max_input_bytes_ = std::max(max_input_bytes_, input.GetSizeBytes(partition));
+    // The request and its serialized form.
+    if (!memory_.SetUsage(2 * static_cast<int64_t>(max_input_bytes_))) {
+      Error error = memory_.failure().error();
+      error.detail = fmt::format("The statement must send {} bytes of rows to one shard at once.",
+                                 max_input_bytes_);
+      co_return error;
+    }
+  }
   const uint64_t max_size_bytes = statement_.splits_input ? kInputBatchSizeBytes : UINT64_MAX;
   co_return co_await input.ReadBatches(partition, &batch_index, max_size_bytes);
 }

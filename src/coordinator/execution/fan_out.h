@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/memory_account.h"
 #include "common/shrinkable_limit.h"
 #include "common/status.h"
 #include "coordinator/execution/call_group.h"
@@ -126,6 +127,8 @@ class FanOut {
   bool has_later_changes_ = false;
   size_t response_count_ = 0;
   size_t max_response_bytes_ = 0;
+  uint64_t max_input_bytes_ = 0;  // Of the partitions that were sent in one piece.
+  MemoryAccount memory_;          // For the largest of them.
   std::optional<FailedWrite> failed_write_;
 };
 

@@ -12,6 +12,16 @@ Status CheckReferenceChangeSize(size_t size_bytes) {
                    kMaxReferenceChangeBytes >> 20);
 }
 
+storage::ExecuteResult ReadReferenceRows(storage::Database& database, const rpc::Statement& query) {
+  // A query may return row ids in a longer form than a change has.
+  constexpr size_t kMaxResultBytes = 4 * kMaxReferenceChangeBytes;
+  storage::ExecuteResult result = database.Execute(query, {.max_result_bytes = kMaxResultBytes});
+  if (result.outcome == storage::ExecuteOutcome::kResultTooLarge) {
+    result.status = CheckReferenceChangeSize(kMaxResultBytes);
+  }
+  return result;
+}
+
 Status CheckReferenceGrowth(const catalog::Catalog& catalog,
                             const storage::ReferenceSnapshot& old_rows,
                             const storage::ReferenceSnapshot& new_rows, uint64_t max_bytes) {

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "coordinator/reference/key_removal.h"
 #include "rpc/data.pb.h"
+#include "storage/execution/database.h"
 #include "storage/reference/reference_snapshot.h"
 #include "types/row.h"
 
@@ -18,6 +19,9 @@ inline constexpr size_t kMaxReferenceChangeBytes = 32 << 20;
 
 // Fails with 54000 above kMaxReferenceChangeBytes.
 Status CheckReferenceChangeSize(size_t size_bytes);
+
+// Runs a query for rows that a transaction writes, and stops with that error if they are too many.
+storage::ExecuteResult ReadReferenceRows(storage::Database& database, const rpc::Statement& query);
 
 // The Raft image holds all reference rows in one protobuf message, which is limited to 2 GiB.
 inline constexpr uint64_t kMaxReferenceBytes = uint64_t{1} << 30;

@@ -98,7 +98,9 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::Execute(const catalog::C
   const Status status = Synchronize(catalog, table_ids, references);
   content_ = status.ok() ? std::move(references) : nullptr;
   RETURN_IF_ERROR(status);
-  return ExecuteAndCollect(catalog, table_ids, statement);
+  Result<Outcome> outcome = ExecuteAndCollect(catalog, table_ids, statement);
+  if (content_ == nullptr) database_ = nullptr;
+  return outcome;
 }
 
 Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
@@ -107,6 +109,8 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
   Outcome outcome;
   outcome.result = database_->Execute(
       statement, {.reference_snapshot = content_.get(), .defers_constraints = true});
+  // The database would keep the pages of a statement that has exceeded a memory limit.
+  if (outcome.result.status.HasCode(sqlstate::kOutOfMemory)) content_ = nullptr;
   if (outcome.result.outcome == storage::ExecuteOutcome::kUserError) return outcome.result.status;
   const ReferenceSnapshotPtr previous_content = std::exchange(content_, nullptr);
   RETURN_IF_ERROR(outcome.result.status);
@@ -117,6 +121,7 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
       RETURN_IF_ERROR(CollectRemovals(foreign_key.constraint, &removals));
     }
   }
+  RETURN_IF_ERROR(CheckReferenceChangeSize(outcome.effect.change.size()));
   for (auto& entry : removals) outcome.effect.removals.push_back(std::move(entry.second));
   outcome.effect.context = statement.context();
   const storage::ReferenceChangeView change(outcome.effect.change);
@@ -215,10 +220,12 @@ Status ReferenceWorkspace::CollectChanges(const catalog::Table& table, std::stri
   for (const catalog::Column& column : table.columns()) {
     values[column.id() - 1] = catalog::GetPhysicalColumnName(column.id());
   }
-  const storage::ExecuteResult result = Run(
+  rpc::Statement query;
+  query.set_sql(
       fmt::format("SELECT row_id, t.rowid, {} FROM (SELECT DISTINCT row_id FROM changed{}) LEFT "
                   "JOIN {} AS t ON t.rowid = row_id ORDER BY row_id",
                   ddl::Join(values), table.id(), catalog::GetPhysicalTableName(table.id())));
+  const storage::ExecuteResult result = ReadReferenceRows(*database_, query);
   RETURN_IF_ERROR(result.status);
   types::RowReader reader(result.rows);
   while (!reader.at_end()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "types/row.h"
@@ -11,8 +12,6 @@ namespace {
 
 // While a shard migrates, its sorted rows and its uncommitted pages are also in temporary files.
 constexpr int64_t kTemporaryCopyCount = 2;
-// A migration is assumed to add at most this multiple of the shard's whole file.
-constexpr int64_t kMaxGrowthFactor = 8;
 // A worker's reserve absorbs this much, so the schema of small tables can change on a full disk.
 constexpr int64_t kMaxUncheckedBytes = 1 << 20;
 
@@ -57,7 +56,7 @@ Status CheckWorkers(const metadata::Snapshot& snapshot,
     }
     return Error{
         .sqlstate = std::string(sqlstate::kDiskFull),
-        .message = fmt::format("disk is nearly full: rewriting the table needs about {} bytes and "
+        .message = fmt::format("disk is nearly full: the schema change needs about {} bytes and "
                                "min_free_disk_bytes ({}) on worker {}, which has {} bytes free",
                                growth.GetPeakBytes(), reserve_bytes, node->name, disk->free_bytes),
         .hint = "Delete rows, drop a table, or add disk space."};
@@ -65,32 +64,41 @@ Status CheckWorkers(const metadata::Snapshot& snapshot,
   return {};
 }
 
+// Returns nullopt if the sizes of the shards' files do not bound some estimate.
+std::optional<std::map<ShardId, int64_t>> ComputeSizeBounds(
+    SchemaService& service, std::span<const sql::ddl::SizeEstimate> estimates) {
+  const metadata::SnapshotPtr snapshot = service.metadata().snapshot();
+  std::map<ShardId, int64_t> bounds;
+  for (const sql::ddl::SizeEstimate& estimate : estimates) {
+    if (estimate.max_growth_factor == 0) return std::nullopt;
+    for (const ShardId id : service.ListShards(estimate.colocation_id)) {
+      const auto* file = snapshot->observations.shard_sizes.Find(id);
+      if (file == nullptr) continue;
+      bounds[id] =
+          std::max(bounds[id], estimate.max_growth_factor * static_cast<int64_t>(file->size_bytes));
+    }
+  }
+  return bounds;
+}
+
 }  // namespace
 
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
                                  std::span<const sql::ddl::SizeEstimate> estimates) {
   // If even a bound from the files' sizes fits, no shard is scanned, or needs to be available.
-  const metadata::SnapshotPtr snapshot = service.metadata().snapshot();
-  std::map<ShardId, int64_t> shard_sizes;
-  for (const sql::ddl::SizeEstimate& estimate : estimates) {
-    for (const ShardId id : service.ListShards(estimate.colocation_id)) {
-      const auto* file = snapshot->observations.shard_sizes.Find(id);
-      if (file != nullptr)
-        shard_sizes[id] = kMaxGrowthFactor * static_cast<int64_t>(file->size_bytes);
-    }
-  }
-  if (CheckWorkers(*snapshot, shard_sizes, service.config().min_free_disk_bytes).ok()) {
+  const int64_t reserve_bytes = service.config().min_free_disk_bytes;
+  const auto bounds = ComputeSizeBounds(service, estimates);
+  if (bounds && CheckWorkers(*service.metadata().snapshot(), *bounds, reserve_bytes).ok()) {
     co_return Status();
   }
-  shard_sizes.clear();
+  std::map<ShardId, int64_t> shard_sizes;
   for (const sql::ddl::SizeEstimate& estimate : estimates) {
     Task<Status> visit = service.VisitShards(
         service.ListShards(estimate.colocation_id),
         [&](ShardId id) { return AddShardSize(&runner, id, estimate.sql, &shard_sizes[id]); });
     CO_RETURN_IF_ERROR(co_await visit);
   }
-  co_return CheckWorkers(*service.metadata().snapshot(), shard_sizes,
-                         service.config().min_free_disk_bytes);
+  co_return CheckWorkers(*service.metadata().snapshot(), shard_sizes, reserve_bytes);
 }
 
 }  // namespace kintsugi::coordinator

@@ -5,12 +5,12 @@
 #include "common/status.h"
 #include "coordinator/schema/schema_service.h"
 #include "io/task.h"
-#include "sql/ddl/change_plan.h"
+#include "sql/ddl/size_query.h"
 
 namespace kintsugi::coordinator {
 
 // Fails with 53100 if the migration would leave a worker with an active placement less than
-// min_free_disk_bytes, by its latest report. Runs the estimates on shards only if space is short.
+// min_free_disk_bytes, by its latest report. Runs the estimates on shards unless their bounds fit.
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
                                  std::span<const sql::ddl::SizeEstimate> estimates);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
@@ -66,9 +67,13 @@ Task<Result<std::string>> ConvertReferenceRows(EventLoop& loop, const catalog::T
   auto work = [table, references, sql, rows]() -> Status {
     rpc::Statement statement;
     statement.set_sql(sql);
-    *statement.add_inputs() = ExportRows(table, *references);
+    statement.mutable_context();  // Applies the limits on memory.
+    RETURN_IF_ERROR(RunWithMemoryLimit([&] {
+      *statement.add_inputs() = ExportRows(table, *references);
+      return Status();
+    }));
     ASSIGN_OR_RETURN(const auto database, storage::Database::OpenLocal());
-    storage::ExecuteResult result = database->Execute(statement);
+    storage::ExecuteResult result = ReadReferenceRows(*database, statement);
     *rows = std::move(result.rows);
     return result.status;
   };

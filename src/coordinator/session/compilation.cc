@@ -113,6 +113,13 @@ Task<Status> Revalidate(SessionContext& session, PreparedStatement& statement) {
         statement.is_named ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure, "{}",
         kResultTypeChangedMessage);
   }
+  if (statement.is_named) {
+    statement.charge = {session.memory, EstimateMemoryBytes(fresh)};
+    if (const Status status = session.memory->CheckLimits(); !status.ok()) {
+      statement.charge = {session.memory, EstimateMemoryBytes(statement.compiled)};
+      co_return status;
+    }
+  }
   statement.compiled = std::move(fresh);
   co_return Status();
 }

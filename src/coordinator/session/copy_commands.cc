@@ -15,6 +15,8 @@ namespace {
 // Decoding this much input takes a fraction of a millisecond; the loop then serves other clients.
 constexpr size_t kSliceBytes = size_t{64} << 10;
 constexpr size_t kBatchBytes = size_t{128} << 10;
+// Short input can convert to large values, so a batch of this size does not wait for a slice's end.
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr size_t kMaxLineOffsetCount = 100000;
 
 // Passes the data of one COPY FROM to the executor.
@@ -45,13 +47,13 @@ class CopyReceiver {
       for (size_t offset = 0; offset < frame.payload.size(); offset += kSliceBytes) {
         const std::string_view slice = frame.payload.substr(offset, kSliceBytes);
         reader_.Append(slice);
-        CO_RETURN_IF_ERROR(DecodeRows());
+        CO_RETURN_IF_ERROR(co_await DecodeInput());
         input_bytes_since_yield_ += slice.size();
         if (input_bytes_since_yield_ >= kSliceBytes) CO_RETURN_IF_ERROR(co_await Yield());
       }
     }
     reader_.MarkEndOfInput();
-    CO_RETURN_IF_ERROR(DecodeRows());
+    CO_RETURN_IF_ERROR(co_await DecodeInput());
     co_return co_await SendBatch();
   }
 
@@ -84,13 +86,14 @@ class CopyReceiver {
                      "unexpected message type 0x{:02X} during COPY from stdin", frame.type);
   }
 
-  Status DecodeRows() {
+  Task<Status> DecodeInput() {
     while (true) {
-      ASSIGN_OR_RETURN(const bool has_row, reader_.ReadRow());
-      if (!has_row) return {};
+      CO_ASSIGN_OR_RETURN(const bool has_row, reader_.ReadRow());
+      if (!has_row) co_return Status();
       types::AppendRow(reader_.row(), &batch_.rows);
       ++batch_.row_count;
       TrackLineNumber();
+      if (batch_.rows.size() >= kMaxBatchBytes) CO_RETURN_IF_ERROR(co_await Yield());
     }
   }
 

@@ -85,6 +85,7 @@ Status Session::HandleBind(std::string_view payload) {
   portal->statement = std::move(statement);
   portal->result_formats = bind_.result_formats.encoded();
   if (Status status = BindParameters(plan, *portal); !status.ok()) {
+    portal->ReleaseParameters();
     state_.portals.Close(bind_.portal_name);
     return status;
   }
@@ -95,7 +96,10 @@ Status Session::HandleBind(std::string_view payload) {
 }
 
 Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
-  portal.parameters.clear();
+  // The unnamed portal's short parameters are not worth a charge.
+  constexpr size_t kMinChargedBytes = 1 << 20;
+  portal.ReleaseParameters();
+  size_t size_bytes = 0;
   for (size_t i = 0; i < bind_.parameters.size(); ++i) {
     types::ValueView value;
     if (bind_.parameters[i]) {
@@ -111,14 +115,15 @@ Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
       }
     }
     portal.parameters.emplace_back(value);
+    size_bytes += sizeof(types::Value) + value.bytes().size();
+    if (size_bytes < kMinChargedBytes) continue;
+    portal.charge = {state_.memory, size_bytes};
+    RETURN_IF_ERROR(state_.memory->CheckLimits());
   }
   if (bind_.portal_name.empty()) return {};
   // The portal keeps its statement after the next Parse has replaced the unnamed one.
-  size_t size_bytes =
-      bind_.portal_name.size() + portal.result_formats.size() +
-      (portal.statement->is_named ? 0 : EstimateMemoryBytes(portal.statement->compiled));
-  for (const types::Value& value : portal.parameters)
-    size_bytes += sizeof(value) + value.view().bytes().size();
+  size_bytes += bind_.portal_name.size() + portal.result_formats.size() +
+                (portal.statement->is_named ? 0 : EstimateMemoryBytes(portal.statement->compiled));
   portal.charge = {state_.memory, size_bytes};
   return state_.memory->CheckLimits();
 }
@@ -183,6 +188,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   if (portal->state != Portal::State::kReady)
     co_return co_await ResumePortal(portal, max_row_count);
   PreparedStatement& prepared = *portal->statement;
+  const bool is_unnamed = message.portal_name.empty();
   CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(prepared.compiled.get()));
 
   // Everything up to Sync is one transaction. A lone statement commits by itself, which saves a
@@ -217,6 +223,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
     const Result<CommandTag> tag =
         co_await RunStatement(state_, *prepared.compiled, portal->parameters, writer);
     if (tag.status().HasCode(kCatalogChanged)) continue;
+    if (is_unnamed) portal->ReleaseParameters();
     CO_RETURN_IF_ERROR(tag.status());
     if (!writer.has_reached_limit()) {
       SendCommandTag(*tag);
@@ -266,6 +273,7 @@ Task<Status> Session::StartPortal() {
     const CompiledStatementPtr statement = prepared.compiled;
     auto rows = co_await SpoolQuery(state_, *statement, portal->parameters, /*is_lazy=*/true);
     if (rows.status().HasCode(kCatalogChanged)) continue;
+    if (name.empty()) portal->ReleaseParameters();
     CO_RETURN_IF_ERROR(rows.status());
     SuspendPortal(state_, statement->plan(), *std::move(rows), *portal);
     co_return Status();

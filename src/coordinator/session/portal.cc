@@ -21,8 +21,12 @@ void MarkClosed(Portal& portal) {
 size_t EstimateMemoryBytes(const CompiledStatementPtr& statement) {
   size_t size_bytes =
       sizeof(CompiledStatement) + sql::EstimateParseMemoryBytes(statement->parsed.text);
-  for (const sql::Step& step : statement->plan().steps)
+  for (const sql::Step& step : statement->plan().steps) {
     size_bytes += sizeof(step) + step.sql.size();
+    for (const sql::ValueSource& source : step.parameters) {
+      size_bytes += sizeof(source) + source.constant.view().bytes().size();
+    }
+  }
   // One reference may be the cache's.
   return size_bytes / std::max<size_t>(statement.use_count() - 1, 1);
 }

@@ -31,12 +31,18 @@ size_t EstimateMemoryBytes(const CompiledStatementPtr& statement);
 struct Portal {
   enum class State { kClosed, kReady, kSuspended, kDone };
 
+  // Also drops the charge. Requires that no statement is using the parameters.
+  void ReleaseParameters() {
+    parameters.clear();
+    charge = {};
+  }
+
   State state = State::kClosed;
   std::shared_ptr<PreparedStatement> statement;  // Null for a cursor.
   std::vector<types::Value> parameters;
   std::string result_formats;                 // As pgwire::FormatCodes encodes them.
   std::shared_ptr<PendingRows> pending_rows;  // Set while suspended.
-  SessionMemory::Charge charge;               // For a named portal, without its rows.
+  SessionMemory::Charge charge;               // Without its rows.
   // The settings under which `pending_rows` were computed. Null if they depend on none.
   Settings::Savepoint start_settings;
   std::set<std::string> setting_names;  // Of the plan.

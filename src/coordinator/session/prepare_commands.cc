@@ -99,9 +99,14 @@ Task<Result<CommandTag>> ExecutePrepared(SessionContext& session,
                         statement.name());
   }
   std::vector<types::Value> parameters;
+  SessionMemory::Charge charge;
+  size_t size_bytes = 0;
   for (size_t i = 0; i < parameter_types.size(); ++i) {
     CO_ASSIGN_OR_RETURN(types::Value value,
                         co_await EvaluateArgument(session, parsed, i, parameter_types[i]));
+    size_bytes += value.view().bytes().size();
+    charge = {session.memory, size_bytes};
+    CO_RETURN_IF_ERROR(session.memory->CheckLimits());
     parameters.push_back(std::move(value));
   }
   co_return co_await RunStatement(session, *compiled, parameters, writer);

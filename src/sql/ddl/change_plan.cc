@@ -11,7 +11,6 @@
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
-#include "sql/ddl/size_query.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/staged_tables.h"
 #include "sql/ddl/table_copy.h"
@@ -310,16 +309,22 @@ class ChangePlanner {
         IsMoved(table) ? MakeStagedTable(old_table, table) : old_table, table, draft_.conversions);
     std::vector<const catalog::Index*> indexes;
     for (const catalog::Index& index : table.indexes()) {
-      const bool exists =
-          catalog::FindIndex(old_table, index.id()) != nullptr ||
-          std::ranges::count(plan_.index_builds, index.id(), &IndexBuild::index_id) != 0;
-      if (!index.is_primary() && (is_rebuilt || IsMoved(table) || !exists)) {
+      if (index.is_primary()) continue;
+      const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
+      if (std::ranges::count(plan_.index_builds, index.id(), &IndexBuild::index_id) != 0) {
+        continue;
+      }
+      if (is_rebuilt || IsMoved(table) || old_index == nullptr ||
+          DescribeIndexRules(*old_index) != DescribeIndexRules(index)) {
         indexes.push_back(&index);
       }
     }
-    if (!is_rebuilt && indexes.empty()) return;
-    plan_.size_estimates.push_back(
-        {table.colocation_id(), RenderSizeQuery(table, is_rebuilt, indexes, RenderRows(table))});
+    const bool is_written = written_table_ids_.contains(table.id());
+    const bool are_rows_stored = !is_written && !IsMoved(table) && !IsRewritten(table);
+    if (is_rebuilt || !indexes.empty()) {
+      plan_.size_estimates.push_back(
+          MakeSizeEstimate(table, is_rebuilt, indexes, RenderRows(table), are_rows_stored));
+    }
   }
 
   bool NeedsValidation(const catalog::Table& table, const catalog::Constraint& constraint) const {

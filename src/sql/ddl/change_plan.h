@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/ddl/draft.h"
+#include "sql/ddl/size_query.h"
 
 // What must happen to the data before a catalog change can be published.
 namespace kintsugi::sql::ddl {
@@ -60,15 +61,6 @@ struct TableMove {
   uint32_t distribution_type_oid = 0;
   std::string staged_table_name;
   std::string insert_sql;  // Its input has `column_count` columns.
-};
-
-// A query for the bytes that the migration adds to a shard's file, by copying a table or building
-// its indexes. A migration cannot fail, so the space must be checked before.
-struct SizeEstimate {
-  bool operator==(const SizeEstimate&) const = default;
-
-  ColocationId colocation_id = 0;
-  std::string sql;
 };
 
 // A new index that every shard builds as a hidden index, beside writes.

@@ -9,7 +9,6 @@
 #include "sql/ddl/unique_violation.h"
 
 namespace kintsugi::sql::ddl {
-namespace {
 
 Key RenderKeyValues(const catalog::Index& index) {
   Key values;
@@ -23,6 +22,8 @@ Key RenderKeyValues(const catalog::Index& index) {
   }
   return values;
 }
+
+namespace {
 
 std::string RenderAliasedKeys(const auto& values) {
   std::vector<std::string> columns;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "rpc/schema.pb.h"
@@ -14,6 +15,8 @@ bool HasExpressions(const catalog::Index& index);
 // Everything about an index that existing rows can violate.
 std::string DescribeIndexRules(const catalog::Index& index);
 
+// The values of a row's entry, over unqualified columns. They are NULL outside the predicate.
+std::vector<std::string> RenderKeyValues(const catalog::Index& index);
 // A condition on unqualified columns that is never true, and fails where computing the entry would.
 std::string RenderKeyEvaluation(const catalog::Index& index);
 // A relation with the keys k0, k1, ... of the relation `rows`. They are NULL outside the predicate.

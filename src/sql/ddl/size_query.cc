@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <iterator>
 #include <vector>
 
+#include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 
 namespace kintsugi::sql::ddl {
@@ -36,24 +39,33 @@ std::string RenderCellSize(const std::vector<std::string>& values) {
       kPageBytes, kPageBytes, RenderSum(sizes));
 }
 
+// A row of a table or an index is assumed to take at most this multiple of the values' old pages.
+constexpr int64_t kMaxCopyGrowthFactor = 4;
+
 }  // namespace
 
-std::string RenderSizeQuery(const catalog::Table& table, bool includes_table,
-                            std::span<const catalog::Index* const> indexes,
-                            const std::string& rows) {
+SizeEstimate MakeSizeEstimate(const catalog::Table& table, bool includes_table,
+                              std::span<const catalog::Index* const> indexes,
+                              const std::string& rows, bool are_rows_stored) {
   std::vector<std::string> sizes;
   if (includes_table) sizes.push_back(RenderCellSize(RenderColumns(GetColumnIds(table))));
+  // A file does not hold the initial value of an added column.
+  bool is_bounded =
+      are_rows_stored && std::ranges::all_of(table.columns(), [](const catalog::Column& column) {
+        return column.initial_value().empty();
+      });
+  int64_t copy_count = 1;
   for (const catalog::Index* index : indexes) {
-    // An expression counts as its columns, since it may fail on a row outside a partial index.
-    std::vector<catalog::ColumnId> ids = GetPrimaryKeyColumnIds(table);
-    for (const catalog::IndexKey& key : index->keys()) {
-      if (key.column_id() != 0) ids.push_back(key.column_id());
-      ids.insert(ids.end(), key.expression().column_ids().begin(),
-                 key.expression().column_ids().end());
-    }
-    sizes.push_back(RenderCellSize(RenderColumns(ids)));
+    Key values = RenderColumns(GetPrimaryKeyColumnIds(table));
+    std::ranges::move(RenderKeyValues(*index), std::back_inserter(values));
+    sizes.push_back(RenderCellSize(values));
+    is_bounded = is_bounded && std::ranges::all_of(index->keys(), &catalog::IndexKey::column_id);
+    copy_count += index->keys_size();
   }
-  return fmt::format("SELECT coalesce(sum({}), 0) FROM {}", RenderSum(sizes), rows);
+  return {.colocation_id = table.colocation_id(),
+          .sql = fmt::format("SELECT coalesce(sum({}), 0) FROM {}", RenderSum(sizes), rows),
+          .max_growth_factor =
+              is_bounded ? kMaxCopyGrowthFactor * std::max<int64_t>(copy_count, 2) : 0};
 }
 
 }  // namespace kintsugi::sql::ddl

@@ -21,6 +21,8 @@ constexpr size_t kMaxValueHeaderBytes = 16;
 // A smaller write is judged only at its end, because an interrupt undoes the whole SQLite
 // transaction. It succeeds unless it enlarges the shard, or the log is filling the disk.
 constexpr int64_t kMaxSmallWriteBytes = 1 << 20;
+// The batches of a split input are smaller, and count as requests in transit.
+constexpr int64_t kMinChargedInputBytes = 2 << 20;
 
 constinit thread_local StatementLimits* current_limits = nullptr;
 constinit sqlite3_mem_methods system_allocator{};
@@ -80,12 +82,19 @@ void StatementLimits::Detach(const std::string& rows) {
   current_limits = nullptr;
 }
 
-void StatementLimits::BeginWrite() {
+bool StatementLimits::BeginWrite() {
   UncommittedPages& pages = connection_.uncommitted_pages();
   pages.BeginWrite(/*is_new=*/is_enforced_);
   is_writing_ = true;
   initial_added_bytes_ = pages.added_bytes();
   initial_changed_bytes_ = pages.changed_bytes();
+  if (current_limits != this) return true;
+  // The input rows are in the request, and are copied for the log.
+  int64_t input_bytes = 0;
+  for (const rpc::RowSet& input : statement_.inputs()) input_bytes += std::ssize(input.rows());
+  if (input_bytes < kMinChargedInputBytes) return true;
+  MemoryAccount::Exempt(-2 * input_bytes);
+  return memory_.Admit();
 }
 
 // A refused allocation may roll back the shard's transaction, which only a cancellation is worth.
@@ -130,8 +139,10 @@ bool StatementLimits::CheckDisk(bool is_complete) {
   const bool enlarges_shard = added_bytes > 0 && !statement_.sql().starts_with("DELETE");
   const bool is_small = added_bytes + changed_bytes <= kMaxSmallWriteBytes;
   const DiskBudget& budget = connection_.vfs().pool()->disk_budget();
-  if (const Status status = is_complete ? budget.CheckLogSpace() : Status(); !status.ok()) {
-    Fail(status);
+  const Status log_status =
+      is_complete ? budget.CheckLogSpace(options_.follower_available_disk_bytes) : Status();
+  if (!log_status.ok()) {
+    Fail(log_status);
     return false;
   }
   if (is_small && !(is_complete && enlarges_shard)) return true;

@@ -46,9 +46,9 @@ class StatementLimits {
   // While SQLite compiles, even its small allocations may fail. Later, a rollback needs them.
   void set_is_compiling(bool is_compiling) { is_compiling_ = is_compiling; }
   bool is_compiling() const { return is_compiling_; }
-  void BeginWrite();
 
   // These return false past a limit.
+  bool BeginWrite();
   bool CheckCompilation();
   bool CheckProgress();
   bool CheckCompletion();

@@ -228,7 +228,7 @@ bool StatementRun::BeginWrite(bool is_large) {
                 MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
   }
   is_writing_ = true;
-  limits_.BeginWrite();
+  if (!limits_.BeginWrite()) return FailWithStopReason();
   connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
   connection_.vfs().set_discards_statement_journal(options_.skips_undo);
   if (options_.skips_undo) return true;

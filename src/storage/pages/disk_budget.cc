@@ -41,15 +41,19 @@ uint64_t DiskBudget::GetRetentionLimitBytes() const {
   return std::max<int64_t>(free_bytes_, kMinRetentionLimitBytes);
 }
 
-Status DiskBudget::CheckLogSpace() const {
-  if (free_bytes_ >= std::min<int64_t>(log_excess_bytes_, GetRecoveryReserveBytes(limits_) / 8)) {
-    return {};
-  }
-  return Error{.sqlstate = std::string(sqlstate::kDiskFull),
-               .message = fmt::format("disk is nearly full: the log of the shard's leader cannot "
-                                      "be trimmed, and is using up min_free_disk_bytes ({})",
-                                      limits_.min_free_disk_bytes),
-               .hint = "Drop a table, or add disk space."};
+bool DiskBudget::IsLogFull() const {
+  return free_bytes_ < std::min<int64_t>(log_excess_bytes_, GetRecoveryReserveBytes(limits_) / 8);
+}
+
+Status DiskBudget::CheckLogSpace(int64_t follower_bytes) const {
+  const bool is_follower_full = follower_bytes == kLogFullBytes;
+  if (!is_follower_full && !IsLogFull()) return {};
+  return Error{
+      .sqlstate = std::string(sqlstate::kDiskFull),
+      .message = fmt::format("disk is nearly full: the log of the shard's {} cannot "
+                             "be trimmed, and is using up min_free_disk_bytes ({})",
+                             is_follower_full ? "follower" : "leader", limits_.min_free_disk_bytes),
+      .hint = "Drop a table, or add disk space."};
 }
 
 Status DiskBudget::CheckWrite(int64_t available_bytes, bool enlarges_shard) const {

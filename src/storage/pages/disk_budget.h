@@ -31,6 +31,9 @@ struct DiskLimits {
 // Thread-safe. See journal/resource-limits.md.
 class DiskBudget {
  public:
+  // Below any real value, and far from an overflow.
+  static constexpr int64_t kLogFullBytes = INT64_MIN / 2;
+
   // With a null `file_system` the volume is unlimited.
   DiskBudget(FileSystem* file_system, std::string directory, const DiskLimits& limits);
 
@@ -41,6 +44,8 @@ class DiskBudget {
   int64_t GetAvailableBytes() const {
     return free_bytes_ - reserved_bytes_ - limits_.min_free_disk_bytes;
   }
+  // The same for the leaders of the worker's followers: kLogFullBytes if CheckLogSpace fails.
+  int64_t GetReportedBytes() const { return IsLogFull() ? kLogFullBytes : GetAvailableBytes(); }
   int64_t GetFreeBytes() const { return free_bytes_; }
   int64_t GetTemporaryBytes() const { return temporary_bytes_; }
   // Whether reserved pages should be written, and free pages returned, without delay.
@@ -53,8 +58,8 @@ class DiskBudget {
 
   // These fail with 53100.
 
-  // For a write of any size.
-  Status CheckLogSpace() const;
+  // For a write of any size. `follower_bytes` is the GetReportedBytes() of the shard's follower.
+  Status CheckLogSpace(int64_t follower_bytes) const;
   // `available_bytes` is a worker's GetAvailableBytes() after the write.
   Status CheckWrite(int64_t available_bytes, bool enlarges_shard) const;
   Status CheckTemporaryWrite(int64_t size_bytes);
@@ -65,6 +70,7 @@ class DiskBudget {
   friend class DiskReservation;
   friend class TemporarySpaceAccount;
 
+  bool IsLogFull() const;
   void NoteChange(int64_t size_bytes);
 
   FileSystem* const file_system_;

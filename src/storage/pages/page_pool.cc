@@ -17,10 +17,15 @@ constexpr uint64_t kSpilledPagesPerMemoryPage = 32;
 // The pool limits that memory, so it does not count against the statement that stores a page.
 constexpr int64_t kHandleBytes = kPageSize / kSpilledPagesPerMemoryPage;
 
+// A pool without a `file_system` has no limit, so its pages count against the statement instead.
+int64_t GetExemptBytes(const FileSystem* file_system) {
+  return file_system != nullptr ? kHandleBytes : -static_cast<int64_t>(kPageBlockSize);
+}
+
 }  // namespace
 
 PooledPage::PooledPage(PagePool* pool, PageBlock bytes) : pool_(pool), bytes_(std::move(bytes)) {
-  MemoryAccount::Exempt(kHandleBytes);
+  MemoryAccount::Exempt(GetExemptBytes(pool_->file_system_));
   ++pool_->memory_page_count_;
   pool_->clean_pages_.ShrinkTo(pool_->GetCleanPageLimit());
 }
@@ -33,7 +38,7 @@ PooledPage::PooledPage(PagePool* pool, uint64_t slot, uint64_t checksum,
 }
 
 PooledPage::~PooledPage() {
-  MemoryAccount::Exempt(-kHandleBytes);
+  MemoryAccount::Exempt(-GetExemptBytes(pool_->file_system_));
   if (bytes_) {
     --pool_->memory_page_count_;
   } else if (eviction_file_) {

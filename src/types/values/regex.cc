@@ -361,6 +361,10 @@ std::unique_ptr<RE2> CompileTranslation(const std::string& translated, bool find
 
 bool RunMatcher(const RE2& regex, std::string_view text, size_t offset,
                 std::span<re2::StringPiece> groups) {
+  // RE2's NFA has two queues with a thread for each instruction, and each thread has all groups.
+  if (groups.size() > 1) {
+    ThrowIfError(AdmitMemory(2 * static_cast<size_t>(regex.ProgramSize()) * groups.size_bytes()));
+  }
   const ThrowingAllocationScope scope(/*may_throw=*/false);
   return regex.Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
                      groups.data(), static_cast<int>(groups.size()));

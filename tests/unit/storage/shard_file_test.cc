@@ -674,8 +674,13 @@ TEST_F(ShardFileTest, SmallWritesAreRefusedOnlyWhileTheLogOutgrowsAFullDisk) {
   budget.Refresh();
   EXPECT_TRUE(shard.database().Execute(update).status.HasCode("53100"));
   ASSERT_OK(shard.database().Execute(update, {.is_replay = true}).status);
+  const ExecuteOptions full_follower{.follower_available_disk_bytes = budget.GetReportedBytes()};
   budget.SetLogExcessBytes(0);
   ASSERT_OK(shard.database().Execute(update).status);
+  EXPECT_TRUE(shard.database().Execute(update, full_follower).status.HasCode("53100"));
+  ASSERT_OK(shard.database()
+                .Execute(update, {.follower_available_disk_bytes = budget.GetReportedBytes()})
+                .status);
 }
 
 }  // namespace

@@ -1,0 +1,134 @@
+"""Short statements that expand to large values fail alone, within a small memory limit."""
+
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from conftest import manage_clusters
+from limit_checks import MIB, start_pair
+from process_status import read_peak_memory_bytes
+
+# Without its limit, each statement takes at least twice this much.
+MAX_GROWTH_BYTES = 160 * MIB
+LARGE_NUMBER = "1e131000"
+
+
+@pytest.fixture(scope="module")
+def limited_cluster():
+    with manage_clusters() as start:
+        yield start_pair(start, cache_size_bytes=8 * MIB, max_statement_memory_bytes=32 * MIB)
+
+
+@pytest.fixture
+def connection(limited_cluster):
+    """Checks afterwards that no node has grown by MAX_GROWTH_BYTES, and that the session works."""
+    initial_bytes = {}
+    for node in limited_cluster.nodes:
+        Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
+        initial_bytes[node["pid"]] = read_peak_memory_bytes(node["pid"])
+    with limited_cluster.connect() as connection:
+        yield connection
+        connection.execute("ROLLBACK")
+        connection.execute("PREPARE probe AS SELECT 1")
+    assert max(read_peak_memory_bytes(pid) - size_bytes
+               for pid, size_bytes in initial_bytes.items()) < MAX_GROWTH_BYTES
+    assert limited_cluster.list_placement_faults() == []
+
+
+def assert_out_of_memory():
+    return pytest.raises(errors.OutOfMemory, match="max_statement_memory_bytes")
+
+
+def copy_text(connection, table, text):
+    with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+        copy.write(text)
+
+
+def test_the_capture_groups_of_a_regular_expression_are_charged(connection):
+    connection.execute("CREATE TABLE notes (body text); INSERT INTO notes VALUES (repeat('a', 30))")
+    for query in ["SELECT regexp_match(repeat('a', 30), repeat('(a?)', 5000))",
+                  "SELECT regexp_replace(body, repeat('(a?)', 5000), '\\1') FROM notes"]:
+        with assert_out_of_memory():
+            connection.execute(query)
+    assert connection.execute(
+        "SELECT cardinality(regexp_match(body, repeat('(a)', 30))) FROM notes").fetchone() == (30,)
+
+
+def test_the_parameters_of_a_bind_are_charged_together(connection):
+    def execute_query(parameter_count):
+        numeric_oid = psycopg.postgres.types["numeric"].oid
+        connection.pgconn.prepare(b"", b"SELECT 1", [numeric_oid] * parameter_count)
+        return connection.pgconn.exec_prepared(b"", [LARGE_NUMBER.encode()] * parameter_count)
+
+    assert b"max_statement_memory_bytes" in execute_query(3000).error_message
+    assert execute_query(200).error_message == b""
+    # The executed parameters have left room for as many others.
+    connection.execute(f"PREPARE query ({', '.join(['numeric'] * 200)}) AS SELECT 1")
+    arguments = ", ".join([f"'{LARGE_NUMBER}'"] * 200)
+    connection.execute(f"EXECUTE query ({arguments})")
+
+
+def test_the_arguments_of_an_execute_are_charged_together(connection):
+    connection.execute(f"PREPARE query ({', '.join(['numeric[]'] * 150)}) AS SELECT 1")
+    argument = "'{" + ",".join([LARGE_NUMBER] * 20) + "}'"
+    with assert_out_of_memory():
+        connection.execute(f"EXECUTE query ({', '.join([argument] * 150)})")
+
+
+def test_a_recompiled_statement_is_charged_again(connection):
+    connection.execute("CREATE TABLE tags (id int); CREATE VIEW texts AS SELECT 'a'::text AS body")
+    for index in range(400):
+        connection.execute(f"PREPARE query{index} AS SELECT length(body || id) AS length{index} "
+                           "FROM texts, tags WHERE false")
+    connection.execute("CREATE OR REPLACE VIEW texts AS SELECT repeat('x', 900000) AS body")
+    with assert_out_of_memory():
+        for index in range(400):
+            connection.execute(f"EXECUTE query{index}")
+    connection.execute("DEALLOCATE ALL")
+
+
+def test_copy_sends_converted_values_in_small_batches(connection):
+    connection.execute("CREATE TABLE labels (label char(1000000) CHECK (label = 'b'))")
+    with pytest.raises(errors.CheckViolation):
+        copy_text(connection, "labels", "a\n" * 330)
+
+
+def test_the_converted_values_of_a_copy_row_are_charged_together(connection):
+    columns = ", ".join(f"label{index} char(5000000)" for index in range(70))
+    connection.execute(f"CREATE TABLE wide_labels ({columns})")
+    with assert_out_of_memory():
+        copy_text(connection, "wide_labels", "\t".join(["a"] * 70) + "\n")
+
+
+def test_a_write_that_cannot_be_split_is_charged(connection):
+    connection.execute("CREATE TABLE comments "
+                       "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
+    with assert_out_of_memory():
+        copy_text(connection, "comments",
+                  "".join(f"{row_id}\t{'x' * 1000}\t0\n" for row_id in range(40_000)))
+    upsert = ("INSERT INTO comments SELECT DISTINCT n, repeat('x', 1000) || n "
+              "FROM generate_series(1, {}) n "
+              "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
+    connection.execute("ALTER TABLE comments DROP parent_id")
+    connection.execute("SELECT create_distributed_table('comments', 'id', shard_count => 1)")
+    with assert_out_of_memory():
+        connection.execute(upsert.format(40_000))
+    assert connection.execute(upsert.format(5000)).rowcount == 5000
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE depots SET name = repeat(name, 100000)",
+    "INSERT INTO depots SELECT -n, repeat('x', 100000) FROM generate_series(1, 4000) n",
+    "ALTER TABLE depots ALTER name TYPE text USING repeat(name, 100000)",
+    "ALTER TABLE depots ALTER name TYPE char(2), ADD note text DEFAULT repeat('x', 99000)",
+])
+def test_a_large_reference_write_stops_early(connection, statement):
+    connection.execute("DROP TABLE IF EXISTS depots")
+    connection.execute("CREATE TABLE depots (id int PRIMARY KEY, name text)")
+    connection.execute("SELECT create_reference_table('depots')")
+    connection.execute("INSERT INTO depots SELECT n, 'x' FROM generate_series(1, 4000) n")
+    with pytest.raises((errors.OutOfMemory, errors.ProgramLimitExceeded)):
+        connection.execute(statement)
+    assert connection.execute("UPDATE depots SET name = 'y' WHERE name = 'x'").rowcount == 4000

@@ -1,0 +1,43 @@
+"""Statements on more shards than a worker has file descriptors for fault no placement."""
+
+import os
+import resource
+
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from limit_checks import create_table
+from test_worker_resources import restart_with_limit
+
+SHARD_COUNT = 100
+ROW_COUNT = 3000
+
+
+@pytest.fixture
+def limited_cluster(start_cluster):
+    """Its only worker has a file for each shard, and 128 descriptors."""
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=64 << 10)
+    create_table(cluster, "items", shard_count=SHARD_COUNT)
+    cluster.query("INSERT INTO items SELECT n, repeat(md5(n::text), 28) "
+                  f"FROM generate_series(1, {ROW_COUNT}) n")
+
+    def write_and_check():
+        cluster.query("UPDATE items SET content = %s WHERE id = 1", [os.urandom(100_000).hex()])
+        return len(list(cluster.directory.glob("*/shards/*.db"))) == SHARD_COUNT
+
+    wait_until(write_and_check, description="a file for each shard")
+    restart_with_limit(cluster, resource.RLIMIT_NOFILE, 128)
+    cluster.query("SELECT FROM items WHERE id = 1")
+    yield cluster
+    assert cluster.list_placement_faults() == []
+
+
+def test_a_snapshot_that_holds_all_descriptors_fails_alone(limited_cluster):
+    with limited_cluster.connect(options="-c statement_timeout=60s") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        with pytest.raises(errors.InsufficientResources, match="RLIMIT_NOFILE"):
+            connection.execute("SELECT count(*) FROM items")
+        connection.execute("ROLLBACK")
+        for row_id in range(1, ROW_COUNT, 100):
+            assert connection.execute("SELECT FROM items WHERE id = %s", [row_id]).rowcount == 1

@@ -1,0 +1,46 @@
+"""A schema change that does not fit on the disk gets 53100, and no shard stops."""
+
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from limit_checks import MIB, start_pair
+from test_disk_limits import WORKERS, restart_on_volume  # noqa: F401
+
+VOLUME_BYTES = 96 * MIB
+LOAD = "INSERT INTO notes SELECT n, repeat(md5(n::text), 28) FROM generate_series(1, 3000) n"
+LARGE_INDEX = "CREATE INDEX ON notes (repeat(body, 60))"
+CONVERSION = "ALTER TABLE notes ALTER body TYPE text USING repeat(body, 60)"
+# The statements that commit first, and those of the transaction that fails.
+CHANGES = {
+    "conversion": ([LOAD], [CONVERSION]),
+    "copied_conversion": ([LOAD], [CONVERSION, "SELECT count(*) FROM notes"]),
+    "initial_value": ([LOAD, "ALTER TABLE notes ADD note text DEFAULT repeat('x', 60000)"],
+                      ["ALTER TABLE notes ADD PRIMARY KEY (id)"]),
+    "expression_index": ([], [LOAD, LARGE_INDEX]),
+    "staged_unique_index": ([LOAD], ["CREATE UNIQUE INDEX ON notes (repeat(body, 15))",
+                                     "INSERT INTO notes VALUES (0, 'new')"]),
+    "distribution": ([LOAD], [LARGE_INDEX, "SELECT create_distributed_table('notes', 'id')"]),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,  # noqa: F811
+                                               name):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=16 * MIB, cache_size_bytes=8 * MIB,
+                         default_shard_count=2, max_statement_temporary_bytes=1024 * MIB)
+    restart_on_volume(cluster, WORKERS, volume_bytes=VOLUME_BYTES)
+    wait_until(lambda: cluster.query_value(
+        "SELECT count(*) FROM kintsugi.nodes WHERE role = 'worker' AND free_disk_bytes <= %s",
+        [VOLUME_BYTES]) == 2)
+    committed_statements, statements = CHANGES[name]
+    with cluster.connect(options="-c statement_timeout=30s") as connection:
+        connection.execute("CREATE TABLE invoices (id int); INSERT INTO invoices VALUES (1)")
+        for statement in ["CREATE TABLE notes (id int, body text)", *committed_statements]:
+            connection.execute(statement)
+        with pytest.raises(errors.DiskFull, match="min_free_disk_bytes"), connection.transaction():
+            for statement in statements:
+                connection.execute(statement)
+        assert connection.execute("TABLE invoices").fetchall() == [(1,)]
+        connection.execute("CREATE INDEX ON notes (id)")
+    assert cluster.list_placement_faults() == []
