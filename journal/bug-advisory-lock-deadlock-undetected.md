@@ -6,15 +6,8 @@
 
 **Cause.** The metadata's and the shards' wait graphs were separate.
 
-**Fix.** A waiting write of a session with advisory locks names that session in its deadlock probes. B's coordinator gets them,
-and checks in its metadata whether B waits for that session. It reports `40P01` once that has held for 0.5 s, since its metadata may lag.
+**Fix.** The first fix named the waiter's session in the workers' probes. It missed a cycle through a table lock, or through two advisory waits.
+[One detector for all kinds of lock](bug-row-lock-gives-false-deadlock.md) has replaced it, and the timeout.
 
-**What remains.** A cycle through a table lock, or through two advisory waits with row waits between them, still ends by the timeout.
-
-**Test.** `test_a_deadlock_of_an_advisory_lock_and_a_row_lock_is_detected` in `tests/cluster/test_lock_progress.py` timed out with 0.4.0.
-
-**Expected to fail.** `test_a_deadlock_of_an_advisory_lock_and_a_table_lock_is_detected` in
-`tests/cluster/test_open_lock_issues.py`.
-
-**Review.** A model that did not write the change accepted the expected failure's new marker: the statements and timeouts are the same, and
-a failed set-up no longer counts as the bug.
+**Tests.** `test_a_deadlock_of_an_advisory_lock_and_a_row_lock_is_detected` in `tests/cluster/test_lock_progress.py` timed out with 0.4.0.
+`test_a_cycle_has_one_victim` in `tests/cluster/test_deadlocks.py` has the longer cycles.

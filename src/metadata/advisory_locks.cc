@@ -35,9 +35,9 @@ bool AdvisoryLockQueues::IsKeyInUse(std::span<const std::shared_ptr<const Lock>>
   });
 }
 
-std::vector<AdvisoryLockQueues::Owner> AdvisoryLockQueues::FindBlockers(const Lock& request,
-                                                                        size_t max_count) const {
-  std::vector<Owner> blockers;
+std::vector<const Lock*> AdvisoryLockQueues::FindBlockers(const Lock& request,
+                                                          size_t max_count) const {
+  std::vector<const Lock*> blockers;
   const auto queue = queues_.find(GetKey(request));
   if (queue == queues_.end()) return blockers;
   bool waits_for_requests = !held_keys_.contains({GetOwner(request), GetKey(request)});
@@ -47,7 +47,7 @@ std::vector<AdvisoryLockQueues::Owner> AdvisoryLockQueues::FindBlockers(const Lo
     const bool has_conflict = GetOwner(other) != GetOwner(request) &&
                               !(other.advisory.is_shared() && request.advisory.is_shared());
     if (has_conflict && (other.grant_index != 0 || waits_for_requests)) {
-      blockers.push_back(GetOwner(other));
+      blockers.push_back(&other);
       if (blockers.size() == max_count) break;
     }
   }
@@ -60,18 +60,14 @@ bool AdvisoryLockQueues::CausesDeadlock(const Lock& request) const {
   return IsBlockedBy(request, GetOwner(request));
 }
 
-bool AdvisoryLockQueues::WaitsFor(Owner waiter, Owner holder) const {
-  const auto request = waiting_requests_.find(waiter);
-  return request != waiting_requests_.end() && IsBlockedBy(**request->second, holder);
-}
-
 bool AdvisoryLockQueues::IsBlockedBy(const Lock& request, Owner holder) const {
   std::set<Owner> visited_owners;
   std::vector<const Lock*> pending_requests = {&request};
   while (!pending_requests.empty()) {
     const Lock& waiter = *pending_requests.back();
     pending_requests.pop_back();
-    for (const Owner& owner : FindBlockers(waiter, SIZE_MAX)) {
+    for (const Lock* blocker : FindBlockers(waiter, SIZE_MAX)) {
+      const Owner owner = GetOwner(*blocker);
       if (owner == holder) return true;
       const auto next = waiting_requests_.find(owner);
       if (next != waiting_requests_.end() && visited_owners.insert(owner).second) {

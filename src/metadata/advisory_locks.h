@@ -29,8 +29,8 @@ class AdvisoryLockQueues {
   bool MustWait(const Lock& request) const { return !FindBlockers(request, 1).empty(); }
   // Whether `request` would wait, through other advisory locks, for its own owner.
   bool CausesDeadlock(const Lock& request) const;
-  // Whether `waiter` waits for `holder`, directly or through other advisory locks.
-  bool WaitsFor(Owner waiter, Owner holder) const;
+  // Returns the locks and earlier requests that `request` waits for.
+  std::vector<const Lock*> FindBlockers(const Lock& request, size_t max_count) const;
 
  private:
   using Key = std::pair<int64_t, bool>;
@@ -39,7 +39,6 @@ class AdvisoryLockQueues {
   static Key GetKey(const Lock& lock) { return {lock.advisory.key(), lock.advisory.is_key_pair()}; }
   static Owner GetOwner(const Lock& lock) { return {lock.session_id, lock.advisory.process_id()}; }
   bool IsBlockedBy(const Lock& request, Owner holder) const;
-  std::vector<Owner> FindBlockers(const Lock& request, size_t max_count) const;
 
   std::map<Key, std::vector<Entry>> queues_;
   std::set<std::pair<Owner, Key>> held_keys_;

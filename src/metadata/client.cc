@@ -43,6 +43,7 @@ Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, Schema
 // A lock id is the session id, the loop index and a counter, in 24, 8 and 32 bits.
 void LockHandle::Release() {
   if (id_ == 0) return;
+  client_->lock_owners_.erase(id_);
   Command command;
   command.set_session_id(static_cast<SessionId>(id_ >> 40));
   command.set_released_lock_id(std::exchange(id_, 0));
@@ -224,17 +225,19 @@ Task<Result<LockHandle>> Client::AcquireAdvisoryLock(const AdvisoryLock& lock, b
 }
 
 Task<Result<LockHandle>> Client::RequestLocks(LockMode mode, std::vector<TableId> table_ids,
-                                              int64_t deadline_us) {
+                                              int64_t deadline_us, int32_t process_id) {
   LockRequest request;
   request.set_mode(mode);
   request.mutable_table_ids()->Add(table_ids.begin(), table_ids.end());
-  return RequestLock(std::move(request), deadline_us);
+  return RequestLock(std::move(request), deadline_us, process_id);
 }
 
-Task<Result<LockHandle>> Client::RequestLock(LockRequest request, int64_t deadline_us) {
+Task<Result<LockHandle>> Client::RequestLock(LockRequest request, int64_t deadline_us,
+                                             int32_t process_id) {
   const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
   if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
   LockHandle handle(*this, LockId{session_id_} << 40 | LockId{loop_index_} << 32 | ++lock_count_);
+  if (process_id != 0) lock_owners_[handle.id()].process_id = process_id;
   Command command;
   command.set_session_id(session_id_);
   request.set_lock_id(handle.id());
@@ -254,6 +257,12 @@ Task<Result<LockHandle>> Client::RequestLock(LockRequest request, int64_t deadli
   }
 }
 
+LockHandle Client::MarkAcquired(LockHandle handle) {
+  const auto owner = lock_owners_.find(handle.id());
+  if (owner != lock_owners_.end()) owner->second.is_acquired = true;
+  return handle;
+}
+
 Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us) {
   while (true) {
     const Lock* lock = snapshot_->FindLock(lock_id);
@@ -268,28 +277,30 @@ Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us)
   }
 }
 
-Task<Status> Client::WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us) {
+Task<Status> Client::WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us,
+                                              int32_t process_id) {
   CO_ASSIGN_OR_RETURN(const LockHandle handle,
-                      co_await RequestLocks(LOCK_DRAIN, table_ids, deadline_us));
+                      co_await RequestLocks(LOCK_DRAIN, table_ids, deadline_us, process_id));
   CO_ASSIGN_OR_RETURN(const bool is_drained, co_await WaitUntilDrained(handle.id(), deadline_us));
   co_return is_drained ? Status() : MakeLockTimeoutError();
 }
 
 Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
-                                              int64_t timeout_us) {
+                                              int64_t timeout_us, int32_t process_id) {
   const int64_t deadline_us =
       timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us;
   if (mode == LOCK_SCHEMA) {
-    CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
+    CO_ASSIGN_OR_RETURN(LockHandle handle,
+                        co_await RequestLocks(mode, table_ids, deadline_us, process_id));
     KINTSUGI_PROBE("metadata.schema_lock_granted");
-    co_return std::move(handle);
+    co_return MarkAcquired(std::move(handle));
   }
   int64_t drain_timeout_us = kFirstDrainTimeoutUs;
   int64_t min_wait_us = kMaxDrainTimeoutUs;
   for (int attempt = 0;; ++attempt) {
     const int64_t start_time_us = loop_.GetMonotonicTimeUs();
     // Also waits, without blocking statements, until a silent coordinator's session has expired.
-    CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us));
+    CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us, process_id));
     // The exclusive lock waits about as long, so a shorter timeout would block statements in vain.
     min_wait_us = std::min(min_wait_us, loop_.GetMonotonicTimeUs() - start_time_us);
     if (attempt >= kShortAttemptCount) {
@@ -297,12 +308,13 @@ Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId
     } else if (min_wait_us > drain_timeout_us) {
       continue;
     }
-    CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLocks(mode, table_ids, deadline_us));
+    CO_ASSIGN_OR_RETURN(LockHandle handle,
+                        co_await RequestLocks(mode, table_ids, deadline_us, process_id));
     KINTSUGI_PROBE("metadata.exclusive_lock_granted");
     const int64_t drain_deadline_us =
         std::min(deadline_us, loop_.GetMonotonicTimeUs() + drain_timeout_us);
     CO_ASSIGN_OR_RETURN(bool is_drained, co_await WaitUntilDrained(handle.id(), drain_deadline_us));
-    if (is_drained) co_return std::move(handle);
+    if (is_drained) co_return MarkAcquired(std::move(handle));
 
     KINTSUGI_PROBE("metadata.exclusive_lock_backed_off");
     handle.Release();

@@ -47,6 +47,11 @@ class LockHandle {
   LockId id_ = 0;
 };
 
+struct LockOwner {
+  int32_t process_id = 0;
+  bool is_acquired = false;  // Otherwise the process waits for the lock's grant or drain.
+};
+
 // first_value, first_value + increment, ...: at least one value.
 struct SequenceBlock {
   int64_t first_value = 0;
@@ -109,11 +114,13 @@ class Client {
   // 55P03 after `timeout_us`, unless that is 0, and with 40001 if the session ends. To cancel,
   // destroy the task.
   Task<Result<LockHandle>> AcquireLocks(LockMode mode, std::vector<TableId> table_ids,
-                                        int64_t timeout_us);
+                                        int64_t timeout_us, int32_t process_id = 0);
   // Likewise. Also fails with 55P03 if the lock is unavailable and `waits` is false, and with
   // 40P01.
   Task<Result<LockHandle>> AcquireAdvisoryLock(const AdvisoryLock& lock, bool waits,
                                                int64_t timeout_us);
+  // Of the locks that AcquireLocks() has requested with a `process_id`, until their release.
+  const std::map<LockId, LockOwner>& lock_owners() const { return lock_owners_; }
   // Says that this loop has ended the statements that an element of
   // snapshot()->draining_locks waits for. Idempotent.
   void AcknowledgeLock(LockId lock_id);
@@ -149,9 +156,12 @@ class Client {
   void ReportApplied();
   void PostReport();
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
-                                        int64_t deadline_us);
-  Task<Result<LockHandle>> RequestLock(LockRequest request, int64_t deadline_us);
-  Task<Status> WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us);
+                                        int64_t deadline_us, int32_t process_id);
+  Task<Result<LockHandle>> RequestLock(LockRequest request, int64_t deadline_us,
+                                       int32_t process_id = 0);
+  LockHandle MarkAcquired(LockHandle handle);
+  Task<Status> WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us,
+                                        int32_t process_id);
   // Returns false if `deadline_us` passes first.
   Task<Result<bool>> WaitUntilDrained(LockId lock_id, int64_t deadline_us);
 
@@ -174,6 +184,7 @@ class Client {
   std::vector<Callback> listeners_;
   std::map<uint64_t, Promise<>> change_waiters_;
   uint32_t lock_count_ = 0;
+  std::map<LockId, LockOwner> lock_owners_;
   uint64_t request_count_ = 0;
   std::map<uint64_t, Promise<Result<CommandResult>>> pending_results_;
 };

@@ -67,6 +67,7 @@ class ClientTransport {
   virtual void Respond(ConnectionId connection_id, rpc::Response response) = 0;
   virtual void SendDeadlockProbe(const rpc::DeadlockProbe& probe) = 0;
   virtual void SendDeadlockVictim(const rpc::TransactionId& victim) = 0;
+  virtual void SendBlockerReport(ConnectionId connection_id, rpc::BlockerReport report) = 0;
 };
 
 // The metadata that a worker has received from the primary.

@@ -15,6 +15,7 @@ constexpr int64_t kIdleHolderTimeoutUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxReservationUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
+constexpr int64_t kReportIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
 
 bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) {
@@ -63,18 +64,29 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (request.key_hashes().size() != 1 && !request.IsFence()) {
     UpdateReservation(request, blockers, now_us);
   }
-  const bool may_be_awaited = transaction != nullptr || request.request.advisory_process_id() != 0;
-  if (may_be_awaited && CanDeadlock(request) &&
+  ReportBlockers(request, blockers, now_us);
+  if (transaction != nullptr && CanDeadlock(request) &&
       now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
     request.last_probe_initiator = {};
     rpc::DeadlockProbe probe;
-    if (transaction != nullptr) *probe.mutable_initiator() = transaction->id;
-    probe.set_waiter_origin(request.origin);
-    probe.set_waiter_process_id(request.request.advisory_process_id());
+    *probe.mutable_initiator() = transaction->id;
     SendProbes(std::move(probe), blockers);
   }
   return Verdict::kWait;
+}
+
+void LockWaits::ReportBlockers(PendingRequest& request, const std::vector<Transaction*>& blockers,
+                               int64_t now_us) {
+  const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
+  if (now_us - last_time_us < kReportIntervalUs || request.request.process_id() == 0) return;
+  request.last_report_time_us = now_us;
+  rpc::BlockerReport report;
+  report.set_sequence(request.request.sequence());
+  for (const Transaction* blocker : blockers) {
+    if (!blocker->is_prepared) report.add_process_ids(blocker->process_id);
+  }
+  host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,

@@ -14,7 +14,9 @@ namespace kintsugi::shard {
 //
 // A waiter sends a probe to each of its blockers. A blocker that waits too passes it on, under the
 // name of the younger of the two, so that only the youngest transaction of a cycle gets its own
-// probe back. That one is the victim, and so the oldest always makes progress.
+// probe back. That one is the victim, and so the oldest always makes progress. A longer wait is
+// also reported to the waiter's coordinator, for the cycles that pass through locks of the
+// metadata.
 //
 // A request for several keys or the shard takes them all at once, so overlapping transactions could
 // pass it forever. It waits in rounds, each until its blockers of that time have ended. If others
@@ -49,6 +51,8 @@ class LockWaits {
     std::vector<TransactionKey> blocker_keys;
   };
 
+  void ReportBlockers(PendingRequest& request, const std::vector<Transaction*>& blockers,
+                      int64_t now_us);
   void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
   void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
                          int64_t now_us);

@@ -94,6 +94,7 @@ struct PendingRequest {
   bool has_lock_timed_out = false;  // The cause of `is_cancelled`, if set.
   int64_t blocked_since_us = 0;     // When it first waited for a lock, or zero.
   int64_t counted_wait_us = 0;      // See AdvanceClock().
+  int64_t last_report_time_us = 0;  // Of its blockers.
   int64_t last_probe_time_us = 0;
   TransactionKey last_probe_initiator;
   // For a fence: the transactions that were open when it first ran. For a request for several keys

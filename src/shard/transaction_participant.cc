@@ -77,6 +77,7 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   }
   if (!transaction) {
     transaction = transactions_.Begin(message.transaction(), request.connection_id);
+    transaction->process_id = message.process_id();
     // Only messages count as activity later, so a paused coordinator's waiters expire together.
     transaction->last_active_time_us = host_.GetRunningTimeUs();
   }

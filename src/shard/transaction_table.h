@@ -31,6 +31,7 @@ struct Transaction {
 
   rpc::TransactionId id;
   ConnectionId connection_id = 0;
+  int32_t process_id = 0;  // See rpc::Request.
   // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
   std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.

@@ -64,6 +64,12 @@ void DataService::SendDeadlockVictim(const rpc::TransactionId& victim) {
   if (client != nullptr) *client->batch.add_deadlock_victims() = victim;
 }
 
+void DataService::SendBlockerReport(replication::ConnectionId connection_id,
+                                    rpc::BlockerReport report) {
+  Client* client = FindClientForOutput(connection_id);
+  if (client != nullptr) *client->batch.add_blocker_reports() = std::move(report);
+}
+
 void DataService::HandleBatch(replication::ConnectionId connection_id, std::string_view message) {
   if (!rpc::ParseMessage(message, received_batch_) || !AdoptConnection(connection_id)) {
     return Close(connection_id);

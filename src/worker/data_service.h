@@ -25,6 +25,8 @@ class DataService : public replication::ClientTransport {
   void Respond(replication::ConnectionId connection_id, rpc::Response response) override;
   void SendDeadlockProbe(const rpc::DeadlockProbe& probe) override;
   void SendDeadlockVictim(const rpc::TransactionId& victim) override;
+  void SendBlockerReport(replication::ConnectionId connection_id,
+                         rpc::BlockerReport report) override;
   int64_t GetRequestCount() const { return request_count_.value(); }
 
  private:

@@ -87,7 +87,7 @@ def test_deadlock_fails_the_last_request_and_disconnect_releases(module_cluster)
         assert waiter.result(timeout=30) is None
 
 
-def test_deadlock_with_row_or_table_locks_ends_at_the_request_timeout(start_cluster):
+def test_deadlock_with_row_or_table_locks_is_detected(start_cluster):
     cluster = start_cluster(workers=2, racks=2, request_timeout_ms=2000)
     cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1);"
                   "CREATE TABLE zones (id int); SELECT create_reference_table('zones')")
@@ -104,7 +104,7 @@ def test_deadlock_with_row_or_table_locks_ends_at_the_request_timeout(start_clus
                 ("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE items", "DROP TABLE items")]:
             waiter.execute(locking_sql)
             blocked = pool.submit(get_sqlstate, holder, blocked_sql)
-            assert get_sqlstate(waiter, "SELECT pg_advisory_lock(1)") == "55P03", locking_sql
+            assert get_sqlstate(waiter, "SELECT pg_advisory_lock(1)") == "40P01", locking_sql
             assert blocked.result() is None
             waiter.execute("ROLLBACK")
         holder.execute("SELECT pg_advisory_unlock(1)")

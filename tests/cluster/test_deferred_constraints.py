@@ -118,7 +118,8 @@ def test_a_deadlock_with_the_checks_of_a_commit_ends(module_cluster, statement):
         migration.execute(f"BEGIN; INSERT INTO versions VALUES (1); {statement}")
         # The commit waits for the writer's shard, and the writer for the shard of plain tables.
         commit = pool.submit(get_sqlstate, migration, "COMMIT")
-        writer.execute("INSERT INTO versions VALUES (2); COMMIT")
-        assert commit.result() == "40001"
-        assert writer.execute("TABLE versions").fetchall() == [(2,)]
-        assert writer.execute("TABLE parents ORDER BY id").fetchall() == [(1,), (2,)]
+        assert get_sqlstate(writer, "INSERT INTO versions VALUES (2)") == "40P01"
+        writer.execute("ROLLBACK")
+        assert commit.result() is None
+        assert writer.execute("TABLE versions").fetchall() == [(1,)]
+        assert writer.execute("TABLE notes").fetchall() == []

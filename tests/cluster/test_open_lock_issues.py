@@ -50,15 +50,6 @@ def test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator(clu
             cluster.resume(paused)
 
 
-@mark_open_bug("advisory-lock-deadlock-undetected")
-def test_a_deadlock_of_an_advisory_lock_and_a_table_lock_is_detected(cluster):
-    with open_sessions(cluster, 2) as (first, second):
-        first.execute("SELECT pg_advisory_lock(1)")
-        second.execute(f"BEGIN; {UPDATE(1)}")
-        second.start_statement("SELECT pg_advisory_xact_lock(1)")
-        expect_completion(first.start_statement("TRUNCATE accounts"))
-
-
 @mark_open_bug("reference-writes-wait-for-others")
 def test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query(cluster):
     cluster.query("CREATE TABLE branches (id int PRIMARY KEY); "
@@ -100,14 +91,3 @@ def test_no_foreign_key_check_shows_a_key_that_a_serving_coordinator_lacks(clust
             expect_fixed(not is_up, f"the check passed while {paused} lacks the key")
         finally:
             cluster.resume(paused)
-
-
-@mark_open_bug("row-lock-gives-false-deadlock")
-def test_a_reference_write_after_a_row_lock_waits_without_a_deadlock_error(cluster):
-    cluster.query("CREATE TABLE tags (id int PRIMARY KEY); SELECT create_reference_table('tags')")
-    with open_sessions(cluster, 2, cluster.get_primary_name()) as (holder, waiter):
-        assert waiter.execute("BEGIN; SELECT id FROM accounts WHERE id = 1 FOR UPDATE") == [(1,)]
-        assert holder.execute("BEGIN; INSERT INTO tags VALUES (1)") == "INSERT 0 1"
-        holder.start_statement("SELECT pg_sleep(5); COMMIT")
-        outcome = waiter.execute("INSERT INTO tags VALUES (2)")
-        expect_fixed(outcome != "40P01", "the waiter got 40P01 without a deadlock")

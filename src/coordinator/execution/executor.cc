@@ -293,23 +293,13 @@ Task<Status> Executor::RollbackToSavepoint(size_t index) {
   return implementation_->control.RollbackToSavepoint(index);
 }
 
-bool Executor::HoldsLocks() const {
-  const SessionState& session = implementation_->session;
-  return !implementation_->control.held_tables().empty() || session.shard_transaction != nullptr ||
-         session.schema_transaction.is_active() || session.schema_transaction.operation_id() != 0;
+void Executor::DescribeWaits(rpc::WaitGraph& graph) const {
+  implementation_->control.DescribeWaits(graph);
 }
 
-std::shared_ptr<void> Executor::WatchLockWaiters(Function<void(NodeId, int32_t)> handler) {
-  SessionState& session = implementation_->session;
-  if (session.shard_transaction == nullptr) return nullptr;
-  ShardClient& client = session.context.shard_client();
-  const rpc::TransactionId& id = session.shard_transaction->id();
-  client.SetProbeHandler(id,
-                         [handler = std::move(handler)](const rpc::DeadlockProbe& probe) mutable {
-                           handler(probe.waiter_origin() >> kOriginNodeIdShift,
-                                   static_cast<int32_t>(probe.waiter_process_id()));
-                         });
-  return {&client, [id](ShardClient* owner) { owner->SetProbeHandler(id, nullptr); }};
+void Executor::EndDeadlock(int64_t start_time_us) {
+  if (implementation_->session.statement.start_time_us() != start_time_us) return;
+  Cancel(MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
 }
 
 bool Executor::is_in_transaction() const { return implementation_->session.is_in_transaction; }

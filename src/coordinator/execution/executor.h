@@ -16,6 +16,7 @@
 #include "coordinator/schema/schema_transaction.h"
 #include "io/task.h"
 #include "io/working_set.h"
+#include "rpc/sessions.pb.h"
 #include "sql/plan.h"
 #include "types/value.h"
 
@@ -113,12 +114,10 @@ class Executor {
   // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
   Task<Status> RollbackToSavepoint(size_t index);
   bool is_in_transaction() const;
-  // Whether another session may have to wait for the transaction or the running statement.
-  bool HoldsLocks() const;
-  // Until the result is destroyed, `handler` gets the coordinator and process id of each session
-  // that holds advisory locks and waits, directly or not, for this transaction's row locks. It
-  // gets them repeatedly, and may only call Cancel().
-  std::shared_ptr<void> WatchLockWaiters(Function<void(NodeId, int32_t)> handler);
+  // Adds the running statement, with its waits for table locks and those for its own.
+  void DescribeWaits(rpc::WaitGraph& graph) const;
+  // Cancels the running statement with 40P01 if it began at `start_time_us`.
+  void EndDeadlock(int64_t start_time_us);
   // The value of now() in the open transaction or running statement, as a timestamptz.
   int64_t transaction_timestamp() const;
 

@@ -231,7 +231,7 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
           .reference_table_ids = &step.reference_table_ids,
           .lock_timeout_ms = session_.settings.lock_timeout_ms,
-          .advisory_process_id = session_.host.GetAdvisoryProcessId()};
+          .process_id = session_.host.GetProcessId()};
 }
 
 uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {

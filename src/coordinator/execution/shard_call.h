@@ -48,7 +48,7 @@ struct CallOptions {
   const std::vector<TableId>* reference_table_ids = nullptr;
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
-  int32_t advisory_process_id = 0;  // See rpc::Request.
+  int32_t process_id = 0;  // See rpc::Request.
   // More fields of the request, already serialized, which many calls can share.
   std::string_view shared_fields;
   // If not zero, the worker that gets the request instead of the shard's leader.

@@ -108,7 +108,8 @@ void ShardClient::StartCall(ShardCall& call) {
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(call.first_sequence_ = next_sequence_++);
   call.request_.clear_first_sequence();
-  call.request_.set_advisory_process_id(call.options_.advisory_process_id);
+  call.request_.set_process_id(call.request_.operation() == rpc::WRITE ? call.options_.process_id
+                                                                       : 0);
   if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.first_sequence_);
   if (Cancellation* cancellation = call.options_.cancellation; cancellation != nullptr) {
     if (cancellation->is_cancelled()) return FinishCall(call, cancellation->reason());

@@ -20,6 +20,7 @@
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/send_interval.h"
 #include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/wait_graph.h"
 #include "coordinator/execution/worker_connection.h"
 #include "io/event_loop.h"
 #include "rpc/channel.h"
@@ -60,10 +61,8 @@ class ShardClient {
   uint64_t MakeSnapshotId() { return next_sequence_++; }
   // On the monotonic clock. No transaction can commit without a lease, so none is kept alive.
   void set_lease_expiry_us(int64_t time_us) { lease_expiry_us_ = time_us; }
-  // `handler` gets the deadlock probes for `transaction` that a holder of advisory locks has sent.
-  // It may only cancel a statement. Null removes it.
-  using ProbeHandler = Function<void(const rpc::DeadlockProbe&)>;
-  void SetProbeHandler(const rpc::TransactionId& transaction, ProbeHandler handler);
+  // Adds an edge from the process of each waiting WRITE to those of its blockers.
+  void DescribeWaits(rpc::WaitGraph& graph) const;
   // Best effort.
   void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction, bool is_idle);
   void RenewSnapshot(NodeId node_id, uint64_t snapshot_id);
@@ -172,8 +171,9 @@ class ShardClient {
   // relayed to many shards, and the tick at which it may be relayed again.
   using ProbeKey = std::tuple<uint32_t, uint64_t, uint64_t>;
   std::map<ProbeKey, uint64_t> suppressed_probes_;
-  std::map<uint64_t, ProbeHandler> probe_handlers_;  // By the transaction's sequence.
   Function<void(NodeId)> silence_handler_;
+  // By Request.sequence: the latest report, and the time of its arrival.
+  std::map<uint64_t, std::pair<rpc::BlockerReport, int64_t>> blocker_reports_;
   uint64_t tick_count_ = 0;
   // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
   absl::btree_set<uint64_t> exactly_once_sequences_;

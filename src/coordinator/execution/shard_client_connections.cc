@@ -26,6 +26,8 @@ constexpr int kReconnectTickCount = 500;
 // the other one writes. Relaying all of them would take quadratic time and memory.
 constexpr size_t kRelayedProbesPerTick = 32;
 
+// A worker repeats its report while the request waits, and says nothing when it gets its locks.
+constexpr int64_t kBlockerReportLifetimeUs = 400 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxRetainedBatchBytes = 128 << 10;
 
 }  // namespace
@@ -81,9 +83,15 @@ void ShardClient::SendCancellation(const ShardCall& call) {
   reference.set_sequence(call.request_.sequence());
 }
 
-void ShardClient::SetProbeHandler(const rpc::TransactionId& transaction, ProbeHandler handler) {
-  probe_handlers_.erase(transaction.sequence());
-  if (handler) probe_handlers_.emplace(transaction.sequence(), std::move(handler));
+void ShardClient::DescribeWaits(rpc::WaitGraph& graph) const {
+  std::set<std::pair<int32_t, int32_t>> edges;
+  for (const auto& [sequence, entry] : blocker_reports_) {
+    const auto call = calls_in_flight_.find(sequence);
+    if (call == calls_in_flight_.end()) continue;
+    for (const int32_t id : entry.first.process_ids())
+      edges.emplace(call->second->request_.process_id(), id);
+  }
+  for (const auto& [source, target] : edges) AddWaitEdge(source, target, graph);
 }
 
 void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,
@@ -204,11 +212,10 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     }
     return calls;
   };
+  for (const rpc::BlockerReport& report : batch.blocker_reports()) {
+    blocker_reports_[report.sequence()] = {report, loop_.GetMonotonicTimeUs()};
+  }
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
-    if (const auto handler = probe_handlers_.find(probe.target().sequence());
-        handler != probe_handlers_.end() && probe.waiter_process_id() != 0) {
-      handler->second(probe);
-    }
     const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
                        probe.target().sequence());
     if (suppressed_probes_.contains(key)) continue;
@@ -303,6 +310,9 @@ void ShardClient::Tick() {
   if (++tick_count_ % kSuspicionIntervalTickCount == 0) ExpireStalledCalls();
   std::erase_if(suppressed_probes_,
                 [this](const auto& entry) { return entry.second <= tick_count_; });
+  std::erase_if(blocker_reports_, [this](const auto& entry) {
+    return loop_.GetMonotonicTimeUs() - entry.second.second > kBlockerReportLifetimeUs;
+  });
   ExpireConfirmations();
   DispatchParkedCalls();
   is_ticking_ = false;

@@ -41,13 +41,15 @@ Task<> CallRemainingShards(LoopContext& context, FanOutState& state, Cancellatio
 
 class RunnerTransaction final : public ShardRunner::Transaction {
  public:
-  explicit RunnerTransaction(LoopContext& context) : context_(context) {}
+  RunnerTransaction(LoopContext& context, int32_t process_id)
+      : context_(context), process_id_(process_id) {}
 
   Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) override {
     CO_RETURN_IF_ERROR(co_await Begin());
     ShardStatement statement;
     for (const ShardId shard_id : shard_ids) statement.targets.emplace_back().shard_id = shard_id;
     statement.lock_timeout_ms = timeout_ms;
+    statement.call_options.process_id = process_id_;
     FanOut fan_out(context_.shard_client(), statement, transaction_.get(), nullptr);
     const Result<bool> result = co_await fan_out.Lock();
     co_return result.status();
@@ -58,7 +60,8 @@ class RunnerTransaction final : public ShardRunner::Transaction {
     // No later statement could repair a violation.
     statement.mutable_transaction_state()->set_defers_all(false);
     rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
-    co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request));
+    co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request),
+                                              process_id_);
   }
 
   Task<Status> Commit() override {
@@ -79,12 +82,14 @@ class RunnerTransaction final : public ShardRunner::Transaction {
   }
 
   LoopContext& context_;
+  const int32_t process_id_;
   std::unique_ptr<ShardTransaction> transaction_;
 };
 
 class LoopShardRunner final : public ShardRunner {
  public:
-  explicit LoopShardRunner(LoopContext& context) : context_(context) {}
+  LoopShardRunner(LoopContext& context, int32_t process_id)
+      : context_(context), process_id_(process_id) {}
 
   size_t GetConcurrency() const override {
     return GetRowlessConcurrency(context_.shard_client().GetNodeCount());
@@ -113,26 +118,28 @@ class LoopShardRunner final : public ShardRunner {
     co_return response.index_build_status();
   }
   std::unique_ptr<Transaction> BeginTransaction() override {
-    return std::make_unique<RunnerTransaction>(context_);
+    return std::make_unique<RunnerTransaction>(context_, process_id_);
   }
 
  private:
   Task<Result<std::string>> FetchRows(rpc::Request request) {
-    CO_ASSIGN_OR_RETURN(rpc::Response response, co_await CallShard(context_, std::move(request)));
+    CO_ASSIGN_OR_RETURN(rpc::Response response,
+                        co_await CallShard(context_, std::move(request), nullptr, process_id_));
     co_return std::move(*response.mutable_rows());
   }
 
   LoopContext& context_;
+  const int32_t process_id_;
 };
 
 Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& transaction,
-                                   rpc::Request request,
+                                   rpc::Request request, int32_t process_id,
                                    std::shared_ptr<Cancellation> cancellation) {
   ShardCall call(context.shard_client());
   FillMissingContext(context.loop(), request);
   call.request() = std::move(request);
   CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
-  call.Start({.cancellation = cancellation.get()});
+  call.Start({.cancellation = cancellation.get(), .process_id = process_id});
   const Status status = co_await call.Wait();
   transaction.RecordWrite(call);
   CO_RETURN_IF_ERROR(status);
@@ -151,7 +158,7 @@ rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statem
 
 Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
                                                  ShardTransaction& transaction,
-                                                 rpc::Request request) {
+                                                 rpc::Request request, int32_t process_id) {
   // A write without a recorded outcome would end the transaction, so destroying this task only
   // cancels it.
   const auto cancellation = std::make_shared<Cancellation>();
@@ -160,8 +167,8 @@ Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
   };
   const std::unique_ptr<Cancellation, decltype(cancel)> guard(cancellation.get(), cancel);
   const Promise<Result<std::string>> result(context.loop());
-  transaction.SpawnWrite(
-      ForwardResult(RunWrite(context, transaction, std::move(request), cancellation), result));
+  transaction.SpawnWrite(ForwardResult(
+      RunWrite(context, transaction, std::move(request), process_id, cancellation), result));
   const Future<Result<std::string>> future = result.GetFuture();
   co_return co_await future;
 }
@@ -183,12 +190,12 @@ void FillMissingContext(EventLoop& loop, rpc::Request& request) {
 }
 
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
-                                      Cancellation* cancellation) {
+                                      Cancellation* cancellation, int32_t process_id) {
   if (!context.is_serving()) CO_RETURN_IF_ERROR(co_await context.WaitUntilServing(cancellation));
   ShardCall call(context.shard_client());
   FillMissingContext(context.loop(), request);
   call.request() = std::move(request);
-  call.Start({.cancellation = cancellation});
+  call.Start({.cancellation = cancellation, .process_id = process_id});
   CO_RETURN_IF_ERROR(co_await call.Wait());
   rpc::Response response = call.response();
   while (call.has_more_rows()) {
@@ -239,8 +246,8 @@ Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
   co_return found_ids;
 }
 
-std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context) {
-  return std::make_unique<LoopShardRunner>(context);
+std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context, int32_t process_id) {
+  return std::make_unique<LoopShardRunner>(context, process_id);
 }
 
 }  // namespace kintsugi::coordinator

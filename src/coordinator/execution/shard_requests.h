@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/wait_graph.h"
 #include "coordinator/schema/shard_runner.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
@@ -36,11 +37,11 @@ void FillMissingContext(EventLoop& loop, rpc::Request& request);
 // Runs a WRITE of `transaction`, and returns its rows.
 Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
                                                  ShardTransaction& transaction,
-                                                 rpc::Request request);
+                                                 rpc::Request request, int32_t process_id);
 
 // Runs a READ, a VERIFY, or a WRITE that commits by itself, on request.shard_id().
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
-                                      Cancellation* cancellation = nullptr);
+                                      Cancellation* cancellation = nullptr, int32_t process_id = 0);
 
 // Runs `request` on each of `shard_ids`, a bounded number at a time. WRITEs commit separately.
 // Returns the first error, after which some shards may not have been called. `on_response` may be
@@ -56,7 +57,8 @@ Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
                                                         UnresolvedFilter filter,
                                                         Cancellation* cancellation = nullptr);
 
-// The same requests for schema changes and reference writes.
-std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context);
+// The same requests for schema changes and reference writes, on behalf of `process_id`.
+std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context,
+                                             int32_t process_id = kRecoveryProcessId);
 
 }  // namespace kintsugi::coordinator

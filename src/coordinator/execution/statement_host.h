@@ -28,8 +28,8 @@ class StatementHost {
   virtual bool RunsWithoutLease(const sql::Plan& /*plan*/) const { return false; }
   // The session's advisory locks outlive the result, which is null if there are none.
   virtual std::shared_ptr<void> ShareAdvisoryLocks() { return nullptr; }
-  // The session's process id if it holds an advisory lock, and else zero.
-  virtual int32_t GetAdvisoryProcessId() const { return 0; }
+  // The session's vertex in the wait-for graph. Zero keeps it out of the graph.
+  virtual int32_t GetProcessId() const { return 0; }
   // Runs after each step but the last, and again if the statement restarts.
   virtual void NoteStepEnd(size_t /*step_index*/, uint64_t /*row_count*/) {}
   // A long step calls these on a background thread, while the session awaits the statement, and

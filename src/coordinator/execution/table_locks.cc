@@ -24,6 +24,24 @@ bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Hold
   });
 }
 
+bool IsReservedBy(const catalog::PendingOperation& operation,
+                  std::span<const sql::TableAccess> tables, const TableLocks::Holder& holder) {
+  return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
+    return absl::c_linear_search(operation.locked_table_ids(), access.table_id) ||
+           (absl::c_linear_search(operation.draining_table_ids(), access.table_id) &&
+            !WaitsFor(operation, holder));
+  });
+}
+
+bool IsBlockedBy(const metadata::Lock& lock, TableId table_id, const TableLocks::Holder& holder) {
+  // A lock that waits for this holder has not been acknowledged, so the holder may go first.
+  const auto is_awaited = [&lock](TableLocks::HeldTable held) {
+    return Includes(lock, held.table_id) && WaitsFor(lock, held.uses_snapshot);
+  };
+  return lock.mode == metadata::LOCK_EXCLUSIVE && Includes(lock, table_id) &&
+         std::ranges::none_of(holder, is_awaited);
+}
+
 }  // namespace
 
 bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
@@ -51,38 +69,66 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
 bool TableLocks::IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
                             uint64_t own_operation_id) const {
   for (const auto& operation : metadata_.snapshot()->catalog->data().pending_operations()) {
-    if (operation.id() == own_operation_id) continue;
-    for (const sql::TableAccess& access : tables) {
-      if (absl::c_linear_search(operation.locked_table_ids(), access.table_id) ||
-          (absl::c_linear_search(operation.draining_table_ids(), access.table_id) &&
-           !WaitsFor(operation, holder))) {
-        return true;
-      }
-    }
+    if (operation.id() != own_operation_id && IsReservedBy(operation, tables, holder)) return true;
   }
   return false;
 }
 
-bool TableLocks::IsAwaited(const Holder& holder) const {
-  return std::ranges::any_of(metadata_.snapshot()->catalog->data().pending_operations(),
-                             [&](const auto& operation) { return WaitsFor(operation, holder); });
+std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
+    std::span<const sql::TableAccess> tables, const Holder& holder,
+    uint64_t own_operation_id) const {
+  const metadata::Snapshot& snapshot = *metadata_.snapshot();
+  std::vector<metadata::LockId> lock_ids =
+      ListOperationLocks(snapshot, [&](const catalog::PendingOperation& operation) {
+        return operation.id() != own_operation_id && IsReservedBy(operation, tables, holder);
+      });
+  for (const auto& lock : snapshot.draining_locks) {
+    const auto is_blocked = [&](const sql::TableAccess& access) {
+      return IsBlockedBy(*lock, access.table_id, holder);
+    };
+    if (std::ranges::any_of(tables, is_blocked)) lock_ids.push_back(lock->id);
+  }
+  return lock_ids;
+}
+
+std::vector<metadata::LockId> TableLocks::ListWaitingDrains(const Holder& holder) const {
+  std::vector<metadata::LockId> lock_ids;
+  for (const auto& lock : metadata_.snapshot()->draining_locks) {
+    if (std::ranges::any_of(holder, [&](HeldTable held) { return IsCounted(*lock, held); })) {
+      lock_ids.push_back(lock->id);
+    }
+  }
+  return lock_ids;
 }
 
 bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder) const {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   const bool is_write = access.needs_insert || access.needs_update || access.needs_delete;
   if (is_write && snapshot.AreWritesBlocked(access.table_id)) return true;
-  for (const auto& lock : snapshot.draining_locks) {
-    if (lock->mode != metadata::LOCK_EXCLUSIVE) continue;
-    // A lock that waits for this holder has not been acknowledged, so the holder may go first.
-    const auto is_awaited = [&lock](HeldTable held) {
-      return Includes(*lock, held.table_id) && WaitsFor(*lock, held.uses_snapshot);
-    };
-    if (Includes(*lock, access.table_id) && std::ranges::none_of(holder, is_awaited)) {
-      return true;
+  return std::ranges::any_of(snapshot.draining_locks, [&](const auto& lock) {
+    return IsBlockedBy(*lock, access.table_id, holder);
+  });
+}
+
+bool TableLocks::IsCounted(const metadata::Lock& lock, HeldTable held) const {
+  const auto drain = drains_.find(lock.id);
+  return drain != drains_.end() && held.generation < drain->second.generation &&
+         WaitsFor(lock, held.uses_snapshot) && Includes(lock, held.table_id);
+}
+
+void TableLocks::AdmitRowChanges(Holder& holder, size_t count) {
+  const auto& locks = metadata_.snapshot()->draining_locks;
+  for (HeldTable& held : std::span(holder).first(count)) {
+    if (held.uses_snapshot) continue;
+    for (const auto& lock : locks) {
+      if (GetLockPurpose(*lock) == LockPurpose::kRows && IsCounted(*lock, held)) {
+        --drains_.at(lock->id).remaining_count;
+      }
     }
+    held.uses_snapshot = true;
+    ++counts_[held.table_id].with_snapshot;
   }
-  return false;
+  if (!locks.empty()) AcknowledgeExclusiveLocks();
 }
 
 void TableLocks::Release(Holder& holder, size_t retained_count) {
@@ -93,12 +139,7 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
     --counts.total;
     if (held.uses_snapshot) --counts.with_snapshot;
     for (const auto& lock : locks) {
-      if (!WaitsFor(*lock, held.uses_snapshot)) continue;
-      const auto drain = drains_.find(lock->id);
-      if (drain != drains_.end() && held.generation < drain->second.generation &&
-          Includes(*lock, held.table_id)) {
-        --drain->second.remaining_count;
-      }
+      if (IsCounted(*lock, held)) --drains_.at(lock->id).remaining_count;
     }
   }
   holder.resize(retained_count);

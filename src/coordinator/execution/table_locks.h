@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "common/ids.h"
 #include "metadata/client.h"
@@ -20,7 +21,8 @@ class TableLocks {
   struct HeldTable {
     TableId table_id;
     uint32_t generation;  // The number of metadata locks that the loop had seen.
-    bool uses_snapshot;   // Its transaction is REPEATABLE READ. See LockPurpose.
+    // Its transaction is REPEATABLE READ, or AdmitRowChanges() has run. See LockPurpose.
+    bool uses_snapshot;
   };
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;
@@ -33,8 +35,15 @@ class TableLocks {
   // Whether the pending operation of another transaction keeps `holder` off one of `tables`.
   bool IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
                   uint64_t own_operation_id) const;
-  // Whether a pending operation waits for one of the holder's tables.
-  bool IsAwaited(const Holder& holder) const;
+  // Returns the metadata locks whose owners keep `holder` off one of `tables`.
+  std::vector<metadata::LockId> ListBlockingLocks(std::span<const sql::TableAccess> tables,
+                                                  const Holder& holder,
+                                                  uint64_t own_operation_id) const;
+  // Returns the drain locks that wait for `holder`.
+  std::vector<metadata::LockId> ListWaitingDrains(const Holder& holder) const;
+  // Makes the locks for LockPurpose::kRows ignore the holder's first `count` tables, which no
+  // running statement may be using. Its later statements take them again.
+  void AdmitRowChanges(Holder& holder, size_t count);
   // Releases all but the first `retained_count` tables.
   void Release(Holder& holder, size_t retained_count);
 
@@ -52,6 +61,8 @@ class TableLocks {
   };
 
   bool IsBlocked(const sql::TableAccess& access, const Holder& holder) const;
+  // Whether `lock` is a drain lock whose `remaining_count` includes `held`.
+  bool IsCounted(const metadata::Lock& lock, HeldTable held) const;
 
   metadata::Client& metadata_;
   absl::flat_hash_map<TableId, Counts> counts_;

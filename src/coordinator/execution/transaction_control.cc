@@ -1,5 +1,7 @@
 #include "coordinator/execution/transaction_control.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -7,6 +9,7 @@
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -15,8 +18,6 @@ namespace {
 // How often a statement outside a transaction block runs again after losing a leader or a deadlock.
 constexpr int kMaxRetryCount = 10;
 constexpr int64_t kRetryDelayUs = 2 * kMicrosecondsPerMillisecond;
-// A transaction that has locked tables waits between one and two times this for another one's.
-constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 
 Status MakeCatalogChangedError() { return MakeError(kCatalogChanged, "the catalog has changed"); }
 
@@ -113,6 +114,31 @@ Status TransactionControl::ReleaseAllTables() {
   ReleaseTables(0);
   for (Savepoint& savepoint : savepoints_) savepoint.table_count = 0;
   return {};
+}
+
+void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
+  if (!session_.statement.is_running() || session_.statement.cancellation().is_cancelled()) return;
+  const int32_t process_id = session_.host.GetProcessId();
+  const uint64_t operation_id = session_.schema_transaction.operation_id();
+  rpc::WaitGraph::Statement& statement = *graph.add_statements();
+  statement.set_process_id(process_id);
+  statement.set_start_time_us(session_.statement.start_time_us());
+  statement.set_transaction_start_time_us(session_.transaction_start_time_us);
+  statement.set_has_metadata_changes(session_.schema_transaction.is_active());
+  statement.set_is_repeatable_read(session_.UsesTransactionSnapshot());
+  const TableLocks& locks = session_.context.table_locks();
+  for (const metadata::LockId id : locks.ListWaitingDrains(tables_)) {
+    AddWaitEdge(static_cast<WaitVertex>(id), process_id, graph);
+  }
+  std::vector<metadata::LockId> blocking_ids;
+  if (waiting_plan_ != nullptr) {
+    blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, operation_id);
+  } else if (shards_.awaited_operations()) {
+    blocking_ids = ListOperationLocks(*session_.context.snapshot(), shards_.awaited_operations());
+  }
+  for (const metadata::LockId id : blocking_ids) {
+    AddWaitEdge(process_id, static_cast<WaitVertex>(id), graph);
+  }
 }
 
 void TransactionControl::EndTransaction() {
@@ -237,6 +263,8 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
   EventLoop& loop = session_.context.loop();
   const int64_t start_us = loop.GetMonotonicTimeUs();
   const int64_t timeout_us = session_.settings.lock_timeout_ms * kMicrosecondsPerMillisecond;
+  waiting_plan_ = &plan;
+  const absl::Cleanup end_wait = [this] { waiting_plan_ = nullptr; };
   while (true) {
     if (IsReserved(plan)) CO_RETURN_IF_ERROR(co_await WaitWhileReserved(plan));
     CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
@@ -263,18 +291,11 @@ Task<Status> TransactionControl::WaitWhileReserved(const sql::Plan& plan) {
   EventLoop& loop = session_.context.loop();
   const int64_t start_us = loop.GetMonotonicTimeUs();
   const int64_t timeout_us = session_.settings.lock_timeout_ms * kMicrosecondsPerMillisecond;
-  const int64_t deadlock_timeout_us = kDeadlockTimeoutUs + loop.GetRandom() % kDeadlockTimeoutUs;
-  // Workers abort this transaction if the other one waits for its row locks.
+  // The other transaction may be a migration of any duration, so waiters get this one's row locks.
   shards_.SetBusy(false);
   while (IsReserved(plan)) {
     const int64_t elapsed_us = loop.GetMonotonicTimeUs() - start_us;
     if (timeout_us > 0 && elapsed_us >= timeout_us) co_return MakeLockTimeoutError();
-    if (session_.context.table_locks().IsAwaited(tables_) ||
-        (session_.schema_transaction.operation_id() != 0 && elapsed_us >= deadlock_timeout_us)) {
-      co_return MakeError(sqlstate::kDeadlockDetected,
-                          "deadlock suspected: the transaction holds table locks, and waits for a "
-                          "table that a schema change has locked");
-    }
     const std::optional<uint64_t> any_catalog_version;
     CO_RETURN_IF_ERROR(co_await CheckCatalog(any_catalog_version));
     CO_RETURN_IF_ERROR(

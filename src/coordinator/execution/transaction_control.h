@@ -8,6 +8,7 @@
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/execution/transaction_shards.h"
+#include "coordinator/execution/wait_graph.h"
 #include "io/event_loop.h"
 #include "io/task.h"
 #include "sql/plan.h"
@@ -50,6 +51,12 @@ class TransactionControl {
   const TableLocks::Holder& held_tables() const { return tables_; }
   // Fails if the locks were lost before.
   Status ReleaseAllTables();
+  // See SessionShards.
+  void AdmitRowChanges() {
+    session_.context.table_locks().AdmitRowChanges(tables_, retained_table_count_);
+  }
+  // See Executor.
+  void DescribeWaits(rpc::WaitGraph& graph) const;
   // Without a savepoint, a failed transaction can only be rolled back, so its locks go at once.
   Status FailStatement(Status status);
 
@@ -95,6 +102,7 @@ class TransactionControl {
   std::vector<Savepoint> savepoints_;
   TableLocks::Holder tables_;
   size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
+  const sql::Plan* waiting_plan_ = nullptr;  // While LockTables() runs.
   TransactionShards shards_;
 };
 

@@ -9,8 +9,11 @@
 namespace kintsugi::coordinator {
 
 ShardRunner& TransactionShards::GetLoopRunner() const {
-  return session_.context.schema_service().shard_runner();
+  if (loop_runner_ == nullptr) loop_runner_ = MakeShardRunner(session_.context, GetProcessId());
+  return *loop_runner_;
 }
+
+int32_t TransactionShards::GetProcessId() const { return session_.host.GetProcessId(); }
 
 size_t TransactionShards::GetConcurrency() const { return GetLoopRunner().GetConcurrency(); }
 
@@ -72,7 +75,7 @@ Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id
   request.set_lock_timeout_ms(timeout_ms != 0 ? timeout_ms
                                               : session_.context.config().request_timeout_ms);
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
-                                std::move(request));
+                                std::move(request), GetProcessId());
 }
 
 Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {
@@ -118,6 +121,8 @@ Task<Status> TransactionShards::CommitDurably() {
 }
 
 Status TransactionShards::ReleaseTableLocks() { return control_.ReleaseAllTables(); }
+
+void TransactionShards::AdmitRowChanges() { control_.AdmitRowChanges(); }
 
 std::set<TableId> TransactionShards::ListLockedTables() const {
   std::set<TableId> table_ids;

@@ -33,13 +33,22 @@ class TransactionShards final : public SessionShards {
   Task<Status> CommitDurably() override;
   Status ReleaseTableLocks() override;
   std::set<TableId> ListLockedTables() const override;
+  void AdmitRowChanges() override;
+  int32_t GetProcessId() const override;
+  ShardRunner& GetLoopRunner() const override;
+  void SetAwaitedOperations(OperationFilter filter) override {
+    awaited_operations_ = std::move(filter);
+  }
+
+  const OperationFilter& awaited_operations() const { return awaited_operations_; }
 
  private:
-  ShardRunner& GetLoopRunner() const;
   Task<Result<std::string>> ReadInTransaction(rpc::Request request);
 
   SessionState& session_;
   TransactionControl& control_;
+  mutable std::unique_ptr<ShardRunner> loop_runner_;  // Created at its first use.
+  OperationFilter awaited_operations_;
 };
 
 }  // namespace kintsugi::coordinator

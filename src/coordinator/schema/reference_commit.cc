@@ -203,7 +203,8 @@ class ReferenceCommit {
     transaction_.reset();
     KINTSUGI_PROBE("reference.cascade_decided");
     if (status.HasCode(sqlstate::kOutcomeUnknown)) {
-      const Result<bool> is_committed = co_await service_.ResolveOperation(operation_id_);
+      const Result<bool> is_committed =
+          co_await service_.ResolveOperation(locks_.loop_runner(), operation_id_);
       co_return is_committed.ok() && *is_committed ? Status() : status;
     }
     const Status end_status = co_await service_.EndOperation(operation_id_, status.ok());
@@ -257,7 +258,7 @@ class ReferenceCommit {
     if (writes_new_keys_) {
       CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kRows));
     }
-    transaction_ = service_.shard_runner().BeginTransaction();
+    transaction_ = locks_.loop_runner().BeginTransaction();
     std::vector<ShardId> shard_ids;
     for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);
     const int64_t timeout_ms = locks_.timeout_us() != 0

@@ -1,17 +1,17 @@
 #include "coordinator/schema/schema_locks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <utility>
 
 #include "common/probe.h"
-#include "coordinator/schema/pending_commit.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
-// Each wait lasts between one and two times this, so that one transaction of a cycle ends first.
-constexpr int64_t kDeadlockTimeoutUs = 2 * kMicrosecondsPerSecond;
 // An exclusive lock for LockPurpose::kRows or kBarrier has a pseudo table id, which sorts last.
 // This bit of it tells them apart.
 constexpr TableId kBarrierBit = 1;
@@ -25,24 +25,8 @@ Task<Status> ReadConstant(ShardRunner* runner, ShardId shard_id) {
   co_return rows.status();
 }
 
-Task<Status> WaitForMigration(ShardRunner* runner, ShardId shard_id) {
-  // The write that is pending on this shard reports any error.
-  (void)co_await ReadConstant(runner, shard_id);
-  co_return Status();
-}
-
-// A slow migration of the shards of `group_id` is not a deadlock, so it does not count as idle
-// time.
-Task<> MarkIdleAfterTimeout(SchemaService* service, SessionShards* shards, ColocationId group_id) {
-  co_await Sleep(service->loop(), kDeadlockTimeoutUs);
-  std::vector<ShardId> shard_ids = service->ListShards(group_id);
-  std::erase_if(shard_ids, [shards](ShardId id) { return shards->IsParticipant(id); });
-  if (shard_ids.empty()) co_return;
-  Task<Status> migrations = service->VisitShards(std::move(shard_ids), [service](ShardId id) {
-    return WaitForMigration(&service->shard_runner(), id);
-  });
-  (void)co_await migrations;
-  shards->SetBusy(false);
+bool BlocksWrites(TableId table_id, const catalog::PendingOperation& operation) {
+  return std::ranges::count(operation.blocked_table_ids(), table_id) != 0;
 }
 
 }  // namespace
@@ -54,11 +38,8 @@ LockPurpose GetLockPurpose(const metadata::Lock& lock) {
 }
 
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
-  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-    const auto& ids = operation.blocked_table_ids();
-    if (std::find(ids.begin(), ids.end(), table_id) != ids.end()) return true;
-  }
-  return false;
+  return std::ranges::any_of(catalog.data().pending_operations(),
+                             std::bind_front(BlocksWrites, table_id));
 }
 
 bool SchemaLocks::Covers(const std::set<TableId>& table_ids) const {
@@ -89,27 +70,17 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
   std::set_difference(table_ids.begin(), table_ids.end(), table_ids_.begin(), table_ids_.end(),
                       std::back_inserter(missing_ids));
   if (!missing_ids.empty()) {
-    const int64_t deadlock_timeout_us =
-        kDeadlockTimeoutUs + service_.loop().GetRandom() % kDeadlockTimeoutUs;
-    const bool holds_locks = !handles_.empty() || !shards_.ListParticipants().empty();
-    const bool detects_deadlock =
-        holds_locks && (timeout_us_ == 0 || deadlock_timeout_us < timeout_us_);
-    const int64_t timeout_us = detects_deadlock ? deadlock_timeout_us : timeout_us_;
-    Result<metadata::LockHandle> handle =
-        co_await service_.metadata().AcquireLocks(metadata::LOCK_SCHEMA, missing_ids, timeout_us);
-    if (handle.status().HasCode(sqlstate::kLockNotAvailable)) {
-      if (!detects_deadlock) co_return MakeLockTimeoutError();
-      co_return MakeError(
-          sqlstate::kDeadlockDetected,
-          "deadlock suspected: the transaction waited {} ms for a schema lock while "
-          "holding another",
-          timeout_us / kMicrosecondsPerMillisecond);
-    }
+    // The holder's commit may need the tables that this transaction has written too.
+    shards_.AdmitRowChanges();
+    Result<metadata::LockHandle> handle = co_await service_.metadata().AcquireLocks(
+        metadata::LOCK_SCHEMA, missing_ids, timeout_us_, shards_.GetProcessId());
+    if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();
     CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
     handles_.push_back(*std::move(handle));
     table_ids_.insert(missing_ids.begin(), missing_ids.end());
   }
-  co_return co_await service_.ResolveOperations(std::move(table_ids), own_operation_id_);
+  co_return co_await service_.ResolveOperations(loop_runner(), std::move(table_ids),
+                                                own_operation_id_);
 }
 
 Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurpose purpose) {
@@ -117,8 +88,8 @@ Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurp
   std::vector<TableId> ordered_ids(table_ids.begin(), table_ids.end());
   if (purpose == LockPurpose::kRows) ordered_ids.push_back(DrawPseudoTableId() & ~kBarrierBit);
   if (purpose == LockPurpose::kBarrier) ordered_ids.push_back(DrawPseudoTableId() | kBarrierBit);
-  Result<metadata::LockHandle> handle =
-      co_await service_.metadata().AcquireLocks(metadata::LOCK_EXCLUSIVE, ordered_ids, timeout_us_);
+  Result<metadata::LockHandle> handle = co_await service_.metadata().AcquireLocks(
+      metadata::LOCK_EXCLUSIVE, ordered_ids, timeout_us_, shards_.GetProcessId());
   if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();
   CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
   exclusive_handle_ = *std::move(handle);
@@ -144,21 +115,24 @@ Task<Status> SchemaLocks::ExtendRowLocks(std::set<TableId> table_ids) {
 }
 
 Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
-  return WaitWhile([table_id](const auto& catalog) { return AreWritesBlocked(catalog, table_id); });
+  return WaitForOperations(std::bind_front(BlocksWrites, table_id));
 }
 
 Task<Status> SchemaLocks::WaitForCommits() {
-  // The commit's resolver may be waiting for this transaction's row locks.
+  // The commit may wait for an unavailable shard, so waiters get this transaction's row locks.
   shards_.SetBusy(false);
-  Task<Status> wait = WaitWhile(HasPendingCommit);
+  Task<Status> wait = WaitForOperations(&catalog::PendingOperation::has_commit);
   const Status status = co_await wait;
   shards_.SetBusy(true);
   co_return status;
 }
 
-Task<Status> SchemaLocks::WaitWhile(std::function<bool(const catalog::Catalog&)> is_blocked) {
+Task<Status> SchemaLocks::WaitForOperations(OperationFilter filter) {
+  shards_.SetAwaitedOperations(filter);
+  const absl::Cleanup end_wait = [this] { shards_.SetAwaitedOperations(nullptr); };
   const int64_t deadline_us = service_.loop().GetMonotonicTimeUs() + timeout_us_;
-  while (is_blocked(*service_.metadata().snapshot()->catalog)) {
+  while (std::ranges::any_of(service_.metadata().snapshot()->catalog->data().pending_operations(),
+                             filter)) {
     const int64_t remaining_us = deadline_us - service_.loop().GetMonotonicTimeUs();
     if (timeout_us_ != 0 && remaining_us <= 0) co_return MakeLockTimeoutError();
     co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us
@@ -168,8 +142,7 @@ Task<Status> SchemaLocks::WaitWhile(std::function<bool(const catalog::Catalog&)>
 }
 
 Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids) {
-  Task<Status> fence =
-      AwaitShardWrites(group_id, service_.FenceGroup(shards_, group_id, table_ids));
+  Task<Status> fence = service_.FenceGroup(shards_, group_id, table_ids);
   if (timeout_us_ == 0) co_return co_await fence;
   const Promise<Status> result(service_.loop());
   TaskScope scope;
@@ -177,15 +150,6 @@ Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> ta
   const Future<Status> future = result.GetFuture();
   const std::optional<Status> status = co_await future.WaitFor(timeout_us_);
   co_return status.value_or(MakeLockTimeoutError());
-}
-
-Task<Status> SchemaLocks::AwaitShardWrites(ColocationId group_id, Task<Status> writes) {
-  if (shards_.ListParticipants().empty()) co_return co_await writes;
-  TaskScope scope;
-  scope.Spawn(MarkIdleAfterTimeout(&service_, &shards_, group_id));
-  const Status status = co_await writes;
-  shards_.SetBusy(true);
-  co_return status;
 }
 
 void SchemaLocks::AddTo(metadata::SchemaChange* change, bool releases) const {

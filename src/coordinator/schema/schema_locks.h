@@ -36,13 +36,15 @@ bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id);
 // The metadata locks of one transaction. It asks for its schema locks in one request while it holds
 // nothing, and for exclusive locks only on tables whose schema locks it holds, so transactions
 // cannot deadlock. The exception is a transaction that writes reference tables in several
-// statements or has a TransactionStage, whose later requests time out with 40P01.
+// statements or has a TransactionStage, and the DeadlockDetector ends its cycles.
 class SchemaLocks {
  public:
   SchemaLocks(SchemaService& service, SessionShards& shards) : service_(service), shards_(shards) {}
 
   // For the requests that must see the transaction's writes, and not wait for its row locks.
   ShardRunner& shard_runner() const { return shards_; }
+  // See SessionShards::GetLoopRunner.
+  ShardRunner& loop_runner() const { return shards_.GetLoopRunner(); }
   // Acquire leaves this operation pending.
   void set_own_operation_id(uint64_t operation_id) { own_operation_id_ = operation_id; }
 
@@ -75,9 +77,6 @@ class SchemaLocks {
   Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
   Task<Status> FenceGroup(ColocationId group_id, std::set<TableId> table_ids = {});
-  // Runs `writes`, which may wait for row locks on the shards of `group_id` outside this
-  // transaction. Deadlock probes do not see such a wait, so a long one makes the transaction idle.
-  Task<Status> AwaitShardWrites(ColocationId group_id, Task<Status> writes);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
   void AddTo(metadata::SchemaChange* change, bool releases) const;
@@ -85,7 +84,7 @@ class SchemaLocks {
   void Release();
 
  private:
-  Task<Status> WaitWhile(std::function<bool(const catalog::Catalog&)> is_blocked);
+  Task<Status> WaitForOperations(OperationFilter filter);
 
   SchemaService& service_;
   SessionShards& shards_;

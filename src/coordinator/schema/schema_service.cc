@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "coordinator/execution/wait_graph.h"
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/pending_commit.h"
 #include "io/future.h"
@@ -214,14 +215,14 @@ void SchemaService::RollBackInBackground(uint64_t operation_id) {
   tasks_.Spawn(RollBackOperation(this, operation_id));
 }
 
-Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
+Task<Result<bool>> SchemaService::ResolveOperation(ShardRunner& runner, uint64_t operation_id) {
   KINTSUGI_PROBE("schema.operation_resolved");
   bool is_committed = false;
   while (true) {
     const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
     const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
     if (operation != nullptr && operation->has_commit()) {
-      const Result<bool> record = co_await FindCommitRecord(*operation);
+      const Result<bool> record = co_await FindCommitRecord(runner, *operation);
       if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
       CO_RETURN_IF_ERROR(record.status());
       is_committed = *record && KINTSUGI_SAFETY_RULE("recovery_publishes_commit");
@@ -238,7 +239,7 @@ Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
     const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
     if (IsConflict(status)) continue;
     CO_RETURN_IF_ERROR(status);
-    const Result<bool> cascade = co_await FindCommittedCascade(*operation);
+    const Result<bool> cascade = co_await FindCommittedCascade(runner, *operation);
     // Another resolver may have ended the operation, and dropped its tables.
     if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
     CO_RETURN_IF_ERROR(cascade.status());
@@ -251,10 +252,11 @@ Task<Result<bool>> SchemaService::ResolveOperation(uint64_t operation_id) {
   co_return is_committed;
 }
 
-Task<Result<bool>> SchemaService::FindCommittedCascade(catalog::PendingOperation operation) {
+Task<Result<bool>> SchemaService::FindCommittedCascade(ShardRunner& runner,
+                                                       catalog::PendingOperation operation) {
   const std::string sql = "SELECT 1 FROM " + sql::ddl::GetCascadeTableName(operation.id());
   bool is_found = false;
-  const auto visit = [&](ShardId id) { return FindAnyRow(&shard_runner_, id, sql, &is_found); };
+  const auto visit = [&](ShardId id) { return FindAnyRow(&runner, id, sql, &is_found); };
   for (ColocationId group_id : operation.colocation_ids()) {
     Task<Status> search = VisitShards(ListShards(group_id), visit);
     CO_RETURN_IF_ERROR(co_await search);
@@ -262,32 +264,32 @@ Task<Result<bool>> SchemaService::FindCommittedCascade(catalog::PendingOperation
   co_return is_found;
 }
 
-Task<Result<bool>> SchemaService::FindCommitRecord(catalog::PendingOperation operation) {
+Task<Result<bool>> SchemaService::FindCommitRecord(ShardRunner& runner,
+                                                   catalog::PendingOperation operation) {
   KINTSUGI_PROBE("schema.commit_resolved");
   const auto& shard_ids = operation.commit().shard_ids();
   rpc::Statement search;
   search.set_sql("SELECT 1 FROM " + GetRecordTableName(operation.id()));
   // The record's transaction has locked the operation's id. A lock on the whole shard would starve
   // behind overlapping transactions, which may themselves be waiting for the operation's tables.
-  CO_ASSIGN_OR_RETURN(
-      const std::string rows,
-      co_await shard_runner_.WriteKey(shard_ids.at(0), std::move(search), operation.id()));
+  CO_ASSIGN_OR_RETURN(const std::string rows,
+                      co_await runner.WriteKey(shard_ids.at(0), std::move(search), operation.id()));
   const bool is_found = !rows.empty();
   if (!is_found || !KINTSUGI_SAFETY_RULE("migration_follows_own_commit")) co_return is_found;
   // The migration was validated with the transaction's writes, so it must not pass them while they
   // are only prepared.
   Task<Status> fence = VisitShards({shard_ids.begin() + 1, shard_ids.end()},
-                                   [this](ShardId id) { return FenceShard(&shard_runner_, id); });
+                                   [&runner](ShardId id) { return FenceShard(&runner, id); });
   CO_RETURN_IF_ERROR(co_await fence);
   co_return true;
 }
 
-Task<Status> SchemaService::ResolveOperations(std::set<TableId> table_ids,
+Task<Status> SchemaService::ResolveOperations(ShardRunner& runner, std::set<TableId> table_ids,
                                               uint64_t own_operation_id) {
   const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
   for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
     if (operation.id() == own_operation_id || !UsesAnyTable(operation, table_ids)) continue;
-    const Result<bool> result = co_await ResolveOperation(operation.id());
+    const Result<bool> result = co_await ResolveOperation(runner, operation.id());
     CO_RETURN_IF_ERROR(ConvertStageError(result.status()));
   }
   co_return Status();
@@ -300,11 +302,11 @@ Task<> SchemaService::RunRecovery() {
     const TableId table_id = metadata_.HasLease() ? FindAbandonedTable(*metadata_.snapshot()) : 0;
     if (table_id == 0) continue;
     const std::vector<TableId> lock_ids = {table_id};
-    const Result<metadata::LockHandle> lock =
-        co_await metadata_.AcquireLocks(metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs);
+    const Result<metadata::LockHandle> lock = co_await metadata_.AcquireLocks(
+        metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs, kRecoveryProcessId);
     if (!lock.ok()) continue;
     const std::set<TableId> table_ids = {table_id};
-    const Status status = co_await ResolveOperations(table_ids);
+    const Status status = co_await ResolveOperations(shard_runner_, table_ids);
     if (!status.ok()) LOG_WARNING("pending operation not resolved", "reason", status.ToString());
   }
 }
@@ -355,6 +357,23 @@ void RemoveOperation(uint64_t id, catalog::CatalogData* data) {
   operations.erase(std::remove_if(operations.begin(), operations.end(),
                                   [id](const auto& operation) { return operation.id() == id; }),
                    operations.end());
+}
+
+std::vector<metadata::LockId> ListOperationLocks(const metadata::Snapshot& snapshot,
+                                                 const OperationFilter& filter) {
+  std::set<TableId> table_ids;
+  for (const catalog::PendingOperation& operation : snapshot.catalog->data().pending_operations()) {
+    if (filter(operation))
+      table_ids.insert(operation.table_ids().begin(), operation.table_ids().end());
+  }
+  std::vector<metadata::LockId> lock_ids;
+  for (const auto& lock : snapshot.locks) {
+    if (lock->mode == metadata::LOCK_SCHEMA && lock->grant_index != 0 &&
+        std::ranges::any_of(lock->table_ids, [&](TableId id) { return table_ids.contains(id); })) {
+      lock_ids.push_back(lock->id);
+    }
+  }
+  return lock_ids;
 }
 
 Status ConvertStageError(const Status& status) {

@@ -68,15 +68,16 @@ class SchemaService {
   void RollBackInBackground(uint64_t operation_id);
   // Ends an operation whose driver is gone or does not know the outcome of its cascade. Requires a
   // schema lock on one of its tables. Returns whether this call found it committed.
-  Task<Result<bool>> ResolveOperation(uint64_t operation_id);
+  Task<Result<bool>> ResolveOperation(ShardRunner& runner, uint64_t operation_id);
   // Resolves every operation but `own_operation_id` on the tables, whose schema locks the caller
   // holds.
-  Task<Status> ResolveOperations(std::set<TableId> table_ids, uint64_t own_operation_id = 0);
+  Task<Status> ResolveOperations(ShardRunner& runner, std::set<TableId> table_ids,
+                                 uint64_t own_operation_id = 0);
 
  private:
   Task<> RunRecovery();
-  Task<Result<bool>> FindCommittedCascade(catalog::PendingOperation operation);
-  Task<Result<bool>> FindCommitRecord(catalog::PendingOperation operation);
+  Task<Result<bool>> FindCommittedCascade(ShardRunner& runner, catalog::PendingOperation operation);
+  Task<Result<bool>> FindCommitRecord(ShardRunner& runner, catalog::PendingOperation operation);
   Task<Status> ClearUnwrittenFlag(TableId table_id);
 
   EventLoop& loop_;
@@ -98,6 +99,11 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
 
 const catalog::PendingOperation* FindOperation(const catalog::CatalogData& data, uint64_t id);
 void RemoveOperation(uint64_t id, catalog::CatalogData* data);
+
+using OperationFilter = std::function<bool(const catalog::PendingOperation&)>;
+// Returns the schema locks whose owners drive or resolve the operations that pass `filter`.
+std::vector<metadata::LockId> ListOperationLocks(const metadata::Snapshot& snapshot,
+                                                 const OperationFilter& filter);
 
 // For a command that is only a stage of a transaction, which its failure leaves unapplied: turns an
 // unknown outcome and a lost lock into 40001.

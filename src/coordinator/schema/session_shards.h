@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "coordinator/schema/schema_service.h"
 #include "coordinator/schema/shard_runner.h"
 
 namespace kintsugi::coordinator {
@@ -40,6 +41,15 @@ class SessionShards : public ShardRunner {
   // The transaction's shared table locks. Releasing them fails if they were lost.
   virtual Status ReleaseTableLocks() = 0;
   virtual std::set<TableId> ListLockedTables() const = 0;
+  // Lets commits that only change rows pass the table locks of the earlier statements.
+  virtual void AdmitRowChanges() = 0;
+
+  // The session's vertex in the wait-for graph.
+  virtual int32_t GetProcessId() const = 0;
+  // For the session's requests outside its transaction.
+  virtual ShardRunner& GetLoopRunner() const = 0;
+  // Records that the session waits for the end of these operations. Null clears that.
+  virtual void SetAwaitedOperations(OperationFilter filter) = 0;
 };
 
 }  // namespace kintsugi::coordinator

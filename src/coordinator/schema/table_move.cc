@@ -89,8 +89,7 @@ class TableCopy {
     for (const auto& entry : batches_) shard_ids.push_back(entry.first);
     Task<Status> inserts =
         service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Insert(id); });
-    Task<Status> wait = locks_.AwaitShardWrites(move_.colocation_id, std::move(inserts));
-    CO_RETURN_IF_ERROR(co_await wait);
+    CO_RETURN_IF_ERROR(co_await inserts);
     KINTSUGI_PROBE("schema.rows_moved");
     batches_.clear();
     buffered_bytes_ = 0;

@@ -58,7 +58,7 @@ class TransactionStage {
                                            const std::set<TableId>& written_table_ids) const;
 
   // Must precede the calls below. A transaction that holds no lock also takes the schema locks of
-  // `table_ids`, since it can wait for them without a deadlock timeout.
+  // `table_ids`, since that wait cannot deadlock.
   Task<Status> Begin(std::set<TableId> table_ids);
   // Takes these schema locks. It also replaces the transaction's shared table locks, for which an
   // exclusive lock would wait, with schema locks.

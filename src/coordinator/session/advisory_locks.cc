@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/advisory_locks.h"
-
 namespace kintsugi::coordinator {
 namespace {
 
@@ -26,14 +24,6 @@ std::shared_ptr<void> AdvisoryLocks::ShareLocks() const {
   auto handles = std::make_shared<std::vector<std::shared_ptr<metadata::LockHandle>>>();
   for (const auto& [key, lock] : locks_) handles->push_back(lock.handle);
   return handles;
-}
-
-bool AdvisoryLocks::IsWaitingFor(NodeId node_id, int32_t process_id) const {
-  const metadata::Snapshot& snapshot = *metadata_.snapshot();
-  const auto session = std::ranges::find(snapshot.sessions, node_id, &metadata::Session::node_id);
-  return session != snapshot.sessions.end() &&
-         metadata::AdvisoryLockQueues(snapshot.locks)
-             .WaitsFor({metadata_.session_id(), process_id_}, {session->id, process_id});
 }
 
 void AdvisoryLocks::StartLeaseTimer() {

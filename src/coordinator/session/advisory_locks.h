@@ -44,11 +44,8 @@ class AdvisoryLocks {
 
   // Whether a lock is held, or WaitForReleases() has work to do.
   bool is_in_use() const { return is_in_use_; }
-  bool has_locks() const { return !locks_.empty(); }
   // The locks that are held now outlive the result, which is null if there are none.
   std::shared_ptr<void> ShareLocks() const;
-  // Whether Acquire() waits for that session of the coordinator `node_id`.
-  bool IsWaitingFor(NodeId node_id, int32_t process_id) const;
   // Fails if the loss handler is due.
   Status CheckLease() const;
 

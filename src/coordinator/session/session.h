@@ -61,6 +61,9 @@ class Session {
   bool is_terminating() const { return is_terminating_; }
   // Completes a description that has the connection's address and start.
   void Describe(rpc::SessionDescription& description) const;
+  // See Executor.
+  void DescribeWaits(rpc::WaitGraph& graph) const { state_.executor.DescribeWaits(graph); }
+  void EndDeadlock(int64_t start_time_us) { state_.executor.EndDeadlock(start_time_us); }
 
  private:
   void BeginActivity() { state_.activity.start_time_us = state_.context.loop().GetWallTimeUs(); }

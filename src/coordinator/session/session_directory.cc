@@ -118,9 +118,17 @@ Task<> SessionDirectory::ServeChannel(EventLoop& loop, std::unique_ptr<rpc::Chan
 // A session that is migrating belongs to no loop, so the request follows it.
 Task<rpc::SessionResponse> SessionDirectory::ApplyLocally(EventLoop& loop,
                                                           rpc::SessionRequest request) {
+  rpc::SessionResponse response;
+  if (request.action() == rpc::SessionRequest::LIST_WAITS) {
+    for (SessionGroup* group : server_.groups) {
+      const auto future = PostToGroup(loop, *group, request, {});
+      const SessionGroup::RequestResult result = co_await future;
+      response.MergeFrom(result.response);
+    }
+    co_return response;
+  }
   std::vector<int32_t> process_ids(1, request.backend_pid() % ProcessTable::kProcessIdLimit);
   if (!request.has_backend_pid()) process_ids = server_.processes.ListProcessIds();
-  rpc::SessionResponse response;
   while (true) {
     std::map<size_t, std::vector<int32_t>> ids_by_loop;
     for (const int32_t id : std::exchange(process_ids, {})) {

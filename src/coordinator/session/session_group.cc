@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "common/log.h"
+#include "coordinator/execution/shard_client.h"
+#include "coordinator/execution/wait_graph.h"
 #include "coordinator/session/authentication.h"
 #include "coordinator/session/session_directory.h"
 
@@ -129,6 +131,8 @@ void SessionGroup::AddChannel(std::unique_ptr<rpc::Channel> channel) {
 SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest& request,
                                                        const std::vector<int32_t>& process_ids) {
   RequestResult result;
+  if (request.action() == rpc::SessionRequest::LIST_WAITS)
+    DescribeWaits(*result.response.mutable_wait_graph());
   for (const int32_t process_id : process_ids) {
     const auto entry = clients_.find(process_id);
     if (entry == clients_.end()) {
@@ -151,8 +155,22 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
     client.session->Describe(description);
     if (request.action() == rpc::SessionRequest::CANCEL) client.session->Cancel();
     if (request.action() == rpc::SessionRequest::TERMINATE) TerminateClient(client);
+    if (request.action() == rpc::SessionRequest::END_DEADLOCK)
+      client.session->EndDeadlock(request.statement_start_us());
   }
   return result;
+}
+
+void SessionGroup::DescribeWaits(rpc::WaitGraph& graph) const {
+  for (const auto& [id, client] : clients_) {
+    if (client->session) client->session->DescribeWaits(graph);
+  }
+  context_.shard_client().DescribeWaits(graph);
+  for (const auto& [lock_id, owner] : context_.metadata().lock_owners()) {
+    const auto lock = static_cast<WaitVertex>(lock_id);
+    owner.is_acquired ? AddWaitEdge(lock, owner.process_id, graph)
+                      : AddWaitEdge(owner.process_id, lock, graph);
+  }
 }
 
 void SessionGroup::TerminateClient(Client& client) {

@@ -75,6 +75,7 @@ class SessionGroup {
   Task<> RunClient(Client& client, Task<Status> service);
   Task<Status> ServeClient(Client& client);
   Task<> ForwardCancelRequest(int32_t backend_pid, int32_t secret_key);
+  void DescribeWaits(rpc::WaitGraph& graph) const;
   void TerminateClient(Client& client);
   // Sends `reason` to the client, unless it is OK, and destroys it. Not from the client's own task.
   void RemoveClient(int32_t process_id, Status reason);

@@ -209,23 +209,7 @@ std::shared_ptr<void> SessionHost::ShareAdvisoryLocks() {
   return session_.advisory_locks.ShareLocks();
 }
 
-int32_t SessionHost::GetAdvisoryProcessId() const {
-  return session_.advisory_locks.has_locks() ? session_.process_id : 0;
-}
-
-std::shared_ptr<void> SessionHost::DetectRowLockDeadlock() {
-  // This coordinator may not know yet that the waiter has released the advisory lock.
-  constexpr int64_t kMinCycleDurationUs = 500 * kMicrosecondsPerMillisecond;
-  std::map<std::pair<NodeId, int32_t>, int64_t> cycle_start_times_us;
-  return session_.executor.WatchLockWaiters(
-      [this, cycle_start_times_us](NodeId node_id, int32_t process_id) mutable {
-        if (!session_.advisory_locks.IsWaitingFor(node_id, process_id)) return;
-        const int64_t now_us = session_.context.loop().GetMonotonicTimeUs();
-        const auto entry = cycle_start_times_us.try_emplace({node_id, process_id}, now_us).first;
-        if (now_us - entry->second < kMinCycleDurationUs) return;
-        session_.executor.Cancel(MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
-      });
-}
+int32_t SessionHost::GetProcessId() const { return session_.process_id; }
 
 Task<Result<Value>> SessionHost::CallAdvisoryFunction(uint32_t flags, Arguments arguments) {
   if (HasNull(arguments)) co_return Value::Null();
@@ -241,25 +225,15 @@ Task<Result<Value>> SessionHost::CallAdvisoryFunction(uint32_t flags, Arguments 
     }
     co_return Value::Boolean(was_held);
   }
-  int64_t timeout_ms = session_.settings.effective().lock_timeout_ms;
-  // No detector sees a cycle through table locks, or through several separate advisory waits.
-  const bool may_deadlock = timeout_ms == 0 && session_.executor.HoldsLocks();
-  if (may_deadlock) timeout_ms = session_.context.config().request_timeout_ms;
+  const int64_t timeout_ms = session_.settings.effective().lock_timeout_ms;
   const AdvisoryLocks::Request request{
       .key = key,
       .is_transaction_level = (flags & advisory_flag::kTransactionLevel) != 0,
       .waits = (flags & advisory_flag::kTry) == 0,
       .timeout_us = timeout_ms * kMicrosecondsPerMillisecond,
       .savepoint_count = session_.transaction.savepoint_count()};
-  const std::shared_ptr<void> detection = DetectRowLockDeadlock();
   const Result<bool> is_acquired =
       co_await session_.advisory_locks.Acquire(request, &session_.executor.cancellation());
-  if (may_deadlock && is_acquired.status().HasCode(sqlstate::kLockNotAvailable)) {
-    co_return MakeError(sqlstate::kLockNotAvailable,
-                        "deadlock suspected: the transaction holds row or table locks, and has "
-                        "waited request_timeout_ms ({}) for an advisory lock",
-                        timeout_ms);
-  }
   CO_RETURN_IF_ERROR(is_acquired.status());
   co_return request.waits ? MakeVoid() : Value::Boolean(*is_acquired);
 }

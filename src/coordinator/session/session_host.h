@@ -21,7 +21,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
                                      std::span<const types::ValueView> arguments) override;
   bool RunsWithoutLease(const sql::Plan& plan) const override;
   std::shared_ptr<void> ShareAdvisoryLocks() override;
-  int32_t GetAdvisoryProcessId() const override;
+  int32_t GetProcessId() const override;
   types::HostFunctions* GetHostFunctions() override { return this; }
   const sql::SystemCatalog& GetSystemCatalog() const override;
   Result<types::Value> Call(std::string_view name,
@@ -46,9 +46,6 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<types::Value>> DistributeTable(Arguments arguments);
   Task<Result<types::Value>> SetSequenceValue(Arguments arguments);
   Task<Result<types::Value>> CallAdvisoryFunction(uint32_t flags, Arguments arguments);
-  // Until the result is destroyed, fails the statement with 40P01 if it waits for the advisory lock
-  // of a session that waits for its row locks.
-  std::shared_ptr<void> DetectRowLockDeadlock();
   Task<Result<types::Value>> SleepFor(types::ValueView seconds);
   Result<types::Value> GetSequenceValue(Arguments arguments) const;
   Result<types::Value> SetConfig(Arguments arguments);

@@ -1,5 +1,6 @@
 #include "coordinator/session/sql_server.h"
 
+#include "coordinator/session/deadlock_detector.h"
 #include "coordinator/session/server_state.h"
 #include "coordinator/session/session_directory.h"
 #include "coordinator/session/session_group.h"
@@ -25,6 +26,7 @@ SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> context
   }
   // The last loop gets sessions last.
   SessionGroup& group = *groups_.back();
+  deadlock_detector_ = std::make_unique<DeadlockDetector>(*contexts.back());
   node_port.SetHandler(
       rpc::Service::kSessions,
       [&group](std::unique_ptr<rpc::Channel> channel) { group.AddChannel(std::move(channel)); },

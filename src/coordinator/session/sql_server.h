@@ -10,6 +10,7 @@
 
 namespace kintsugi::coordinator {
 
+class DeadlockDetector;
 class SessionGroup;
 struct ServerState;
 
@@ -37,6 +38,7 @@ class SqlServer {
   std::unique_ptr<ServerState> state_;
   std::unique_ptr<SessionDirectory> session_directory_;
   std::vector<std::unique_ptr<SessionGroup>> groups_;
+  std::unique_ptr<DeadlockDetector> deadlock_detector_;
   std::unique_ptr<Listener> listener_;
   uint64_t accepted_count_ = 0;
   size_t running_group_count_ = 0;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "rpc/sessions.pb.h"
+
+namespace kintsugi::coordinator {
+
+// A vertex of the cluster's wait-for graph: a process id, or the id of a metadata lock, which is
+// above every process id.
+using WaitVertex = int64_t;
+
+// Owns the locks and requests with which any SQL loop resolves abandoned operations.
+inline constexpr int32_t kRecoveryProcessId = -1;
+
+inline void AddWaitEdge(WaitVertex source, WaitVertex target, rpc::WaitGraph& graph) {
+  rpc::WaitGraph::Edge& edge = *graph.add_edges();
+  edge.set_source(source);
+  edge.set_target(target);
+}
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,108 @@
+"""A cycle of waits through any kinds of lock ends with 40P01, and no other wait does."""
+
+import pytest
+
+from accounts import create_accounts
+from background_session import open_sessions
+from schema_scripts import drop_all_objects
+
+UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id = {}".format
+LOCK_ROW = "SELECT FROM accounts WHERE id = {} FOR UPDATE".format
+LOCK_ADVISORY = "SELECT pg_advisory_xact_lock({})".format
+INSERT = "INSERT INTO {} VALUES ({})".format
+MIGRATE = "ALTER TABLE {0} ADD size int; UPDATE {0} SET size = 1".format
+
+
+def create_tables(cluster):
+    create_accounts(cluster, account_count=4, shard_count=2)
+    cluster.query("CREATE TABLE tags (id int PRIMARY KEY); CREATE TABLE zones (id int PRIMARY KEY);"
+                  "CREATE TABLE notes (id int); SELECT create_reference_table('tags'), "
+                  "create_reference_table('zones'), "
+                  "create_distributed_table('notes', 'id', 'hash', 'none', 1)")
+    for table in ("tags", "zones", "notes"):
+        cluster.query(INSERT(table, 0))
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    create_tables(module_cluster)
+    yield module_cluster
+    drop_all_objects(module_cluster)
+
+
+def test_long_waits_without_a_cycle_succeed(cluster):
+    with open_sessions(cluster, 6) as (holder, *waiters):
+        holder.execute(f"BEGIN; {LOCK_ADVISORY(1)}; {INSERT('tags', 1)}")
+        holder.start_statement("SELECT pg_sleep(7); COMMIT")
+        scripts = [f"{LOCK_ROW(1)}; {INSERT('tags', 2)}",
+                   f"{UPDATE(2)}; {INSERT('tags', 3)}",
+                   f"{INSERT('zones', 1)}; {INSERT('tags', 4)}",
+                   f"{INSERT('ledger', '3, 1, 0')}; {LOCK_ADVISORY(1)}",
+                   LOCK_ROW(1)]
+        outcomes = [waiter.start_statement(f"BEGIN; {script}; COMMIT")
+                    for waiter, script in zip(waiters, scripts)]
+        assert [outcome.result(60) for outcome in outcomes] == ["COMMIT"] * len(waiters)
+    assert cluster.query_value("SELECT count(*) FROM tags") == 5
+
+
+@pytest.mark.parametrize("second_table", ["tags", "zones"])
+def test_writers_of_different_rows_and_of_reference_tables_both_commit(cluster, second_table):
+    with open_sessions(cluster, 2) as (first, second):
+        first.execute(f"BEGIN; {UPDATE(1)}; {INSERT('tags', 1)}")
+        second.execute(f"BEGIN; {UPDATE(2)}")
+        second.start_statement(INSERT(second_table, 2))
+        commits = [first.start_statement("COMMIT"), second.start_statement(f"{UPDATE(3)}; COMMIT"
+                   if second_table == "tags" else "COMMIT")]
+        assert [commit.result(20) for commit in commits] == ["COMMIT", "COMMIT"]
+
+
+# Each session runs its first statement, and then its second one, which waits for the next session.
+@pytest.mark.parametrize("cycle", [
+    [(LOCK_ROW(1), INSERT("tags", 1)), (INSERT("tags", 2), LOCK_ROW(1))],
+    [(INSERT("zones", 1), INSERT("tags", 1)), (INSERT("tags", 2), INSERT("zones", 2))],
+    [(MIGRATE("notes"), "TABLE accounts"), (MIGRATE("accounts"), "TABLE notes")],
+    [(UPDATE(1), LOCK_ADVISORY(1)), (LOCK_ADVISORY(1), "ALTER TABLE accounts ADD a int; COMMIT")],
+    [(UPDATE(1), LOCK_ADVISORY(1)), (LOCK_ADVISORY(1), UPDATE(2)),
+     (UPDATE(2), LOCK_ADVISORY(2)), (LOCK_ADVISORY(2), UPDATE(1))],
+    [(LOCK_ROW(1), LOCK_ADVISORY(1)), (LOCK_ADVISORY(1), INSERT("tags", 1)),
+     (INSERT("tags", 2), LOCK_ROW(1))]],
+    ids=["row-reference", "references", "migrations", "advisory-table", "advisory-rows",
+         "advisory-reference-row"])
+def test_a_cycle_has_one_victim(cluster, cycle):
+    with open_sessions(cluster, len(cycle)) as sessions:
+        for session, (first_sql, _) in zip(sessions, cycle):
+            session.execute(f"BEGIN; {first_sql}")
+        outcomes = [session.start_statement(f"{second_sql}; ROLLBACK")
+                    for session, (_, second_sql) in zip(sessions, cycle)]
+        assert sorted(outcome.result(20) for outcome in outcomes) == (
+            ["40P01"] + ["ROLLBACK"] * (len(cycle) - 1))
+
+
+def test_a_request_that_only_queues_within_a_cycle_is_not_the_victim(cluster):
+    with open_sessions(cluster, 3) as (first, second, bystander):
+        first.execute(f"BEGIN; {LOCK_ROW(1)}")
+        second.execute(f"BEGIN; {INSERT('tags', 1)}")
+        queued = bystander.start_statement(f"BEGIN; {INSERT('tags', 2)}; COMMIT")
+        outcomes = [first.start_statement(f"{INSERT('tags', 3)}; ROLLBACK"),
+                    second.start_statement(f"{LOCK_ROW(1)}; ROLLBACK")]
+        assert sorted(outcome.result(20) for outcome in outcomes) == ["40P01", "ROLLBACK"]
+        assert queued.result(20) == "COMMIT"
+
+
+def test_a_cycle_through_the_resolver_of_a_cascade_ends(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
+    create_tables(cluster)
+    cluster.query("ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES tags ON DELETE CASCADE")
+    cluster.query(f"{INSERT('tags', 1)}; {INSERT('notes', 1)}")
+    primary = cluster.get_primary_name()
+    victim = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    cluster.kill(victim)
+    cluster.start_node(victim, fault="kill:reference.keys_retiring")
+    with open_sessions(cluster, 1, victim) as [deleter], \
+            open_sessions(cluster, 1, primary) as [holder]:
+        holder.execute("BEGIN; SELECT FROM notes WHERE id = 0 FOR UPDATE")
+        assert deleter.execute("DELETE FROM tags WHERE id = 1") is None
+        # Whoever resolves the deletion waits for the row lock.
+        assert holder.execute(INSERT("tags", 2)) == "40P01"
+        holder.execute("ROLLBACK")
+        assert holder.execute(INSERT("tags", 2)) == "INSERT 0 1"
