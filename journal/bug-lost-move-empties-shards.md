@@ -11,3 +11,5 @@ Found by a model that followed the other testers' leads independently. The cause
 **What remains.** A shard continues from an older copy if its only newer ones are on absent, unlisted workers and that rule does not hold it. That takes a lost move and a lost failover. Holding every shard for any absent worker would stop the cluster whenever a worker is lost with the voter.
 
 **Tests.** In `test_metadata_loss.py`: `test_a_lost_move_leaves_the_remaining_placement_in_charge`, `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty`, `test_a_shard_waits_for_the_workers_that_it_may_have_moved_to` and `test_workers_that_joined_in_the_lost_entries_bring_their_shards_back`. Also `GenerationTest`.
+
+**Expected to fail.** `test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy`.

@@ -11,3 +11,5 @@ A sequence cannot continue by itself. A lost entry may have reserved any number 
 **Cost.** After a proven loss, inserts that draw from a sequence fail until an operator has set it, also if no reservation was lost.
 
 **Tests.** In `test_metadata_loss.py`: `test_lost_schema_changes_and_reference_writes_have_no_later_effect` and `test_a_sequence_repeats_no_value_after_a_declared_loss`. The second expected the insert to succeed without `setval` while it was marked to fail; it now expects the refusal, and no repeat afterwards.
+
+**Expected to fail.** `test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen`.

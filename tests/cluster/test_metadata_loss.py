@@ -244,12 +244,18 @@ def test_a_shard_undoes_lost_schema_changes(start_cluster):
                   "CREATE UNIQUE INDEX u ON pairs (b);"
                   "CREATE TABLE codes (code int); CREATE TABLE dropped (id int);"
                   "INSERT INTO items VALUES (1, 1); INSERT INTO pairs VALUES (1, 1);"
-                  "INSERT INTO codes VALUES (1); CREATE INDEX ON codes (code)")
+                  "INSERT INTO codes VALUES (1); CREATE INDEX ON codes (code);"
+                  "CREATE TABLE prices (price int); INSERT INTO prices VALUES (1);"
+                  "CREATE TABLE cents (cent int); INSERT INTO cents VALUES (1)")
+    for name in ("price", "cent"):
+        cluster.query(f"ALTER TABLE {name}s ALTER {name} TYPE int USING {name} * 10")
+        cluster.query(f"UPDATE {name}s SET {name} = {name} + 1")
     lose_metadata(cluster, "ALTER TABLE items ADD UNIQUE (id), DROP CONSTRAINT items_size_check",
                   "ALTER TABLE items ADD weight int NOT NULL DEFAULT 1",
                   "ALTER TABLE items ADD CHECK (note <> 'x')", "DROP INDEX u",
                   "ALTER TABLE pairs DROP CONSTRAINT pairs_pkey, ADD PRIMARY KEY (a, b)",
                   "ALTER TABLE codes ALTER code TYPE text", "DROP TABLE dropped",
+                  "ALTER TABLE prices ALTER price TYPE int USING price * 100",
                   "CREATE TABLE lost (id int REFERENCES items (id))", "INSERT INTO lost VALUES (1)")
     cluster.query("INSERT INTO items VALUES (1, 1, 'x')")
     cluster.query("DELETE FROM items WHERE note IS NULL")
@@ -258,7 +264,8 @@ def test_a_shard_undoes_lost_schema_changes(start_cluster):
                       "INSERT INTO pairs VALUES (2, 1)"):
         with pytest.raises(psycopg.IntegrityError):
             cluster.query(statement)
-    for name in ("codes", "dropped"):
+    assert cluster.query("SELECT * FROM cents") == [(11,)]
+    for name in ("codes", "dropped", "prices"):
         with pytest.raises(psycopg.DatabaseError, match="no such table"):
             cluster.query(f"SELECT * FROM {name}")
         cluster.query(f"TRUNCATE {name}")
@@ -416,3 +423,27 @@ def test_a_revoked_superuser_declares_no_voter_lost(start_cluster):
             connection.execute(declaration)
     assert cluster.get_metrics("coordinator-2")["kintsugi_raft_is_recovering"]
     cluster.query(declaration)
+
+
+@mark_open_bug("metadata-loss-forgets-inserts")
+def test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE SEQUENCE numbers")
+    draw = "SELECT nextval('numbers')"
+    lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"), draw)
+    expect_fixed(try_query(cluster, draw) != [(1,)], "the value is repeated")
+
+
+@mark_open_bug("lost-move-empties-shards")
+def test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=3)
+    first, second = list_active_names(cluster)
+    [third] = set(cluster.get_node_names("worker")) - {first, second}
+    lose_metadata(cluster, lambda: cluster.kill(first), lambda: cluster.wait_for_redundancy(first),
+                  "SELECT kintsugi.pause_repairs()", lambda: cluster.kill(second),
+                  "INSERT INTO items VALUES (2)", stopped_names=[third])
+    cluster.start_node(first, second)
+    with cluster.connect(options="-c statement_timeout=6000") as connection:
+        with contextlib.suppress(psycopg.OperationalError):
+            rows = connection.execute("SELECT id FROM items").fetchall()
+            expect_fixed(len(rows) == 2, "an older copy is served")

@@ -181,7 +181,12 @@ class GroupMigration {
     const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
     if (!IsRebuilt(old_table, new_table, options_.conversions)) return;
     Add(SchemaStep::RENAME_TABLE, name, fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
-    Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name));
+    // The comment stays in sqlite_schema, where storage::PlanSchemaReversal finds a lost
+    // conversion.
+    const std::string comment = options_.conversions.contains(new_table.id())
+                                    ? fmt::format(" /* converted at {} */", old_catalog_.version())
+                                    : "";
+    Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name + comment));
     Add(SchemaStep::COPY_ROWS, name,
         fmt::format("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
                     RenderConvertedColumns(new_table, options_.conversions),

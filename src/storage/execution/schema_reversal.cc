@@ -118,13 +118,22 @@ void AddRebuild(const std::string& name, const TableDefinition& expected,
                 fmt::format("DROP TABLE {}_old", name));
 }
 
+// A conversion of rows leaves a unique comment in the table's definition.
+bool HasUnknownConversion(const TableDefinition& actual, const TableDefinition& expected) {
+  const size_t start = actual.sql.find(" /* ");
+  return start < actual.sql.find('(') &&
+         expected.sql.find(actual.sql.substr(start, actual.sql.find("*/") - start)) ==
+             std::string::npos;
+}
+
 // Returns false if the table cannot be reverted.
 bool AddTableReversal(const std::string& name, const TableDefinition& actual,
                       const TableDefinition& expected, rpc::SchemaSteps& steps) {
   std::vector<std::string> column_names;
   for (const auto& [column_name, type] : expected.column_types) {
     const auto found = actual.column_types.find(column_name);
-    if (found == actual.column_types.end() || found->second != type) {
+    if (found == actual.column_types.end() || found->second != type ||
+        HasUnknownConversion(actual, expected)) {
       AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
                     fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
       return false;
