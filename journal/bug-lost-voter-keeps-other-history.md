@@ -10,6 +10,8 @@ Resetting a member on a conflict with its committed entries was considered and d
 
 A second loss that also lost the first one's image repeated its generation, and so its ids. A worker's [position](bug-sole-coordinator-old-disk.md) from the lost generation now marks the repeated one as outdated, and the declaration that is in effect starts the next. If one of two placements returned with an empty disk before they had compared their logs, the other loaded as after `accept_data_loss`; it now loads as after a restart.
 
+A tester read that a cluster restored from a later generation's backup would lower its catalog version at its own first generation. The version now continues above both.
+
 **What remains.** Ids of 32 bits skip a fixed number (docs/operations.md).
 
 **Cost.** Every recovery without a voter pays this, also with a current disk: sessions end, a backup begins, and shards pause until the workers have reported.

@@ -1,5 +1,8 @@
 #include "metadata/generation.h"
 
+#include <algorithm>
+
+#include "consensus/generation.h"
 #include "metadata/schema_history.h"
 
 namespace kintsugi::metadata {
@@ -13,7 +16,9 @@ constexpr uint32_t kSkippedColumnIdCount = 32;
 
 void AdvanceCatalog(State& state) {
   catalog::CatalogData data = state.catalog->data();
-  data.set_version(state.index);
+  // A restored catalog may have the version of another cluster's later generation.
+  data.set_version(std::max<uint64_t>(
+      state.index, consensus::GetGenerationStart(consensus::GetGeneration(data.version()) + 1)));
   data.set_last_object_id(data.last_object_id() + kSkippedIdCount);
   data.set_last_colocation_id(data.last_colocation_id() + kSkippedIdCount);
   for (catalog::Table& table : *data.mutable_tables()) {

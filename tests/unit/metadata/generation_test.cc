@@ -81,6 +81,15 @@ TEST_F(GenerationTest, PositionStaysLostAfterTheLogHasPassedItsIndex) {
   EXPECT_TRUE(state().sequences.Find(kSequenceId)->needs_reset);
 }
 
+TEST_F(GenerationTest, CatalogVersionRisesAboveThatOfRestoredBackup) {
+  State restored = state();
+  catalog::CatalogData data = restored.catalog->data();
+  data.set_version(consensus::GetGenerationStart(1) + 5);
+  restored.catalog = std::make_shared<const catalog::Catalog>(data);
+  EXPECT_EQ(MakeNextGeneration(restored, consensus::GetGenerationStart(1)).catalog->version(),
+            consensus::GetGenerationStart(2));
+}
+
 TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
   const rpc::HistoryPosition position = state().history_position;
   for (uint64_t segment_id = 2; segment_id < 2000; ++segment_id) ApplyInSegment(segment_id);
