@@ -8,10 +8,17 @@ rules, and the old character classes of regular expressions.
 **Fix.** The [`DefinitionRefresher`](bug-zone-update-splits-answers.md) rebuilds those indexes and validates those checks once the primary serves. It also replaces
 the triggers of tables with an `ON UPDATE` action in one schema change, and records that as the catalog's `trigger_revision`.
 
-**Remains.** The old text is in effect until the refresh ends, and for good if the rows violate the new meaning, which the primary logs. Indexes on `sin`, `exp` and
-the like cannot be created again, and stay. A sequence that 0.3 left below its `MINVALUE` still needs `setval`.
+**Remains.** The old text is in effect until the refresh ends, and for good if the rows violate the new meaning, which the primary logs.
+
+**Indexes on `sin`, `exp` and the like** stayed at first, because new ones are refused. With and without FMA instructions, this machine's C library gave different
+results for 662 of a million calls of `sin`, so a file that is copied to another processor can have entries that a delete does not find. A stored expression now
+compiles to MPFR's correctly rounded result, and the refresher rebuilds the index. It keeps its uniqueness, but queries no longer use it, because they have
+the C library's values. Dropping such indexes was rejected, since that would lose a unique one's rule. A dump's `CREATE INDEX` for one is still refused.
+
+**A sequence below its `MINVALUE`** is moved to that value by a new field of the reservation command, which does nothing to a counter within its range. A plain `setval`
+could have repeated values that were drawn meanwhile.
 
 **Test.** `test_index_without_zone_rules_is_rebuilt` in `tests/cluster/test_upgrade.py`. The fixture has no `ON UPDATE` action and no regular expression; those two
 were checked only with the finders' scripts and a 0.3.0 binary.
-
-What remains has no expected-failure test. Only version 0.3 creates such objects, and the tests have just its stored fixture.
+`test_index_on_sin_no_longer_depends_on_the_processor` is beside it, and `CounterBelowTheMinimumAdvancesOnce` is in
+`tests/unit/metadata/state_machine_test.cc`. The fixture has no such sequence either, so the refresher's part was checked with a 0.3.0 binary.

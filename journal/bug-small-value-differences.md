@@ -21,7 +21,7 @@ PostgreSQL 15.
 **Captures beside an optional group.** `regexp_match('aabc', '((ab*a{0,2})?(?:aab?.+)?).*')` captured less than PostgreSQL. RE2 decides atom by atom,
 and PostgreSQL gives each group, and each run of atoms between groups, its longest text. Without optional groups the two agree, because the
 atoms' longest choices then never exclude each other. `CaptureFinder` divides RE2's whole match by PostgreSQL's rule, with one RE2 program for each part.
-Stored indexes must keep their results, so the compiler rewrites `(...)?` to `(...){0,1}`, with which captures were refused before, and only that form
+Stored indexes must keep their results, so the compiler rewrites `(...)?` to `(...)?+`, which was invalid before, and only that form
 gets the new rule. The primary then rebuilds the indexes, and validates the checks, whose pattern has such a group. A non-greedy optional group, and
 a capture in a group with a fixed count beside an optional group, are refused.
 

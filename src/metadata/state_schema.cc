@@ -198,6 +198,15 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
                      sequence->name(), counter.last_value);
   }
   const __int128_t increment = sequence->increment();
+  if (reservation.skips_values_before_range()) {
+    const int64_t start = increment > 0 ? sequence->minimum() : sequence->maximum();
+    if (increment > 0 ? counter.last_value < start : counter.last_value > start) {
+      counter.last_value = start;
+      counter.is_called = false;
+      ++counter.reset_count;
+    }
+    return {};
+  }
   const __int128_t limit = increment > 0 ? sequence->maximum() : sequence->minimum();
   ASSIGN_OR_RETURN(const __int128_t first,
                    catalog::GetNextValue(*sequence, counter.last_value, counter.is_called));

@@ -53,11 +53,11 @@ bool IsCastToText(const pg_query::Node& node) {
 }
 
 Status CheckIndexable(const Expression& expression, const TableExpression& compiled,
-                      TableExpressionKind kind) {
+                      const TableExpressionOptions& options) {
   if (compiled.volatility != types::Volatility::kImmutable) {
-    return MakeError(sqlstate::kInvalidObjectDefinition,
-                     "functions in index {} must be marked IMMUTABLE",
-                     kind == TableExpressionKind::kIndexPredicate ? "predicate" : "expression");
+    return MakeError(
+        sqlstate::kInvalidObjectDefinition, "functions in index {} must be marked IMMUTABLE",
+        options.kind == TableExpressionKind::kIndexPredicate ? "predicate" : "expression");
   }
   const auto compares_elements = [](const Expression& node) {
     return node.kind == Expression::Kind::kAnyElement ||
@@ -69,7 +69,7 @@ Status CheckIndexable(const Expression& expression, const TableExpression& compi
   ContainsNode(expression, [&](const Expression& node) {
     if (node.kind != Expression::Kind::kCall) return false;
     const types::Function& function = *node.call.function;
-    if (types::IsMachineDependent(function)) {
+    if (types::IsMachineDependent(function) && !options.is_stored) {
       status = MakeUnsupportedError(
           fmt::format("{} on floating-point values in an index", function.name));
     } else if (types::TakesZoneName(function) &&
@@ -164,7 +164,7 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   if (options.kind == TableExpressionKind::kIndexExpression ||
       options.kind == TableExpressionKind::kIndexPredicate) {
     generator.set_is_index_definition(true);
-    RETURN_IF_ERROR(CheckIndexable(*evaluated, result, options.kind));
+    RETURN_IF_ERROR(CheckIndexable(*evaluated, result, options));
   }
   ASSIGN_OR_RETURN(result.sql, generator.GenerateExpression(evaluated, physical_names));
   return result;

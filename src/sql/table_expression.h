@@ -43,6 +43,8 @@ struct TableExpressionOptions {
   std::string column_qualifier;
   // Literals such as '2027-01-01'::timestamptz are converted once, in this context.
   types::EvaluationContext context;
+  // The table already has the expression. Version 0.3 accepted sin and the like in an index.
+  bool is_stored = false;
 };
 
 struct TableExpression {

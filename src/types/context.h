@@ -72,6 +72,9 @@ struct EvaluationContext {
   int extra_float_digits = 1;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   bool is_public_in_search_path = true;
+  // Version 0.3 logged any statement as written, so its replay needs that version's results. Each
+  // later change of a result, or of an accepted input, must keep the old one under this flag.
+  bool replays_version_0_3 = false;
   HostFunctions* host_functions = nullptr;  // If null, calls to them fail with 0A000.
 
   // A failing SQLite function stores PostgreSQL's error here before it returns SQLITE_ERROR. Reset

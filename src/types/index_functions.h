@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -12,6 +13,11 @@ namespace kintsugi::types {
 
 // Whether the last bits of the result depend on the C library and the processor.
 bool IsMachineDependent(const Function& function);
+
+// Returns the SQLite text of a call of such a function with the correctly rounded result. That may
+// differ from a query's in the last bit, so no query uses an index that has it.
+std::string RenderCorrectlyRoundedCall(const Function& function,
+                                       std::span<const std::string> arguments);
 
 // Whether the function's first argument is the name of a time zone.
 bool TakesZoneName(const Function& function);

@@ -85,6 +85,31 @@ def test_index_without_zone_rules_is_rebuilt(old_cluster):
     assert_placements_are_intact(cluster)
 
 
+@pytest.mark.parametrize("old_cluster", ["0.3.0"], indirect=True)
+def test_index_on_sin_no_longer_depends_on_the_processor(old_cluster, monkeypatch):
+    cluster, _ = old_cluster
+    start_old_cluster(cluster)
+
+    def scans_table():
+        try:
+            cluster.query("SELECT FROM scans WHERE 1 / (id - id) = 0 AND sin(code) = sin(-1)")
+        except errors.DivisionByZero:
+            return True
+        except errors.SerializationFailure:
+            pass
+        return False
+
+    wait_until(scans_table)
+    cluster.query("INSERT INTO scans (id, code) SELECT n, n FROM generate_series(100, 20000) n")
+    assert_placements_are_intact(cluster)
+    cluster.stop()
+    # Without FMA instructions, the C library's sin has another last bit for some of these codes.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2")
+    cluster.start()
+    cluster.query("DELETE FROM scans WHERE code >= 100")
+    assert_placements_are_intact(cluster)
+
+
 def test_first_start_raises_the_format_version_of_the_log(old_cluster):
     """Version 0.4 refuses a batch above format version 2."""
     cluster, _ = old_cluster

@@ -97,6 +97,9 @@ Task<> DefinitionRefresher::WatchCatalog() {
     if (const Status status = co_await RefreshTriggers(); !status.ok()) {
       LOG_WARNING("cannot replace the triggers of an earlier version", "error", status.ToString());
     }
+    if (const Status status = co_await AdvanceSequences(); !status.ok()) {
+      LOG_WARNING("cannot advance a sequence into its range", "error", status.ToString());
+    }
     const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
     std::erase_if(attempts_, [&](const auto& entry) { return !catalog->FindTable(entry.first); });
     size_t table_count = 0;
@@ -145,18 +148,43 @@ Task<Status> DefinitionRefresher::RefreshTriggers() {
   co_return result.status();
 }
 
+// ALTER SEQUENCE of version 0.3 could move the start of the range past the counter.
+Task<Status> DefinitionRefresher::AdvanceSequences() {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  for (const catalog::Sequence& sequence : catalog->data().sequences()) {
+    const metadata::SequenceCounter* counter = context_.snapshot()->sequences.Find(sequence.id());
+    if (counter == nullptr || counter->needs_reset ||
+        (sequence.increment() > 0 ? counter->last_value >= sequence.minimum()
+                                  : counter->last_value <= sequence.maximum())) {
+      continue;
+    }
+    LOG_INFO("advancing a sequence into its range", "sequence", sequence.name());
+    metadata::Command command;
+    command.mutable_sequence_reservation()->set_sequence_id(sequence.id());
+    command.mutable_sequence_reservation()->set_skips_values_before_range(true);
+    const Result<metadata::CommandResult> result =
+        co_await context_.metadata().Propose(std::move(command));
+    CO_RETURN_IF_ERROR(result.status());
+  }
+  co_return Status();
+}
+
 DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
     const catalog::Table& table) {
   using Kind = sql::TableExpressionKind;
   StaleExpressions stale;
   const auto check = [&](const catalog::Expression& expression, Kind kind) {
-    if (expression.column_ids().empty() || !MayDependOnRules(expression)) return;
+    const bool may_depend_on_rules = MayDependOnRules(expression);
+    if (expression.column_ids().empty() || (!may_depend_on_rules && kind == Kind::kCheck)) return;
     const auto tree = sql::ParseExpression(expression.source());
     if (!tree.ok()) return;
     sql::ddl::Draft draft;
     const sql::ddl::EditContext context;
+    const sql::ddl::Editor editor(&draft, context);
+    // A new index may not depend on the machine.
+    if (!may_depend_on_rules && editor.CompileExpression(**tree, table, kind).ok()) return;
     const Result<catalog::Expression> compiled =
-        sql::ddl::Editor(&draft, context).CompileExpression(**tree, table, kind);
+        editor.CompileExpression(**tree, table, kind, /*is_stored=*/true);
     if (!compiled.ok() || compiled->sql() == expression.sql()) return;
     stale.column_ids.insert(expression.column_ids(0));
     stale.new_sql += compiled->sql();

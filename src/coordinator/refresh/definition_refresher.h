@@ -12,7 +12,8 @@ namespace kintsugi::coordinator {
 
 // Shards keep the SQLite text with which an index, a check or a trigger was created. On the
 // primary, this replaces the text that no longer means what its definition says: that of an index
-// with the former rules of a time zone, and that of version 0.3.
+// with the former rules of a time zone, and that of version 0.3. It also repairs that version's
+// sequence counters.
 class DefinitionRefresher {
  public:
   explicit DefinitionRefresher(LoopContext& context);
@@ -32,6 +33,7 @@ class DefinitionRefresher {
 
   Task<> WatchCatalog();
   Task<Status> RefreshTriggers();
+  Task<Status> AdvanceSequences();
   Task<> RefreshExpressions(TableId table_id);
 
   LoopContext& context_;

@@ -28,7 +28,7 @@ Status RecompileExpressions(Editor& editor, catalog::Table* table, const catalog
       pg_query::Node& field = *reference.mutable_fields()->rbegin();
       if (field.string().sval() == old_name) field.mutable_string()->set_sval(column.name());
     });
-    ASSIGN_OR_RETURN(*expression, editor.CompileExpression(tree, *table, kind));
+    ASSIGN_OR_RETURN(*expression, editor.CompileExpression(tree, *table, kind, /*is_stored=*/true));
     return {};
   };
   for (catalog::Constraint& constraint : *table->mutable_constraints()) {

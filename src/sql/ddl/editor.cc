@@ -230,8 +230,10 @@ TableExpressionOptions Editor::MakeExpressionOptions(const catalog::Table& table
 
 Result<catalog::Expression> Editor::CompileExpression(const pg_query::Node& expression,
                                                       const catalog::Table& table,
-                                                      TableExpressionKind kind) const {
+                                                      TableExpressionKind kind,
+                                                      bool is_stored) const {
   TableExpressionOptions options = MakeExpressionOptions(table, kind);
+  options.is_stored = is_stored;
   ASSIGN_OR_RETURN(TableExpression compiled, CompileTableExpression(expression, options));
   catalog::Expression result;
   result.set_sql(compiled.sql);

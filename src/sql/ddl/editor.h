@@ -90,10 +90,11 @@ class Editor {
 
   TableExpressionOptions MakeExpressionOptions(const catalog::Table& table,
                                                TableExpressionKind kind) const;
-  // For every kind but kDefault.
+  // For every kind but kDefault. See TableExpressionOptions for `is_stored`.
   Result<catalog::Expression> CompileExpression(const pg_query::Node& expression,
                                                 const catalog::Table& table,
-                                                TableExpressionKind kind) const;
+                                                TableExpressionKind kind,
+                                                bool is_stored = false) const;
 
  private:
   bool IsConstraintNameUsed(const std::string& name) const;

@@ -210,8 +210,15 @@ std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
                                           arguments[1])
         .value_or(types::RenderCall(expression->call, arguments));
   }
+  const auto is_rounded = [&](const Expression& call) {
+    return is_index_definition_ && types::IsMachineDependent(*call.call.function);
+  };
+  if (is_rounded(*expression)) {
+    return types::RenderCorrectlyRoundedCall(*expression->call.function,
+                                             RenderList(expression->arguments));
+  }
   std::vector<const Expression*> links;
-  for (const Expression* link = expression.get(); IsChainLink(*link);
+  for (const Expression* link = expression.get(); IsChainLink(*link) && !is_rounded(*link);
        link = link->arguments[0].get()) {
     links.push_back(link);
   }

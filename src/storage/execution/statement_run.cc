@@ -124,6 +124,9 @@ bool StatementRun::Activate(ExecuteResult* result) {
       statement_context.has_extra_float_digits() ? statement_context.extra_float_digits() : 1;
   context.interval_style = static_cast<types::IntervalStyle>(statement_context.interval_style());
   context.clock_offset_us = static_cast<int64_t>(statement_context.clock_offset_us());
+  // A schema step has no statement.
+  context.replays_version_0_3 =
+      options_.is_replay && !ignores_triggers_ && !statement_.sql().empty();
   context.host_functions = options_.host_functions;
   context.error = {};
   const unsigned skipped_optimizations =

@@ -20,6 +20,7 @@ struct Fields {
   int64_t time = 0;
   int offset_seconds = 0;
   std::string zone_abbreviation = "";
+  bool follows_version_0_3 = false;
 };
 
 class TemplateWriter {
@@ -75,7 +76,8 @@ class TemplateWriter {
     if (pattern == "HH24") return WriteNumber(hours, 2);
     if (pattern.starts_with("HH")) {
       // A negative multiple of 12 keeps the width of its sign.
-      return hours % 12 == 0 ? WriteNumber(12, hours < 0 ? 3 : 2) : WriteNumber(hours % 12, 2);
+      const bool has_sign = hours < 0 && !fields_.follows_version_0_3;
+      return hours % 12 == 0 ? WriteNumber(12, has_sign ? 3 : 2) : WriteNumber(hours % 12, 2);
     }
     if (pattern == "MI") return WriteNumber(seconds / 60 % 60, 2);
     if (pattern == "SS") return WriteNumber(seconds % 60, 2);
@@ -175,10 +177,13 @@ std::optional<std::string> FormatTimestamp(int64_t timestamp, const TimeZone* zo
   return TemplateWriter(std::move(fields)).Write(text);
 }
 
-std::optional<std::string> FormatInterval(Interval interval, string_view text) {
+std::optional<std::string> FormatInterval(const Call& call, Interval interval, string_view text) {
   if (text.empty()) return std::nullopt;
   const CivilDate civil{interval.months / 12, interval.months % 12, interval.days};
-  return TemplateWriter({std::nullopt, civil, interval.microseconds}).Write(text);
+  return TemplateWriter({.civil = civil,
+                         .time = interval.microseconds,
+                         .follows_version_0_3 = call.context->replays_version_0_3})
+      .Write(text);
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ using std::string_view;
 // Reads Gregorian dates, times and numeric offsets, with PostgreSQL's tolerance for separators.
 class TemplateReader {
  public:
-  explicit TemplateReader(string_view input) : input_(input), rest_(input) {}
+  TemplateReader(string_view input, const EvaluationContext& context)
+      : input_(input), follows_version_0_3_(context.replays_version_0_3), rest_(input) {}
 
   void Read(string_view text) {
     const std::vector<TemplateItem> items = ParseTemplate(text);
@@ -135,7 +136,8 @@ class TemplateReader {
     if (error != std::errc() || (is_fixed && digit_count_ < width)) FailValue(item);
     rest_.remove_prefix(digit_count_);
     // PostgreSQL skips no ordinal suffix after the fields of a time zone.
-    const size_t suffix_length = item.pattern.starts_with("TZ") ? 0 : item.ordinal.size();
+    const size_t suffix_length =
+        item.pattern.starts_with("TZ") && !follows_version_0_3_ ? 0 : item.ordinal.size();
     for (size_t i = 0; i < suffix_length && !rest_.empty(); ++i) TakeCharacter(&rest_);
     return value;
   }
@@ -175,10 +177,12 @@ class TemplateReader {
     if (pattern == "YYYY") return SetField(pattern, ReadNumber(item, 4, is_fixed));
     if (pattern == "YY") {
       const int64_t year = ReadNumber(item, 2, is_fixed);
+      if (digit_count_ >= 4 || year >= 1000) return SetField("YYYY", year);
+      const int64_t century = year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+      if (follows_version_0_3_) return SetField("YYYY", century + year);
       // An earlier year must equal the digits, and not the year that they stand for.
       SetField("YYYY", year);
-      if (digit_count_ >= 4 || year >= 1000) return;
-      fields_["YYYY"] += year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+      fields_["YYYY"] += century;
       return;
     }
     if (pattern == "MS" || pattern == "US") {
@@ -206,6 +210,7 @@ class TemplateReader {
   }
 
   const string_view input_;
+  const bool follows_version_0_3_;
   string_view rest_;
   std::map<std::string, int64_t, std::less<>> fields_;
   bool is_twelve_hour_clock_ = false;
@@ -215,8 +220,8 @@ class TemplateReader {
   int64_t skipped_count_ = 0;
 };
 
-int64_t ReadDate(string_view input, string_view text) {
-  TemplateReader reader(input);
+int64_t ReadDate(const Call& call, string_view input, string_view text) {
+  TemplateReader reader(input, *call.context);
   reader.Read(text);
   // The unused fields must be valid too.
   reader.GetTime();
@@ -226,7 +231,7 @@ int64_t ReadDate(string_view input, string_view text) {
 }
 
 int64_t ReadTimestamp(const Call& call, string_view input, string_view text) {
-  TemplateReader reader(input);
+  TemplateReader reader(input, *call.context);
   reader.Read(text);
   const int64_t time = reader.GetTime();
   const int64_t date = reader.GetDate();

@@ -1,6 +1,10 @@
 #include "types/index_functions.h"
 
-#include <absl/algorithm/container.h>
+#include <mpfr.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "types/builtins/builtins.h"
 #include "types/values/calendar.h"
@@ -9,10 +13,64 @@
 namespace kintsugi::types {
 namespace {
 
-constexpr std::string_view kTranscendentalNames[] = {
-    "^",   "acos",  "acosh", "asin",  "asinh",  "atan", "atan2", "atanh", "cbrt", "cos", "cosh",
-    "cot", "exp",   "ln",    "log",   "log10",  "pow",  "power", "sin",   "sinh", "tan", "tanh",
-    "||/", "acosd", "asind", "atand", "atan2d", "cosd", "cotd",  "sind",  "tand"};
+struct TranscendentalFunction {
+  std::string_view name;
+  int (*unary)(mpfr_ptr, mpfr_srcptr, mpfr_rnd_t) = nullptr;
+  int (*binary)(mpfr_ptr, mpfr_srcptr, mpfr_srcptr, mpfr_rnd_t) = nullptr;
+};
+
+constexpr TranscendentalFunction kTranscendentalFunctions[] = {{"acos", mpfr_acos},
+                                                               {"acosh", mpfr_acosh},
+                                                               {"asin", mpfr_asin},
+                                                               {"asinh", mpfr_asinh},
+                                                               {"atan", mpfr_atan},
+                                                               {"atanh", mpfr_atanh},
+                                                               {"cbrt", mpfr_cbrt},
+                                                               {"||/", mpfr_cbrt},
+                                                               {"cos", mpfr_cos},
+                                                               {"cosh", mpfr_cosh},
+                                                               {"cot", mpfr_cot},
+                                                               {"exp", mpfr_exp},
+                                                               {"ln", mpfr_log},
+                                                               {"log", mpfr_log10},
+                                                               {"log10", mpfr_log10},
+                                                               {"sin", mpfr_sin},
+                                                               {"sinh", mpfr_sinh},
+                                                               {"tan", mpfr_tan},
+                                                               {"tanh", mpfr_tanh},
+                                                               {"atan2", nullptr, mpfr_atan2},
+                                                               {"^", nullptr, mpfr_pow},
+                                                               {"pow", nullptr, mpfr_pow},
+                                                               {"power", nullptr, mpfr_pow}};
+
+const TranscendentalFunction* FindTranscendentalFunction(const Function& function) {
+  const auto* entry =
+      std::ranges::find(kTranscendentalFunctions, function.name, &TranscendentalFunction::name);
+  const bool is_found = entry != std::end(kTranscendentalFunctions);
+  return is_found && function.result_type == oid::kFloat8 ? entry : nullptr;
+}
+
+// The arguments are the id of a transcendental function, and that function's arguments.
+Value EvaluateCorrectlyRounded(const Call& call) {
+  const Function* function = Registry::Get().FindById(call[0].integer());
+  const TranscendentalFunction* exact = function ? FindTranscendentalFunction(*function) : nullptr;
+  if (exact == nullptr || call.size() != function->parameter_types.size() + 1) {
+    Fail(sqlstate::kDataCorrupted, "an index calls the unknown function {}", call[0].integer());
+  }
+  // The C library decides the errors and the special values.
+  Value approximation = EvaluateScalar(*function, {call.arguments.subspan(1), {}, call.context});
+  if (!std::isnormal(DecodeFloat(approximation))) return approximation;
+  MPFR_DECL_INIT(first, std::numeric_limits<double>::digits);
+  MPFR_DECL_INIT(last, std::numeric_limits<double>::digits);
+  mpfr_set_d(first, DecodeFloat(call[1]), MPFR_RNDN);
+  mpfr_set_d(last, DecodeFloat(call.arguments.back()), MPFR_RNDN);
+  if (exact->unary != nullptr) {
+    exact->unary(first, first, MPFR_RNDN);
+  } else {
+    exact->binary(first, first, last, MPFR_RNDN);
+  }
+  return EncodeResult(mpfr_get_d(first, MPFR_RNDN));
+}
 
 template <auto kConvert>
 int64_t ConvertWithRules(ValueView rules, int64_t timestamp) {
@@ -23,8 +81,14 @@ int64_t ConvertWithRules(ValueView rules, int64_t timestamp) {
 }  // namespace
 
 bool IsMachineDependent(const Function& function) {
-  return function.result_type == oid::kFloat8 &&
-         absl::c_linear_search(kTranscendentalNames, function.name);
+  return FindTranscendentalFunction(function) != nullptr;
+}
+
+std::string RenderCorrectlyRoundedCall(const Function& function,
+                                       std::span<const std::string> arguments) {
+  std::vector<std::string> operands = {std::to_string(function.implementation->id)};
+  operands.insert(operands.end(), arguments.begin(), arguments.end());
+  return RenderCall({&Registry::Get().GetInternal("$correctly_rounded")}, operands);
 }
 
 bool TakesZoneName(const Function& function) {
@@ -44,6 +108,8 @@ std::optional<std::string> RenderCallWithZoneRules(const Function& function,
 
 void RegisterIndexFunctions(Registry& registry) {
   using namespace oid;  // NOLINT(google-build-using-namespace)
+  registry.Add("$correctly_rounded", {kInt8, kFloat8}, kFloat8, EvaluateCorrectlyRounded)
+      .SetVariadic();
   registry.Add("$to_instant", {kBytea, kTimestamp}, kTimestamptz,
                ConvertWithRules<ConvertLocalToInstant>);
   registry.Add("$to_local_time", {kBytea, kTimestamptz}, kTimestamp,

@@ -25,18 +25,20 @@ Value EncodePart(const Json* part, Oid result_type) {
   return Value::Text(is_unquoted ? part->text : std::string(part->source));
 }
 
-std::optional<int32_t> ParseIndex(string_view text) {
+std::optional<int32_t> ParseIndex(const Call& call, string_view text) {
   while (!text.empty() && IsSpace(text[0])) text.remove_prefix(1);
-  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  if (text.starts_with('+') && (!text.starts_with("+-") || call.context->replays_version_0_3)) {
+    text.remove_prefix(1);
+  }
   int32_t index = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
   return error == std::errc() && end == text.end() ? std::optional(index) : std::nullopt;
 }
 
-const Json* FollowPath(const Json* json, Path path) {
+const Json* FollowPath(const Call& call, const Json* json, Path path) {
   for (ValueView step : path) {
     if (json == nullptr || step.is_null()) return nullptr;
-    const std::optional<int32_t> index = ParseIndex(step.bytes());
+    const std::optional<int32_t> index = ParseIndex(call, step.bytes());
     json = json->is_array() && index ? json->FindElement(*index) : json->FindMember(step.bytes());
   }
   return json;
@@ -175,7 +177,8 @@ void EditChild(Json* parent, size_t position, bool exists, Edit edit, Json value
   if (parent->is_object()) parent->NormalizeMembers();
 }
 
-std::string EditPath(string_view text, const ArrayView& path, Edit edit, Json value) {
+std::string EditPath(const Call& call, string_view text, const ArrayView& path, Edit edit,
+                     Json value) {
   Json root = ParseEditable(text);
   if (root.children.empty() && edit <= Edit::kReplace) return std::string(text);
   Json* parent = &root;
@@ -185,12 +188,12 @@ std::string EditPath(string_view text, const ArrayView& path, Edit edit, Json va
       Fail(sqlstate::kNullValueNotAllowed, "path element at position {} is null", level + 1);
     }
     if (parent->is_scalar()) break;
-    const std::optional<int32_t> index = ParseIndex(step.bytes());
+    const std::optional<int32_t> index = ParseIndex(call, step.bytes());
     if (parent->is_array() && !index) {
       Fail(sqlstate::kInvalidTextRepresentation,
            "path element at position {} is not an integer: \"{}\"", level + 1, step.bytes());
     }
-    const Json* child = FollowPath(parent, {&step, 1});
+    const Json* child = FollowPath(call, parent, {&step, 1});
     const size_t end_position = index.value_or(0) < 0 ? 0 : parent->children.size();
     const size_t position = child != nullptr ? child - parent->children.data() : end_position;
     if (level + 1 == path.elements.size()) {
@@ -208,7 +211,7 @@ std::string EditPath(string_view text, const ArrayView& path, Edit edit, Json va
 template <Edit kDefault, Edit kIfTrue, Edit kIfFalse>
 std::string SetPath(const Call& call, string_view text, const ArrayView& path, string_view value) {
   const Edit edit = call.size() == 3 ? kDefault : (call[3].integer() != 0 ? kIfTrue : kIfFalse);
-  return EditPath(text, path, edit, ParseJson(value));
+  return EditPath(call, text, path, edit, ParseJson(value));
 }
 
 // `result_type` is `type` or text.
@@ -236,10 +239,10 @@ void AddAccessors(Registry& registry, Oid type, Oid result_type) {
     });
   }
   add("#" + arrow, kTextArray, [](const Json& json, const Call& call) {
-    return FollowPath(&json, DecodeArray(call[1]).elements);
+    return FollowPath(call, &json, DecodeArray(call[1]).elements);
   });
   add(prefix + "_extract_path" + suffix, kText, [](const Json& json, const Call& call) {
-    return FollowPath(&json, call.arguments.subspan(1));
+    return FollowPath(call, &json, call.arguments.subspan(1));
   }).SetVariadic();
   registry
       .AddSetFunction(prefix + "_array_elements" + suffix, {type}, result_type,
@@ -291,9 +294,10 @@ void AddJsonbOperators(Registry& registry) {
     return DeleteKeys(text, keys.elements);
   });
   registry.Add("-", {kJsonb, kInt4}, kJsonb, DeleteElement);
-  registry.Add("#-", {kJsonb, kTextArray}, kJsonb, [](string_view text, const ArrayView& path) {
-    return EditPath(text, path, Edit::kDelete, {});
-  });
+  registry.Add("#-", {kJsonb, kTextArray}, kJsonb,
+               [](const Call& call, string_view text, const ArrayView& path) {
+                 return EditPath(call, text, path, Edit::kDelete, {});
+               });
   // The right operand is a jsonpath.
   registry.Declare("@?", {kJsonb, kText}, kBool);
   registry.Declare("@@", {kJsonb, kText}, kBool);

@@ -19,10 +19,11 @@ struct NumberTemplate {
   // Indexes among the digit positions; zeros are printed from the first and up to the last.
   int first_zero = INT32_MAX;
   int last_zero = -1;
+  bool follows_version_0_3 = false;
 };
 
-NumberTemplate ParseNumberTemplate(std::string_view text) {
-  NumberTemplate format;
+NumberTemplate ParseNumberTemplate(std::string_view text, const EvaluationContext& context) {
+  NumberTemplate format{.follows_version_0_3 = context.replays_version_0_3};
   for (; !text.empty(); text.remove_prefix(1)) {
     char item = text[0];
     if (text.starts_with("FM") || text.starts_with("fm")) {
@@ -35,7 +36,7 @@ NumberTemplate ParseNumberTemplate(std::string_view text) {
     if (IsAsciiLetter(item) || item == '"' || item == '\\') {
       FailUnsupported(fmt::format("number template pattern \"{}\"", text));
     }
-    if (item == ',' && format.has_point)
+    if (item == ',' && format.has_point && !format.follows_version_0_3)
       FailUnsupported("a group separator after the decimal point");
     if (item == '.' && std::exchange(format.has_point, true)) {
       ThrowFailure(sqlstate::kSyntaxError, "multiple decimal points");
@@ -87,7 +88,8 @@ std::string FillTemplate(const NumberTemplate& format, std::string_view number) 
       output += is_negative ? "-" : blank;
       has_started = true;
     }
-    if ((is_digit && !has_started) || (item == ',' && !has_digit)) {
+    const bool prints_separator = format.follows_version_0_3 ? has_started : has_digit;
+    if ((is_digit && !has_started) || (item == ',' && !prints_separator)) {
       output += blank;
     } else if (!is_digit || position <= last_position) {
       output += is_digit ? digits[position] : item;
@@ -99,8 +101,7 @@ std::string FillTemplate(const NumberTemplate& format, std::string_view number) 
   return output;
 }
 
-std::string FormatNumber(Oid type, ValueView value, std::string_view text) {
-  const NumberTemplate format = ParseNumberTemplate(text);
+std::string FormatNumber(Oid type, ValueView value, const NumberTemplate& format) {
   if (format.items.empty()) return "";
   if (type == kFloat4 || type == kFloat8) {
     const double real = DecodeFloat(value);
@@ -140,7 +141,8 @@ void RegisterNumberFormatting(Registry& registry) {
                [](int64_t size_bytes) { return FormatSize(Numeric(size_bytes)); });
   for (Oid type : {kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {
     const auto format = [type](const Call& call) {
-      return Value::Text(FormatNumber(type, call[0], call[1].bytes()));
+      return Value::Text(
+          FormatNumber(type, call[0], ParseNumberTemplate(call[1].bytes(), *call.context)));
     };
     registry.Add("to_char", {type, kText}, kText, format).SetStable();
   }

@@ -221,13 +221,32 @@ void DeclareUnsupportedOverloads(Registry& registry) {
   registry.Declare("@@", {kText, kText}, kBool);
 }
 
-// Writes \w within brackets as [:word:], and the ? of a group as {0,1}. For the indexes that
-// version 0.4 stored, Regex must go on taking that \w for one character if it ignores case or
-// precedes a hyphen, and giving that group RE2's captures.
+// Removes a \x escape of more than six digits from `*pattern`, and returns it as a \U escape.
+std::optional<std::string> TakeLongHexEscape(std::string_view* pattern) {
+  constexpr size_t kMaxShortSize = 8;
+  constexpr size_t kMaxSize = 257;
+  if (!pattern->starts_with("\\x")) return std::nullopt;
+  uint32_t code_point = 0;
+  size_t size = 2;
+  for (; size < std::min(pattern->size(), kMaxSize) && GetHexValue((*pattern)[size]) >= 0; ++size) {
+    code_point = code_point << 4 | GetHexValue((*pattern)[size]);
+  }
+  if (size <= kMaxShortSize) return std::nullopt;
+  pattern->remove_prefix(size);
+  return fmt::format("\\U{:08x}", code_point);
+}
+
+// Regex must keep the results that stored indexes and logs of earlier versions depend on. This
+// respells the constructs for which those were wrong: \w within brackets as [:word:], a long \x
+// escape as \U, and the quantifier of an optional group as ?+, which is no valid syntax otherwise.
 std::string NormalizePattern(std::string_view pattern) {
   std::string normalized;
   bool is_in_brackets = false;
   while (!pattern.empty()) {
+    if (const std::optional<std::string> escape = TakeLongHexEscape(&pattern)) {
+      normalized += *escape;
+      continue;
+    }
     size_t size = 1;
     if (pattern[0] == '\\') {
       size = 2;
@@ -237,9 +256,9 @@ std::string NormalizePattern(std::string_view pattern) {
       if (pattern.substr(size).starts_with(']')) ++size;
     } else if (pattern.starts_with("[:")) {
       size = std::min(pattern.find(":]", 2), pattern.size()) + 2;
-    } else if (!is_in_brackets && pattern.starts_with(")?")) {
-      normalized += "){0,1}";
-      pattern.remove_prefix(2);
+    } else if (!is_in_brackets && (pattern.starts_with(")?") || pattern.starts_with("){0,1}"))) {
+      normalized += ")?+";
+      pattern.remove_prefix(pattern[1] == '?' ? 2 : pattern.find('}') + 1);
       continue;
     } else if (pattern[0] == ']') {
       is_in_brackets = false;

@@ -86,7 +86,8 @@ class DateTimeParser {
 
   int64_t Parse() {
     const std::string_view input = TrimSpace(errors_.input());
-    if (input.size() > 1 && absl::ascii_tolower(input[0]) == 'y' && IsDigit(input[1])) {
+    if (input.size() > 1 && absl::ascii_tolower(input[0]) == 'y' && IsDigit(input[1]) &&
+        !context_.replays_version_0_3) {
       FailUnsupported("date input with a letter before each field");
     }
     const std::optional<std::vector<DateToken>> tokens = SplitDateTokens(errors_.input());
@@ -216,7 +217,8 @@ class DateTimeParser {
   }
 
   void ParseDateFields(std::string_view text) {
-    if (time_ || weekday_ || is_afternoon_ || is_bc_) errors_.FailSyntax();
+    const bool follows_word = weekday_ || is_afternoon_ || is_bc_;
+    if (time_ || (follows_word && !context_.replays_version_0_3)) errors_.FailSyntax();
     std::vector<std::string_view> numbers;
     while (!text.empty()) {
       while (!text.empty() && !absl::ascii_isalnum(text[0])) text.remove_prefix(1);
@@ -335,8 +337,8 @@ class DateTimeParser {
     if (type_ == oid::kTime) {
       // A zone whose offset has ever changed means nothing without a date.
       constexpr int64_t kYear1700 = -300 * 365 * kMicrosecondsPerDay;
-      const bool needs_date =
-          zone_ && zone_->GetOffsetAtInstant(kYear1700) != zone_->GetOffsetAtInstant(0);
+      const bool needs_date = zone_ && !context_.replays_version_0_3 &&
+                              zone_->GetOffsetAtInstant(kYear1700) != zone_->GetOffsetAtInstant(0);
       if (!time_ || (needs_date && !HasDate())) errors_.FailSyntax();
       return time;
     }

@@ -163,6 +163,7 @@ class Translator {
     if (!is_bound && first != '*' && first != '+' && first != '?') return false;
     if (operand_ == Operand::kNone) FailInvalid("quantifier operand invalid");
     rest_.remove_prefix(1);
+    const bool is_optional = operand_ == Operand::kGroup && first == '?' && Accept("+");
     bool is_exact = false;
     if (is_bound) {
       const int min_count = TakeCount();
@@ -172,15 +173,15 @@ class Translator {
       if (!Accept("}")) FailInvalid("braces {} not balanced");
       AppendBound(min_count, max_count);
     } else {
-      output_ += first;
+      output_ += is_optional ? "{0,1}" : std::string(1, first);
     }
-    const bool is_optional = output_.ends_with("){0,1}");
     const bool is_lazy = Accept("?");
     if (is_lazy) output_ += '?';
     if (!is_exact)
       (is_lazy ? features_.has_lazy_quantifier : features_.has_greedy_quantifier) = true;
     if (operand_ == Operand::kGroup && !is_exact && first != '?')
-      (is_optional ? features_.has_optional_group : features_.has_repeated_group) = true;
+      features_.has_repeated_group = true;
+    features_.has_optional_group |= is_optional;
     operand_ = Operand::kNone;
     return true;
   }
@@ -276,7 +277,7 @@ class Translator {
       return AppendLiteral(kCharacters[find(kLetters, c)]);
     }
     if (find("dswDSW", c) != std::string_view::npos) return TranslateClassEscape(c, is_in_brackets);
-    if (c == 'x') return TranslateHexEscape(1, 255);
+    if (c == 'x') return TranslateHexEscape(1, 6);
     if (c == 'u' || c == 'U') return TranslateHexEscape(c == 'u' ? 4 : 8, c == 'u' ? 4 : 8);
     if (IsDigit(c) || c == 'm' || c == 'M' || c == 'c') FailConstruct(fmt::format("\\{}", c));
     const size_t constraint = find("AZyY", c);

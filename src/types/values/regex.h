@@ -37,7 +37,7 @@ class Regex {
     bool has_lazy_quantifier = false;
     bool has_alternation = false;
     bool has_repeated_group = false;
-    // With the bound {0,1}. One with ? keeps RE2's captures, for the indexes of version 0.4.
+    // As NormalizePattern spells it. One with a plain ? keeps RE2's captures.
     bool has_optional_group = false;
     bool has_word_boundary = false;
   };

@@ -122,6 +122,24 @@ TEST_F(StateMachineTest, SequenceBlockEndsAtLimit) {
   EXPECT_EQ(Run(command).sqlstate(), sqlstate::kSequenceLimitExceeded);
 }
 
+TEST_F(StateMachineTest, CounterBelowTheMinimumAdvancesOnce) {
+  Command alteration;
+  SchemaChange& change = *alteration.mutable_schema_change();
+  change.set_expected_catalog_version(state().catalog->version());
+  *change.mutable_catalog() = state().catalog->data();
+  change.mutable_catalog()->mutable_sequences(0)->set_minimum(6);
+  ASSERT_EQ(Run(alteration).sqlstate(), "");
+  Command draw;
+  draw.mutable_sequence_reservation()->set_sequence_id(kSequenceId);
+  EXPECT_EQ(Run(draw).value(), 1);
+  Command skip = draw;
+  skip.mutable_sequence_reservation()->set_skips_values_before_range(true);
+  for (const int64_t value : {6, 8, 10}) {
+    Run(skip);
+    EXPECT_EQ(Run(draw).value(), value);
+  }
+}
+
 TEST_F(StateMachineTest, RenewalOvertakesExpiryAndExpiryReleasesLocks) {
   RequestLock(1, LOCK_EXCLUSIVE, {kParcelsId}, 2);
   RequestLock(2, LOCK_EXCLUSIVE, {kParcelsId}, 1);
