@@ -12,7 +12,9 @@
 | `COPY` of short lines into `numeric` or `char(1000000)` | A batch ended only after 64 KiB of input. | It also ends at 1 MiB of values. The values of one row, which had the same mistake, are charged. |
 | `UPDATE` or `INSERT ... SELECT` of a reference table | The scratch database's pages were charged to nobody, and the change was measured once it was complete. | The pages of a pool that cannot spill count against the statement. Reading the change stops at its limit. |
 | `ALTER TYPE` of a reference table | The query had no context, which turns the limits off. | It has one. |
+| 15 million calls of `pg_advisory_unlock` | Each warning was appended to the output, which nothing flushed. | Before each call of a routine, the session flushes and waits for the client. |
+| Six empty tables of 64,000 shards on two workers | Only one group's shard count was limited. | The proposer refuses a group that takes a worker over 100,000 placements. Restores and repairs are exempt. |
 
 **Cost.** The regular expression's bound is an overestimate, so a pattern with thousands of groups can be refused although it would fit.
 
-**Test.** `tests/cluster/test_charged_memory.py`.
+**Test.** `tests/cluster/test_charged_memory.py`, and `PlacementTest.NewGroupsCountTowardAWorkersPlacementLimit`.

@@ -15,6 +15,9 @@ A statement that needed more shards open at once than the limit allows then faul
 file after a rollback. While it lasts, a leader without requests evicts its resident transaction, so that its file can close. If no waiting shard
 gets a descriptor for 5 s, as when a snapshot holds them all, the waiting reads and writes of transactions get `53000`, which releases what they hold.
 
+Tried in vain: making one `UPDATE` of 100 shards succeed with 128 descriptors, by polling idle leaders on each tick of a shortage. That statement has a snapshot on the worker, and its files
+stayed open, so it gets `53000`.
+
 Not changed: a shortage while a placement is first loaded, or its file is replaced, is still a fault.
 
 Tests: `test_worker_resources.py` and `test_descriptor_shortage.py`.

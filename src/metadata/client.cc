@@ -34,6 +34,7 @@ Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, Schema
     ASSIGN_OR_RETURN(
         *change.add_placements(),
         PlacementPolicy(snapshot, config).PlaceGroup(snapshot, group.id(), group.shard_count()));
+    RETURN_IF_ERROR(CheckPlacementCounts(snapshot, change.placements()));
   }
   return {};
 }

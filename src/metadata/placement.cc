@@ -212,6 +212,24 @@ Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, Col
   return placement;
 }
 
+Status CheckPlacementCounts(const Snapshot& snapshot,
+                            const google::protobuf::RepeatedPtrField<GroupPlacement>& new_groups,
+                            int64_t max_placement_count) {
+  WorkerLoads loads = PlacementPolicy::ComputeLoads(snapshot);
+  for (const GroupPlacement& group : new_groups) {
+    for (const auto* node_ids : {&group.leader_node_ids(), &group.follower_node_ids()}) {
+      for (const NodeId id : *node_ids) {
+        if (id == 0 || ++loads[id].placement_count <= max_placement_count) continue;
+        return Error{.sqlstate = std::string(sqlstate::kProgramLimitExceeded),
+                     .message = fmt::format("worker {} would exceed the limit of {} placements",
+                                            snapshot.FindNode(id)->name, max_placement_count),
+                     .hint = "Use a lower shard_count or colocate_with, or add workers."};
+      }
+    }
+  }
+  return {};
+}
+
 NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
                                      const TargetQuery& query) const {
   const uint64_t size_bytes = snapshot.GetShardSize(query.shard.id);

@@ -22,6 +22,14 @@ struct WorkerLoad {
 };
 using WorkerLoads = std::vector<WorkerLoad>;
 
+// Even an empty placement takes some KiB of its worker's memory.
+inline constexpr int64_t kMaxWorkerPlacementCount = 100'000;
+
+// Fails with 54000 if the new groups would take a worker beyond `max_placement_count`.
+Status CheckPlacementCounts(const Snapshot& snapshot,
+                            const google::protobuf::RepeatedPtrField<GroupPlacement>& new_groups,
+                            int64_t max_placement_count = kMaxWorkerPlacementCount);
+
 // Chooses workers for placements. A shard's two placements go to different machines, to different
 // racks where possible, and to partners: workers form a ring in which racks alternate, and each is
 // a partner of about copyset_width neighbours in other racks. Few partners make it unlikely that

@@ -1,5 +1,6 @@
 """Short statements that expand to large values fail alone, within a small memory limit."""
 
+import time
 from pathlib import Path
 
 import psycopg
@@ -132,3 +133,21 @@ def test_a_large_reference_write_stops_early(connection, statement):
     with pytest.raises((errors.OutOfMemory, errors.ProgramLimitExceeded)):
         connection.execute(statement)
     assert connection.execute("UPDATE depots SET name = 'y' WHERE name = 'x'").rowcount == 4000
+
+
+def test_warnings_wait_for_the_client(connection):
+    connection.pgconn.notice_handler = None
+    # The client reads nothing until the statement has timed out.
+    connection.execute("SET statement_timeout = '3s'")
+    connection.pgconn.send_query(b"SELECT pg_advisory_unlock(1) FROM generate_series(1, 3000000)")
+    time.sleep(3)
+    assert b"statement timeout" in connection.pgconn.get_result().error_message
+    assert connection.pgconn.get_result() is None
+
+
+def test_a_large_index_entry_is_refused_before_the_migration_builds_it(connection):
+    connection.execute("CREATE TABLE documents (body text); INSERT INTO documents VALUES ('a')")
+    connection.execute(f"CREATE INDEX ON documents ({', '.join(['body'] * 32)})")
+    with assert_out_of_memory():
+        connection.execute("ALTER TABLE documents ALTER body TYPE text USING repeat(body, 8000000)")
+    assert connection.execute("TABLE documents").fetchall() == [("a",)]

@@ -33,6 +33,19 @@ def limited_cluster(start_cluster):
     assert cluster.list_placement_faults() == []
 
 
+def test_a_transaction_writes_all_shards_one_after_another(limited_cluster):
+    row_ids = dict(limited_cluster.query(
+        "SELECT get_shard_id_for_distribution_column('items', n), n "
+        f"FROM generate_series(1, {ROW_COUNT}) n")).values()
+    with limited_cluster.connect(options="-c statement_timeout=60s") as connection:
+        with connection.transaction():
+            for row_id in row_ids:
+                connection.execute("UPDATE items SET content = '' WHERE id = %s", [row_id])
+        for row_id in row_ids:
+            assert connection.execute("SELECT content FROM items WHERE id = %s",
+                                      [row_id]).fetchall() == [("",)]
+
+
 def test_a_snapshot_that_holds_all_descriptors_fails_alone(limited_cluster):
     with limited_cluster.connect(options="-c statement_timeout=60s") as connection:
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")

@@ -21,6 +21,8 @@ CHANGES = {
     "staged_unique_index": ([LOAD], ["CREATE UNIQUE INDEX ON notes (repeat(body, 15))",
                                      "INSERT INTO notes VALUES (0, 'new')"]),
     "distribution": ([LOAD], [LARGE_INDEX, "SELECT create_distributed_table('notes', 'id')"]),
+    "moved_initial_value": ([LOAD, "ALTER TABLE notes ADD note text DEFAULT repeat('x', 60000)"],
+                            ["SELECT create_distributed_table('notes', 'id')"]),
 }
 
 
@@ -42,5 +44,5 @@ def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,
             for statement in statements:
                 connection.execute(statement)
         assert connection.execute("TABLE invoices").fetchall() == [(1,)]
-        connection.execute("CREATE INDEX ON notes (id)")
+        assert connection.execute("SELECT FROM notes WHERE id = 0").rowcount == 0
     assert cluster.list_placement_faults() == []

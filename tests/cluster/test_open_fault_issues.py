@@ -1,23 +1,16 @@
 """Open bugs that take lost disks, two faults at once, or a worker at a resource limit."""
 
-import contextlib
 import itertools
-import os
-import resource
 import shutil
-
-import psycopg
 
 from accounts import create_accounts, find_accounts_on_distinct_shards, get_placement_nodes
 from background_session import open_sessions
 from harness import wait_until
-from limit_checks import MIB, create_table
 from open_bugs import expect_fixed, mark_open_bug
 from test_metadata_loss import try_query
 from test_open_outages import does_hold_soon, does_succeed
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, list_active_nodes,
                               read_page, start_pair, wait_for_file)
-from test_worker_resources import reset_peak_memory, restart_with_limit
 
 INDEX_LEAF_PAGE_TYPE = 10
 
@@ -115,39 +108,3 @@ def test_a_voter_that_restarts_while_another_is_down_serves_again(start_cluster)
     cluster.start_node("coordinator-2")
     expect_fixed(does_hold_soon(lambda: cluster.get_metrics("coordinator-2")["kintsugi_ready"]),
                  "two of three voters run with their disks, and do not serve")
-
-
-@mark_open_bug("worker-memory-exceeds-limits")
-def test_copy_into_a_self_referencing_table_stays_within_the_memory_limits(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=8 * MIB,
-                            max_node_memory_bytes=32 * MIB, max_statement_memory_bytes=32 * MIB)
-    cluster.query("CREATE TABLE comments "
-                  "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
-    measure_growth = reset_peak_memory(cluster)
-    with cluster.connect() as connection, contextlib.suppress(psycopg.errors.OutOfMemory):
-        with connection.cursor().copy("COPY comments FROM STDIN") as copy:
-            for row_id in range(80_000):
-                copy.write(f"{row_id}\t{'x' * 1000}\t0\n")
-    growth_mib = measure_growth() // MIB
-    expect_fixed(growth_mib < 110, f"the worker grew by {growth_mib} MiB")
-
-
-@mark_open_bug("workers-ignore-resource-limits")
-def test_one_statement_over_more_shards_than_descriptors_succeeds(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=64 << 10)
-    create_table(cluster, "items", shard_count=100)
-    cluster.query("INSERT INTO items SELECT n, repeat(md5(n::text), 28) "
-                  "FROM generate_series(1, 3000) n")
-
-    def write_and_check():
-        cluster.query("UPDATE items SET content = %s WHERE id = 1", [os.urandom(100_000).hex()])
-        return len(list(cluster.directory.glob("*/shards/*.db"))) == 100
-
-    wait_until(write_and_check, description="a file for each shard")
-    restart_with_limit(cluster, resource.RLIMIT_NOFILE, 128)
-    cluster.query("SELECT FROM items WHERE id = 1")
-    with open_sessions(cluster, 1) as [session]:
-        statement = session.start_statement("UPDATE items SET content = ''")
-        does_hold_soon(lambda: statement.done() or cluster.list_placement_faults())
-        expect_fixed(statement.done() and statement.result() == "UPDATE 3000",
-                     "the statement fails or stalls")

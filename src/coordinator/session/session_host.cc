@@ -75,6 +75,12 @@ bool SessionHost::RunsWithoutLease(const sql::Plan& plan) const {
 }
 
 Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
+  // Each call may send a warning, even if its row goes elsewhere.
+  session_.stream.FlushIfLarge();
+  if (session_.stream.IsOutputFull()) {
+    CO_RETURN_IF_ERROR(
+        co_await session_.stream.WaitUntilWritable(&session_.executor.cancellation()));
+  }
   if (const AdminFunction* function = FindAdminRoutine(routine_id)) {
     AdminCall call{.context = session_.context,
                    .role_id = session_.role_id(),

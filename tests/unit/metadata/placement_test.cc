@@ -106,6 +106,19 @@ TEST_F(PlacementTest, EachLeaderSpreadsItsShardsOverAllItsPartners) {
   for (const auto& [node_ids, count] : counts) EXPECT_NEAR(count, 8, 1);
 }
 
+TEST_F(PlacementTest, NewGroupsCountTowardAWorkersPlacementLimit) {
+  AddWorkers(2, 2);
+  CreateParcelSchema(4);
+  const int64_t count =
+      PlacementPolicy::ComputeLoads(state())[GetShard(2).leader.node_id].placement_count;
+  google::protobuf::RepeatedPtrField<GroupPlacement> groups;
+  *groups.Add() = *PlacementPolicy(state(), config_).PlaceGroup(state(), kGroupId + 1, 6);
+  EXPECT_TRUE(CheckPlacementCounts(state(), groups, count + 6).ok());
+  *groups.Add() = *PlacementPolicy(state(), config_).PlaceGroup(state(), kGroupId + 2, 1);
+  EXPECT_TRUE(
+      CheckPlacementCounts(state(), groups, count + 6).HasCode(sqlstate::kProgramLimitExceeded));
+}
+
 TEST_F(PlacementTest, SingleWorkerGetsOnePlacementAndNoWorkerIsAnError) {
   EXPECT_TRUE(PlacementPolicy(state(), config_)
                   .PlaceGroup(state(), kGroupId, 4)
