@@ -1,12 +1,18 @@
-# H21: expiry stays off after a partial restore (open)
+# H21: expiry stayed off after a partial restore
 
 **Found by:** the project's own documents, confirmed by a model.
 
-**How it shows.** After `pg_restore --table`, the table has no expiry, and nothing says so.
+**How it showed.** After `pg_restore --table`, the table had no expiry, and nothing said so.
 
-**Cause.** The rule waits for its index, which a partial restore does not create.
+**Cause.** The rule waited for its index, which a partial restore does not create.
 
-**Status.** No fix has been attempted yet. A warning is not enough, since by our reading `pg_restore` prints notices only with
-`--verbose`. Creating the index with the rule would collide with the dump's own.
+**Fix.** A dump marks an active rule. If no foreign key references its table, the rule starts at once, with a provisional index that any other suitable index replaces.
 
-**Test.** `tests/cluster/test_open_outages.py`, expected to fail: `test_partial_restore_keeps_its_expiry_or_warns`.
+**What remains.** The rule of a referenced table still waits for those keys, which `--table` never creates. The server cannot tell that restore from the first
+sections of a whole one, in which an early delete would lose rows. A dump of 0.4 does not say whether its rule was suspended, so it waits too.
+
+**Attempts and wrong guesses.** A warning was rejected: by our reading `pg_restore` prints notices only with `--verbose`.
+
+**Cost.** A whole restore maintains that index while it loads the table. This was not measured.
+
+**Test.** `tests/cluster/test_expiry.py`, `test_partial_restore_keeps_an_active_expiry`.

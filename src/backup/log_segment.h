@@ -21,7 +21,8 @@ struct ShardIncrement {
   bool has_new_image = false;
   // Returns the entries after `position`. Null if there are none to archive.
   std::function<Result<std::vector<storage::LogRecord>>()> read_entries;
-  Lsn last_lsn = 0;  // Later entries are not committed.
+  Lsn last_lsn = 0;      // Later entries are not committed.
+  Epoch last_epoch = 0;  // Of the entry at `last_lsn`, if `read_entries` is set.
   // `closed_index` is raised to `next_closed_index` if the position reaches `closing_lsn`.
   uint64_t closed_index = 0;
   uint64_t next_closed_index = 0;

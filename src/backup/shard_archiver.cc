@@ -102,6 +102,7 @@ void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   if (settings.backup_id() != settings_.backup_id()) {
     needs_new_segment_ = true;
     written_file_.reset();
+    image_status_ = {};
   }
   if (IsSameArchive(std::exchange(settings_, settings), settings)) return;
   tasks_.CancelAll();
@@ -146,7 +147,7 @@ void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
     final_increments_.emplace(shard_id,
                               chain->MakeFinalIncrement(host_, placement, dropped_at_index));
   } else if (placement.leader() != nullptr) {
-    chain->Retire(placement.leader()->replicator().commit_lsn());
+    chain->Retire(host_, placement.leader()->replicator().commit_lsn());
     std::erase_if(retired_chains_, [shard_id](const ChainPointer& earlier) {
       return earlier->position().shard_id() == shard_id;
     });

@@ -34,6 +34,15 @@ Future<Result<std::string>> ReadChunk(replication::Host& host,
   return promise.GetFuture();
 }
 
+Status CheckRetainedBytes(const storage::ShardSnapshot& snapshot, ShardId shard_id) {
+  if (snapshot.GetRetainedBytes() <= snapshot.pool()->disk_budget().GetRetentionLimitBytes())
+    return {};
+  return MakeError(
+      sqlstate::kDiskFull,
+      "the old pages that the image of shard {} retains exceed the worker's free disk space",
+      shard_id);
+}
+
 }  // namespace
 
 Task<> ShardArchiver::ArchiveImages() {
@@ -95,12 +104,7 @@ Task<Result<bool>> ShardArchiver::CopyPages(std::shared_ptr<const storage::Shard
         settings_.backup_id() != backup_id) {
       co_return false;
     }
-    if (snapshot->GetRetainedBytes() > snapshot->pool()->disk_budget().GetRetentionLimitBytes()) {
-      co_return MakeError(sqlstate::kDiskFull,
-                          "the old pages that the image of shard {} retains exceed the worker's "
-                          "free disk space",
-                          chain->position().shard_id());
-    }
+    CO_RETURN_IF_ERROR(CheckRetainedBytes(*snapshot, chain->position().shard_id()));
     const int64_t start_time_us = loop.GetMonotonicTimeUs();
     const auto read = ReadChunk(host_, snapshot, copied_bytes_);
     Result<std::string> pages = co_await read;
@@ -116,11 +120,13 @@ Task<Result<bool>> ShardArchiver::CopyPages(std::shared_ptr<const storage::Shard
     copied_bytes_ += chunk_bytes;
     image_bytes_.Add(static_cast<int64_t>(chunk_bytes));
     if (settings_.bytes_per_second() == 0) continue;
+    if (copied_bytes_ == size_bytes) snapshot = nullptr;
     const auto duration_us =
         static_cast<int64_t>(chunk_bytes * kMicrosecondsPerSecond / settings_.bytes_per_second());
     // A new backup has its own rate, and does not wait for this pause.
     for (const int64_t end_time_us = start_time_us + duration_us;
          settings_.backup_id() == backup_id && loop.GetMonotonicTimeUs() < end_time_us;) {
+      if (snapshot) CO_RETURN_IF_ERROR(CheckRetainedBytes(*snapshot, chain->position().shard_id()));
       co_await Sleep(
           loop, std::clamp<int64_t>(end_time_us - loop.GetMonotonicTimeUs(), 0, kPollIntervalUs));
     }

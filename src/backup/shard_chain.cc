@@ -21,9 +21,12 @@ bool HasEntriesAfter(replication::Host& host, const replication::ShardStore& sto
   return range && range->first_lsn <= lsn + 1;
 }
 
-bool HasEntries(replication::Host& host, ShardId shard_id, Lsn first_lsn, Lsn last_lsn) {
-  const std::optional<storage::LogRange> range = host.log().GetRange(shard_id);
-  return range && range->first_lsn <= first_lsn && last_lsn <= range->last_lsn;
+// Whether the log leads from `position` to the entry at `last_lsn` of `last_epoch`. After an
+// accepted loss or a restore, equal LSNs may be different entries, even committed ones.
+bool HasEntriesBetween(replication::Host& host, const ShardPosition& position, Epoch last_epoch,
+                       Lsn last_lsn) {
+  return host.log().GetEpoch(position.shard_id(), position.lsn()) == position.epoch() &&
+         host.log().GetEpoch(position.shard_id(), last_lsn) == last_epoch;
 }
 
 // Whether the state reflects every entry that has a timestamp.
@@ -67,6 +70,11 @@ void ShardChain::Resume(replication::Host& host, shard::Placement& placement,
   }
 }
 
+void ShardChain::Retire(replication::Host& host, Lsn last_lsn) {
+  retired_lsn_ = last_lsn;
+  retired_epoch_ = host.log().GetEpoch(position_.shard_id(), last_lsn).value_or(0);
+}
+
 std::optional<ShardIncrement> ShardChain::ResumeRetired(replication::Host& host,
                                                         const ShardPosition* archived) {
   ++search_count_;
@@ -75,9 +83,7 @@ std::optional<ShardIncrement> ShardChain::ResumeRetired(replication::Host& host,
     search_count_ = kMaxSearchCount;
     return std::nullopt;
   }
-  // The archive and this log have only committed entries there, so equal LSNs are the same entry.
-  if (!HasEntries(host, position_.shard_id(), archived->lsn() + 1, *retired_lsn_))
-    return std::nullopt;
+  if (!HasEntriesBetween(host, *archived, retired_epoch_, *retired_lsn_)) return std::nullopt;
   KINTSUGI_PROBE("backup.retired_chain_resumed");
   position_ = *archived;
   return SelectEntries(host, *retired_lsn_, kFinalIncrementSizeBytes);
@@ -179,6 +185,7 @@ ShardIncrement ShardChain::SelectEntries(replication::Host& host, Lsn last_lsn,
                            .last_lsn = last_lsn,
                            .closed_index = closed_index_};
   if (last_lsn > position_.lsn()) {
+    increment.last_epoch = host.log().GetEpoch(position_.shard_id(), last_lsn).value_or(0);
     increment.read_entries =
         host.log().PrepareRead(position_.shard_id(), position_.lsn() + 1, max_bytes);
   }
@@ -189,7 +196,7 @@ bool ContinueFinalIncrement(replication::Host& host, ShardIncrement& increment) 
   const ShardId shard_id = increment.position.shard_id();
   const Lsn next_lsn = increment.position.lsn() + 1;
   if (!increment.read_status.ok() || next_lsn > increment.last_lsn ||
-      !HasEntries(host, shard_id, next_lsn, increment.last_lsn)) {
+      !HasEntriesBetween(host, increment.position, increment.last_epoch, increment.last_lsn)) {
     return false;
   }
   increment.read_entries = host.log().PrepareRead(shard_id, next_lsn, kFinalIncrementSizeBytes);

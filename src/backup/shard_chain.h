@@ -38,7 +38,7 @@ class ShardChain {
 
   // For a leadership that has ended without a position: the entries up to `last_lsn` may be in no
   // other worker's log.
-  void Retire(Lsn last_lsn) { retired_lsn_ = last_lsn; }
+  void Retire(replication::Host& host, Lsn last_lsn);
   bool is_retired() const { return retired_lsn_.has_value(); }
   // Like Resume(). Returns the entries that the archive lacks, once it has found them.
   std::optional<ShardIncrement> ResumeRetired(replication::Host& host,
@@ -78,6 +78,7 @@ class ShardChain {
   const bool has_predecessor_;
   int search_count_ = 0;
   std::optional<Lsn> retired_lsn_;
+  Epoch retired_epoch_ = 0;  // Of the entry at `retired_lsn_`.
   bool has_position_ = false;
   ShardPosition position_;
   uint64_t generation_ = 0;

@@ -10,6 +10,7 @@ import threading
 import time
 from pathlib import Path
 
+import psycopg
 import pytest
 from psycopg import errors
 
@@ -539,3 +540,70 @@ def test_restore_that_starts_during_a_removal_is_refused(start_cluster, tmp_path
         source.resume("coordinator-1")
         with pytest.raises(errors.InvalidParameterValue, match="the backups cover the time from"):
             restore.result()
+
+
+def test_lost_writes_of_a_returning_leader_are_not_joined_to_later_ones(start_cluster, tmp_path):
+    source = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    directory, hidden = tmp_path / "backups", tmp_path / "unmounted"
+
+    def list_workers():
+        return [name for name, in source.query("SELECT node_name FROM kintsugi.placements WHERE "
+                                               "shard_id = 1 ORDER BY is_leader DESC")]
+
+    source.query("CREATE TABLE notes (id bigint PRIMARY KEY, body text)")
+    add_notes(source, 20)
+    start_backup(source, directory)
+    directory.rename(hidden)
+    add_notes(source, 10)
+    lost_names = list_workers()
+    source.pause(*lost_names)
+    wait_until(lambda: len(source.query("SELECT FROM kintsugi.nodes WHERE NOT is_up")) == 2)
+    source.query("SELECT kintsugi.restore_shard(1, true, %s, true)", [str(hidden)])
+    wait_until(lambda: len(list_workers()) == 2 and set(list_workers()).isdisjoint(lost_names))
+    source.query("SELECT kintsugi.pause_repairs()")
+    add_notes(source, 30)
+    # The restored shard's leader hands over before it has found a position in the archive.
+    leader = list_workers()[0]
+    source.resume(*lost_names)
+    wait_until(lambda: not source.query("SELECT FROM kintsugi.nodes WHERE NOT is_up"))
+    source.query("SELECT kintsugi.deactivate_placement(1, %s)", [leader])
+    hidden.rename(directory)
+    wait_for_recovered_backup(source)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, directory)
+    assert dump_tables(target) == dump_tables(source)
+
+
+def restore_interrupted_commit(start_cluster, directory, probe, sql):
+    """Restores the time at which the coordinator that runs sql has died at the probe."""
+    source = start_cluster(workers=2, racks=2)
+    create_rates(source)
+    source.query("ALTER TABLE rates ADD UNIQUE (value)")
+    source.query("CREATE TABLE prices (rate int REFERENCES rates (value) ON UPDATE CASCADE)")
+    source.query("INSERT INTO prices VALUES (0)")
+    primary = source.get_primary_name()
+    victim = next(name for name in source.get_node_names("coordinator") if name != primary)
+    source.terminate(victim)
+    source.start_node(victim, fault=f"kill:{probe}")
+    start_backup(source, directory)
+    with pytest.raises(psycopg.OperationalError):
+        source.query(sql, coordinator=victim)
+    target_time = get_current_time()
+    wait_for_backup(source, primary)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, directory, target_time)
+    return target
+
+
+def test_restored_pending_migration_keeps_the_new_admin_password(start_cluster, tmp_path):
+    target = restore_interrupted_commit(
+        start_cluster, tmp_path, "schema.commit_decided",
+        "BEGIN; ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 5; COMMIT")
+    wait_until(lambda: target.query("TABLE prices") == [(0, 5)])
+    target.connect().close()
+
+
+def test_restore_returns_after_its_pending_cascade_has_ended(start_cluster, tmp_path):
+    target = restore_interrupted_commit(start_cluster, tmp_path, "reference.cascade_decided",
+                                        "UPDATE rates SET value = 1")
+    assert target.query("TABLE rates") == target.query("TABLE prices") == [(1,)]

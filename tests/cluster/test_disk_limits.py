@@ -316,3 +316,23 @@ def test_a_worker_below_its_reserve_rejoins_a_shard_that_has_not_grown(start_clu
     cluster.kill(follower)
     wait_until(lambda: list_active_workers(cluster) == [leader])
     restart_on_volume(cluster, [follower], 36 * MIB)
+
+
+def test_a_backup_image_ends_before_its_old_pages_fill_the_disk(start_cluster, restart_on_volume,
+                                                                tmp_path):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=4 * MIB, cache_size_bytes=8 * MIB,
+                         log_retention_bytes=2 * MIB)
+    restart_on_volume(cluster, WORKERS, 88 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    for first_id in range(0, 48000, 2000):
+        wait_until(lambda: try_insert_rows(cluster, first_id, 2000))
+    cluster.query("SELECT kintsugi.start_backup(%s, bytes_per_second => 100000)", [str(tmp_path)])
+    wait_until(lambda: list(tmp_path.glob("*/images/*/*.tmp")), description="an image's start")
+    with assert_no_failover(cluster), cluster.connect() as connection:
+        for first_id in range(0, 48000, 200):
+            connection.execute("UPDATE items SET content = reverse(content) WHERE id >= %s "
+                               "AND id < %s", [first_id, first_id + 200])
+    wait_until(lambda: any("the old pages that the image of shard" in Path(
+        cluster.get_node(name)["log_file"]).read_text() for name in WORKERS))
+    cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
+    cluster.query("SELECT kintsugi.wait_for_backup()")

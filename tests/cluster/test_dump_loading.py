@@ -39,3 +39,13 @@ def test_large_value_and_json_path_of_postgresql_load(start_small_cluster, postg
         INSERT INTO photos VALUES (repeat('x', 9000000)::bytea, '{"a": {"b": "c"}}')""")
     cluster = copy_database(postgres_url, start_small_cluster())
     assert cluster.query("SELECT length(content), (TABLE names) FROM photos") == [(9000000, "c")]
+
+
+def test_copy_of_a_large_shard_loads(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=0)
+    cluster.query("CREATE TABLE events (body text)")
+    with cluster.connect() as connection, connection.cursor() as cursor:
+        with cursor.copy("COPY events FROM STDIN") as copy:
+            for _ in range(540):
+                copy.write(b"x" * (1 << 20) + b"\n")
+    assert cluster.query_value("SELECT count(*) FROM events") == 540

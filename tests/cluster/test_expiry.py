@@ -173,3 +173,26 @@ def test_restored_expiry_waits_for_the_keys_that_its_cascades_reach(start_cluste
                                    (dump[last_key_index:].split(";")[0], [("accounts",)])]:
         run_command(POSTGRES_BINARIES / "psql", "--set=ON_ERROR_STOP=1", cluster.url, input=script)
         assert cluster.query(rules_sql) == expected_rules
+
+
+def test_partial_restore_keeps_an_active_expiry(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    for name in ["scans", "suspended"]:
+        cluster.query(f"CREATE TABLE {name} (at timestamptz) "
+                      "WITH (expire_column = at, expire_after = '1 minute')")
+    cluster.query(f"DROP INDEX suspended_at_idx; INSERT INTO suspended VALUES ({OLD})")
+
+    def dump_and_restore(*options):
+        run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
+        cluster.query("DROP TABLE scans, suspended")
+        run_command(POSTGRES_BINARIES / "pg_restore", "--exit-on-error", *options, "--dbname",
+                    cluster.url, tmp_path / "dump")
+        cluster.query(f"INSERT INTO scans VALUES ({OLD})")
+        wait_for_rows(cluster, "TABLE scans", [])
+        assert cluster.query("SELECT table_name FROM kintsugi.tables "
+                             "WHERE expire_after IS NOT NULL") == [("scans",)]
+        return cluster.query("SELECT indexname FROM pg_indexes WHERE schemaname = 'public'")
+
+    assert dump_and_restore() == [("scans_at_idx",)]
+    assert dump_and_restore("--table=scans", "--table=suspended") == [("scans_at_expiry_idx",)]
+    assert dump_and_restore() == [("scans_at_expiry_idx",)]

@@ -4,7 +4,7 @@ import contextlib
 
 import psycopg
 
-from harness import POSTGRES_BINARIES, run_command, wait_until
+from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from test_shard_files import create_shard
 
@@ -39,30 +39,3 @@ def test_concurrent_drains_leave_two_workers(start_cluster):
         connection.close()
     count = cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE membership = 'draining'")
     expect_fixed(count == 1, f"{count} of 3 workers are draining")
-
-
-@mark_open_bug("expiry-off-after-partial-restore")
-def test_partial_restore_keeps_its_expiry_or_warns(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1)
-    cluster.query("CREATE TABLE scans (at timestamptz) "
-                  "WITH (expire_column = at, expire_after = '1 second')")
-    run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
-    cluster.query("DROP TABLE scans")
-    restore = run_command(POSTGRES_BINARIES / "pg_restore", "--table=scans", "--dbname",
-                          cluster.url, tmp_path / "dump")
-    expect_fixed(restore.stderr or cluster.query_value("SELECT expire_after FROM kintsugi.tables"),
-                 "the table has no expiry, and nothing says so")
-
-
-@mark_open_bug("dump-of-large-shard-does-not-load")
-def test_dump_of_a_large_shard_loads(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1, log_retention_bytes=0)
-    cluster.query("CREATE TABLE events (body text)")
-    try:
-        with cluster.connect() as connection, connection.cursor() as cursor:
-            with cursor.copy("COPY events FROM STDIN") as copy:
-                for _ in range(540):
-                    copy.write(b"x" * (1 << 20) + b"\n")
-    except psycopg.errors.ProgramLimitExceeded as error:
-        expect_fixed(False, error)
-    assert cluster.query_value("SELECT count(*) FROM events") == 540

@@ -279,10 +279,11 @@ def test_sequence_values_stay_unique_when_blocks_are_reserved(bank, pool):
     assert len(set().union(*drawn)) == 10000
 
 
-def test_a_copy_above_the_transaction_size_limit_stores_nothing(sessions):
-    sessions[0].execute("CREATE TABLE documents (content text)")
+def test_an_unsplit_copy_above_the_size_limit_stores_nothing(sessions):
+    sessions[0].execute("CREATE TABLE documents (content text, id int UNIQUE, "
+                        "parent_id int REFERENCES documents (id))")
     with pytest.raises(errors.ProgramLimitExceeded):
-        with sessions[0].cursor().copy("COPY documents FROM STDIN") as copy:
+        with sessions[0].cursor().copy("COPY documents (content) FROM STDIN") as copy:
             for _ in range(513):
                 copy.write(b"x" * (1 << 20) + b"\n")
     assert sessions[0].execute("SELECT count(*) FROM documents").fetchone() == (0,)

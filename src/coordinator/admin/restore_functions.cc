@@ -12,6 +12,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/admin/archive_access.h"
 #include "coordinator/execution/shard_requests.h"
+#include "coordinator/schema/schema_service.h"
 #include "metadata/cluster_content.h"
 #include "metadata/placement.h"
 #include "metadata/state_machine.h"
@@ -27,6 +28,7 @@ constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kPinDurationUs = 3600 * kMicrosecondsPerSecond;
 // A restore outlives its call, whose hold then lasts until the RestorePinner has one.
 constexpr int64_t kHoldHandoverDelayUs = 10 * kMicrosecondsPerSecond;
+constexpr int64_t kResolutionTimeoutUs = 120 * kMicrosecondsPerSecond;
 const ShrinkableLimit<size_t> kRestorePartSizeBytes("backup.restore_part_size_bytes", 4 << 20,
                                                     4096);
 
@@ -50,13 +52,39 @@ struct PreparedRestore {
   std::string serialized_content;    // With them, for the restore of a cluster.
 };
 
+// The new cluster's administrator replaces the backup's, and must not take another role's name.
+// A pending commit has a catalog of its own, which it publishes after the restore.
+Status ReplaceAdmin(const catalog::Role& admin, catalog::CatalogData& restored) {
+  for (catalog::Role& role : *restored.mutable_roles()) {
+    if (role.id() == admin.id()) {
+      const catalog::Role archived = std::exchange(role, admin);
+      *role.mutable_member_of_role_ids() = archived.member_of_role_ids();
+    } else if (role.name() == admin.name()) {
+      return MakeError(sqlstate::kDuplicateObject,
+                       "the backup has a role \"{}\", which is also this cluster's admin_user: "
+                       "restore into a cluster with another admin_user",
+                       admin.name());
+    }
+  }
+  for (catalog::PendingOperation& operation : *restored.mutable_pending_operations()) {
+    if (!operation.has_commit()) continue;
+    catalog::CatalogData data;
+    KINTSUGI_CHECK(data.ParseFromString(operation.commit().catalog()));
+    RETURN_IF_ERROR(ReplaceAdmin(admin, data));
+    operation.mutable_commit()->set_catalog(data.SerializeAsString());
+  }
+  return {};
+}
+
 // Blocking.
 Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
                                               std::optional<int64_t> time_us,
-                                              bool allows_incomplete_shards) {
+                                              bool allows_incomplete_shards,
+                                              const catalog::Role& admin) {
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(backup::RestorePoint point,
                    history.FindRestorePoint(time_us, allows_incomplete_shards));
+  RETURN_IF_ERROR(ReplaceAdmin(admin, *point.content.mutable_catalog()));
   PreparedRestore prepared{.time_us = point.time_us};
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);
@@ -68,17 +96,21 @@ Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
   return prepared;
 }
 
-// The new cluster's administrator replaces the backup's, and must not take another role's name.
-Status CheckAdminName(const catalog::Catalog& current, const catalog::CatalogData& restored) {
-  const std::string& name = current.FindRole(catalog::kBootstrapRoleId)->name();
-  for (const catalog::Role& role : restored.roles()) {
-    if (role.name() != name || role.id() == catalog::kBootstrapRoleId) continue;
-    return MakeError(sqlstate::kDuplicateObject,
-                     "the backup has a role \"{}\", which is also this cluster's admin_user: "
-                     "restore into a cluster with another admin_user",
-                     name);
+// Until a restored schema change or reference write has ended, a read can see its effect on the
+// shards without the one on the metadata.
+Task<Status> WaitUntilOperationsResolved(AdminCall& call, const catalog::CatalogData& restored) {
+  const int64_t deadline_us = call.context.loop().GetMonotonicTimeUs() + kResolutionTimeoutUs;
+  for (const catalog::PendingOperation& operation : restored.pending_operations()) {
+    while (FindOperation(call.context.snapshot()->catalog->data(), operation.id()) != nullptr) {
+      if (call.context.loop().GetMonotonicTimeUs() >= deadline_us) {
+        co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                            "all shards are restored, but a schema change or reference write that "
+                            "was in progress has not ended yet: see the coordinators' logs");
+      }
+      CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+    }
   }
-  return {};
+  co_return co_await WaitUntilVisibleEverywhere(call);
 }
 
 // The content has all reference rows, and may exceed the size of one command.
@@ -119,8 +151,10 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
     call.context.background_tasks().Spawn(ReleaseHold(loop, hold, release_delay_us));
   };
   CO_RETURN_IF_ERROR(co_await WaitForArchiveJob(call, hold->Renew(kPinDurationUs)));
-  auto prepare = [archive, time_us, allows_incomplete_shards = call.arguments[3].integer() != 0] {
-    return PrepareClusterRestore(archive, time_us, allows_incomplete_shards);
+  auto prepare = [archive, time_us,
+                  admin = *call.context.snapshot()->catalog->FindRole(catalog::kBootstrapRoleId),
+                  allows_incomplete_shards = call.arguments[3].integer() != 0] {
+    return PrepareClusterRestore(archive, time_us, allows_incomplete_shards, admin);
   };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
@@ -134,7 +168,6 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
                         backup::FormatTime(*time_us), backup::FormatTime(prepared.time_us));
   }
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
-  CO_RETURN_IF_ERROR(CheckAdminName(*snapshot->catalog, prepared.content.catalog()));
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
   for (const metadata::ClusterContent::Group& group : prepared.content.groups()) {
     CO_ASSIGN_OR_RETURN(*restore.add_placements(),
@@ -150,6 +183,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
   release_delay_us = 0;
+  CO_RETURN_IF_ERROR(co_await WaitUntilOperationsResolved(call, prepared.content.catalog()));
   RowBatch batch;
   AppendRow({types::ValueView::Integer(types::ConvertUnixToTimestamp(prepared.time_us))}, batch);
   co_return batch;

@@ -11,6 +11,8 @@ namespace {
 
 // Tracking takes about two bytes of memory for each row.
 constexpr uint64_t kMaxTrackedRowCount = 8 << 20;
+// Such an input is one request, which the coordinator and the worker hold in memory.
+constexpr uint64_t kMaxUnsplitInputBytes = uint64_t{512} << 20;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
   if (step_.route == sql::Route::kPlainShard) {
     const ShardTarget& target = GetPartition(group_.first_shard_id).target;
     spool_.AppendToPartition(target.partition, batch);
-    return CheckShardTransactionSize(target.shard_id, spool_.GetSizeBytes(target.partition));
+    return CheckInputSize(target);
   }
   if (spool_.row_count() + batch.row_count > kMaxLockedKeyCount) lists_keys_ = false;
   types::RowReader reader(batch.rows);
@@ -49,12 +51,19 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
     }
     if (lists_keys_) target.key_hashes.push_back(hash);
     spool_.AppendToPartition(target.partition, {row, 1, batch.column_count});
-    if (spool_.size_bytes() > kMaxShardTransactionBytes) {
-      RETURN_IF_ERROR(
-          CheckShardTransactionSize(target.shard_id, spool_.GetSizeBytes(target.partition)));
-    }
+    if (spool_.size_bytes() > kMaxUnsplitInputBytes) RETURN_IF_ERROR(CheckInputSize(target));
   }
   return {};
+}
+
+Status RowPartitioner::CheckInputSize(const ShardTarget& target) const {
+  if (step_.is_splittable || spool_.GetSizeBytes(target.partition) <= kMaxUnsplitInputBytes)
+    return {};
+  return Error{
+      .sqlstate = std::string(sqlstate::kProgramLimitExceeded),
+      .message = fmt::format("the statement sends more than {} bytes to shard {} in one piece",
+                             kMaxUnsplitInputBytes, target.shard_id),
+      .hint = "Split it into several statements."};
 }
 
 void RowPartitioner::FillStatement(ShardStatement& statement) const {

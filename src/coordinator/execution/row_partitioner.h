@@ -45,6 +45,7 @@ class RowPartitioner final : public RowSink {
   };
 
   Partition& GetPartition(ShardId shard_id);
+  Status CheckInputSize(const ShardTarget& target) const;
 
   const sql::Step& step_;
   const metadata::Group group_;

@@ -79,14 +79,6 @@ Status MakeUnknownOutcomeError(const Status& cause) {
 
 }  // namespace
 
-Status CheckShardTransactionSize(ShardId shard_id, uint64_t size_bytes) {
-  if (size_bytes <= kMaxShardTransactionBytes) return {};
-  return Error{.sqlstate = std::string(sqlstate::kProgramLimitExceeded),
-               .message = fmt::format("the transaction sends more than {} bytes to shard {}",
-                                      kMaxShardTransactionBytes, shard_id),
-               .hint = "Split it into several transactions."};
-}
-
 struct ShardTransaction::CommitState {
   explicit CommitState(EventLoop& loop) : finished(loop), interrupted(loop) {}
 
@@ -150,9 +142,7 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   RETURN_IF_ERROR(failure_);
   Participant& participant = participants_[request.shard_id()];
   if (participant.has_pending_write) return CheckIntact();
-  const uint64_t size_bytes = participant.size_bytes + request.statement().ByteSizeLong();
-  RETURN_IF_ERROR(CheckShardTransactionSize(request.shard_id(), size_bytes));
-  participant.size_bytes = size_bytes;
+  participant.size_bytes += request.statement().ByteSizeLong();
   participant.has_pending_write = true;
   participant.earlier_write_count = CountWritesBeforeStatement(participant);
   participant.statement_number = statement_number_;

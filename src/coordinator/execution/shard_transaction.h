@@ -16,13 +16,6 @@
 
 namespace kintsugi::coordinator {
 
-// Limit on the statements and rows that one transaction sends to one shard, which become one entry
-// of its log.
-inline constexpr uint64_t kMaxShardTransactionBytes = uint64_t{512} << 20;
-
-// Fails with 54000 if `size_bytes` exceeds that limit.
-Status CheckShardTransactionSize(ShardId shard_id, uint64_t size_bytes);
-
 // The coordinator's record of one transaction on shards. It keeps the participants alive while the
 // transaction is busy, and commits them atomically. Destruction before Commit() aborts them.
 class ShardTransaction {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coordinator/expiry/shard_expiry.h"
 
@@ -17,10 +18,13 @@ class ExpiryService {
   Task<> AssignWorkers();
   std::vector<NodeId> ListAssignedWorkers() const;
   Task<> ServeWorker(NodeId node_id);
+  // Whether the session that has restored `expiry` may still add foreign keys.
+  Task<bool> IsRestoreRunning(const catalog::Expiry& expiry);
   Task<> ExpireTable(const catalog::Table& table, NodeId node_id);
 
   LoopContext& context_;
   ExpiryMetrics metrics_;
+  std::set<int64_t> ended_restore_times_us_;
   std::map<NodeId, TaskScope> worker_tasks_;
   TaskScope tasks_;
 };

@@ -44,7 +44,8 @@ Status ApplyDistributionFields(Editor& editor, catalog::Table* table,
   return DistributeTable(editor, request, table);
 }
 
-Status ApplyExpiryFields(catalog::Table* table, const std::string& column_name, Fields* fields) {
+Status ApplyExpiryFields(Editor& editor, catalog::Table* table, const std::string& column_name,
+                         Fields* fields) {
   catalog::PendingExpiry& pending = *table->mutable_pending_expiry();
   ASSIGN_OR_RETURN(const catalog::Column* column, ResolveColumn(table, column_name));
   pending.mutable_expiry()->set_column_id(column->id());
@@ -56,6 +57,9 @@ Status ApplyExpiryFields(catalog::Table* table, const std::string& column_name, 
   if (!fields->contains("reachable_key_count")) return {};
   ASSIGN_OR_RETURN(const uint32_t reachable_count, TakeNumber(fields, "reachable_key_count"));
   pending.set_reachable_key_count(reachable_count);
+  // A rule that was suspended or pending in the dumped cluster waits for its index.
+  if (TakeText(fields, "expiry_state") == "active" && count == 0)
+    ActivateExpiryWithIndex(editor, table);
   return {};
 }
 
@@ -129,6 +133,7 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
                                        : table.pending_expiry().foreign_key_count(),
                     table.has_expiry() ? CountReachableKeys(catalog.data(), table.id())
                                        : table.pending_expiry().reachable_key_count());
+    if (table.has_expiry()) fields += " expiry_state=active";
   }
   return fields.empty() ? "" : fmt::format("{}{} */", kPrefix, fields);
 }
@@ -154,7 +159,7 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
       RETURN_IF_ERROR(ApplyDistributionFields(editor, table, command.name(), &fields));
     }
     if (fields.contains("expire_after"))
-      RETURN_IF_ERROR(ApplyExpiryFields(table, command.name(), &fields));
+      RETURN_IF_ERROR(ApplyExpiryFields(editor, table, command.name(), &fields));
     if (!fields.empty()) {
       return MakeError(sqlstate::kInvalidParameterValue,
                        "unrecognized field \"{}\" in a kintsugi comment", fields.begin()->first);
@@ -163,13 +168,20 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
   return {};
 }
 
-void ActivatePendingExpiries(catalog::CatalogData* catalog) {
+void ActivatePendingExpiries(const EditContext& context, catalog::CatalogData* catalog) {
   for (catalog::Table& table : *catalog->mutable_tables()) {
+    RemoveProvisionalIndex(&table);
     if (!table.has_pending_expiry()) continue;
     if (!table.has_expiry() &&
         CountReferencingKeys(*catalog, table.id()) >= table.pending_expiry().foreign_key_count() &&
         CountReachableKeys(*catalog, table.id()) >= table.pending_expiry().reachable_key_count()) {
       *table.mutable_expiry() = table.pending_expiry().expiry();
+      if (table.pending_expiry().reachable_key_count() <
+          table.pending_expiry().foreign_key_count()) {
+        table.mutable_expiry()->set_restore_backend_pid(context.backend_pid);
+        table.mutable_expiry()->set_restore_time_us(context.evaluation.statement_timestamp +
+                                                    types::kEpochUnixMicroseconds);
+      }
       if (!CheckExpiry(table).ok()) table.clear_expiry();
     }
     if (table.has_expiry()) table.clear_pending_expiry();

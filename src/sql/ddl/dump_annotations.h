@@ -20,8 +20,9 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
 // `statement` is an ALTER TABLE that has just been applied.
 Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement);
 
-// Rows must not expire while a restore has yet to add the foreign keys that reference them.
-void ActivatePendingExpiries(catalog::CatalogData* catalog);
+// Rows must not expire while a restore has yet to add the foreign keys that reference them. It
+// also removes the provisional indexes that have been replaced.
+void ActivatePendingExpiries(const EditContext& context, catalog::CatalogData* catalog);
 
 // The number that tells `group` from the others in a dump. A restored group keeps its number.
 uint32_t GetDumpedGroupId(const catalog::CatalogData& catalog,

@@ -21,6 +21,17 @@ Result<std::string> GetOptionText(const pg_query::DefElem& option) {
                    option.defname());
 }
 
+const catalog::Index& AddExpiryIndex(Editor& editor, catalog::Table* table,
+                                     const std::string& suffix) {
+  const catalog::Column& column = *catalog::FindColumn(*table, table->expiry().column_id());
+  catalog::Index index;
+  index.set_name(
+      editor.ChooseName(table->name(), {column.name()}, suffix, Editor::NameUse::kRelation));
+  index.set_id(editor.AllocateId());
+  index.add_keys()->set_column_id(column.id());
+  return *table->add_indexes() = std::move(index);
+}
+
 }  // namespace
 
 Result<std::string> ParseExpiryAge(const std::string& text) {
@@ -59,13 +70,8 @@ Status SetTableOptions(Editor& editor, catalog::Table* table, const NodeList& op
                      "options \"{}\" and \"{}\" must be set together", kColumnOption, kAgeOption);
   }
   if (catalog::FindExpiryIndex(*table) == nullptr) {
-    catalog::Index index;
-    index.set_name(
-        editor.ChooseName(table->name(), {column->name()}, "idx", Editor::NameUse::kRelation));
-    index.set_id(editor.AllocateId());
-    index.add_keys()->set_column_id(column->id());
+    const catalog::Index& index = AddExpiryIndex(editor, table, "idx");
     editor.AddNotice(fmt::format("creating index \"{}\" for expiry", index.name()));
-    *table->add_indexes() = std::move(index);
   }
   return CheckExpiry(*table);
 }
@@ -77,6 +83,24 @@ void ResetTableOptions(catalog::Table* table, const NodeList& options) {
     table->clear_expiry();
     table->clear_pending_expiry();
   }
+}
+
+void ActivateExpiryWithIndex(Editor& editor, catalog::Table* table) {
+  *table->mutable_expiry() = table->pending_expiry().expiry();
+  table->clear_pending_expiry();
+  if (catalog::FindExpiryIndex(*table) != nullptr) return;
+  table->mutable_expiry()->set_provisional_index_id(
+      AddExpiryIndex(editor, table, "expiry_idx").id());
+}
+
+void RemoveProvisionalIndex(catalog::Table* table, std::string_view new_index_name) {
+  const catalog::Index* index = catalog::FindIndex(*table, table->expiry().provisional_index_id());
+  if (index == nullptr) return;
+  catalog::Table edited = *table;
+  RemoveIf(edited.mutable_indexes(), [&](const auto& other) { return other.id() == index->id(); });
+  if (index->name() != new_index_name && catalog::FindExpiryIndex(edited) == nullptr) return;
+  table->mutable_indexes()->Swap(edited.mutable_indexes());
+  table->mutable_expiry()->clear_provisional_index_id();
 }
 
 void SuspendExpiryWithoutIndex(Editor& editor, catalog::Table* table) {

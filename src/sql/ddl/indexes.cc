@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/expiry.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -205,6 +206,8 @@ Status CreateIndex(Editor& editor, const pg_query::IndexStmt& statement) {
       statement.idxname().empty()
           ? editor.ChooseName(table->name(), column_names, "idx", Editor::NameUse::kRelation)
           : statement.idxname());
+  // A later dump of a partly restored table has that index too.
+  if (!statement.if_not_exists()) RemoveProvisionalIndex(table, relation.relname());
   ASSIGN_OR_RETURN(const bool is_created,
                    editor.CheckCreation(relation, statement.if_not_exists()));
   if (!is_created) return {};

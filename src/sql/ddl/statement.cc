@@ -149,7 +149,7 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   Editor editor(draft, context);
   RETURN_IF_ERROR(
       TranslateUndefinedType(editor, *statement.node, DispatchStatement(editor, statement)));
-  ActivatePendingExpiries(&draft->catalog);
+  ActivatePendingExpiries(context, &draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables()) RETURN_IF_ERROR(CheckExpiry(table));
   return editor.TakeNotices();
 }
