@@ -85,6 +85,8 @@ struct ClusterView {
   // The highest durable position of this worker's log that Raft has committed.
   uint64_t stored_position = 0;
   uint64_t reference_version = 0;
+  // The last version that may have come with a schema change of a reference table.
+  uint64_t reference_schema_version = 0;
   // The number of received schema changes that drop a table.
   uint64_t table_drop_count = 0;
   std::shared_ptr<const storage::ReferenceSnapshot> references =

@@ -58,6 +58,26 @@ SnapshotRegistry::State SnapshotRegistry::Use(Key key, LogicalTime timestamp) {
   return timestamp < snapshot.open_clock ? State::kUnknown : State::kOpen;
 }
 
+std::shared_ptr<const SnapshotRegistry::PreparedWrite> SnapshotRegistry::RegisterPreparedWrite(
+    PreparedWrite write) {
+  std::weak_ptr<const PreparedWrite>& entry = prepared_writes_[write];
+  std::shared_ptr<const PreparedWrite> registration = entry.lock();
+  if (!registration) entry = registration = std::make_shared<const PreparedWrite>(write);
+  return registration;
+}
+
+std::vector<SnapshotRegistry::PreparedWrite> SnapshotRegistry::ListPreparedWrites() {
+  DropEndedPreparedWrites();
+  std::vector<PreparedWrite> writes;
+  writes.reserve(prepared_writes_.size());
+  for (const auto& entry : prepared_writes_) writes.push_back(entry.first);
+  return writes;
+}
+
+void SnapshotRegistry::DropEndedPreparedWrites() {
+  std::erase_if(prepared_writes_, [](const auto& entry) { return entry.second.expired(); });
+}
+
 uint64_t SnapshotRegistry::Retain(ShardId shard_id, const PinnedCommitPointer& commit,
                                   uint64_t number) {
   for (auto entry = open_snapshots_.upper_bound(number); entry != open_snapshots_.end(); ++entry) {
@@ -90,6 +110,7 @@ void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t di
   now_us_ = now_us;
   disk_limit_bytes_ = disk_limit_bytes;
   log_size_bytes_ = log_size_bytes;
+  DropEndedPreparedWrites();
   uint64_t min_reference_version = reference_versions_.rbegin()->first;
   for (auto next = snapshots_.begin(); next != snapshots_.end();) {
     auto& [key, snapshot] = *next++;

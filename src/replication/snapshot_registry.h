@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "common/ids.h"
 #include "replication/pinned_commit.h"
@@ -44,6 +45,12 @@ class SnapshotRegistry {
   State Use(Key key, LogicalTime timestamp);
   bool Contains(Key key) const { return snapshots_.contains(key); }
   size_t size() const { return snapshots_.size(); }
+
+  // (shard, deciding shard).
+  using PreparedWrite = std::pair<ShardId, ShardId>;
+  // Lists `write` for as long as the result is held.
+  std::shared_ptr<const PreparedWrite> RegisterPreparedWrite(PreparedWrite write);
+  std::vector<PreparedWrite> ListPreparedWrites();
 
   // No snapshot that is kOpen has a lower timestamp.
   LogicalTime GetMinTimestamp() const {
@@ -89,6 +96,7 @@ class SnapshotRegistry {
     uint64_t replaced_reference_bytes = 0;
   };
 
+  void DropEndedPreparedWrites();
   uint64_t GetRetainedBytes(const Snapshot& snapshot) const;
 
   const uint64_t retention_bytes_;
@@ -100,6 +108,7 @@ class SnapshotRegistry {
   std::map<Key, Snapshot> snapshots_;
   std::map<uint64_t, Snapshot*> open_snapshots_;  // Those that are not too old, by number.
   uint64_t last_number_ = 0;
+  std::map<PreparedWrite, std::weak_ptr<const PreparedWrite>> prepared_writes_;
   std::map<uint64_t, References> reference_versions_ = {
       {0, std::make_shared<storage::ReferenceSnapshot>()}};
   uint64_t replaced_reference_bytes_ = 0;

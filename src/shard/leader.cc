@@ -308,6 +308,8 @@ void Leader::RaiseReferenceVersion(rpc::Request& message) {
 }
 
 Step Leader::Run(const RequestPointer& request) {
+  if (request->HasStaleReferences(host_.cluster()))
+    return responder_.RefuseStaleReferences(*request);
   RaiseReferenceVersion(request->request);
   switch (request->request.operation()) {
     case rpc::READ:

@@ -185,8 +185,10 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
 std::vector<Transaction*> LockWaits::FindFenceBlockers(PendingRequest& request) const {
   if (!request.earlier_transactions) {
     request.earlier_transactions.emplace();
-    const auto& table_ids = request.request.statement().transaction_state().fenced_table_ids();
+    const rpc::TransactionState& fence = request.request.statement().transaction_state();
+    const auto& table_ids = fence.fenced_table_ids();
     for (const auto& [key, open] : transactions_.transactions()) {
+      if (fence.fences_only_prepared() && !open->is_prepared) continue;
       if (table_ids.empty() ||
           std::ranges::any_of(table_ids, std::bind_front(&Transaction::MayHaveWritten, open))) {
         request.earlier_transactions->push_back(open);

@@ -43,6 +43,13 @@ struct PendingRequest {
            request.statement().sql().empty();
   }
 
+  // See rpc::STALE_REFERENCES.
+  bool HasStaleReferences(const replication::ClusterView& cluster) const {
+    return request.sender_reference_version() < cluster.reference_schema_version &&
+           (request.names_reference_tables() ||
+            (request.operation() == rpc::WRITE && !request.statement().sql().empty()));
+  }
+
   // Starts the request's wait for other transactions if it is new, and returns its duration.
   int64_t MeasureWaitUs(int64_t now_us) {
     if (blocked_since_us == 0) blocked_since_us = now_us;

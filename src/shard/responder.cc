@@ -32,6 +32,13 @@ Step Responder::FailLostTransaction(const PendingRequest& request) {
                                  transactions_.FindAbortCause(request.request.transaction())));
 }
 
+Step Responder::RefuseStaleReferences(const PendingRequest& request) {
+  if (request.IsExactlyOnce()) {
+    if (const auto step = AnswerRepeatedRequest(request)) return *step;
+  }
+  return Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_REFERENCES));
+}
+
 Step Responder::FailStatement(PendingRequest& request, const storage::ExecuteResult& result) {
   scheduler_.HandleFailure(result);
   if (result.outcome != storage::ExecuteOutcome::kStorageFault) return Fail(request, result.status);

@@ -25,6 +25,8 @@ class Responder {
   Step Fail(const PendingRequest& request, const Status& status);
   Step FailCancelled(const PendingRequest& request);
   Step FailLostTransaction(const PendingRequest& request);
+  // An attempt that was applied before the schema change keeps its answer.
+  Step RefuseStaleReferences(const PendingRequest& request);
   // Also recovers the connection from the failure.
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);
   // Sets `is_committed` and `timestamp` if this shard holds a decision for the request's

@@ -50,11 +50,9 @@ void TransactionParticipant::LoadPreparedTransactions() {
     const rpc::PreparedTransaction& prepared = recovered.header;
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
-    transaction->is_prepared = true;
     transaction->is_long = recovered.statements.is_long();
-    transaction->deciding_shard_id = prepared.deciding_shard_id();
     transaction->may_write_any_table = true;
-    transaction->has_prepared_writes = recovered.statements.size() != 0;
+    MarkPrepared(*transaction, prepared.deciding_shard_id(), recovered.statements.size() != 0);
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
                                            prepared.key_hashes().end());
@@ -187,6 +185,16 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
   return LogPrepare(request, *transaction, {});
 }
 
+void TransactionParticipant::MarkPrepared(Transaction& transaction, ShardId deciding_shard_id,
+                                          bool has_writes) {
+  transaction.is_prepared = true;
+  transaction.deciding_shard_id = deciding_shard_id;
+  transaction.has_prepared_writes = has_writes;
+  if (!has_writes) return;
+  transaction.registration =
+      host_.snapshots().RegisterPreparedWrite({store_.shard_id(), deciding_shard_id});
+}
+
 Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transaction& transaction,
                                         WriteResult result) {
   rpc::LogEntry entry;
@@ -198,9 +206,7 @@ Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transacti
   prepared.set_leader_epoch(leader_epoch_);
   prepared.set_locks_shard(transaction.locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
-  transaction.is_prepared = true;
-  transaction.deciding_shard_id = prepared.deciding_shard_id();
-  transaction.has_prepared_writes = transaction.writes.size() != 0;
+  MarkPrepared(transaction, prepared.deciding_shard_id(), transaction.writes.size() != 0);
   transaction.undecided_event_number = transactions_.DrawEventNumber();
   // The answer carries this clock to the coordinator, and its COMMIT to the deciding shard.
   transaction.min_commit_timestamp = host_.snapshots().clock();

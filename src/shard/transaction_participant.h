@@ -64,6 +64,7 @@ class TransactionParticipant {
   bool PollResolver() { return resolver_.Poll(); }
 
  private:
+  void MarkPrepared(Transaction& transaction, ShardId deciding_shard_id, bool has_writes);
   void EndTransaction(Transaction& transaction);
   Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
                          const Status& replay_status);

@@ -39,6 +39,7 @@ void TransactionTable::End(Transaction& transaction) {
   if (std::exchange(transaction.has_ended, true)) return;
   for (const uint64_t key_hash : transaction.key_hashes) key_holders_.erase(key_hash);
   if (transaction.locks_shard) shard_holder_ = nullptr;
+  transaction.registration = nullptr;
   transactions_.erase(transaction.key());
 }
 

@@ -56,7 +56,8 @@ struct Transaction {
 
   // The other fields are set once it is prepared.
   ShardId deciding_shard_id = 0;
-  bool has_prepared_writes = false;  // Otherwise it holds only locks.
+  bool has_prepared_writes = false;          // Otherwise it holds only locks.
+  std::shared_ptr<const void> registration;  // See SnapshotRegistry::RegisterPreparedWrite().
   // It had no decision at this TransactionTable::DrawEventNumber().
   uint64_t undecided_event_number = 0;
   // A lower bound of its decision's timestamp, and the state of GET_DECISION.

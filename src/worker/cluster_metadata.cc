@@ -40,10 +40,14 @@ void ClusterMetadata::ApplyReferenceChanges() {
   while (!pending_versions_.empty() && !is_applying_) {
     ReferenceVersion& version = pending_versions_.front();
     const size_t change_bytes = version.change.size();
-    const auto result = std::make_shared<References>(
-        version.resets_references ? std::make_shared<storage::ReferenceSnapshot>() : references);
+    const auto result = std::make_shared<AppliedChange>(AppliedChange{references});
+    // A reset stands for versions that this worker has missed.
+    if (version.resets_references)
+      *result = {std::make_shared<storage::ReferenceSnapshot>(), /*is_schema_change=*/true};
     auto apply = [result, change = std::move(version.change)] {
-      *result = (*result)->Apply(change);
+      const storage::ReferenceChangeView view(change);
+      result->references = result->references->Apply(view);
+      result->is_schema_change |= view.is_schema_change;
     };
     if (change_bytes <= kMaxInlineChangeBytes) {
       apply();
@@ -62,11 +66,12 @@ void ClusterMetadata::ApplyReferenceChanges() {
   }
 }
 
-void ClusterMetadata::PublishNextVersion(References next_references, size_t change_bytes) {
+void ClusterMetadata::PublishNextVersion(const AppliedChange& applied, size_t change_bytes) {
   // About what a version copies besides its changed rows.
   constexpr uint64_t kVersionOverheadBytes = 32 << 10;
-  references = std::move(next_references);
+  references = applied.references;
   reference_version = pending_versions_.front().number;
+  if (applied.is_schema_change) reference_schema_version = reference_version;
   pending_versions_.pop_front();
   snapshots_.AddReferenceVersion(reference_version, references,
                                  kVersionOverheadBytes + change_bytes);

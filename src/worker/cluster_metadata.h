@@ -41,8 +41,13 @@ class ClusterMetadata : public replication::ClusterView {
     std::string change;
   };
 
+  struct AppliedChange {
+    References references;
+    bool is_schema_change = false;
+  };
+
   void ApplyReferenceChanges();
-  void PublishNextVersion(References next_references, size_t change_bytes);
+  void PublishNextVersion(const AppliedChange& applied, size_t change_bytes);
 
   EventLoop& loop_;
   replication::SnapshotRegistry& snapshots_;

@@ -127,6 +127,10 @@ void DataService::OpenSnapshot(replication::ConnectionId connection_id,
       host_.snapshots().Open({received_batch_.origin(), request.snapshot().id()},
                              LogicalTime::FromMessage(received_batch_.clock()));
   timestamp.CopyTo(response.mutable_timestamp());
+  for (const auto& [shard_id, deciding_shard_id] : host_.snapshots().ListPreparedWrites()) {
+    response.add_prepared_shard_ids(shard_id);
+    response.add_deciding_shard_ids(deciding_shard_id);
+  }
   Respond(connection_id, std::move(response));
 }
 

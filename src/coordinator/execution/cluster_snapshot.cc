@@ -45,6 +45,40 @@ std::vector<LeaderTarget> ListLeaders(const metadata::Snapshot& metadata,
   return leaders;
 }
 
+struct PreparedWrite {
+  ShardId shard_id = 0;
+  ShardId deciding_shard_id = 0;
+};
+
+void AddPreparedWrites(const rpc::Response& response, std::vector<PreparedWrite>& writes) {
+  const int count =
+      std::min(response.prepared_shard_ids_size(), response.deciding_shard_ids_size());
+  for (int i = 0; i < count; ++i) {
+    writes.push_back({response.prepared_shard_ids(i), response.deciding_shard_ids(i)});
+  }
+}
+
+// Leaves out the shards that `called_ids` lead, and those whose workers are all down.
+std::vector<ShardId> ListDecidingShards(const metadata::Snapshot& metadata,
+                                        std::span<const PreparedWrite> writes,
+                                        std::span<const ShardId> read_shard_ids,
+                                        const std::set<NodeId>& called_ids) {
+  const auto is_up = [&](const metadata::Placement& placement) {
+    const metadata::Node* node = metadata.FindNode(placement.node_id);
+    return node != nullptr && node->is_up;
+  };
+  std::vector<ShardId> shard_ids;
+  for (const PreparedWrite& write : writes) {
+    const metadata::Shard* shard = metadata.FindShard(write.deciding_shard_id);
+    if (shard != nullptr && !called_ids.contains(shard->leader.node_id) &&
+        (is_up(shard->leader) || is_up(shard->follower)) &&
+        absl::c_linear_search(read_shard_ids, write.shard_id)) {
+      shard_ids.push_back(shard->id);
+    }
+  }
+  return shard_ids;
+}
+
 }  // namespace
 
 bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables,
@@ -72,7 +106,7 @@ Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
     ScheduleRenewal();
     CO_ASSIGN_OR_RETURN(timestamp, co_await OpenOnAllPlacements(options));
     timestamp = std::max(timestamp, context_.shard_client().clock());
-    CO_RETURN_IF_ERROR(co_await WaitForMetadata(timestamp.metadata_index, options));
+    CO_RETURN_IF_ERROR(co_await WaitForMetadata(context_, timestamp.metadata_index, options));
   }
   metadata_ = context_.snapshot();
   std::max(timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
@@ -118,6 +152,14 @@ Task<Result<LogicalTime>> ClusterSnapshot::OpenOnAllPlacements(const OpenOptions
   CO_ASSIGN_OR_RETURN(const LeaderAnswers answers, co_await CollectTimestamps(options));
   leaders_metadata_ = answers.metadata;
   LogicalTime timestamp = answers.timestamp;
+  if (!answers.deciding_shard_ids.empty()) {
+    // A client may have seen such a transaction there, so its timestamp must be included.
+    const OpenOptions decider_options{.shard_ids = answers.deciding_shard_ids,
+                                      .cancellation = options.cancellation};
+    CO_ASSIGN_OR_RETURN(const LeaderAnswers decider_answers,
+                        co_await CollectTimestamps(decider_options));
+    timestamp = std::max(timestamp, decider_answers.timestamp);
+  }
   Timer timer(context_.loop());
   timer.Start(kFollowerTimeoutUs, [&timeout] {
     timeout.Cancel(MakeError(sqlstate::kQueryCanceled, "a follower did not open the snapshot"));
@@ -147,6 +189,7 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
   LogicalTime timestamp;
   bool is_complete = true;
   std::set<NodeId> called_ids;
+  std::vector<PreparedWrite> prepared_writes;
   // A failover during one pass gives the next pass new leaders.
   for (metadata::LogIndex index = 0; index != context_.snapshot()->index;) {
     index = context_.snapshot()->index;
@@ -166,6 +209,7 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
         timestamp = std::max(timestamp, LogicalTime::FromMessage(call->response().timestamp()));
         called_ids.insert(call->node_id());
         worker_ids_.insert(call->node_id());
+        AddPreparedWrites(call->response(), prepared_writes);
       } else {
         KINTSUGI_PROBE("coordinator.snapshot_skips_worker");
         is_complete = false;
@@ -177,14 +221,16 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
     }
   }
   KINTSUGI_PROBE("coordinator.snapshot_opened");
-  co_return LeaderAnswers{timestamp, is_complete ? context_.snapshot() : nullptr};
+  co_return LeaderAnswers{
+      timestamp, is_complete ? context_.snapshot() : nullptr,
+      ListDecidingShards(*context_.snapshot(), prepared_writes, options.shard_ids, called_ids)};
 }
 
-Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,
+Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::LogIndex index,
                                               const OpenOptions& options) {
-  const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
+  const int64_t start_time_us = context.loop().GetMonotonicTimeUs();
   while (true) {
-    const metadata::Snapshot& metadata = *context_.snapshot();
+    const metadata::Snapshot& metadata = *context.snapshot();
     const bool is_behind =
         metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
     // A statement's table locks exclude such a commit, but a transaction takes its locks later.
@@ -196,15 +242,15 @@ Task<Status> ClusterSnapshot::WaitForMetadata(metadata::LogIndex index,
     if (!is_behind && !is_half_committed) co_return Status();
     const int64_t timeout_ms = is_half_committed && options.holds_shard_locks
                                    ? kLockHolderTimeoutMs
-                                   : context_.config().request_timeout_ms;
-    if (context_.loop().GetMonotonicTimeUs() - start_time_us >=
+                                   : context.config().request_timeout_ms;
+    if (context.loop().GetMonotonicTimeUs() - start_time_us >=
         timeout_ms * kMicrosecondsPerMillisecond) {
       co_return MakeError(
           sqlstate::kSerializationFailure, "could not take a snapshot within {} ms: {}", timeout_ms,
           is_half_committed ? "a reference write or schema change has not been published"
                             : "this coordinator's metadata is behind the workers'");
     }
-    CO_RETURN_IF_ERROR(co_await context_.WaitForMetadataChange(options.cancellation));
+    CO_RETURN_IF_ERROR(co_await context.WaitForMetadataChange(options.cancellation));
   }
 }
 

@@ -42,13 +42,18 @@ class ClusterSnapshot {
   ClusterSnapshot& operator=(const ClusterSnapshot&) = delete;
   ~ClusterSnapshot() { ReleaseWorkers(); }
 
-  // Chooses a timestamp that includes every acknowledged write of `options.shard_ids`.
+  // Chooses a timestamp that includes every acknowledged or decided write of `options.shard_ids`.
   Task<Status> Open(const OpenOptions& options);
   // After Open(), a worker stamps writes within the snapshot until it first reads from it. This
   // excludes all writes that begin later, at the cost of another round trip.
   Task<Status> ExcludeLaterWrites(const OpenOptions& options);
   // Afterwards only the catalog and the reference tables can be read.
   void ReleaseWorkers();
+
+  // Waits until the loop's metadata has reached `index`, and has no commit of `options.tables` that
+  // shards may show before it is published.
+  static Task<Status> WaitForMetadata(LoopContext& context, metadata::LogIndex index,
+                                      const OpenOptions& options);
 
   // These require a successful Open().
   void AttachRequest(rpc::Request& request) const;
@@ -59,6 +64,8 @@ class ClusterSnapshot {
     LogicalTime timestamp;  // The highest.
     // A version of the metadata all of whose leaders have answered, or null.
     metadata::SnapshotPtr metadata;
+    // The shards on other workers that decide a transaction which is prepared on a shard to read.
+    std::vector<ShardId> deciding_shard_ids;
   };
 
   // Sends OPEN_SNAPSHOT to the shards' leaders. It skips
@@ -69,7 +76,6 @@ class ClusterSnapshot {
   Task<Result<LogicalTime>> OpenOnAllPlacements(const OpenOptions& options);
   void StartOpenCall(CallGroup& group, NodeId node_id, ShardId shard_id,
                      const CallOptions& options);
-  Task<Status> WaitForMetadata(metadata::LogIndex index, const OpenOptions& options);
   void ScheduleRenewal();
 
   LoopContext& context_;

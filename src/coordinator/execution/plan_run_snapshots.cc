@@ -74,6 +74,15 @@ bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog
 Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
   if (session_.UsesTransactionSnapshot()) CO_RETURN_IF_ERROR(co_await UseTransactionSnapshot());
   if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
+  // The client may have seen the cascade on a shard.
+  if (HasCascade(*session_.context.snapshot()->catalog, plan_.tables, CascadeStage::kCommitting) &&
+      snapshot_ == nullptr && ReadsReferenceTables()) {
+    const ClusterSnapshot::OpenOptions options{
+        .tables = plan_.tables,
+        .holds_shard_locks = session_.shard_transaction != nullptr,
+        .cancellation = &session_.statement.cancellation()};
+    CO_RETURN_IF_ERROR(co_await ClusterSnapshot::WaitForMetadata(session_.context, 0, options));
+  }
   // The session may have read shard rows that depend on a reference write.
   if (session_.context.reference_visibility().IsBehindWorkers() && snapshot_ == nullptr &&
       ReadsReferenceTables() && std::ranges::none_of(plan_.steps, &sql::Step::RunsOnShards)) {
@@ -117,13 +126,13 @@ bool PlanRun::ReadsReferenceTables() const {
 }
 
 bool PlanRun::MayShowUnconfirmedWrite() const {
-  if (!ReadsReferenceTables()) return false;
+  const ReferenceVisibility& visibility = session_.context.reference_visibility();
+  if (!ReadsReferenceTables()) return visibility.FindUnconfirmedIndex(plan_.tables) != 0;
   // The commit that follows waits for all coordinators itself.
   if (!session_.is_in_transaction && changed_row_count_ != 0 &&
       plan_.steps[*plan_.counted_step].route == sql::Route::kReferenceWrite) {
     return false;
   }
-  const ReferenceVisibility& visibility = session_.context.reference_visibility();
   return (visibility.IsBehindWorkers() || visibility.FindUnconfirmedIndex(plan_.tables) != 0) &&
          KINTSUGI_SAFETY_RULE("reference_reads_confirmed");
 }

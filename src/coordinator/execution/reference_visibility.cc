@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -15,10 +16,8 @@ constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond
 
 void ReferenceVisibility::OnMetadataChanged() {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
+  if (snapshot.catalog != catalog_) NoteCatalogChange(snapshot);
   if (snapshot.references == references_) return;
-  absl::erase_if(unconfirmed_indexes_, [&](const auto& entry) {
-    return snapshot.catalog->FindTable(entry.first) == nullptr;
-  });
   for (const catalog::Table& table : snapshot.catalog->data().tables()) {
     if (table.kind() != catalog::TABLE_REFERENCE) continue;
     // An empty table may have had rows in a version that this loop has skipped.
@@ -28,6 +27,22 @@ void ReferenceVisibility::OnMetadataChanged() {
     }
   }
   references_ = snapshot.references;
+}
+
+void ReferenceVisibility::NoteCatalogChange(const metadata::Snapshot& snapshot) {
+  const catalog::CatalogPtr old_catalog = std::exchange(catalog_, snapshot.catalog);
+  if (old_catalog == nullptr) return;
+  for (const catalog::PendingOperation& operation : old_catalog->data().pending_operations()) {
+    if (!operation.has_commit() || FindOperation(catalog_->data(), operation.id()) != nullptr)
+      continue;
+    for (const TableId id : operation.locked_table_ids()) unconfirmed_indexes_[id] = snapshot.index;
+  }
+  for (const catalog::Table& table : catalog_->data().tables()) {
+    if (old_catalog->FindTable(table.id()) == nullptr)
+      unconfirmed_indexes_[table.id()] = snapshot.index;
+  }
+  absl::erase_if(unconfirmed_indexes_,
+                 [&](const auto& entry) { return catalog_->FindTable(entry.first) == nullptr; });
 }
 
 bool ReferenceVisibility::IsBehindWorkers() const {
@@ -71,8 +86,8 @@ Task<Status> ReferenceVisibility::ConfirmIndex(metadata::LogIndex index,
     CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, cancellation));
   }
   if (status.ok()) co_return status;
-  co_return MakeError(sqlstate::kSerializationFailure, "could not read a reference table: {}",
-                      status.error().message);
+  co_return MakeError(sqlstate::kSerializationFailure,
+                      "could not read a recently changed table: {}", status.error().message);
 }
 
 Task<> ReferenceVisibility::WaitForCoordinators(metadata::LogIndex index, Status& status,

@@ -15,7 +15,8 @@ namespace kintsugi::coordinator {
 
 // Makes the reads of reference tables on one SQL loop linearizable. Each node shows a reference
 // write as soon as it has applied it. So a statement that may have seen a write ends only once
-// every coordinator has applied that write, as the writing statement does.
+// every coordinator has applied that write, as the writing statement does. The same holds
+// for new tables, and for the shard rows of a commit that also changes the metadata.
 class ReferenceVisibility {
  public:
   ReferenceVisibility(metadata::Client& metadata, const ShardClient& shard_client)
@@ -36,12 +37,14 @@ class ReferenceVisibility {
   Task<Status> ConfirmIndex(metadata::LogIndex index, Cancellation* cancellation);
 
  private:
+  void NoteCatalogChange(const metadata::Snapshot& snapshot);
   Task<> WaitForCoordinators(metadata::LogIndex index, Status& status, Promise<> finished);
 
   metadata::Client& metadata_;
   const ShardClient& shard_client_;
   // As of the last OnMetadataChanged().
   std::shared_ptr<const storage::ReferenceSnapshot> references_;
+  catalog::CatalogPtr catalog_;
   // By table: an index at or after its last change, until that is confirmed.
   absl::flat_hash_map<TableId, metadata::LogIndex> unconfirmed_indexes_;
 };

@@ -179,22 +179,20 @@ class ReferenceCommit {
     co_return ConvertStageError(status);
   }
 
-  // The commit's timestamp then follows this command, so a snapshot that may include the cascade
-  // knows to wait for the reference rows.
+  // The commit and its timestamp then follow this command on every coordinator, so a statement that
+  // may follow the cascade knows to wait for the reference rows.
   Task<Status> AnnounceCommit() {
     while (true) {
       CO_RETURN_IF_ERROR(CheckOwnership());
       const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
-      metadata::Command command;
-      metadata::SchemaChange& change = *command.mutable_schema_change();
+      metadata::SchemaChange change;
       change.set_expected_catalog_version(catalog->version());
       *change.mutable_catalog() = catalog->data();
       for (auto& operation : *change.mutable_catalog()->mutable_pending_operations()) {
         if (operation.id() == operation_id_) operation.clear_is_cascade_uncommitted();
       }
-      const Result<metadata::CommandResult> result =
-          co_await service_.metadata().Propose(std::move(command));
-      if (!result.status().HasCode(metadata::kCatalogVersionConflict)) co_return result.status();
+      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+      if (!status.HasCode(metadata::kCatalogVersionConflict)) co_return status;
     }
   }
 

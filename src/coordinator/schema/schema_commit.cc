@@ -356,6 +356,11 @@ class SchemaCommit {
           CheckReferenceGrowth(*new_catalog_, *snapshot_->references,
                                *snapshot_->references->Apply(commit.reference_change())));
     }
+    const bool changes_reference_table =
+        std::ranges::any_of(lock_set_.exclusive_table_ids, [this](TableId id) {
+          return snapshot_->catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
+        });
+    if (changes_reference_table) storage::MarkSchemaChange(commit.mutable_reference_change());
     *commit.mutable_row_migration() = SerializeMigrationOptions(MakeMigrationOptions());
     std::map<catalog::ObjectId, PrivateSequence> counters;
     for (const auto& [id, value] : draft_.sequence_restarts) counters[id] = {value};

@@ -141,8 +141,11 @@ Task<Status> SchemaLocks::WaitForOperations(OperationFilter filter) {
   co_return Status();
 }
 
-Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids) {
-  Task<Status> fence = service_.FenceGroup(shards_, group_id, table_ids);
+Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids,
+                                     FenceScope fence_scope) {
+  // On a participant, `shards_` would lock the whole shard.
+  ShardRunner& runner = fence_scope == FenceScope::kPrepared ? loop_runner() : shards_;
+  Task<Status> fence = service_.FenceGroup(runner, group_id, table_ids, fence_scope);
   if (timeout_us_ == 0) co_return co_await fence;
   const Promise<Status> result(service_.loop());
   TaskScope scope;

@@ -189,8 +189,10 @@ std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
 }
 
 Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id,
-                                       const std::set<TableId>& table_ids) {
+                                       const std::set<TableId>& table_ids, FenceScope scope) {
   rpc::Statement fence;
+  if (scope == FenceScope::kPrepared)
+    fence.mutable_transaction_state()->set_fences_only_prepared(true);
   for (const TableId id : table_ids) fence.mutable_transaction_state()->add_fenced_table_ids(id);
   return VisitShards(ListShards(group_id), [&runner, fence](ShardId shard_id) {
     return FenceShard(&runner, shard_id, fence);

@@ -24,6 +24,9 @@ class Database;
 
 namespace kintsugi::coordinator {
 
+// The transactions that a fence waits for.
+enum class FenceScope { kAll, kPrepared };
+
 class ReferenceWorkspace;
 
 // What the schema transactions of one SQL loop share. It also resolves the pending operations whose
@@ -61,7 +64,7 @@ class SchemaService {
   // requests, and has ended the transactions that were open before. If there are
   // `table_ids`, only the transactions that have written one of them count.
   Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id,
-                          const std::set<TableId>& table_ids);
+                          const std::set<TableId>& table_ids, FenceScope scope);
 
   // Removes a pending operation, if it still exists, and applies its commit or rollback changes.
   Task<Status> EndOperation(uint64_t operation_id, bool commits);

@@ -279,13 +279,13 @@ Task<Status> SchemaTransaction::Implementation::ExcludeWriters(std::set<TableId>
     std::erase_if(shard_table_ids, [&](TableId id) {
       return catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
     });
-    if (stage_.has_begun() && locks_.Covers(source_ids) && stage_.HasLocked(shard_table_ids)) {
+    if (stage_.has_begun() && locks_.Covers(source_ids) && stage_.HasFenced(shard_table_ids)) {
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await BeginStage(source_ids));
     CO_RETURN_IF_ERROR(co_await stage_.AcquireSchemaLocks(std::move(source_ids)));
     CO_RETURN_IF_ERROR(Rebase());
-    CO_RETURN_IF_ERROR(co_await stage_.LockTables(std::move(shard_table_ids)));
+    CO_RETURN_IF_ERROR(co_await stage_.LockAndFenceTables(std::move(shard_table_ids)));
     CO_RETURN_IF_ERROR(Rebase());
   }
 }

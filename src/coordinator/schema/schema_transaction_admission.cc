@@ -278,7 +278,7 @@ Task<Status> SchemaTransaction::Implementation::SkipWorkIfEmpty(TableId table_id
   CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::Table* table = GetCatalog()->FindTable(name);
   if (table == nullptr || table->id() != table_id) co_return MakeConcurrentSchemaChangeError();
-  CO_RETURN_IF_ERROR(co_await stage_.LockTables(table_ids));
+  CO_RETURN_IF_ERROR(co_await stage_.LockAndFenceTables(table_ids));
   if (IsEmpty(table_id)) {
     AdjustDraft([table_id](ddl::Draft* adjusted) {
       adjusted->required_empty_tables.erase(table_id);

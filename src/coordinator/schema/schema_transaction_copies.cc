@@ -272,7 +272,7 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   const catalog::CatalogPtr old_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
   const std::set<TableId> table_ids = {table_id};
   CO_RETURN_IF_ERROR(
-      co_await stage_.LockTables(ddl::FindInteractingTables(*old_catalog, table_ids)));
+      co_await stage_.LockAndFenceTables(ddl::FindInteractingTables(*old_catalog, table_ids)));
   CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
   if (!NeedsCopy(table_id, *stored_catalog)) co_return Status();

@@ -138,6 +138,30 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpo
   co_return Status();
 }
 
+// The lock has raised the schema version, so a fenced shard refuses the delayed WRITE, PREPARE or
+// COMMIT of a statement that has lost its locks. Only its prepared writes can still commit.
+Task<Status> TransactionStage::LockAndFenceTables(std::set<TableId> table_ids) {
+  CO_RETURN_IF_ERROR(co_await LockTables(table_ids, LockPurpose::kDefinitions));
+  const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+  std::map<ColocationId, std::set<TableId>> unfenced_ids;
+  for (const TableId id : table_ids) {
+    if (fenced_table_ids_.contains(id) || IsEmpty(id, {})) continue;
+    const ColocationId group_id = catalog->FindTable(id)->colocation_id();
+    if (group_id != 0) unfenced_ids[group_id].insert(id);
+  }
+  for (const auto& [group_id, ids] : unfenced_ids) {
+    Task<Status> fence = interruption_.Run(
+        locks_.FenceGroup(group_id, ddl::FindCascadeSources(*catalog, ids), FenceScope::kPrepared));
+    CO_RETURN_IF_ERROR(ConvertStageError(co_await fence));
+  }
+  fenced_table_ids_.merge(table_ids);
+  co_return Status();
+}
+
+bool TransactionStage::HasFenced(const std::set<TableId>& table_ids) const {
+  return std::ranges::includes(fenced_table_ids_, table_ids);
+}
+
 Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurpose purpose) {
   const Promise<Status> result(service_.loop());
   TaskScope scope;
@@ -180,8 +204,8 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   std::erase_if(table_ids, [&](TableId id) {
     return catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
   });
-  if (!HasLocked(table_ids) && KINTSUGI_SAFETY_RULE("staged_tables_locked")) {
-    co_return co_await LockTables(table_ids);
+  if (!HasFenced(table_ids) && KINTSUGI_SAFETY_RULE("staged_tables_locked")) {
+    co_return co_await LockAndFenceTables(table_ids);
   }
   if (HasPendingCommit(*catalog)) co_return co_await interruption_.Run(locks_.WaitForCommits());
 

@@ -66,8 +66,11 @@ class TransactionStage {
   bool HasLocked(const std::set<TableId>& table_ids) const;
   // Keeps all other transactions off these published tables until the operation ends. After
   // LockPurpose::kRows, their definitions must not change.
-  Task<Status> LockTables(std::set<TableId> table_ids,
-                          LockPurpose purpose = LockPurpose::kDefinitions);
+  Task<Status> LockTables(std::set<TableId> table_ids, LockPurpose purpose);
+  // LockTables for a transaction that will use the rows. It also awaits the writes that have
+  // outlived their table locks, so that only this transaction changes the rows afterwards.
+  Task<Status> LockAndFenceTables(std::set<TableId> table_ids);
+  bool HasFenced(const std::set<TableId>& table_ids) const;
 
   // Makes one step toward publishing `tables`, and reserving the ids of the edits, which must be
   // based on the current catalog. The caller then plans again.
@@ -104,7 +107,8 @@ class TransactionStage {
   uint64_t operation_id_ = 0;
   std::set<TableId> used_table_ids_;
   std::set<TableId> locked_table_ids_;
-  // Of those: the ones that nobody had written when they were locked.
+  std::set<TableId> fenced_table_ids_;
+  // The ones that nobody had written when they were locked.
   std::set<TableId> unwritten_table_ids_;
   // See MakeValidatedCatalog.
   std::map<TableId, catalog::Table> validated_tables_;

@@ -74,6 +74,7 @@ ReferenceChangeView::ReferenceChangeView(std::string_view serialized) {
   VisitFields(serialized, [this](int field_number, uint64_t integer, std::string_view bytes) {
     if (field_number == Change::kUpsertedRowsFieldNumber) upserted_rows.push_back(ParseRow(bytes));
     if (field_number == Change::kDeletedRowsFieldNumber) deleted_rows.push_back(ParseRow(bytes));
+    if (field_number == Change::kIsSchemaChangeFieldNumber) is_schema_change = integer != 0;
     if (field_number != Change::kClearedTableIdsFieldNumber) return;
     if (integer != 0) cleared_table_ids.push_back(static_cast<TableId>(integer));
     CodedInputStream packed_ids = OpenStream(bytes);
@@ -90,6 +91,12 @@ std::set<TableId> ReferenceChangeView::ListTableIds() const {
     }
   }
   return ids;
+}
+
+void MarkSchemaChange(std::string* change) {
+  Change message;
+  message.set_is_schema_change(true);
+  message.AppendToString(change);
 }
 
 void AppendClearedTable(TableId table_id, std::string* change) {

@@ -23,8 +23,10 @@ struct ReferenceChangeView {
   std::vector<TableId> cleared_table_ids;
   std::vector<RowView> deleted_rows;
   std::vector<RowView> upserted_rows;
+  bool is_schema_change = false;
 };
 
+void MarkSchemaChange(std::string* change);
 void AppendClearedTable(TableId table_id, std::string* change);
 void AppendDeletedRow(const RowView& row, std::string* change);
 void AppendUpsertedRow(const RowView& row, std::string* change);
