@@ -10,13 +10,17 @@ Found by a model that followed the other testers' leads independently.
 
 **A second split.** Incarnations are in memory. If both other voters restarted while they reached only the superseded process, they accepted it. One of them could then accept the newer process at its first message, while the other kept the older one. A voter that was added later had the same gap. Three rules close it:
 
-- A recovered member accepts a higher incarnation only from a recovery request, or from a member's list. Any other message makes its sender recover again.
+- A recovered member accepts a higher incarnation only from a recovery request, or from a member's list. Any other message makes its sender recover again, unless that member has never answered it; the sender then only announces itself.
 - A recovery request lists the incarnations that its sender knows. An answer counts only if it names the same ones, and a newly learned one voids the earlier answers.
 - The leader sends its list with each configuration.
 
 Storing the incarnations was rejected: a disk may be old, and a hung one would have blocked the peers' recovery.
 
 **Failed attempt.** Answers at first listed only the members of the sender's configuration. Two members with different configurations then never agreed, and seed 113 of the five-member random test made no progress.
+
+**A regression.** The first rule at first had no exception. A replaced voter that returned without a restart had missed the members' later starts, and made them recover again and again: 2 of about 7,000 random runs made no progress. A voter that had recovered from one peer could likewise lose its vote in the next election. `ReplacedVoterMakesNoMemberRecoverAgain` and `CleanlyRestartedVoterElectsLeaderWithThePeerThatMissedItsStart` show both. Afterwards 28,800 random runs, with three to five members, were safe and made progress.
+
+**What remains.** By reading: the exception admits a forgotten process at a member that never answered it. That needs both other voters to restart beside the older process, and then a change of voters, or a newer process that had recovered without that member.
 
 **Cost.** One more round trip in a voter's recovery, and two if all restart together.
 

@@ -36,8 +36,14 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
 void Raft::Tick(Time now) {
   now_ = now;
   if (is_stopped_) return;
+  if (now_ >= next_recovery_request_at_) {
+    if (role_ == Role::kRecovering) {
+      RequestRecovery();
+    } else if (is_disk_confirmed_) {
+      AnnounceIncarnation();
+    }
+  }
   if (role_ == Role::kLeader) return TickLeader();
-  if (role_ == Role::kRecovering && now_ >= next_recovery_request_at_) RequestRecovery();
   if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
 }
 
@@ -47,8 +53,7 @@ void Raft::Receive(const Message& message, Time now) {
       message.from().empty()) {
     return;
   }
-  if (message.has_superseding_incarnation())
-    return HandleSupersession(message.superseding_incarnation());
+  if (message.has_superseding_incarnation()) return HandleSupersession(message);
   if (!AdmitSender(message)) return;
   if (IsVoter(configuration(), message.from())) last_voter_id_ = message.from();
   if (message.has_stop_notice()) {

@@ -176,12 +176,14 @@ class Raft {
   bool HasSameIncarnations(const Message& message) const;
   // Returns false, and tells the sender, if it must recover again.
   bool AdmitSender(const Message& message);
-  void HandleSupersession(uint64_t incarnation);
+  void HandleSupersession(const Message& message);
   // Whether no quorum, and so no change of the voters, is possible without this member and `id`.
   bool MayHoldStopNotice(const PeerId& id) const;
   bool HasStateOf(const StopNotice& notice) const;
   void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
+  // Sends recovery requests to the members that a recovery has skipped, so that they accept it.
+  void AnnounceIncarnation();
   void RepeatRecovery();
   void HandleRecoveryRequest(const Message& message);
   void HandleRecoveryResponse(const Message& message);
@@ -244,7 +246,8 @@ class Raft {
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};
   std::set<PeerId> answered_peer_ids_;
-  std::set<PeerId> intact_peer_ids_;  // Those that answered with is_log_intact.
+  std::set<PeerId> informed_peer_ids_;  // Any process of theirs has ever answered incarnation_.
+  std::set<PeerId> intact_peer_ids_;    // Those that answered with is_log_intact.
   std::set<PeerId> lost_peer_ids_;
   bool is_disk_confirmed_ = false;  // By the previous process's StopNotice.
   bool is_stopped_ = false;

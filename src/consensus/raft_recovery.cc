@@ -126,8 +126,14 @@ bool Raft::AdmitSender(const Message& message) {
 }
 
 // The other process may have voted and stored entries, just like this one before a restart.
-void Raft::HandleSupersession(uint64_t incarnation) {
+void Raft::HandleSupersession(const Message& message) {
+  const uint64_t incarnation = message.superseding_incarnation();
   if (incarnation <= incarnation_) return;
+  // A peer that this process has never asked, such as a former voter, has missed its start.
+  if (incarnation == incarnation_ + 1 && !informed_peer_ids_.contains(message.from())) {
+    return SendRecoveryRequest(message.from());
+  }
+  informed_peer_ids_.clear();
   incarnation_ = ((incarnation >> 32) + 1) << 32 | random_() >> 32;
   if (role_ != Role::kRecovering) BecomeFollower(term_, {});
   role_ = Role::kRecovering;
@@ -180,6 +186,13 @@ void Raft::RequestRecovery() {
   }
 }
 
+void Raft::AnnounceIncarnation() {
+  next_recovery_request_at_ = now_ + options_.heartbeat_interval;
+  for (const Member& member : ListContacts()) {
+    if (!informed_peer_ids_.contains(member.id())) SendRecoveryRequest(member.id());
+  }
+}
+
 // The reported entries may have been lost uncommitted since, so that no log will ever reach
 // recovered_position_. Asking again is as safe as restarting.
 void Raft::RepeatRecovery() {
@@ -218,6 +231,7 @@ void Raft::HandleRecoveryRequest(const Message& message) {
 void Raft::HandleRecoveryResponse(const Message& message) {
   const RecoveryResponse& response = message.recovery_response();
   if (response.nonce() != recovery_nonce_) return;
+  informed_peer_ids_.insert(message.from());
   const LogPosition position{response.last_term(), response.last_index()};
   // A non-voter's extra entries are uncommitted, and no election could ever reach its position.
   if (IsVoter(response.configuration(), message.from())) {

@@ -264,6 +264,40 @@ TEST(RaftTest, StoppedVoterRecoversFromOnePeer) {
   }
 }
 
+TEST(RaftTest, ReplacedVoterMakesNoMemberRecoverAgain) {
+  SimulatedGroup group(4, 1);
+  group.RunFor(500ms);
+  group.Isolate({"3"});
+  ASSERT_TRUE(group.ChangeVoters({"1", "2", "4"}));
+  group.RunFor(500ms);
+  for (const PeerId id : {"1", "2"}) {
+    RestartMember(group, id);
+    group.RunFor(2s);
+  }
+  group.Crash("4");
+  group.RunFor(2s);
+  group.cut_links.clear();
+  group.RunFor(3s);
+  ASSERT_TRUE(group.Propose("entry"));
+  group.RunFor(500ms);
+  EXPECT_TRUE(group.HasApplied("3", "entry"));
+}
+
+TEST(RaftTest, CleanlyRestartedVoterElectsLeaderWithThePeerThatMissedItsStart) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  group.cut_links = {{"2", "3"}, {"3", "2"}};
+  group.RunFor(100ms);
+  StopMember(group, "2");
+  group.Start("2");
+  group.RunFor(500ms);
+  ASSERT_EQ(group.GetMember("2").raft->role(), Raft::Role::kFollower);
+  group.cut_links.clear();
+  group.Crash("1");
+  group.RunFor(3s);
+  EXPECT_NE(group.FindLeader(), "");
+}
+
 TEST(RaftTest, StopNoticeConfirmsNoOldDisk) {
   SimulatedGroup group(3, 1);
   group.RunFor(500ms);
