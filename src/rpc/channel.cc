@@ -20,6 +20,7 @@ constexpr size_t kHeaderSizeBytes = 8;
 constexpr size_t kNonceSizeBytes = 32;
 constexpr size_t kMaxHandshakeFrameSizeBytes = 4096;
 constexpr size_t kMaxUnauthenticatedChannelCount = 8192;
+constexpr int64_t kSlowFrameIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHandshakeTimeoutUs = 5 * kMicrosecondsPerSecond;
 
 void AppendHeader(std::string& output, size_t message_size, size_t payload_size) {
@@ -218,7 +219,11 @@ class FramedChannel final : public Channel {
         Close(MakeFailure(fmt::format("a frame of {} bytes exceeds the limit", frame_size)));
         break;
       }
-      if (input.size() - offset - kHeaderSizeBytes < frame_size) break;
+      if (input.size() - offset - kHeaderSizeBytes < frame_size) {
+        if (is_open) ReportPartialFrame(shared);
+        break;
+      }
+      partial_frame_time_us_ = 0;
       const std::string_view frame = input.substr(offset + kHeaderSizeBytes, frame_size);
       offset += kHeaderSizeBytes + frame_size;
       if (is_open) {
@@ -229,6 +234,13 @@ class FramedChannel final : public Channel {
       if (shared.is_destroyed) break;
     }
     return offset;
+  }
+
+  void ReportPartialFrame(Shared& shared) {
+    if (partial_frame_time_us_ == 0) partial_frame_time_us_ = last_receive_time_us_;
+    if (last_receive_time_us_ - partial_frame_time_us_ < kSlowFrameIntervalUs) return;
+    partial_frame_time_us_ = last_receive_time_us_;
+    if (shared.handlers.on_slow_frame) shared.handlers.on_slow_frame();
   }
 
   void AdvanceHandshake(std::string_view message, std::string_view proof) {
@@ -350,6 +362,7 @@ class FramedChannel final : public Channel {
   uint64_t peer_cluster_id_ = 0;  // As of the handshake.
   Service service_ = Service::kData;
   int64_t last_receive_time_us_ = 0;
+  int64_t partial_frame_time_us_ = 0;  // Of its first bytes or its last report, or zero.
   bool was_opened_ = false;
   bool is_paused_ = false;
 };

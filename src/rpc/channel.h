@@ -51,6 +51,8 @@ class Channel {
     Callback on_drained;
     // Optional. Runs when the handshake of an outgoing channel succeeds.
     Callback on_open;
+    // Optional. Runs every 100 ms while one frame keeps arriving. It must not destroy the channel.
+    Callback on_slow_frame;
   };
 
   // Returns at once; messages are queued until the handshake succeeds. The handshake fails unless

@@ -32,7 +32,9 @@ void DataService::Accept(std::unique_ptr<rpc::Channel> channel) {
   client.channel->Start(
       {.on_message = [this, id](auto message, auto /*payload*/) { HandleBatch(id, message); },
        .on_close = [this, id](const Status& /*reason*/) { Close(id); },
-       .on_drained = [&client] { client.channel->ResumeReading(); }});
+       .on_drained = [&client] { client.channel->ResumeReading(); },
+       // The client's ping is behind its large request, so the worker answers unasked.
+       .on_slow_frame = [this, id] { FindClientForOutput(id); }});
 }
 
 void DataService::Flush() {

@@ -4,18 +4,21 @@ import contextlib
 import select
 import socket
 import threading
+import time
 import tomllib
 from pathlib import Path
 
 
 class NodeProxy:
     """Restarts the worker so that it advertises the proxy. A connection belongs to the node whose
-    name is in its first message. Connections of `blocked_names` stall, as in a partition."""
+    name is in its first message. Connections of `blocked_names` stall, as in a partition.
+    `bytes_per_second` limits what each connection of the named nodes sends to the worker."""
 
     def __init__(self, cluster, worker_name):
         config = tomllib.loads(Path(cluster.get_node(worker_name)["config_file"]).read_text())
         host, port = config["listen_address"].rsplit(":", 1)
         self.blocked_names = set()
+        self.bytes_per_second = {}
         self._generation = 0
         self._clients = []
         self._target = (host, int(port))
@@ -65,3 +68,5 @@ class NodeProxy:
                            and not self._closed.wait(0.02)):
                         pass
                     (server if source is client else client).sendall(data)
+                    if source is client and client_name in self.bytes_per_second:
+                        time.sleep(len(data) / self.bytes_per_second[client_name])

@@ -103,6 +103,16 @@ def test_leader_that_no_coordinator_reaches_is_replaced(start_cluster):
     run_update(cluster)
 
 
+def test_slow_upload_of_a_large_request_is_not_taken_for_silence(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    proxy = NodeProxy(cluster, "worker-1")
+    create_shard(cluster, row_count=1)
+    # The upload takes over 6 s, and the coordinator closes a connection after 5 s of silence.
+    proxy.bytes_per_second["coordinator-1"] = 1 << 20
+    with cluster.connect(options=OPTIONS) as connection:
+        connection.execute("UPDATE items SET content = %s WHERE id = 1", ["x" * (6 << 20)])
+
+
 def test_leader_with_a_hung_log_is_replaced_and_rejoins(start_cluster):
     cluster, directories = start_with_slow_calls(start_cluster)
     shard_id, leader, follower = create_shard(cluster, row_count=1)
