@@ -12,16 +12,19 @@ transaction. A later repair of the row was accepted. `ALTER COLUMN TYPE` kept a 
 locks (`ValidateLastEdit`). `COMMIT` still decides. A type change resets the modes of the column's foreign keys. The
 first version reported a false `23503` for a foreign key that `COMMIT` refuses with `0A000`; the random test found that.
 
-**What remains.** `ALTER TABLE` with pending checks still succeeds, and those are then run at `COMMIT`. PostgreSQL
-refuses it after any write that has queued a check, whereas shards report only violations, so the same rule needs more
-state. It was not attempted. docs/migrations.md lists the cases that only `COMMIT` validates.
+`QueuedChecks` later added the `55006`. The coordinator records each `INSERT`, `COPY` or `DELETE` that changed rows under a deferred foreign key, with
+savepoints and `SET CONSTRAINTS`, and refuses `ALTER TABLE`, `CREATE INDEX`, `TRUNCATE` and `DROP TABLE` of that table.
+
+**What remains.** It records only what PostgreSQL certainly queues, since a false refusal would break a valid migration. After an `UPDATE`, an upsert, a
+cascade, a write in `WITH`, an insert into a self-referencing table or one with a subquery in its conflict clause, or a rename, the statement still succeeds, and `COMMIT` runs the checks. PostgreSQL queues an
+event for an updated row only if its key changed, and shards report only violations. docs/migrations.md lists the cases that only `COMMIT` validates.
 
 **Cost.** A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
 That was not timed.
 
 **Test.** `test_the_statement_reports_a_violation` and `test_a_type_change_resets_the_mode_of_a_foreign_key` in
 `tests/cluster/test_migration_validation.py`. `tests/cluster/test_random_schema_changes.py` now keeps failing statements
-under a savepoint, and compares the errors of distribution calls.
+under a savepoint, and compares the errors of distribution calls. `tests/cluster/test_pending_checks.py` has the `55006`.
 
 **Review.** A model that did not write the change accepted two changed tests. `test_a_violation_at_commit_rolls_back_the_whole_transaction` now gets
 its violating row from another session, and keeps every assertion. The random test keeps its seeds and its generator, and compares more.
@@ -30,7 +33,7 @@ its violating row from another session, and keeps every assertion. The random te
 validation postponed a violation to `COMMIT`, and by our reading one came from the collector of dropped groups. Now only a change of
 a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).
 
-**Expected to fail.** `test_alter_table_with_pending_checks_is_refused` in `tests/cluster/test_known_evaluation_differences.py`.
+**Expected to fail.** `test_alter_table_with_pending_checks_of_an_update_is_refused` in `tests/cluster/test_known_evaluation_differences.py`.
 
 **A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_constraints_validated`. Its migrations wrote
 their own violating row, which the `ALTER TABLE` now reports. `interrupt_migrations` therefore ends with a script (`WriteBeforeStaging`)

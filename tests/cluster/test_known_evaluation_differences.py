@@ -36,11 +36,12 @@ def test_locking_cursor_skips_a_row_that_its_transaction_has_deleted(sides):
 
 
 @expect_difference("constraints-checked-late-in-migrations")
-def test_alter_table_with_pending_checks_is_refused(sides):
+def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
     for side in sides:
         side.execute("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children "
-                     "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED)")
-        side.execute("BEGIN; INSERT INTO children VALUES (1)")
+                     "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);"
+                     "INSERT INTO children VALUES (NULL)")
+        side.execute("BEGIN; UPDATE children SET parent_id = 1")
     try:
         expect_same_outcome(sides, "ALTER TABLE children ADD note text")
     finally:

@@ -59,9 +59,10 @@ Status ConvertErrorAfterCommit(const sql::Plan& plan, Status status) {
 class Executor::Implementation {
  public:
   struct Copy {
-    Copy(Implementation& owner, const sql::Plan& plan)
-        : statement(owner.control), run(owner.session, plan, {}) {}
+    Copy(Implementation& owner, const sql::Plan& copy_plan)
+        : plan(copy_plan), statement(owner.control), run(owner.session, copy_plan, {}) {}
 
+    const sql::Plan& plan;
     TransactionControl::StatementScope statement;
     PlanRun run;
   };
@@ -182,6 +183,10 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   PlanRun run(self.session, plan, parameters);
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
+  if (status.ok() && run.changed_row_count() > 0) {
+    self.session.queued_checks.RecordWrite(plan, *GetCatalog(),
+                                           self.session.constraint_modes.get());
+  }
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);
@@ -197,6 +202,10 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   CO_RETURN_IF_ERROR(
       co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
+  if (const Status status = self.session.queued_checks.AdmitStatement(*statement.node);
+      !status.ok()) {
+    co_return self.control.FailStatement(status);
+  }
   Result<DdlResult> result =
       co_await self.session.schema_transaction.ExecuteDdl(std::move(statement), std::move(context));
   if (!result.ok()) co_return self.control.FailStatement(result.status());
@@ -246,6 +255,10 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();
+  if (status.ok() && row_count > 0) {
+    self.session.queued_checks.RecordWrite(self.copy->plan, *GetCatalog(),
+                                           self.session.constraint_modes.get());
+  }
   self.copy.reset();
   if (!status.ok()) co_return self.control.FailStatement(status);
   co_return row_count;
@@ -276,6 +289,7 @@ Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_
                                       bool is_deferred) {
   TransactionControl& control = implementation_->control;
   const TransactionControl::StatementScope scope(control);
+  if (!is_deferred) implementation_->session.queued_checks.Remove(constraint_ids, *GetCatalog());
   const Status status = co_await control.SetConstraints(std::move(constraint_ids), is_deferred);
   co_return status.ok() ? status : control.FailStatement(status);
 }

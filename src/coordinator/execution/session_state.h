@@ -8,6 +8,7 @@
 #include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/executor.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/queued_checks.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "coordinator/execution/statement_execution.h"
 #include "coordinator/execution/statement_host.h"
@@ -42,6 +43,7 @@ struct SessionState {
   SchemaTransaction schema_transaction;
   std::unique_ptr<ShardTransaction> shard_transaction;            // Null before the first write.
   std::shared_ptr<const rpc::TransactionState> constraint_modes;  // Null before SET CONSTRAINTS.
+  QueuedChecks queued_checks;
   // Of a REPEATABLE READ transaction, from its first query on.
   std::unique_ptr<ClusterSnapshot> transaction_snapshot;
   // The metadata session under which the transaction took its table locks.

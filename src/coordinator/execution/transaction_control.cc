@@ -147,6 +147,7 @@ void TransactionControl::EndTransaction() {
   session_.transaction_snapshot.reset();
   session_.schema_transaction.Reset();
   session_.constraint_modes = nullptr;
+  session_.queued_checks = {};
   savepoints_.clear();
   ReleaseTables(0);
 }
@@ -182,6 +183,7 @@ size_t TransactionControl::CreateSavepoint() {
   }
   savepoint.schema = session_.schema_transaction.CreateSavepoint();
   savepoint.constraint_modes = session_.constraint_modes;
+  savepoint.queued_checks = session_.queued_checks;
   savepoint.table_count = retained_table_count_;
   return savepoints_.size() - 1;
 }
@@ -207,6 +209,7 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   }
   session_.schema_transaction.RollBackTo(savepoint.schema);
   session_.constraint_modes = savepoint.constraint_modes;
+  session_.queued_checks = savepoint.queued_checks;
   ReleaseTables(savepoint.table_count);
   co_return Status();
 }

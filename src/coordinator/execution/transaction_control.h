@@ -84,6 +84,7 @@ class TransactionControl {
     SchemaTransaction::Savepoint schema;
     size_t table_count = 0;
     std::shared_ptr<const rpc::TransactionState> constraint_modes;
+    QueuedChecks queued_checks;
   };
 
   void BeginStatement();
