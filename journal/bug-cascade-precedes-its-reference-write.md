@@ -18,3 +18,6 @@ reference table wait for the commit on shards, and for the recovery of a dead co
 that needs an unavailable shard, or after 2 s in a transaction with row locks.
 
 **Test.** `test_a_reference_read_follows_the_cascade_of_a_dead_coordinator` in `tests/cluster/test_observed_transactions.py`.
+
+**A changed scenario.** `hide_cascade_commit` hid the announcement from the reader's coordinator, which now stops the cascade. It therefore opens the
+snapshot first, and delays its reads until the commit. Without `coordinator_clock_follows_metadata`, 84 of 100 seeds have a violation.

@@ -28,4 +28,5 @@ needs all those shards and the deciding shards of their prepared writes, even if
 prepared transaction's tables, so the fence waits for all of them. Not timed.
 
 **Test.** `test_a_migration_reads_the_row_of_an_interrupted_commit` and `test_a_migration_waits_again_after_a_lock_timeout` in
-`tests/cluster/test_outstanding_writes.py`. The simulator has no scenario for it.
+`tests/cluster/test_outstanding_writes.py`, and for a destroyed session `test_no_commit_of_a_disconnected_client_follows_a_migration`.
+The simulator has no scenario for it.

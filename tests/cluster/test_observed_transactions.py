@@ -6,6 +6,7 @@ import pytest
 
 from background_session import open_sessions
 from harness import wait_until
+from process_status import is_stopped
 
 FAMILY = """
     CREATE TABLE parents (id int PRIMARY KEY);
@@ -39,6 +40,26 @@ def test_a_reference_read_follows_the_cascade_of_a_dead_coordinator(start_cluste
         read = "SELECT parent_id FROM children WHERE id = 1"
         wait_until(lambda: reader.execute(read) == new_rows, description="the cascade")
         assert reader.execute("SELECT id FROM parents") == new_rows
+
+
+@pytest.mark.parametrize("change",
+                         ["INSERT INTO parents VALUES (2)", "CREATE TABLE notes (id int)"])
+def test_no_read_shows_a_mixed_commit_that_a_serving_coordinator_lacks(start_cluster, change):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=2000)
+    cluster.query(FAMILY.format(""))
+    primary, faulty, other = arm_fault(cluster, "pause:schema.commit_decided")
+    with open_sessions(cluster, 1, faulty) as (writer,), \
+            open_sessions(cluster, 1, primary) as (reader,):
+        writer.start_statement(f"BEGIN; {change}; INSERT INTO children VALUES (2, 1); COMMIT")
+        wait_until(lambda: is_stopped(cluster.get_node(faulty)["pid"]), description="the decision")
+        cluster.pause(other)
+        cluster.resume(faulty)
+        try:
+            assert reader.execute("SELECT id FROM children WHERE id = 2") == [(2,)]
+            assert reader.execute(
+                f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{other}'") == [(False,)]
+        finally:
+            cluster.resume(other)
 
 
 def test_a_snapshot_includes_a_transaction_that_other_workers_have_decided(start_cluster):

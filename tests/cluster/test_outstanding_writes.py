@@ -1,6 +1,8 @@
 """Schema changes while a request that has lost its table locks is prepared or in flight."""
 
 import contextlib
+import os
+import socket
 
 import pytest
 
@@ -22,14 +24,18 @@ def format_copy_migration(name):
             f"INSERT INTO {name} SELECT * FROM old; DROP TABLE old; COMMIT")
 
 
+def create_tables(cluster):
+    for table, shard_count in ("orders", 1), ("payments", 2):
+        cluster.query(format_table(table, shard_count))
+        cluster.query(f"INSERT INTO {table} VALUES (0)")
+
+
 @contextlib.contextmanager
 def interrupt_commit(cluster):
     """Yields a session while a payment is prepared, and the COMMIT of its order is queued behind a
     long write. That transaction has released its table locks."""
+    create_tables(cluster)
     with open_sessions(cluster, 3) as (session, writer, long_writer):
-        for table, shard_count in ("orders", 1), ("payments", 2):
-            cluster.query(format_table(table, shard_count))
-            cluster.query(f"INSERT INTO {table} VALUES (0)")
         # The participant with the fewest bytes decides.
         writer.execute("BEGIN; INSERT INTO orders VALUES (1, ''); "
                        f"INSERT INTO payments VALUES (1, '{'x' * 500}')")
@@ -66,6 +72,25 @@ def test_a_migration_reads_the_row_of_an_interrupted_commit(cluster, migration, 
         assert outcome.result(20) == "COMMIT"
         order_count = count_orders(session)
         assert session.execute(f"SELECT count(note) FROM {table}") == [(order_count,)]
+
+
+def test_no_commit_of_a_disconnected_client_follows_a_migration(cluster):
+    create_tables(cluster)
+    with open_sessions(cluster, 3) as (migration, writer, long_writer):
+        # The payment's shard decides, once the order's has passed the long write and prepared.
+        writer.execute(f"BEGIN; INSERT INTO orders VALUES (1, '{'x' * 500}'); "
+                       "INSERT INTO payments VALUES (1, '')")
+        long_writer.start_statement(ENDLESS_WRITE)
+        writer.start_statement("COMMIT")
+        with socket.socket(fileno=os.dup(writer.connection.fileno())) as client_socket:
+            client_socket.shutdown(socket.SHUT_RDWR)
+        outcome = migration.start_statement(
+            "BEGIN; ALTER TABLE payments RENAME TO old; CREATE TABLE archive (k int); "
+            "INSERT INTO archive SELECT k FROM old")
+        long_writer.connection.cancel()
+        outcome.result(20)
+        order_count = count_orders(long_writer)
+        assert migration.execute("SELECT count(*) FROM archive WHERE k = 1") == [(order_count,)]
 
 
 def test_a_new_check_sees_the_row_of_an_interrupted_commit(cluster):

@@ -198,11 +198,27 @@ void Simulation::OvertakeReferenceJoin(const Cast& cast) {
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
-// Neither the workers nor the reader's coordinator hear that a cascade is about to commit.
+// The workers do not hear that a cascade is about to commit. A snapshot precedes that announcement,
+// and its reads follow the commit.
 void Simulation::HideCascadeCommit(const Cast& cast) {
   if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
   BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
-  BackgroundClient reader(&cluster_, &verdict_, FindThirdCoordinator(cluster_, cast));
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient reader(&cluster_, &verdict_, third);
+  // Returns a function that heals these links before Heal() does.
+  const auto cut_from_workers = [this](const Machine& sender) {
+    Network& network = cluster_.network();
+    const auto names = std::make_shared<std::vector<std::string>>();
+    for (const Machine* worker : cluster_.workers()) {
+      network.CutLink(sender.name(), names->emplace_back(worker->name()));
+    }
+    const auto heal = [&network, &sender, names] {
+      for (const std::string& name : std::exchange(*names, {}))
+        network.HealLink(sender.name(), name);
+    };
+    remedies_.emplace_back(heal);
+    return heal;
+  };
   const int64_t tariff_id = scheduler_.now_us();
   for (const std::string& sql :
        {fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id),
@@ -210,15 +226,19 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
     if (!operator_session_.QueryBlocking(sql).ok()) return;
   }
   writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id));
-  if (!WaitForProbe("reference.cascade_executed", cast.secondary, 2 * kSecondUs)) return;
-  for (const Machine* machine : cluster_.machines()) {
-    if (machine != &cast.primary && machine != &cast.secondary) Cut(cast.primary, *machine);
-  }
-  if (!WaitForProbe("reference.cascade_decided", cast.secondary, kSecondUs)) return;
+  if (!WaitForProbe("reference.keys_retiring", cast.secondary, 2 * kSecondUs)) return;
+  const auto heal_writer = cut_from_workers(cast.secondary);
   reader.StartQuery(fmt::format("SELECT FROM tariffs WHERE tariff_id = {0} AND NOT EXISTS "
                                 "(SELECT FROM charges WHERE tariff_id = {0})",
                                 tariff_id),
                     "cascade is partly visible");
+  if (!WaitForProbe("coordinator.snapshot_opened", third, kSecondUs)) return;
+  const auto heal_reader = cut_from_workers(third);
+  heal_writer();
+  if (!WaitForProbe("reference.cascade_executed", cast.secondary, 2 * kSecondUs)) return;
+  cut_from_workers(cast.primary);
+  if (!WaitForProbe("reference.cascade_decided", cast.secondary, kSecondUs)) return;
+  heal_reader();
   RunFor(300 * kMillisecondUs);
   Heal();
   if (!RunUntil([&] { return writer.has_succeeded(); }, 2 * kSecondUs)) return;

@@ -6,6 +6,7 @@
 
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/local_engine.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "io/future.h"
 #include "sql/deferred_error.h"
 #include "types/row.h"
@@ -68,7 +69,8 @@ Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellat
 Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
   const sql::Step& step = plan_.steps[0];
   if (plan_.steps.size() == 1 && IsSingleShardStep(step) && step.reference_table_ids.empty() &&
-      !session_.UsesTransactionSnapshot()) {
+      !session_.UsesTransactionSnapshot() &&
+      session_.context.reference_visibility().FindUnconfirmedIndex(plan_.tables) == 0) {
     return RunSingleShardStep(step, sink);
   }
   return RunWithRestarts(sink);

@@ -1,5 +1,7 @@
 #include "coordinator/execution/shard_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -270,6 +272,11 @@ Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transact
   const auto state = std::make_shared<CommitState>(transaction->client_.loop());
   TaskScope& background_tasks = transaction->background_tasks_;
   background_tasks.Spawn(RunCommit(std::move(transaction), state));
+  // A destroyed session releases its table locks, so no request may follow under a later schema.
+  const absl::Cleanup abandon = [&state] {
+    if (state->finished.is_set()) return;
+    state->cancellation.Cancel(MakeError(sqlstate::kQueryCanceled, "the commit was abandoned"));
+  };
 
   const Status reason = co_await WaitForSignal(state->interrupted, cancellation);
   if (!state->finished.is_set()) {
