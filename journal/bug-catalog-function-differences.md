@@ -14,13 +14,14 @@ The pretty form drops the parentheses of an index key and of the operands of `AN
 |---|---|
 | `pg_proc`, `pg_operator` and `pg_cast` were empty. | They list the registry's entries. A refusal was no option, because `pg_dump` reads them whole. |
 | `information_schema` lacked `NOT NULL` constraints and the system relations. | It has them, except for the schema `kintsugi`, which tools would take for the user's. |
+| An unlogged table or sequence showed as permanent. | The catalog has a flag, with no other effect. Those of earlier versions stay permanent. |
 | `relacl` was `text[]`. | It is `aclitem[]`. That type cannot be named in SQL. |
 | JDBC's `getPrimaryKeys`, `getIndexInfo` and `getBestRowIdentifier` were refused. | `_pg_expandarray` of an `int2vector` gives a pair, of which a query may only select the fields. |
 | `pg_locks` had no table locks. | A condition that asks for them is refused. |
 
 **Not fixed.** `pg_locks` without such a condition still shows only advisory locks. Requiring `locktype = 'advisory'` would refuse `WHERE NOT granted`, and table
 locks are counters in each coordinator's threads that name no session. The pretty form of an expression keeps the parentheses of nested arithmetic and
-casts, which does not change its meaning; that was not attempted. An unlogged table shows as permanent.
+casts, which does not change its meaning; that was not attempted.
 
 **Cost.** None.
 

@@ -51,7 +51,6 @@ def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
 @expect_difference("catalog-function-differences")
 @pytest.mark.parametrize("query", [
     "SELECT count(*) > 0 FROM pg_locks",
-    "SELECT relpersistence::text FROM pg_class WHERE relname = 'drafts'",
     "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname = 'drafts_id_check'"])
 def test_catalog_query_has_the_rows_of_postgres(sides, query):
     for side in sides:

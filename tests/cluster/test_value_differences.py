@@ -76,6 +76,10 @@ CREATE TABLE items (id int PRIMARY KEY, amount int CHECK (amount > 0 AND (amount
 CREATE INDEX items_next ON items ((amount + 1), abs(id)) WHERE id > 0 AND amount > 0;
 COMMENT ON TABLE items IS 'comment';
 CREATE SEQUENCE counter;
+CREATE UNLOGGED TABLE drafts (id serial PRIMARY KEY);
+CREATE UNLOGGED SEQUENCE drafts_counter;
+CREATE UNLOGGED TABLE drafts_kept (id serial PRIMARY KEY);
+ALTER TABLE drafts_kept SET LOGGED;
 GRANT SELECT ON items TO PUBLIC;
 SET IntervalStyle = iso_8601"""
 CATALOG_QUERIES = [
@@ -98,6 +102,7 @@ CATALOG_QUERIES = [
     "WHERE table_name IN ('pg_class', 'columns', 'items')",
     "SELECT data_type::text FROM information_schema.columns WHERE column_name = 'relname' "
     "AND table_name = 'pg_class'",
+    "SELECT relname, relpersistence FROM pg_class WHERE relname LIKE 'drafts%'",
     "SELECT pg_typeof(relacl), cardinality(relacl) FROM pg_class WHERE relname = 'items'",
     "SELECT (k).x, (k).n FROM (SELECT information_schema._pg_expandarray(indkey) k FROM pg_index "
     "WHERE indexrelid = 'items_next'::regclass OR indrelid = 'items'::regclass) keys",

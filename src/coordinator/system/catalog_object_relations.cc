@@ -56,30 +56,33 @@ void ReadClasses(const SystemContext& context, RowBuilder& rows) {
   for (const Relation& relation : GetSystemRelations()) {
     const bool is_table = relation.schema.oid == kCatalogSchema.oid;
     rows.Add({relation.definition.oid, relation.definition.name, relation.schema.oid,
-              catalog::kBootstrapRoleId, is_table ? kHeapOid : 0, false, is_table ? "r" : "v",
+              catalog::kBootstrapRoleId, is_table ? kHeapOid : 0, false, "p", is_table ? "r" : "v",
               relation.constants.size(), 0, false, false, "n", nullptr, nullptr});
   }
   for (const Table& table : context.catalog.data().tables()) {
     const catalog::RoleId owner = table.access().owner_role_id();
+    const char* persistence = table.is_unlogged() ? "u" : "p";
     rows.Add({table.id(), table.name(), kPublicSchema.oid, owner, kHeapOid,
-              table.indexes_size() > 0, "r", table.last_column_id(),
+              table.indexes_size() > 0, persistence, "r", table.last_column_id(),
               CountConstraints(table, catalog::CONSTRAINT_CHECK), false,
               HasForeignKeys(context.catalog, table), "d",
               FormatAccessList(context.catalog, table.access(), "r"), nullptr});
     for (const catalog::Index& index : table.indexes()) {
-      rows.Add({index.id(), index.name(), kPublicSchema.oid, owner, kBtreeOid, false, "i",
-                CountIndexColumns(index), 0, false, false, "n", nullptr, nullptr});
+      rows.Add({index.id(), index.name(), kPublicSchema.oid, owner, kBtreeOid, false, persistence,
+                "i", CountIndexColumns(index), 0, false, false, "n", nullptr, nullptr});
     }
   }
   for (const Table& view : context.catalog.data().views()) {
     rows.Add({view.id(), view.name(), kPublicSchema.oid, view.access().owner_role_id(), 0, false,
-              "v", view.columns_size(), 0, true, false, "n",
+              "p", "v", view.columns_size(), 0, true, false, "n",
               FormatAccessList(context.catalog, view.access(), "r"),
               MakeOptionArray(view.query().is_security_invoker() ? "security_invoker=true" : "")});
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
+    const Table* owner = context.catalog.FindTable(sequence.owner_table_id());
+    const bool is_unlogged = sequence.is_unlogged() || (owner != nullptr && owner->is_unlogged());
     rows.Add({sequence.id(), sequence.name(), kPublicSchema.oid, sequence.access().owner_role_id(),
-              0, false, "S", 3, 0, false, false, "n",
+              0, false, is_unlogged ? "u" : "p", "S", 3, 0, false, false, "n",
               FormatAccessList(context.catalog, sequence.access(), "s"), nullptr});
   }
 }
@@ -251,7 +254,7 @@ constexpr RelationDefinition kRelations[] = {
      "oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, relam "
      "oid, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, "
      "relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, "
-     "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
+     "relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
      "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity "
      "bool=f, relispopulated bool=t, relreplident char, relispartition bool=f, relrewrite oid=0, "
      "relfrozenxid xid=0, relminmxid xid=0, relacl _aclitem, reloptions _text, relpartbound "

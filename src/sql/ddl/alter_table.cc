@@ -100,6 +100,10 @@ class TableAlteration {
         ResetTableOptions(table_, command.def().list().items());
         return {};
       case pg_query::AT_SetLogged:
+        table_->clear_is_unlogged();
+        for (catalog::Sequence& sequence : *editor_.data().mutable_sequences()) {
+          if (sequence.owner_table_id() == table_->id()) sequence.clear_is_unlogged();
+        }
         return {};
       default:
         return MakeUnsupportedError("the ALTER TABLE action " +

@@ -188,9 +188,10 @@ Status CreateSequence(Editor& editor, const pg_query::CreateSeqStmt& statement) 
   ASSIGN_OR_RETURN(const bool is_created,
                    editor.CheckCreation(statement.sequence(), statement.if_not_exists()));
   if (!is_created) return {};
-  return ApplyStatementOptions(editor, statement.options(), true,
-                               AddSequence(editor, statement.sequence().relname(),
-                                           types::oid::kInt8, editor.context().role_id));
+  catalog::Sequence* sequence = AddSequence(editor, statement.sequence().relname(),
+                                            types::oid::kInt8, editor.context().role_id);
+  sequence->set_is_unlogged(statement.sequence().relpersistence() == "u");
+  return ApplyStatementOptions(editor, statement.options(), true, sequence);
 }
 
 Status AlterSequence(Editor& editor, const pg_query::AlterSeqStmt& statement) {

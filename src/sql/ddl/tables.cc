@@ -63,6 +63,7 @@ Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
   table->set_name(statement.relation().relname());
   table->set_colocation_id(catalog::kPlainColocationId);
   table->set_is_unwritten(true);
+  table->set_is_unlogged(statement.relation().relpersistence() == "u");
   table->mutable_access()->set_owner_role_id(editor.context().role_id);
 
   std::vector<pg_query::Constraint> constraints;
