@@ -15,7 +15,8 @@ the shard serves, and otherwise returns an error with the way out.
 **Attempts and wrong guesses.** Comparing the reference rows would name fewer tables, but misses a key that was inserted and
 deleted after the archived point, so any reference write counts. The first version polled the placement's fault in the metadata;
 that fault clears after each attempt and never showed, so the function now waits for a request's timeout. `accept_data_loss` has
-the same exposure and no archived catalog to compare with.
+the same exposure and no archived catalog to compare with, so its report names every table of the group that has a constraint
+(`test_accepted_loss_names_the_tables_whose_constraints_are_not_checked`). It cannot name dropped tables, and only says that their copied rows are missing.
 
 **Cost.** None measured.
 
@@ -34,3 +35,6 @@ and needs the confirmation (`test_shard_restore_names_the_removed_sources_of_los
 **Review.** A model that did not write the change judged the replacement. With the backup stopped, as in both scripts, nothing records the lost
 writes, so their best outcome is impossible. With a running backup, moved rows could be taken from their source shard's archive; that is not built.
 The test requires the exact tables in the report, the refusal and the result. The five cases of that model, which first returned "Done", are now refused.
+
+A model that tested the operator's tools also got `XX001`, which means damage, for a shard that was lost before anything of it was archived. That is now `55000` with the way out
+(`test_shard_that_is_newer_than_the_backup_is_not_reported_as_damage`).

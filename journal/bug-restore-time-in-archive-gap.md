@@ -13,7 +13,8 @@ every chain, and a writer refuses a directory with another id.
 
 **Attempts and wrong guesses.** Planning every restore on the coordinator was written first and removed: with 64,000 shards it
 scans the log's headers 125 times. Refusing all times outside the intervals would lose the last seconds before a gap. Backups of
-0.4 have no `base_index`, so their gaps still give XX001.
+0.4 have no `base_index`, so every time that 0.4 archived is planned first, and the nearest times are found by bisection
+(`BackupTimingTest.GapInALegacyBackupIsRefusedWithTheNearestTimes`, on points from which those fields were removed).
 
 **Cost.** None measured.
 

@@ -26,4 +26,5 @@ Cost: a snapshot ends after about half of the space that was free at its start.
 Tests: `ShardFileTest.SmallWritesAreRefusedOnlyWhileTheLogOutgrowsAFullDisk`, `test_a_snapshot_ends_before_its_log_fills_the_disk` and `test_a_repair_is_abandoned_before_its_log_fills_the_disk`.
 
 A second model, testing this fix, found that a backup's image retained old pages without a limit. It, and a repair's copy, are now abandoned at the same limit.
-That has no test in the project; the tester's script was rerun.
+Its test, `test_a_backup_image_ends_before_its_old_pages_fill_the_disk`, came later. Writing it showed that the limit was not checked during the pause
+of a low `bytes_per_second`, and that a new backup reported the previous one's error. Both are fixed.

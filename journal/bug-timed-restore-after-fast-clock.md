@@ -14,9 +14,14 @@ records it. A restore near a lead of over 0.1 s fails with 22023 and names the t
 accepts that.
 
 **Attempts and wrong guesses.** A plain refusal would make an hour unrestorable after a clock was an hour ahead. Cutting by Raft
-index alone would include the mistake that the operator wants to undo. A lead that lasts less than one report interval (0.4 s) can
-go unseen, and backups of 0.4 have no record of leads.
+index alone would include the mistake that the operator wants to undo.
+
+**Second fix.** A lead that real time overtook before the next report went unseen. A worker now samples its commit time every 20 ms, and reports the highest lead three
+times. Backups of 0.4 have no record of leads, so the restore compares each shard's last entry with the time by which it must have been archived.
+
+**What remains.** That comparison is only as exact as the points and rounds, about a second, and nothing finer was recorded. A worker that dies before its next report takes a short lead with it.
 
 **Cost.** None measured.
 
-**Test.** `tests/cluster/test_backup_coverage.py`, `test_time_at_which_a_clock_was_ahead_needs_confirmation`.
+**Test.** `tests/cluster/test_backup_coverage.py`, `test_time_at_which_a_clock_was_ahead_needs_confirmation`, and in `tests/simulator/backup_timing_test.cc`,
+`LeadThatEndsBetweenTwoReportsIsReported` and `LeadInALegacyBackupIsFoundInTheLog`.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "catalog/catalog.h"
 #include "common/status.h"
 
 namespace kintsugi::backup {
@@ -128,6 +127,25 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
       tables.rebuilt_names.push_back(table.name());
   }
   return tables;
+}
+
+std::string DescribeTablesAtRisk(const catalog::Catalog& catalog, ColocationId colocation_id) {
+  std::vector<std::string> names;
+  for (const catalog::Table& table : catalog.data().tables()) {
+    if (table.colocation_id() != colocation_id || table.is_unwritten()) continue;
+    catalog::Table unconstrained;
+    for (const catalog::Column& column : table.columns())
+      unconstrained.add_columns()->set_id(column.id());
+    if (HasNewConstraint(unconstrained, table)) names.push_back(table.name());
+  }
+  std::string text =
+      " Older data that the lost writes had copied or moved into the shard is missing too, if its "
+      "source was dropped, truncated or distributed since.";
+  if (names.empty()) return text;
+  return text + fmt::format(
+                    " The rows of these tables may violate a constraint that was added, or refer "
+                    "to a reference row that was removed, since the first lost write: \"{}\".",
+                    absl::StrJoin(names, "\", \""));
 }
 
 }  // namespace kintsugi::backup

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "common/ids.h"
 #include "metadata/command.pb.h"
 
@@ -32,5 +33,9 @@ struct DependentTables {
 DependentTables FindDependentTables(const metadata::ClusterContent& archived,
                                     const metadata::ClusterContent& current,
                                     const std::set<ColocationId>& colocation_ids);
+
+// Like DependentTables::Describe(), for a shard that goes back to an unknown time. It names every
+// table of the group that has a constraint which nothing checks again.
+std::string DescribeTablesAtRisk(const catalog::Catalog& catalog, ColocationId colocation_id);
 
 }  // namespace kintsugi::backup

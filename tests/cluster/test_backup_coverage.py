@@ -607,3 +607,28 @@ def test_restore_returns_after_its_pending_cascade_has_ended(start_cluster, tmp_
     target = restore_interrupted_commit(start_cluster, tmp_path, "reference.cascade_decided",
                                         "UPDATE rates SET value = 1")
     assert target.query("TABLE rates") == target.query("TABLE prices") == [(1,)]
+
+
+def test_accepted_loss_names_the_tables_whose_constraints_are_not_checked(start_cluster):
+    cluster = start_cluster(**SMALL, balance_leaders=False)
+    create_group(cluster, {"parcels": "note text", "weights": "weight int", "sizes": "size int"})
+    [(leader,), (follower,)] = cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 2 ORDER BY is_leader DESC")
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.query("SELECT kintsugi.deactivate_placement(2, %s)", [follower])
+    for sql in ["DELETE FROM weights", "ALTER TABLE weights ALTER weight SET NOT NULL",
+                "DELETE FROM sizes", "ALTER TABLE sizes ADD CHECK (id > 1)"]:
+        cluster.query(sql)
+    cluster.kill(leader)
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.nodes WHERE NOT is_up"))
+    assert re.search(r'dropped, truncated.* may violate a constraint .*: "weights", "sizes"\.',
+                     cluster.query_value("SELECT kintsugi.accept_data_loss(2, %s)", [follower]))
+
+
+def test_shard_that_is_newer_than_the_backup_is_not_reported_as_damage(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    call = lose_shard_after_backup(cluster, tmp_path, [
+        "CREATE TABLE parcels (id int)",
+        "SELECT create_distributed_table('parcels', 'id', shard_count => 1)"])
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="has nothing of shard 2"):
+        cluster.query(f"{call})")

@@ -12,7 +12,7 @@ add_library(kintsugi_simulated_cluster STATIC ${cluster_sources})
 target_link_libraries(kintsugi_simulated_cluster PUBLIC kintsugi_simulated_io kintsugi_coordinator
                                                         kintsugi_worker)
 
-foreach(test history_test row_model_test file_audit_test failure_detection_test)
+foreach(test backup_timing_test history_test row_model_test file_audit_test failure_detection_test)
   add_executable(${test} ${test}.cc)
   target_link_libraries(${test} PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
   add_test(NAME ${test} COMMAND ${test})

@@ -1,6 +1,7 @@
 // The functions that act on one shard's placements, and those that find and verify shards.
 #include <algorithm>
 
+#include "backup/dependent_tables.h"
 #include "common/log.h"
 #include "coordinator/admin/support.h"
 #include "coordinator/execution/dropped_groups.h"
@@ -214,6 +215,7 @@ Task<Result<RowBatch>> AcceptDataLoss(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Shard shard, FindShard(call, call.arguments[0]));
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[1], NodeRole::kWorker));
   CO_ASSIGN_OR_RETURN(std::string loss, DescribeLoss(*call.context.snapshot(), shard, node));
+  loss += backup::DescribeTablesAtRisk(*call.context.snapshot()->catalog, shard.colocation_id);
   loss += co_await DescribeUndecidedTransactions(call, shard.id);
   if (call.arguments[2].integer() == 0) co_return MakeUnconfirmedResult(loss);
   LOG_WARNING("an operator is accepting a loss of data", "effect", loss);

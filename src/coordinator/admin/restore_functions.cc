@@ -193,9 +193,19 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
 Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
                                             const metadata::Shard& shard) {
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
-  ASSIGN_OR_RETURN(const backup::RestorePlans plans,
-                   backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, nullptr));
-  const uint64_t closed_index = plans.at(shard.id).closed_index;
+  const Result<backup::RestorePlans> plans =
+      backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, nullptr);
+  if (plans.status().HasCode(sqlstate::kDataCorrupted)) {
+    const Result<backup::RestorePoint> latest = history.FindRestorePoint(std::nullopt);
+    if (latest.ok() && !latest->ListShards().contains(shard.id)) {
+      return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                       "the backup has nothing of shard {}, which was created after {}: call "
+                       "kintsugi.accept_data_loss instead",
+                       shard.id, backup::FormatTime(latest->time_us));
+    }
+  }
+  RETURN_IF_ERROR(plans.status());
+  const uint64_t closed_index = plans->at(shard.id).closed_index;
   PreparedRestore prepared{.time_us = history.GetTimeUs(closed_index)};
   if (closed_index <= history.restorable_index()) {
     // The archive had more of the shard, and this names the file that is at fault.
