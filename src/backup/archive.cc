@@ -108,6 +108,11 @@ Result<std::vector<BackupId>> Archive::ListBackups() const {
   return backup_ids;
 }
 
+Result<bool> Archive::IsRemoved(BackupId backup_id) const {
+  ASSIGN_OR_RETURN(const std::vector<BackupId> removed_ids, ListNumbers(GetMarkerDirectory()));
+  return !removed_ids.empty() && backup_id <= removed_ids.back();
+}
+
 Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section section,
                                                     std::vector<NodeId> node_ids) const {
   const std::string directory = GetSectionDirectory(backup_id, section);

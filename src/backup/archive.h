@@ -68,6 +68,7 @@ class Archive {
 
   // In ascending order. Omits removed backups, even if their directories exist.
   Result<std::vector<BackupId>> ListBackups() const;
+  Result<bool> IsRemoved(BackupId backup_id) const;
   // Returns paths in the order of the file names. No `node_ids` means all nodes.
   Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
                                              std::vector<NodeId> node_ids = {}) const;

@@ -29,7 +29,19 @@ class MetadataArchiver::SegmentWriter {
   SegmentWriter(Archive archive, NodeId node_id)
       : archive_(std::move(archive)), node_id_(node_id) {}
 
+  // A coordinator that lags may have points of a backup that retention has removed.
   Status Write(const PendingPoint& pending, Incarnation incarnation) {
+    Status status = WritePoint(pending, incarnation);
+    if (status.ok()) return status;
+    const Result<bool> is_removed = archive_.IsRemoved(pending.backup_id);
+    if (!is_removed.ok() || !*is_removed) return status;
+    writer_ = nullptr;
+    written_file_.reset();
+    return {};
+  }
+
+ private:
+  Status WritePoint(const PendingPoint& pending, Incarnation incarnation) {
     if (pending.snapshot) snapshot_ = pending.snapshot;
     if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) {
       writer_ = nullptr;
@@ -53,7 +65,6 @@ class MetadataArchiver::SegmentWriter {
     return status;
   }
 
- private:
   // A reader takes damage at a segment's end for a torn write. This file tells it the difference.
   Status WriteProgress(const MetadataPoint& point) {
     if (point.restorable_index() == written_restorable_index_) return {};

@@ -632,3 +632,20 @@ def test_shard_that_is_newer_than_the_backup_is_not_reported_as_damage(start_clu
         "SELECT create_distributed_table('parcels', 'id', shard_count => 1)"])
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match="has nothing of shard 2"):
         cluster.query(f"{call})")
+
+
+def test_paused_coordinator_does_not_take_retention_for_a_fault(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, racks=2)
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    create_rates(cluster)
+    start_backup(cluster, tmp_path, ", retained_count => 1")
+    wait_for_backup(cluster, paused)
+    [first_backup] = tmp_path.glob("[0-9]*")
+    cluster.pause(paused)
+    cluster.query("UPDATE rates SET value = 1", coordinator=primary)
+    cluster.query("SELECT kintsugi.start_backup(%s, retained_count => 1)", [str(tmp_path)], primary)
+    wait_until(lambda: not first_backup.exists())
+    cluster.resume(paused)
+    wait_for_backup(cluster, paused)
+    assert "cannot write the backup" not in Path(cluster.get_node(paused)["log_file"]).read_text()
